@@ -1,0 +1,1 @@
+"""Draftmark: distributed SQL aggregates from learned models, with honest error bounds."""

@@ -1,0 +1,1 @@
+"""Data generators, workloads and benchmark reports."""

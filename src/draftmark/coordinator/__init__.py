@@ -1,0 +1,1 @@
+"""The linearizable metadata store and the records that it holds."""

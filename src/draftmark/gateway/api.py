@@ -1,0 +1,82 @@
+"""The interface between client protocols and the gateway."""
+
+from dataclasses import dataclass, field
+from typing import Annotated, Any, Literal, Protocol
+
+import msgspec
+import pyarrow as pa
+
+from draftmark.schema import TableSchema
+
+Role = Literal["reader", "writer", "admin"]
+
+
+class QueryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    sql: str
+    mode: Literal["auto", "model", "exact"] = "auto"
+    confidence: Annotated[float, msgspec.Meta(ge=0.95, le=0.999)] = 0.95
+    max_error: Annotated[float, msgspec.Meta(ge=0)] = 0.02
+    timeout_ms: Annotated[float, msgspec.Meta(gt=0)] | None = None
+    min_watermark: str | None = None
+    as_of: str | None = None
+    lagging_shards: dict[str, str | None] | None = None
+    time_zone: str = "UTC"
+
+
+@dataclass(frozen=True)
+class QueryResult:
+    """The answer to one statement. `table` has the _low and _high columns; their indices are `bound_indices`."""
+
+    table: pa.Table
+    watermark: str
+    confidence: float
+    command: str = "SELECT"
+    status: Literal["complete", "stale", "partial"] = "complete"
+    lagging_shards: dict[str, str | None] = field(default_factory=dict)
+    max_error_met: bool = True
+    rows_scanned: int = 0
+    retained_since: str | None = None
+    bound_indices: tuple[int, ...] = ()
+
+
+class InsertResult(msgspec.Struct, frozen=True):
+    row_count: int
+    first_watermark: str
+    watermark: str
+
+
+@dataclass(frozen=True)
+class User:
+    name: str
+    role: Role
+    answer_columns: bool = True
+
+
+class Gateway(Protocol):
+    """Every method raises DraftmarkError on failure, and checks the role of `user`."""
+
+    def authenticate_token(self, token: str) -> User: ...
+
+    def get_scram_credentials(self, user_name: str) -> tuple[User, tuple[bytes, bytes, bytes, int]]:
+        """Return the user and its SCRAM-SHA-256 (salt, stored key, server key, iteration count)."""
+        ...
+
+    async def list_tables(self) -> list[TableSchema]: ...
+
+    async def get_table(self, name: str) -> TableSchema: ...
+
+    async def describe_statement(self, sql: str, time_zone: str) -> tuple[pa.Schema, tuple[int, ...]]:
+        """Return the result schema and `bound_indices` of a statement without executing it."""
+        ...
+
+    async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult: ...
+
+    async def insert_rows(
+        self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User
+    ) -> InsertResult:
+        """Store `rows`, which are validated and have the type `schema.to_arrow()`."""
+        ...
+
+    async def get_status(self) -> dict[str, Any]: ...
+
+    def is_ready(self) -> bool: ...

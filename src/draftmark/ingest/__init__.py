@@ -1,0 +1,1 @@
+"""Decoding, validation and routing of row batches."""

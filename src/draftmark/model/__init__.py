@@ -1,0 +1,1 @@
+"""Fitting, merging and integration of models. Arrays only, no I/O."""

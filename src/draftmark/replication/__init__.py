@@ -1,0 +1,1 @@
+"""The I/O-free state machine of a replicated shard log."""

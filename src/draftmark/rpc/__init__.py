@@ -1,0 +1,1 @@
+"""Authenticated request and response messaging between processes."""

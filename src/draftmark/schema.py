@@ -1,0 +1,55 @@
+"""Table definitions and the canonical Arrow representation of rows."""
+
+from enum import StrEnum
+from typing import Literal
+
+import msgspec
+import pyarrow as pa
+
+from draftmark.errors import DraftmarkError, ErrorCode
+
+
+class ColumnType(StrEnum):
+    TIMESTAMP = "timestamp"
+    TEXT = "text"
+    BIGINT = "bigint"
+    DOUBLE = "double precision"
+
+
+# Timestamps are UTC microseconds. DOUBLE values are finite: ingest refuses NaN and infinities.
+ARROW_TYPES = {
+    ColumnType.TIMESTAMP: pa.timestamp("us"),
+    ColumnType.TEXT: pa.dictionary(pa.int32(), pa.string()),
+    ColumnType.BIGINT: pa.int64(),
+    ColumnType.DOUBLE: pa.float64(),
+}
+
+
+class Column(msgspec.Struct, frozen=True):
+    name: str
+    type: ColumnType
+
+
+class TableSchema(msgspec.Struct, frozen=True):
+    """A table definition. Columns are only appended; rows stored before that read as NULL in the new column."""
+
+    name: str
+    columns: tuple[Column, ...]
+    table_id: str = ""  # Assigned at creation and never reused. Storage and models refer to tables by it.
+    time_column: str | None = None
+    group_columns: tuple[str, ...] = ()
+    placement: Literal["key", "arrival"] = "arrival"
+    retention_us: int | None = None
+
+    def get_column(self, name: str) -> Column:
+        for column in self.columns:
+            if column.name == name:
+                return column
+        raise DraftmarkError(ErrorCode.UNKNOWN_COLUMN, f'column "{name}" does not exist in table "{self.name}"')
+
+    def to_arrow(self) -> pa.Schema:
+        return pa.schema([(column.name, ARROW_TYPES[column.type]) for column in self.columns])
+
+    @property
+    def raw_row_bytes(self) -> int:
+        return sum(4 if column.type is ColumnType.TEXT else 8 for column in self.columns)

@@ -1,0 +1,131 @@
+"""The single-table aggregation that models and row scans both evaluate, and its result.
+
+Predicates are two-valued: the planner resolves NOT and SQL's NULL logic into `matches_null` and `is_negated`.
+Timestamps are UTC microseconds.
+"""
+
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+import pyarrow as pa
+
+MAX_GROUP_COUNT = 1_000_000
+
+
+class RangeCondition(msgspec.Struct, frozen=True, tag=True):
+    """A numeric or timestamp column lies in one of the sorted, disjoint, half-open ranges [low, high).
+
+    None is an unbounded end. Bounds are int for BIGINT and TIMESTAMP columns and float for DOUBLE columns, so
+    `x <= 5` is (None, 6) or (None, nextafter(5.0)).
+    """
+
+    column: str
+    ranges: tuple[tuple[int | float | None, int | float | None], ...]
+    matches_null: bool = False
+
+
+class TextCondition(msgspec.Struct, frozen=True, tag=True):
+    """A non-NULL text value matches if `operator` holds for any of `operands`, inverted when `is_negated`."""
+
+    column: str
+    operator: Literal["in", "<", "<=", "like", "ilike"]
+    operands: tuple[str, ...]
+    is_negated: bool = False
+    matches_null: bool = False
+
+
+class And(msgspec.Struct, frozen=True, tag=True):
+    """A conjunction; true without operands."""
+
+    operands: "tuple[Predicate, ...]" = ()
+
+
+class Or(msgspec.Struct, frozen=True, tag=True):
+    """A disjunction; false without operands."""
+
+    operands: "tuple[Predicate, ...]" = ()
+
+
+Predicate = RangeCondition | TextCondition | And | Or
+
+
+class ColumnKey(msgspec.Struct, frozen=True, tag=True):
+    """Group by the values of a column."""
+
+    column: str
+
+
+class TimeBucketKey(msgspec.Struct, frozen=True, tag=True):
+    """Group a timestamp column by the start of its calendar unit, or of its fixed-width bucket."""
+
+    column: str
+    unit: Literal["fixed", "day", "week", "month", "quarter", "year"]
+    width_us: int = 0
+    origin_us: int = 0
+    time_zone: str = "UTC"
+
+
+class TimeFieldKey(msgspec.Struct, frozen=True, tag=True):
+    """Group a timestamp column by a calendar field, as in extract(hour from ...)."""
+
+    column: str
+    field: str
+    time_zone: str = "UTC"
+
+
+class NumericBucketKey(msgspec.Struct, frozen=True, tag=True):
+    """Group a numeric column by the integer floor((value - origin) / width)."""
+
+    column: str
+    width: int | float
+    origin: int | float = 0
+
+
+BucketKey = TimeBucketKey | TimeFieldKey | NumericBucketKey
+GroupKey = ColumnKey | TimeBucketKey | TimeFieldKey | NumericBucketKey
+
+
+class Measure(msgspec.Struct, frozen=True):
+    """One aggregate over the rows that also pass `filter`. `column` is None only for COUNT(*)."""
+
+    function: Literal["count", "sum", "avg", "min", "max", "stddev", "percentile"]
+    column: str | None = None
+    filter: Predicate = And()
+    fraction: float = 0.5
+
+
+class TopGroups(msgspec.Struct, frozen=True):
+    """A hint that only the `group_count` groups with the largest estimate of one measure will be used."""
+
+    measure_index: int
+    group_count: int
+
+
+class Aggregation(msgspec.Struct, frozen=True):
+    predicate: Predicate
+    group_keys: tuple[GroupKey, ...]
+    measures: tuple[Measure, ...]
+    top_groups: TopGroups | None = None
+
+
+@dataclass(frozen=True)
+class Interval:
+    """One measure of every group. COUNT is int64, as is a model's SUM of BIGINT if it fits; NULL is SQL's NULL."""
+
+    estimate: pa.Array
+    low: pa.Array
+    high: pa.Array
+
+
+@dataclass(frozen=True)
+class GroupEstimates:
+    """The unordered groups of an Aggregation; exactly one group if it has no group keys.
+
+    A ColumnKey array has the column's type (plain string for TEXT). A bucket key array is int64: the bucket's start
+    in microseconds, the field's value or the bucket's index.
+    """
+
+    keys: tuple[pa.Array, ...]
+    measures: tuple[Interval, ...]
+    group_count: int

@@ -1,0 +1,1 @@
+"""On-disk formats: the write-ahead log, row segments and model files."""
