@@ -28,6 +28,7 @@ ARROW_TYPES = {
 class Column(msgspec.Struct, frozen=True):
     name: str
     type: ColumnType
+    has_time_zone: bool = False  # Declared TIMESTAMPTZ. Only SQL semantics differ: both kinds are stored as UTC.
 
 
 class TableSchema(msgspec.Struct, frozen=True):

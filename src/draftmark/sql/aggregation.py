@@ -57,29 +57,42 @@ class ColumnKey(msgspec.Struct, frozen=True, tag=True):
 
 
 class TimeBucketKey(msgspec.Struct, frozen=True, tag=True):
-    """Group a timestamp column by the start of its calendar unit, or of its fixed-width bucket."""
+    """Group a timestamp column by the start of its calendar unit, or of its fixed-width bucket.
+
+    The stored value is read as a wall clock of `source_time_zone`, converted to the wall clock of `time_zone`, moved
+    by `shift_us` and truncated. The label is that wall-clock start if `is_local_label`, and otherwise its instant.
+    """
 
     column: str
     unit: Literal["fixed", "day", "week", "month", "quarter", "year"]
     width_us: int = 0
     origin_us: int = 0
     time_zone: str = "UTC"
+    source_time_zone: str = "UTC"
+    shift_us: int = 0
+    is_local_label: bool = False
 
 
 class TimeFieldKey(msgspec.Struct, frozen=True, tag=True):
-    """Group a timestamp column by a calendar field, as in extract(hour from ...)."""
+    """Group a timestamp column by a calendar field, as in extract(hour from ...), on TimeBucketKey's wall clock."""
 
     column: str
     field: str
     time_zone: str = "UTC"
+    source_time_zone: str = "UTC"
+    shift_us: int = 0
 
 
 class NumericBucketKey(msgspec.Struct, frozen=True, tag=True):
-    """Group a numeric column by the integer floor((value - origin) / width)."""
+    """Group a numeric column by the integer floor((value - origin) / width), where width > 0.
+
+    With `is_truncated` the quotient is rounded toward zero instead, as in integer division.
+    """
 
     column: str
     width: int | float
     origin: int | float = 0
+    is_truncated: bool = False
 
 
 BucketKey = TimeBucketKey | TimeFieldKey | NumericBucketKey
@@ -96,7 +109,11 @@ class Measure(msgspec.Struct, frozen=True):
 
 
 class TopGroups(msgspec.Struct, frozen=True):
-    """A hint that only the `group_count` groups with the largest estimate of one measure will be used."""
+    """A hint that only the `group_count` groups with the largest estimate of one measure will be used.
+
+    A source that prunes must also keep the groups that tie with the last of them and those whose estimate is NULL
+    (DESC sorts NULL first), and must keep every group unless the last estimate is positive.
+    """
 
     measure_index: int
     group_count: int

@@ -1,0 +1,85 @@
+"""Evaluation of predicates on Arrow values and rows."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from draftmark.sql.aggregation import And, Or, Predicate, RangeCondition, TextCondition
+
+_MAX_COMPARED_RANGES = 6  # Beyond this, one binary search is faster than a pass per range.
+
+
+def collect_columns(predicate: Predicate) -> set[str]:
+    if isinstance(predicate, And | Or):
+        return {column for operand in predicate.operands for column in collect_columns(operand)}
+    return {predicate.column}
+
+
+def convert_to_numpy(values: pa.Array) -> np.ndarray:
+    """View numbers or timestamps as int64 or float64, without a copy. The entries of NULLs are arbitrary."""
+    dtype = np.dtype(np.float64 if pa.types.is_floating(values.type) else f"int{values.type.bit_width}")
+    if len(values) == 0:
+        return np.empty(0, dtype)
+    return np.frombuffer(values.buffers()[1], dtype, len(values), values.offset * dtype.itemsize)
+
+
+def get_null_mask(values: pa.Array) -> np.ndarray:
+    if values.null_count == 0:
+        return np.zeros(len(values), dtype=np.bool_)
+    return values.is_null().to_numpy(zero_copy_only=False)
+
+
+def _match_ranges(condition: RangeCondition, numbers: np.ndarray) -> np.ndarray:
+    if len(condition.ranges) > _MAX_COMPARED_RANGES:
+        edges = np.array([edge for edges in condition.ranges for edge in edges if edge is not None], numbers.dtype)
+        return (np.searchsorted(edges, numbers, side="right") & 1) == (condition.ranges[0][0] is not None)
+    is_match = np.zeros(len(numbers), dtype=np.bool_)
+    for low, high in condition.ranges:
+        is_inside = np.ones(len(numbers), dtype=np.bool_) if low is None else numbers >= low
+        if high is not None:
+            is_inside &= numbers < high
+        is_match |= is_inside
+    return is_match
+
+
+def _match_strings(condition: TextCondition, strings: pa.Array) -> np.ndarray:
+    operator, operands = condition.operator, condition.operands
+    if operator == "in" and len(operands) != 1:
+        results = [pc.is_in(strings, pa.array(operands, strings.type))]
+    elif operator in ("like", "ilike"):
+        results = [pc.match_like(strings, pattern, ignore_case=operator == "ilike") for pattern in operands]
+    else:
+        function = {"in": "equal", "<": "less", "<=": "less_equal"}[operator]
+        results = [pc.call_function(function, [strings, pa.scalar(operand, strings.type)]) for operand in operands]
+    is_match = np.zeros(len(strings), dtype=np.bool_)
+    for result in results:
+        is_match |= (result.fill_null(False) if result.null_count else result).to_numpy(zero_copy_only=False)
+    return ~is_match if condition.is_negated else is_match
+
+
+def match_values(condition: RangeCondition | TextCondition, values: pa.Array) -> np.ndarray:
+    """Return whether each value, NULL or not, satisfies `condition`."""
+    if values.null_count == len(values):
+        return np.full(len(values), condition.matches_null)
+    if pa.types.is_dictionary(values.type):
+        is_match = match_values(condition, values.dictionary).take(convert_to_numpy(values.indices), mode="clip")
+    elif isinstance(condition, RangeCondition):
+        is_match = _match_ranges(condition, convert_to_numpy(values))
+    else:
+        is_match = _match_strings(condition, values)
+    if values.null_count:
+        is_null = get_null_mask(values)
+        return is_match | is_null if condition.matches_null else is_match & ~is_null
+    return is_match
+
+
+def match_rows(predicate: Predicate, rows: pa.Table) -> np.ndarray:
+    """Return whether each row satisfies `predicate`."""
+    if isinstance(predicate, And | Or):
+        combine = np.logical_and if isinstance(predicate, And) else np.logical_or
+        is_match = np.full(rows.num_rows, isinstance(predicate, And))
+        for operand in predicate.operands:
+            combine(is_match, match_rows(operand, rows), out=is_match)
+        return is_match
+    matches = [match_values(predicate, chunk) for chunk in rows.column(predicate.column).chunks]
+    return matches[0] if len(matches) == 1 else np.concatenate([np.empty(0, dtype=np.bool_), *matches])

@@ -1,0 +1,62 @@
+"""Parsed statements."""
+
+from typing import Literal
+
+import msgspec
+
+from draftmark.schema import Column, TableSchema
+from draftmark.sql.syntax import Query
+
+
+class Select(msgspec.Struct, frozen=True):
+    """A query. `table_name` is the one table that it reads, or None if it has no FROM clause."""
+
+    table_name: str | None
+    query: Query
+
+
+class Explain(msgspec.Struct, frozen=True):
+    select: Select
+
+
+class CreateTable(msgspec.Struct, frozen=True):
+    schema: TableSchema
+    if_not_exists: bool = False
+
+
+class DropTable(msgspec.Struct, frozen=True):
+    table_name: str
+    if_exists: bool = False
+
+
+class AddColumn(msgspec.Struct, frozen=True):
+    table_name: str
+    column: Column
+    if_not_exists: bool = False
+
+
+class OptimizeTable(msgspec.Struct, frozen=True):
+    table_name: str
+
+
+class CreateUser(msgspec.Struct, frozen=True):
+    user_name: str
+    password: str
+    role: Literal["reader", "writer", "admin"] = "reader"
+
+
+class AlterUser(msgspec.Struct, frozen=True):
+    """Changes the fields that are not None."""
+
+    user_name: str
+    password: str | None = None
+    role: Literal["reader", "writer", "admin"] | None = None
+    answer_columns: bool | None = None
+
+
+class DropUser(msgspec.Struct, frozen=True):
+    user_name: str
+    if_exists: bool = False
+
+
+Statement = Select | Explain | CreateTable | DropTable | AddColumn | OptimizeTable | CreateUser | AlterUser | DropUser

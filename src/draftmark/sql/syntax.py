@@ -1,0 +1,84 @@
+"""The untyped syntax tree of a query. It holds only constructs that the planner knows."""
+
+from fractions import Fraction
+
+import msgspec
+
+
+class Name(msgspec.Struct, frozen=True):
+    name: str
+    qualifier: str = ""
+
+
+class Star(msgspec.Struct, frozen=True):
+    qualifier: str = ""
+
+
+class Literal(msgspec.Struct, frozen=True):
+    """A number with a decimal point or an exponent is a Fraction."""
+
+    value: bool | int | Fraction | str | None
+
+
+class Operation(msgspec.Struct, frozen=True):
+    """An operator or scalar function. The type of a cast and the field of an extract are literal arguments."""
+
+    name: str
+    arguments: "tuple[Node, ...]"
+
+
+class AggregateCall(msgspec.Struct, frozen=True):
+    """`argument` is None for COUNT(*). `fraction` belongs to percentile_cont."""
+
+    name: str
+    argument: "Node | None"
+    filter: "Node | None" = None
+    is_distinct: bool = False
+    fraction: "Node | None" = None
+
+
+class InQuery(msgspec.Struct, frozen=True):
+    operand: "Node"
+    query: "Query"
+
+
+Node = Name | Star | Literal | Operation | AggregateCall | InQuery
+
+
+class SelectItem(msgspec.Struct, frozen=True):
+    """`name` is the alias, or PostgreSQL's default name for the expression."""
+
+    node: Node
+    name: str
+
+
+class OrderItem(msgspec.Struct, frozen=True):
+    node: Node
+    is_descending: bool
+    is_nulls_first: bool
+
+
+class Source(msgspec.Struct, frozen=True):
+    """An item of the FROM clause: the table if `query` is None, and otherwise a subquery or an inlined CTE."""
+
+    alias: str
+    query: "Query | None" = None
+
+
+class Join(msgspec.Struct, frozen=True):
+    source: Source
+    condition: Node
+    is_left: bool
+
+
+class Query(msgspec.Struct, frozen=True):
+    items: tuple[SelectItem, ...]
+    source: Source | None
+    joins: tuple[Join, ...]
+    where: Node | None
+    group_by: tuple[Node, ...]
+    having: Node | None
+    order_by: tuple[OrderItem, ...]
+    limit: Node | None
+    offset: Node | None
+    is_distinct: bool

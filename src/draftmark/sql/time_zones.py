@@ -1,0 +1,93 @@
+"""Conversion of microsecond timestamps between UTC and the wall clock of a time zone."""
+
+import re
+from bisect import bisect_left
+from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from functools import cache, lru_cache
+from zoneinfo import ZoneInfo, available_timezones
+
+import numpy as np
+
+from draftmark.errors import DraftmarkError, ErrorCode
+
+SECOND_US = 1_000_000
+MINUTE_US = 60 * SECOND_US
+HOUR_US = 60 * MINUTE_US
+DAY_US = 24 * HOUR_US
+
+_UTC_NAMES = frozenset({"utc", "etc/utc", "gmt", "etc/gmt", "z", "zulu"})
+_POSIX_OFFSET = re.compile(r"(?:utc|gmt|<[^>]*>)?([+-]?)(1[0-5]|0?\d)(?::([0-5]\d))?")
+# zoneinfo does not expose transitions, so they are found by probing the offset, in cached blocks of about a year.
+_PROBE_INTERVAL_S = 4 * 86_400
+_BLOCK_S = 92 * _PROBE_INTERVAL_S
+_FIRST_BLOCK, _LAST_BLOCK = -170, 7968  # From before the first transition of any zone to the year 9999.
+
+
+@cache
+def _get_names_by_lowercase() -> dict[str, str]:
+    return {name.lower(): name for name in available_timezones() if name != "localtime"}
+
+
+def normalize_time_zone(name: str) -> str:
+    """Return the canonical spelling of an IANA name or a POSIX offset, which is positive west of Greenwich."""
+    lowercase_name = name.strip().lower()
+    if lowercase_name in _UTC_NAMES:
+        return "UTC"
+    if _POSIX_OFFSET.fullmatch(lowercase_name):
+        return lowercase_name
+    if lowercase_name not in _get_names_by_lowercase():
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f'time zone "{name}" is not recognized')
+    return _get_names_by_lowercase()[lowercase_name]
+
+
+def _load_time_zone(name: str) -> tzinfo:
+    if match := _POSIX_OFFSET.fullmatch(name):
+        offset = timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
+        return timezone(offset if match[1] == "-" else -offset)
+    return UTC if name == "UTC" else ZoneInfo(name)
+
+
+@lru_cache(maxsize=32_768)
+def _find_block_transitions(time_zone: str, block_index: int) -> tuple[tuple[int, int], ...]:
+    """Return (instant, offset) in seconds for the start of one block and for each transition within it."""
+    zone = _load_time_zone(time_zone)
+
+    def get_offset(instant_s: int) -> int:
+        return int((datetime.fromtimestamp(instant_s, zone).utcoffset() or timedelta()).total_seconds())
+
+    block_start = block_index * _BLOCK_S
+    transitions = [(block_start, get_offset(block_start))]
+    for start in range(block_start, block_start + _BLOCK_S, _PROBE_INTERVAL_S):
+        offset = get_offset(start + _PROBE_INTERVAL_S)
+        if offset != transitions[-1][1]:
+            instants = range(start, start + _PROBE_INTERVAL_S)
+            index = bisect_left(instants, True, key=lambda instant: get_offset(instant) != transitions[-1][1])
+            transitions.append((start + index, offset))
+    return tuple(transitions)
+
+
+def find_offset_periods(time_zone: str, low: int, high: int, is_from_local: bool) -> tuple[np.ndarray, np.ndarray]:
+    """Return (starts, offsets), valid for [low, high]: from starts[i] on, a value is converted by adding offsets[i].
+
+    As in PostgreSQL, a repeated wall-clock time takes the offset after the transition, and a skipped one the offset
+    before it.
+    """
+    first_block, last_block = (
+        min(max(bound // SECOND_US // _BLOCK_S, _FIRST_BLOCK), _LAST_BLOCK)
+        for bound in (low - 2 * DAY_US, high + 2 * DAY_US)
+    )
+    blocks = range(first_block, last_block + 1)
+    transitions = [transition for block in blocks for transition in _find_block_transitions(time_zone, block)]
+    starts, offsets = np.array(transitions, dtype=np.int64).T * SECOND_US
+    if is_from_local:
+        starts, offsets = np.maximum.accumulate(starts + offsets), -offsets
+    starts[0] = np.iinfo(np.int64).min
+    return starts, offsets
+
+
+def convert_time_zone(values: np.ndarray, time_zone: str, is_from_local: bool = False) -> np.ndarray:
+    """Convert instants to the wall clock of `time_zone`, or back if `is_from_local`."""
+    if time_zone == "UTC" or len(values) == 0:
+        return values
+    starts, offsets = find_offset_periods(time_zone, int(values.min()), int(values.max()), is_from_local)
+    return values + offsets[np.searchsorted(starts, values, side="right") - 1]
