@@ -1,0 +1,207 @@
+"""CSV and its relatives: finds the header and the delimiter, and yields unconverted columns."""
+
+import codecs
+import csv
+import io
+from collections import Counter
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+
+from draftmark.ingest.decoding.columns import normalize_name
+from draftmark.ingest.decoding.limits import MAX_INPUT_COLUMNS, make_input_error, quote_value
+from draftmark.ingest.decoding.notation import Notation, describe_option
+from draftmark.schema import TableSchema
+
+BLOCK_BYTES = 8 << 20
+_SAMPLE_BYTES = 256 << 10
+_SAMPLE_LINE_COUNT = 50
+_DELIMITERS = ",;\t|"
+
+StreamOpener = Callable[[], pa.NativeFile]
+NumberedRows = tuple[pa.Table, np.ndarray]
+
+
+@dataclass(frozen=True)
+class _Header:
+    names: list[str]
+    delimiter: str
+    end_offset: int
+    is_padded: bool  # Spaces surround the delimiters, so they are not part of the values.
+
+
+def read_delimited(open_stream: StreamOpener, schema: TableSchema | None, notation: Notation) -> Iterator[NumberedRows]:
+    """Yield blocks of binary columns, each with its row numbers. Row 1 is the first row below the header."""
+    with open_stream() as stream:
+        sample = stream.read(_SAMPLE_BYTES)
+    header = _find_header(sample, schema)
+    notation.is_decimal_point_assumed = header.delimiter != ";"
+    row_count = 0
+    is_quoting_checked = False
+    for block in _read_blocks(open_stream, header, notation, has_rows=len(sample) > header.end_offset):
+        if not is_quoting_checked and any(_has_line_break(values) for values in block.columns):
+            _check_quoting(open_stream, header)
+            is_quoting_checked = True
+        row_numbers = np.arange(row_count + 1, row_count + block.num_rows + 1)
+        row_count += block.num_rows
+        block = _select_named_columns(block, header, row_numbers)
+        yield _handle_empty_rows(block, row_numbers, schema, notation)
+
+
+def _split_line(line: str, delimiter: str) -> list[str]:
+    try:
+        return next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
+    except csv.Error:
+        return []
+
+
+def _find_header(sample: bytes, schema: TableSchema | None) -> _Header:
+    if sample.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) or b"\0" in sample[:4]:
+        raise make_input_error("the input is not UTF-8 text; save it as UTF-8, or pass --encoding to draftmark load")
+    raw_lines = sample.splitlines(keepends=True)[:_SAMPLE_LINE_COUNT]
+    lines = [line.decode("utf-8-sig", "replace").rstrip("\r\n") for line in raw_lines]
+    if not any(line.strip() for line in lines):
+        raise make_input_error("the CSV input is empty; expected a header row")
+    tables = {delimiter: [_split_line(line, delimiter) for line in lines] for delimiter in _DELIMITERS}
+    scores = {delimiter: _score_lines(rows, schema) for delimiter, rows in tables.items()}
+    delimiter = max(scores, key=lambda candidate: max(scores[candidate]))
+    if max(scores[delimiter]) == 0 and schema is not None:
+        first_line = next(line for line in lines if line.strip())
+        raise make_input_error(
+            f'no header row names a column of table "{schema.name}" '
+            f"({', '.join(column.name for column in schema.columns)}); the first line is {quote_value(first_line)}"
+        )
+    index = scores[delimiter].index(max(scores[delimiter]))
+    names = [name.strip() for name in tables[delimiter][index]]
+    if len(names) > MAX_INPUT_COLUMNS:
+        raise make_input_error(f"the header has more than {MAX_INPUT_COLUMNS} columns")
+    for line_index, fields in enumerate(tables[delimiter][:index]):
+        if _count_filled(fields) >= _count_filled(names) and not lines[line_index].startswith(("#", "sep=")):
+            raise make_input_error(
+                f"line {line_index + 1}, {quote_value(lines[line_index])}, may be data but is above the header "
+                f"on line {index + 1}; remove it or move it below the header"
+            )
+    is_padded = any(padded in lines[index] for padded in (f"{delimiter} ", f" {delimiter}"))
+    return _Header(names, delimiter, sum(map(len, raw_lines[: index + 1])), is_padded)
+
+
+def _count_filled(fields: list[str]) -> int:
+    return sum(1 for field in fields if field.strip())
+
+
+def _score_lines(rows: list[list[str]], schema: TableSchema | None) -> list[float]:
+    """Rate each line as the header. The first line with the highest score is chosen."""
+    if schema is not None:
+        expected_names = {normalize_name(column.name) for column in schema.columns}
+        return [len(expected_names.intersection(map(normalize_name, fields[:MAX_INPUT_COLUMNS]))) for fields in rows]
+    # Without a table, the header is the first line of the usual width in which most fields are filled.
+    widths = Counter(len(fields) for fields in rows if _count_filled(fields))
+    if not widths:
+        return [0] * len(rows)
+    width = max(widths, key=lambda candidate: (widths[candidate] * min(candidate, 3), candidate))
+    score = (width > 1) + widths[width] / len(rows) + width * 1e-6
+    used_width = max(_count_filled(fields) for fields in rows if len(fields) == width)
+    return [score if len(fields) == width and 2 * _count_filled(fields) > used_width else 0 for fields in rows]
+
+
+def _read_blocks(open_stream: StreamOpener, header: _Header, notation: Notation, has_rows: bool) -> Iterator[pa.Table]:
+    positions = [str(index) for index in range(len(header.names))]
+    empty_block = pa.schema([(position, pa.binary()) for position in positions]).empty_table()
+    if not has_rows:
+        yield empty_block
+        return
+    invalid_rows = []
+
+    def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
+        if not row.text.strip(header.delimiter + " \t\x1a"):
+            return "skip"
+        invalid_rows.append(row)
+        return "error"
+
+    with open_stream() as stream:
+        stream.read(header.end_offset)
+        try:
+            reader = pyarrow.csv.open_csv(
+                stream,
+                pyarrow.csv.ReadOptions(use_threads=False, block_size=BLOCK_BYTES, column_names=positions),
+                pyarrow.csv.ParseOptions(
+                    delimiter=header.delimiter,
+                    newlines_in_values=True,
+                    ignore_empty_lines=len(positions) > 1,
+                    invalid_row_handler=handle_invalid_row,
+                ),
+                pyarrow.csv.ConvertOptions(
+                    column_types=empty_block.schema, null_values=["", notation.null or ""], strings_can_be_null=True
+                ),
+            )
+            for batch in reader:
+                yield pa.Table.from_batches([batch])
+        except pa.ArrowInvalid as error:
+            if invalid_rows:
+                row = invalid_rows[0]
+                raise make_input_error(
+                    f"row {row.number} has {row.actual_columns} fields but the header has {row.expected_columns}: "
+                    f"{quote_value(row.text)}"
+                ) from None
+            if "Empty CSV file" not in str(error):
+                raise
+            yield empty_block
+
+
+def _has_line_break(values: pa.ChunkedArray) -> bool:
+    buffers = (chunk.buffers()[2] for chunk in values.chunks)
+    contents = (buffer.to_pybytes() for buffer in buffers if buffer is not None)
+    return any(b"\n" in content or b"\r" in content for content in contents)
+
+
+def _check_quoting(open_stream: StreamOpener, header: _Header) -> None:
+    """Refuse an unclosed quote, which Arrow's parser accepts by merging the following rows into one value."""
+    with open_stream() as stream:
+        stream.read(header.end_offset)
+        lines = io.TextIOWrapper(stream, encoding="latin-1", newline="")
+        row_count = 0
+        try:
+            for fields in csv.reader(lines, delimiter=header.delimiter, strict=True):
+                row_count += bool(fields)
+        except csv.Error as error:
+            raise make_input_error(
+                f"row {row_count + 1} has an unbalanced quote or an oversized field: {error}"
+            ) from None
+
+
+def _select_named_columns(block: pa.Table, header: _Header, row_numbers: np.ndarray) -> pa.Table:
+    """Drop the empty, unnamed columns that a trailing delimiter leaves, and remove padding."""
+    columns = []
+    for position, (name, values) in enumerate(zip(header.names, block.columns, strict=True), 1):
+        if header.is_padded:
+            values = pc.replace_substring_regex(values, r'^ +"(.*)" *$|^ +| +$', r"\1")
+            values = pc.if_else(pc.equal(pc.binary_length(values), 0), None, values)
+        if name:
+            columns.append(values)
+        elif values.null_count < len(values):
+            row_number = row_numbers[pc.index(values.is_valid(), True).as_py()]
+            raise make_input_error(
+                f"row {row_number} has a value in column {position}, which has no name in the header"
+            )
+    return pa.Table.from_arrays(columns, names=[name for name in header.names if name])
+
+
+def _handle_empty_rows(
+    block: pa.Table, row_numbers: np.ndarray, schema: TableSchema | None, notation: Notation
+) -> NumberedRows:
+    """A row without values is a spreadsheet's blank row if the table needs a time; otherwise it may be all NULL."""
+    if not all(values.null_count for values in block.columns):
+        return block, row_numbers
+    is_filled = np.logical_or.reduce([values.is_valid().to_numpy() for values in block.columns])
+    if schema is None or schema.time_column is not None or notation.empty_rows == "skip":
+        return block.filter(is_filled), row_numbers[is_filled]
+    if notation.empty_rows is None and not is_filled.all():
+        raise make_input_error(
+            f"row {row_numbers[is_filled.argmin()]} has no values, so it may be a blank row or a row of NULLs; "
+            f"{describe_option('empty-rows', 'skip|keep')}"
+        )
+    return block, row_numbers

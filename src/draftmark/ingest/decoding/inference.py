@@ -1,0 +1,114 @@
+"""Inference of a table definition from every row of some files."""
+
+import re
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from draftmark.ingest.decoding.columns import decode_utf8, is_string_type, normalize_name
+from draftmark.ingest.decoding.limits import InvalidValueError, make_input_error, quote_value
+from draftmark.ingest.decoding.numbers import NUMBER_PATTERNS, trim_values
+from draftmark.ingest.decoding.timestamps import match_timestamp
+from draftmark.schema import Column, ColumnType, TableSchema
+
+_SAMPLE_SIZE = 200
+_MAX_COUNTED_VALUES = 100_000
+_MIN_GROUP_CARDINALITY = 32
+_NUMBER_PATTERN = "|".join(NUMBER_PATTERNS.values())
+_AMOUNT_PATTERN = r"^[-(]?[$€£¥]? ?-?[\d.,]*\d ?[$€£¥%)]?$"
+_MISSING_PATTERN = r"(?i)^(#?n/?a|null|none|[-+]?nan|[-+]?inf|[-+]?infinity|\\N|-)$"
+# Leading zeros or more digits than BIGINT holds mark an identifier, such as a postal code.
+_IDENTIFIER_PATTERN = r"^(0\d+|\d{20,})$"
+
+
+@dataclass
+class _ColumnEvidence:
+    """Value counts by apparent type. The majority decides, so that one bad value is refused and not made TEXT."""
+
+    counts: dict[ColumnType, int] = field(default_factory=lambda: dict.fromkeys(ColumnType, 0))
+    has_nulls: bool = False
+    has_identifiers: bool = False
+    distinct_values: set[object] = field(default_factory=set)
+
+    def add_values(self, name: str, values: pa.Array, is_typed: bool) -> None:
+        self.has_nulls |= values.null_count > 0
+        values = values.drop_null()
+        if pa.types.is_dictionary(values.type):
+            values = values.dictionary_decode()
+        if len(values) == 0:
+            return
+        if is_string_type(values.type) and len(self.distinct_values) < _MAX_COUNTED_VALUES:
+            self.distinct_values.update(values.slice(0, _MAX_COUNTED_VALUES).to_pylist())
+        if is_string_type(values.type):
+            try:
+                self._add_strings(trim_values(decode_utf8(values)).drop_null(), is_typed)
+            except InvalidValueError:
+                self.counts[ColumnType.TEXT] += len(values)  # Validation refuses it and names the row.
+        elif pa.types.is_boolean(values.type):
+            self.counts[ColumnType.TEXT] += len(values)
+        elif pa.types.is_integer(values.type):
+            self.counts[ColumnType.BIGINT] += len(values)
+        elif pa.types.is_floating(values.type) or pa.types.is_decimal(values.type):
+            self.counts[ColumnType.DOUBLE] += len(values)
+        elif pa.types.is_timestamp(values.type) or pa.types.is_date(values.type):
+            self.counts[ColumnType.TIMESTAMP] += len(values)
+        else:
+            raise make_input_error(f'column "{name}" has the unsupported type {values.type}')
+
+    def _add_strings(self, values: pa.Array, is_typed: bool) -> None:
+        values = values.filter(pc.invert(pc.match_substring_regex(values, _MISSING_PATTERN)))
+        if not is_typed:
+            self.has_identifiers |= pc.match_substring_regex(values, _IDENTIFIER_PATTERN).true_count > 0
+            is_number = pc.match_substring_regex(values, f"{_NUMBER_PATTERN}|{_AMOUNT_PATTERN}")
+            is_number = pc.and_not(is_number, pc.match_substring_regex(values, r"^\d+\.\d{1,2}\.\d"))
+            fraction_count = pc.match_substring_regex(values.filter(is_number), "[.,eE]").true_count
+            self.counts[ColumnType.DOUBLE] += fraction_count
+            self.counts[ColumnType.BIGINT] += is_number.true_count - fraction_count
+            values = values.filter(pc.invert(is_number))
+        sample = values[:: max(1, len(values) // _SAMPLE_SIZE)].to_pylist()
+        match_count = sum(1 for text in sample if not text.isdigit() and match_timestamp(text))
+        timestamp_count = len(values) * match_count // max(len(sample), 1)
+        self.counts[ColumnType.TIMESTAMP] += timestamp_count
+        self.counts[ColumnType.TEXT] += len(values) - timestamp_count
+
+    def choose_type(self) -> ColumnType:
+        number_count = self.counts[ColumnType.BIGINT] + self.counts[ColumnType.DOUBLE]
+        if self.counts[ColumnType.TIMESTAMP] > max(number_count, self.counts[ColumnType.TEXT]):
+            return ColumnType.TIMESTAMP
+        if number_count <= self.counts[ColumnType.TEXT] or self.has_identifiers:
+            return ColumnType.TEXT
+        return ColumnType.DOUBLE if self.counts[ColumnType.DOUBLE] else ColumnType.BIGINT
+
+
+def infer_schema(table_name: str, blocks: Iterable[tuple[pa.Table, bool]]) -> TableSchema:
+    """Infer a table from (unconverted rows, whether their format has number types) pairs.
+
+    The first timestamp column without NULLs is the time column. The two text columns with the most distinct values
+    are the group columns, provided that their values repeat.
+    """
+    evidence: dict[str, _ColumnEvidence] = {}
+    row_count = 0
+    for rows, is_typed in blocks:
+        row_count += rows.num_rows
+        for input_name, values in zip(rows.column_names, rows.columns, strict=True):
+            if match_timestamp(input_name) or re.fullmatch(r"[-+]?\d*[.,]\d+|\W*|(?!(19|20)\d\d$)-?\d+", input_name):
+                raise make_input_error(f"{quote_value(input_name)} is not a column name; the file needs a header row")
+            name = normalize_name(input_name)
+            evidence.setdefault(name, _ColumnEvidence()).add_values(name, values.combine_chunks(), is_typed)
+    if not evidence or (row_count == 0):
+        raise make_input_error("the input has no rows from which to infer a table")
+    columns = tuple(Column(name, item.choose_type()) for name, item in evidence.items())
+    time_names = [
+        item.name for item in columns if item.type is ColumnType.TIMESTAMP and not evidence[item.name].has_nulls
+    ]
+    cardinalities = {
+        item.name: len(evidence[item.name].distinct_values) for item in columns if item.type is ColumnType.TEXT
+    }
+    max_cardinality = min(row_count // 2, _MAX_COUNTED_VALUES - 1)
+    group_names = [name for name, count in cardinalities.items() if _MIN_GROUP_CARDINALITY <= count <= max_cardinality]
+    group_names.sort(key=lambda name: -cardinalities[name])
+    return TableSchema(
+        table_name, columns, time_column=next(iter(time_names), None), group_columns=tuple(group_names[:2])
+    )

@@ -1,0 +1,41 @@
+"""Limits on one batch, and the errors that name a bad value."""
+
+from draftmark.errors import DraftmarkError, ErrorCode
+
+MAX_BODY_BYTES = 512 << 20
+MAX_DECODED_BYTES = 512 << 20
+MAX_BATCH_ROWS = 10_000_000
+MAX_TEXT_BYTES = 65_535
+MAX_INPUT_COLUMNS = 2_000
+
+
+class InvalidValueError(Exception):
+    """The value at `index` of an array cannot be stored. The caller adds the row number and the column name."""
+
+    def __init__(self, index: int, cause: str, is_ambiguous: bool = False) -> None:
+        super().__init__(cause)
+        self.index = index
+        self.cause = cause
+        self.is_ambiguous = is_ambiguous
+
+
+class AmbiguousInputError(DraftmarkError):
+    """A value has two readings. A later part of the same file may still determine the notation."""
+
+
+def make_input_error(message: str) -> DraftmarkError:
+    return DraftmarkError(ErrorCode.INVALID_ROW, message)
+
+
+def quote_value(value: object) -> str:
+    text = repr(value)
+    return text if len(text) <= 80 else text[:77] + "..."
+
+
+def check_decoded_size(size_bytes: int, row_count: int = 0) -> None:
+    if row_count > MAX_BATCH_ROWS:
+        raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"the batch exceeds {MAX_BATCH_ROWS:,} rows; split it")
+    if size_bytes > MAX_DECODED_BYTES:
+        raise DraftmarkError(
+            ErrorCode.LIMIT_EXCEEDED, f"the decoded batch exceeds {MAX_DECODED_BYTES >> 20} MiB; split it"
+        )

@@ -1,0 +1,44 @@
+"""Conversion of consecutive blocks of one input under a single notation."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+import pyarrow as pa
+
+from draftmark.ingest.decoding.columns import convert_table
+from draftmark.ingest.decoding.delimited import NumberedRows
+from draftmark.ingest.decoding.limits import AmbiguousInputError
+from draftmark.ingest.decoding.notation import Notation
+from draftmark.schema import TableSchema
+
+Result = TypeVar("Result")
+
+
+def convert_blocks(
+    schema: TableSchema,
+    read_blocks: Callable[[], Iterator[NumberedRows]],
+    notation: Notation,
+    consume: Callable[[Iterator[pa.Table]], Result],
+) -> Result:
+    """Return `consume(converted blocks)`, calling it again if a later block resolves an ambiguity in an earlier one.
+
+    A file sorted by time can spell dates as 01/02/2027 for many blocks before the first 13/02/2027.
+    """
+    while True:
+        blocks = read_blocks()
+        try:
+            return consume(convert_table(schema, rows, notation, row_numbers) for rows, row_numbers in blocks)
+        except AmbiguousInputError:
+            if not _extend_notation(schema, blocks, notation):
+                raise
+
+
+def _extend_notation(schema: TableSchema, blocks: Iterator[NumberedRows], notation: Notation) -> bool:
+    known = (notation.decimal, notation.date_order)
+    for rows, row_numbers in blocks:
+        with contextlib.suppress(AmbiguousInputError):
+            convert_table(schema, rows, notation, row_numbers)
+        if known != (notation.decimal, notation.date_order):
+            return True
+    return False
