@@ -1,1 +1,1 @@
-"""The I/O-free state machine of a replicated shard log."""
+"""The replicated log of a shard. Everything but `client` and `override` is free of I/O, clocks and randomness."""

@@ -1,0 +1,138 @@
+"""A node's data directory: its lock, its identity cookie, and the layout and marker of each replica."""
+
+import asyncio
+import fcntl
+import shutil
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+
+from draftmark.coordinator.base import Coordinator
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.storage.files import create_directory, sync_directory, write_file_atomically
+
+FORMAT_VERSION = 1
+CLUSTER_ID_KEY = "cluster_id"
+
+
+class Identity(msgspec.Struct, frozen=True):
+    format_version: int
+    cluster_id: str
+    node_id: str
+
+
+class ReplicaMarker(msgspec.Struct, frozen=True):
+    generation: int
+    is_intact: bool
+
+
+class ReplicaDirectory:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.store_path = path / "store"
+        self.staging_path = path / "staging"
+        self._marker_path = path / "replica.json"
+
+    def read_marker(self) -> ReplicaMarker | None:
+        try:
+            return msgspec.json.decode(self._marker_path.read_bytes(), type=ReplicaMarker)
+        except (FileNotFoundError, ValueError):
+            return None
+
+    def write_marker(self, marker: ReplicaMarker) -> None:
+        create_directory(self.path)
+        write_file_atomically(self._marker_path, msgspec.json.encode(marker))
+
+    def mark_damaged(self) -> None:
+        marker = self.read_marker()
+        if marker is not None and marker.is_intact:
+            self.write_marker(ReplicaMarker(marker.generation, is_intact=False))
+
+    def discard_store(self) -> None:
+        """Move a corrupt store aside, replacing any earlier one."""
+        self.mark_damaged()
+        quarantine_path = self.path / "corrupt"
+        shutil.rmtree(quarantine_path, ignore_errors=True)
+        self.store_path.rename(quarantine_path)
+        sync_directory(self.path)
+
+    def delete_staging(self) -> None:
+        shutil.rmtree(self.staging_path, ignore_errors=True)
+
+    def delete(self) -> None:
+        """Rename first, so that a crash cannot leave half of a replica."""
+        if not self.path.exists():
+            return
+        deleted_path = self.path.with_suffix(".deleted")
+        shutil.rmtree(deleted_path, ignore_errors=True)
+        self.path.rename(deleted_path)
+        sync_directory(self.path.parent)
+        shutil.rmtree(deleted_path)
+
+
+class DataDirectory:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.wal_path = path / "wal"
+        self._shards_path = path / "shards"
+
+    @contextmanager
+    def hold_lock(self) -> Iterator[None]:
+        create_directory(self.path)
+        with (self.path / "lock").open("w") as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise DraftmarkError(
+                    ErrorCode.ALREADY_EXISTS, f"data_directory {self.path} is in use by another process"
+                ) from None
+            yield
+
+    def check_identity(self, cluster_id: str, node_id: str) -> None:
+        """Refuse a directory of another node, cluster or format version. Write the cookie if it is absent."""
+        expected = Identity(FORMAT_VERSION, cluster_id, node_id)
+        path = self.path / "identity.json"
+        try:
+            actual = msgspec.json.decode(path.read_bytes(), type=Identity)
+        except (FileNotFoundError, ValueError):
+            self.mark_replicas_damaged()
+            write_file_atomically(path, msgspec.json.encode(expected))
+            return
+        if actual != expected:
+            raise DraftmarkError(
+                ErrorCode.INVALID_REQUEST, f"data_directory {self.path} belongs to {actual}, expected {expected}"
+            )
+
+    def create_layout(self) -> None:
+        if not any(self.wal_path.glob("*.wal")):
+            self.mark_replicas_damaged()
+        create_directory(self.wal_path)
+        create_directory(self._shards_path)
+        for path in self._shards_path.glob("*.deleted"):
+            shutil.rmtree(path)
+
+    def get_replica_directory(self, shard_id: int) -> ReplicaDirectory:
+        return ReplicaDirectory(self._shards_path / str(shard_id))
+
+    def list_shard_ids(self) -> list[int]:
+        return sorted(int(path.name) for path in self._shards_path.glob("*") if path.name.isdecimal())
+
+    def mark_replicas_damaged(self) -> None:
+        for shard_id in self.list_shard_ids():
+            self.get_replica_directory(shard_id).mark_damaged()
+
+
+async def read_cluster_id(coordinator: Coordinator) -> str:
+    """Return the id of the coordinator's data, creating it on first use. A wiped coordinator gets a new one."""
+    while True:
+        try:
+            if (entry := await coordinator.read_entry(CLUSTER_ID_KEY)) is not None:
+                return entry.value.decode()
+            await coordinator.commit_transaction({CLUSTER_ID_KEY: 0}, {CLUSTER_ID_KEY: uuid.uuid4().hex.encode()})
+        except DraftmarkError as error:
+            if not error.retryable:
+                raise
+            await asyncio.sleep(0.5)

@@ -1,0 +1,265 @@
+"""Connects one replica's state machine to sockets, the write-ahead log, the coordinator and its store."""
+
+import asyncio
+import logging
+import random
+import secrets
+import time
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+from typing import Any
+
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import EpochRecord, encode_record, get_epoch_key
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node.data_directory import ReplicaMarker
+from draftmark.node.replica_storage import ReplicaStorage
+from draftmark.node.snapshots import download_snapshot
+from draftmark.replication.messages import Append, Entry, FenceReply, Message, Position
+from draftmark.replication.methods import DELIVER_MESSAGE, Envelope, ReplicaStatus, SnapshotRequest
+from draftmark.replication.primary import Primary
+from draftmark.replication.replica import Replica
+from draftmark.replication.state import ReplicaState
+from draftmark.replication.state_machine import StateMachine
+from draftmark.rpc import RpcClient
+from draftmark.storage.wal import WriteAheadLog
+from draftmark.storage.wal_segment import WalRecord
+
+logger = logging.getLogger(__name__)
+
+CHECKPOINT_BYTES = 24 << 20
+CHECKPOINT_INTERVAL_S = 60.0
+MAX_UNFLUSHED_BYTES = 128 << 20  # Past it, applying waits for a checkpoint and the log's backlog grows.
+_MAX_APPLY_BYTES_PER_ITERATION = 16 << 20
+_SNAPSHOT_RETRY_DELAY_S = 1.0
+
+
+@dataclass
+class NodeResources:
+    """What the replicas of one node share."""
+
+    context: ProcessContext
+    entry_client: RpcClient  # Separate connections, so that heartbeats and acknowledgements never wait for entries.
+    wal: WriteAheadLog
+    max_wal_bytes: int
+    failure: asyncio.Future[None]  # Its exception stops the node.
+
+    def report_failure(self, error: BaseException) -> None:
+        if not self.failure.done():
+            self.failure.set_exception(error)
+
+
+class HostedReplica:
+    """Implements `replication.environment.Environment`."""
+
+    def __init__(
+        self, node: NodeResources, storage: ReplicaStorage, record: EpochRecord, target: tuple[str, ...]
+    ) -> None:
+        self.shard_id = record.shard_id
+        self.store: StateMachine = storage.store
+        self.directory = storage.directory
+        checkpoint_index = Position.unpack(self.store.durable_index).log_index
+        self.state = ReplicaState(
+            node_id=node.context.node_config.node_id,
+            incarnation=secrets.randbits(62) + 1,
+            environment=self,
+            log=storage.log,
+            record=record,
+            target=target,
+            is_intact=storage.is_intact,
+            commit_index=checkpoint_index,
+            applied_index=checkpoint_index,
+            epoch=record.epoch,
+        )
+        self.replica = Replica(self.state)
+        self._node = node
+        self._is_stopped = False
+        self._known_primary: Primary | None = None
+        self._proposals: dict[int, asyncio.Future[bytes]] = {}
+        self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._store_lock = asyncio.Lock()
+        self._is_apply_scheduled = False
+        self._checkpoint_scale = random.uniform(1.0, 1.3)  # So that the replicas of a shard do not flush together.
+        self._checkpoint_at_s = time.monotonic()
+        self._wal_bytes_at_checkpoint = node.wal.appended_bytes
+
+    @property
+    def needs_rebuild(self) -> bool:
+        return self.store.damage is not None and self.state.record.members != (self.state.node_id,)
+
+    def dispatch(self, handle_event: Callable[..., object], *arguments: object) -> None:
+        """Run one event handler of the replica, then act on its new state. An exception stops the replica."""
+        if self._is_stopped or self._node.failure.done():
+            return
+        try:
+            handle_event(*arguments)
+            self._track_role()
+            self._apply_committed_entries()
+        except Exception as error:
+            self._handle_failure(error)
+
+    async def propose(self, payload: bytes) -> bytes:
+        if self._is_stopped or self._node.failure.done():
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the replica of shard {self.shard_id} has stopped")
+        future = self._proposals[self.replica.propose(payload)] = asyncio.get_running_loop().create_future()
+        return await future
+
+    def handle_timer(self) -> None:
+        self.replica.handle_timer()
+        if self.replica.primary is not None and not self.replica.primary.has_quorum:
+            self._fail_proposals(ErrorCode.UNAVAILABLE, "lost its write quorum")
+        self._checkpoint_if_due()
+        keep_for_peers = self._node.wal.size_bytes < self._node.max_wal_bytes
+        self.replica.compact_log(Position.unpack(self.store.durable_index), keep_for_peers)
+
+    def adopt_override(self, record: EpochRecord) -> None:
+        self.directory.write_marker(ReplicaMarker(record.generation, is_intact=True))
+        self.state.is_intact = True
+        self.replica.observe_record(record)
+
+    def get_status(self) -> ReplicaStatus:
+        state, primary = self.state, self.replica.primary
+        return ReplicaStatus(
+            shard_id=self.shard_id,
+            epoch=state.epoch,
+            is_primary=primary is not None,
+            is_trusted=state.is_trusted and self.store.damage is None,
+            is_intact=state.is_intact,
+            is_fully_replicated=primary is not None and primary.is_fully_replicated,
+            last_entry_epoch=state.log.last.epoch,
+            last_index=state.log.last_index,
+            commit_index=state.commit_index,
+        )
+
+    async def stop(self) -> None:
+        """Return once nothing writes to the replica's directory."""
+        self._is_stopped = True
+        self._fail_proposals(ErrorCode.UNAVAILABLE, "has stopped")
+        async with self._store_lock:  # Cancelling a checkpoint would not stop its thread.
+            tasks = list(self._tasks.values())
+            for task in tasks:
+                task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def send_message(self, peer: str, message: Message) -> None:
+        context, state = self._node.context, self.state
+        if (node := context.topology.nodes.get(peer)) is not None:
+            client = self._node.entry_client if isinstance(message, Append | FenceReply) else context.rpc_client
+            envelope = Envelope(self.shard_id, state.record.generation, state.node_id, message)
+            client.send(node.address, DELIVER_MESSAGE, envelope)
+
+    def write_entry(self, previous: Position, entry: Entry) -> WalRecord:
+        record = WalRecord(self.shard_id, entry.epoch, previous, len(entry.payload), entry.payload)
+        self._node.wal.append(record, self._handle_sync)
+        return record
+
+    def write_epoch_record(self, record: EpochRecord) -> None:
+        self._start_task("record", lambda: self._compare_and_swap(record))
+
+    def fetch_snapshot(self, peer: str) -> None:
+        self._start_task("snapshot", lambda: self._transfer_snapshot(peer))
+
+    def mark_intact(self) -> None:
+        self.directory.write_marker(ReplicaMarker(self.state.record.generation, is_intact=True))
+
+    def _handle_sync(self, write_count: int) -> None:
+        self.dispatch(self.replica.handle_sync, write_count)
+
+    def _handle_failure(self, error: BaseException) -> None:
+        self._is_stopped = True
+        self._fail_proposals(ErrorCode.UNAVAILABLE, "has failed")
+        is_store_damaged = isinstance(error, DraftmarkError) and self.store.damage is not None
+        if not (is_store_damaged and self.needs_rebuild):
+            self._node.report_failure(error)
+
+    def _track_role(self) -> None:
+        if self.replica.primary is not self._known_primary:
+            self._known_primary = self.replica.primary
+            self._fail_proposals(ErrorCode.NOT_PRIMARY, "is no longer the primary")
+            role_name = "primary" if self._known_primary else "follower"
+            logger.info("shard %d: %s in epoch %d", self.shard_id, role_name, self.state.epoch)
+
+    def _fail_proposals(self, code: ErrorCode, reason: str) -> None:
+        message = f"{self.state.node_id}'s replica of shard {self.shard_id} {reason}; the write may still commit"
+        for future in self._proposals.values():
+            if not future.done():
+                future.set_exception(DraftmarkError(code, message))
+        self._proposals.clear()
+
+    def _apply_committed_entries(self) -> None:
+        if self.state.applied_index == self.state.commit_index or self._is_apply_scheduled:
+            return
+        applied_bytes = 0
+        while self.store.unflushed_bytes < MAX_UNFLUSHED_BYTES and (entry := self.replica.take_committed_entry()):
+            position, payload = entry
+            result = self.store.apply(position.pack(), payload)
+            future = self._proposals.pop(position.log_index, None)
+            if future is not None and not future.done():
+                future.set_result(result)
+            applied_bytes += len(payload) + 8192  # A fixed charge, so that a replay of small entries yields too.
+            if applied_bytes >= _MAX_APPLY_BYTES_PER_ITERATION:
+                self._is_apply_scheduled = True
+                asyncio.get_running_loop().call_soon(self.dispatch, self._resume_applying)
+                break
+        self._checkpoint_if_due()
+
+    def _resume_applying(self) -> None:
+        self._is_apply_scheduled = False
+
+    def _checkpoint_if_due(self) -> None:
+        is_due = (
+            self.store.unflushed_bytes >= CHECKPOINT_BYTES * self._checkpoint_scale
+            or time.monotonic() - self._checkpoint_at_s >= CHECKPOINT_INTERVAL_S * self._checkpoint_scale
+            # A quiet shard must not retain the segments that it shares with busy ones.
+            or self._node.wal.appended_bytes - self._wal_bytes_at_checkpoint >= self._node.max_wal_bytes // 4
+        )
+        if is_due and self.store.applied_index > self.store.durable_index and self.store.damage is None:
+            self._start_task("checkpoint", self._write_checkpoint)
+
+    async def _write_checkpoint(self) -> None:
+        async with self._store_lock:
+            self._checkpoint_at_s = time.monotonic()
+            self._wal_bytes_at_checkpoint = self._node.wal.appended_bytes
+            await self.store.checkpoint()
+
+    async def _compare_and_swap(self, record: EpochRecord) -> None:
+        context, key = self._node.context, get_epoch_key(self.shard_id)
+        topology = context.topology
+        try:
+            if topology.epochs.get(self.shard_id, EpochRecord(self.shard_id)).version == record.version - 1:
+                expected = {key: topology.get_revision(key)}
+                await context.coordinator.commit_transaction(expected, {key: encode_record(record)})
+            await topology.refresh()
+        except DraftmarkError as error:
+            logger.warning("shard %d: could not write epoch %d: %s", self.shard_id, record.epoch, error)
+
+    async def _transfer_snapshot(self, peer: str) -> None:
+        address = self._node.context.topology.nodes[peer].address
+        request = SnapshotRequest(self.shard_id, self.state.node_id)
+        logger.info("shard %d: fetching a snapshot from %s", self.shard_id, peer)
+        try:
+            manifest = await download_snapshot(self._node.entry_client, address, request, self.directory.staging_path)
+            snapshot = Position.unpack(manifest.position)
+            async with self._store_lock:
+                is_current = manifest.generation == self.state.record.generation
+                if is_current and self.replica.begin_installation(snapshot, manifest.source_epoch):
+                    await self.store.install_snapshot(self.directory.staging_path)
+                    self.dispatch(self.replica.finish_installation, snapshot)
+                    logger.info("shard %d: installed a snapshot through index %d", self.shard_id, snapshot.log_index)
+        except DraftmarkError as error:
+            self.replica.abort_installation()
+            logger.warning("shard %d: the snapshot transfer from %s failed: %s", self.shard_id, peer, error)
+            await asyncio.sleep(_SNAPSHOT_RETRY_DELAY_S)
+        await asyncio.to_thread(self.directory.delete_staging)
+
+    def _start_task(self, name: str, run: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        """Start `run` unless a task of that name is running."""
+
+        def finish_task(task: asyncio.Task[None]) -> None:
+            del self._tasks[name]
+            if not task.cancelled() and (error := task.exception()) is not None:
+                self._handle_failure(error)
+
+        if name not in self._tasks:
+            self._tasks[name] = asyncio.create_task(run())
+            self._tasks[name].add_done_callback(finish_task)

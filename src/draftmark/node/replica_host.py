@@ -1,0 +1,242 @@
+"""Runs the replicas of one node: creates and removes them as the topology changes, and routes events to them."""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+import time
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable
+
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import EpochRecord
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node.data_directory import DataDirectory, read_cluster_id
+from draftmark.node.hosted_replica import HostedReplica, NodeResources
+from draftmark.node.replica_storage import open_replica_storage
+from draftmark.node.snapshots import SnapshotServer
+from draftmark.replication import methods, settings
+from draftmark.replication.methods import Envelope, ReplicaStatus
+from draftmark.replication.override import is_override_source
+from draftmark.replication.state import ReplicaState
+from draftmark.rpc import Empty, RpcClient
+from draftmark.storage.shard_store import ShardStore
+from draftmark.storage.wal import WriteAheadLog
+from draftmark.storage.wal_segment import WalRecord, recover_segments
+
+logger = logging.getLogger(__name__)
+
+MAX_WAL_BYTES = 2 << 30  # Or a tenth of the disk. Past it, entries are no longer kept for lagging replicas.
+_CLEANUP_INTERVAL_S = 2.0
+_HANDOVER_TIMEOUT_S = 0.5
+
+
+class ReplicaHost:
+    def __init__(self, node: NodeResources, directory: DataDirectory) -> None:
+        self.stores: dict[int, ShardStore] = {}
+        self._node = node
+        self._node_id = node.context.node_config.node_id
+        self._topology = node.context.topology
+        self._directory = directory
+        self._replicas: dict[int, HostedReplica] = {}
+        self._unassigned_since_s: dict[int, float] = {}
+        self._topology_changed = asyncio.Event()
+        self._snapshots = SnapshotServer(self._find_snapshot_source)
+
+    def get_store(self, shard_id: int) -> ShardStore:
+        """Return the local store of `shard_id`; raise UNAVAILABLE if this node holds no replica of it."""
+        self._get_replica(shard_id)
+        return self.stores[shard_id]
+
+    async def propose(self, shard_id: int, payload: bytes) -> bytes:
+        """Replicate `payload` and return the result of applying it.
+
+        After OVERLOADED nothing was written. After NOT_PRIMARY or UNAVAILABLE the entry may still commit.
+        """
+        return await self._get_replica(shard_id).propose(payload)
+
+    async def wait_for_failure(self) -> None:
+        """Raise the error, such as a full disk or a failed fsync, that has stopped every replica."""
+        await asyncio.shield(self._node.failure)
+
+    @contextlib.asynccontextmanager
+    async def run_replicas(self, wal_records: list[WalRecord]) -> AsyncIterator[None]:
+        await self._recover_replicas(wal_records)
+        self._register_handlers()
+        coroutines = (self._node.wal.write_batches(), self._run_timer(), self._follow_topology(), self._run_cleanup())
+        tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+        for task in tasks:
+            task.add_done_callback(self._check_task)
+        try:
+            yield
+        finally:
+            if not self._node.failure.done():
+                await self._hand_over_primaries()
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, *(hosted.stop() for hosted in self._replicas.values()), return_exceptions=True)
+
+    def _check_task(self, task: asyncio.Task[None]) -> None:
+        if not task.cancelled() and (error := task.exception()) is not None:
+            self._node.report_failure(error)
+
+    def _register_handlers(self) -> None:
+        server = self._node.context.rpc_server
+        server.register(methods.DELIVER_MESSAGE, self._deliver_message)
+        server.register(methods.LIST_REPLICAS, self._list_replicas)
+        server.register(methods.OPEN_SNAPSHOT, self._snapshots.open_snapshot)
+        server.register(methods.READ_CHUNK, self._snapshots.read_chunk)
+        server.register(methods.CLOSE_SNAPSHOT, self._snapshots.close_snapshot)
+        self._topology.add_listener(self._handle_topology_change)
+        self._handle_topology_change()
+
+    async def _deliver_message(self, envelope: Envelope) -> Empty:
+        hosted = self._replicas.get(envelope.shard_id)
+        if hosted is not None and envelope.generation == hosted.state.record.generation:
+            hosted.dispatch(hosted.replica.handle_message, envelope.sender, envelope.message)
+        return Empty()
+
+    async def _list_replicas(self, _: Empty) -> list[ReplicaStatus]:
+        return [] if self._node.failure.done() else [hosted.get_status() for hosted in self._replicas.values()]
+
+    def _find_snapshot_source(self, shard_id: int) -> tuple[ShardStore, ReplicaState]:
+        return self.get_store(shard_id), self._get_replica(shard_id).state
+
+    def _get_replica(self, shard_id: int) -> HostedReplica:
+        if shard_id not in self._replicas:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{self._node_id} holds no replica of shard {shard_id}")
+        return self._replicas[shard_id]
+
+    def _get_record(self, shard_id: int) -> EpochRecord:
+        return self._topology.epochs.get(shard_id) or EpochRecord(shard_id)
+
+    def _is_assigned(self, shard_id: int) -> bool:
+        record = self._topology.epochs.get(shard_id)
+        is_voter = record is not None and self._node_id in record.members
+        return is_voter or self._node_id in self._topology.shards[shard_id].replicas
+
+    def _handle_topology_change(self) -> None:
+        self._topology_changed.set()
+        for hosted in self._replicas.values():
+            self._show_topology(hosted)
+
+    def _show_topology(self, hosted: HostedReplica) -> None:
+        record = self._get_record(hosted.shard_id)
+        hosted.dispatch(hosted.replica.observe_target, self._topology.shards[hosted.shard_id].replicas)
+        if record.generation == hosted.state.record.generation:
+            hosted.dispatch(hosted.replica.observe_record, record)
+        elif is_override_source(record, self._node_id):
+            hosted.dispatch(hosted.adopt_override, record)
+
+    async def _recover_replicas(self, wal_records: list[WalRecord]) -> None:
+        records_by_shard = defaultdict(list)
+        for record in wal_records:
+            records_by_shard[record.shard_id].append(record)
+        wal_records.clear()
+        for shard_id in self._directory.list_shard_ids():
+            if shard_id not in self._topology.shards:
+                raise DraftmarkError(
+                    ErrorCode.CORRUPT_DATA, f"{self._directory.path} holds shard {shard_id}, unknown to the coordinator"
+                )
+            await self._open_replica(shard_id, records_by_shard[shard_id])
+
+    async def _open_replica(self, shard_id: int, wal_records: list[WalRecord]) -> None:
+        shard, record = self._topology.shards[shard_id], self._get_record(shard_id)
+        directory = self._directory.get_replica_directory(shard_id)
+        storage = await asyncio.to_thread(
+            open_replica_storage,
+            directory,
+            wal_records,
+            shard,
+            record,
+            self._node_id,
+        )
+        self._replicas[shard_id] = hosted = HostedReplica(self._node, storage, record, shard.replicas)
+        self.stores[shard_id] = storage.store
+        self._show_topology(hosted)
+
+    async def _follow_topology(self) -> None:
+        while True:
+            await self._topology_changed.wait()
+            self._topology_changed.clear()
+            for shard_id, hosted in list(self._replicas.items()):
+                if hosted.state.record.generation != self._get_record(shard_id).generation:
+                    await self._remove_replica(shard_id, "an operator chose another replica", hosted.directory.delete)
+                elif await self._has_left_shard(shard_id):
+                    await self._remove_replica(shard_id, "it moved to another node", hosted.directory.delete)
+                elif hosted.needs_rebuild:
+                    await self._remove_replica(shard_id, str(hosted.store.damage), hosted.directory.discard_store)
+            for shard_id in list(self._topology.shards):
+                if shard_id not in self._replicas and self._is_assigned(shard_id):
+                    await self._open_replica(shard_id, [])
+
+    async def _has_left_shard(self, shard_id: int) -> bool:
+        if self._is_assigned(shard_id):
+            self._unassigned_since_s.pop(shard_id, None)
+            return False
+        now_s = time.monotonic()
+        if now_s - self._unassigned_since_s.setdefault(shard_id, now_s) < settings.REMOVAL_DELAY_S:
+            return False
+        try:
+            await self._topology.refresh()
+        except DraftmarkError:
+            return False
+        return not self._is_assigned(shard_id)
+
+    async def _remove_replica(self, shard_id: int, reason: str, remove_data: Callable[[], None]) -> None:
+        logger.warning("shard %d: removing the local replica: %s", shard_id, reason)
+        hosted = self._replicas.pop(shard_id)
+        del self.stores[shard_id]
+        self._unassigned_since_s.pop(shard_id, None)
+        await hosted.stop()
+        await asyncio.to_thread(remove_data)
+        # A later incarnation must start from an epoch at least as high as any that this one promised.
+        while self._get_record(shard_id).epoch < hosted.state.epoch:
+            await asyncio.sleep(settings.TIMER_INTERVAL_S)
+
+    async def _run_timer(self) -> None:
+        while True:
+            await asyncio.sleep(settings.TIMER_INTERVAL_S)
+            for hosted in self._replicas.values():
+                hosted.dispatch(hosted.handle_timer)
+
+    async def _run_cleanup(self) -> None:
+        while True:
+            await asyncio.sleep(_CLEANUP_INTERVAL_S)
+            self._snapshots.close_idle_sessions()
+            if self._unassigned_since_s or any(hosted.needs_rebuild for hosted in self._replicas.values()):
+                self._topology_changed.set()
+            base_indices = {shard_id: hosted.state.log.base.log_index for shard_id, hosted in self._replicas.items()}
+            await self._node.wal.delete_segments(base_indices)
+
+    async def _hand_over_primaries(self) -> None:
+        """Spare clients the election timeout at an orderly stop."""
+        replicas = [hosted.replica for hosted in self._replicas.values()]
+        leaving = [replica for replica in replicas if replica.primary is not None and replica.primary.hand_over()]
+        deadline_s = time.monotonic() + _HANDOVER_TIMEOUT_S
+        while time.monotonic() < deadline_s and not all(replica.follows_primary for replica in leaving):
+            await asyncio.sleep(0.01)
+
+
+@contextlib.asynccontextmanager
+async def open_replica_host(context: ProcessContext, directory: DataDirectory) -> AsyncIterator[ReplicaHost]:
+    """Recover and run the replicas in `directory`, whose lock the caller took before it opened `context`.
+
+    That order makes the epochs in the topology at least as high as any that an earlier process promised.
+    """
+    cluster_id = await read_cluster_id(context.coordinator)
+    await asyncio.to_thread(directory.check_identity, cluster_id, context.node_config.node_id)
+    await asyncio.to_thread(directory.create_layout)
+    segments, wal_records = await asyncio.to_thread(
+        recover_segments, directory.wal_path, directory.mark_replicas_damaged
+    )
+    async with contextlib.AsyncExitStack() as stack:
+        wal = await asyncio.to_thread(WriteAheadLog, directory.wal_path, segments)
+        stack.callback(wal.close)
+        entry_client = RpcClient(context.config.secret, context.config.tls)
+        stack.push_async_callback(entry_client.close)
+        max_wal_bytes = min(MAX_WAL_BYTES, shutil.disk_usage(directory.path).total // 10)
+        node = NodeResources(context, entry_client, wal, max_wal_bytes, asyncio.get_running_loop().create_future())
+        host = ReplicaHost(node, directory)
+        await stack.enter_async_context(host.run_replicas(wal_records))
+        yield host

@@ -1,0 +1,66 @@
+"""The entry point of a node process."""
+
+import asyncio
+import logging
+from collections.abc import Coroutine
+from typing import Any
+
+from draftmark.config import NodeConfig
+from draftmark.controller.election import Term, run_controller_election
+from draftmark.controller.membership import run_membership
+from draftmark.controller.publisher import run_publisher
+from draftmark.coordinator.base import Coordinator
+from draftmark.coordinator.context import ProcessContext, open_context, register_node
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node.data_directory import DataDirectory
+from draftmark.node.model_service import register_model_service
+from draftmark.node.replica_host import open_replica_host
+from draftmark.node.scan_service import register_scan_service
+from draftmark.node.write_service import register_write_service
+
+logger = logging.getLogger(__name__)
+
+
+async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -> None:
+    """Serve until cancelled. Raises the error, such as a full disk, that stopped the node's replicas."""
+    directory = DataDirectory(config.data_directory)
+    with directory.hold_lock():
+        async with open_context(config, coordinator) as context, open_replica_host(context, directory) as host:
+            register_write_service(context, host)
+            register_scan_service(context, host)
+            register_model_service(context, host)
+            await register_node(context)
+            logger.info("%s is serving at %s", config.node_id, context.address)
+            await _run_until_first_error(
+                host.wait_for_failure(),
+                _watch_registration(context),
+                run_controller_election(context, lambda term: _run_controller(context, term)),
+            )
+
+
+async def _run_controller(context: ProcessContext, term: Term) -> None:
+    await _run_until_first_error(run_membership(context, term), run_publisher(context, term))
+
+
+async def _watch_registration(context: ProcessContext) -> None:
+    """Raise once another process, such as a replacement machine, has registered under this node id."""
+    node_id = context.node_config.node_id
+    changed = asyncio.Event()
+    context.topology.add_listener(changed.set)
+    while (record := context.topology.nodes.get(node_id)) is None or record.address == context.address:
+        await changed.wait()
+        changed.clear()
+    raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f"another process at {record.address} has registered as {node_id}")
+
+
+async def _run_until_first_error(*coroutines: Coroutine[Any, Any, object]) -> None:
+    """Like a TaskGroup, but raises the error itself and not a group."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+        for task in done:
+            task.result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

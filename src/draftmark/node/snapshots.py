@@ -1,0 +1,140 @@
+"""Copies a checkpoint to a replica that is too far behind for the log."""
+
+import asyncio
+import os
+import shutil
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from xxhash import xxh3_64_intdigest as compute_checksum
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.replication.methods import (
+    CLOSE_SNAPSHOT,
+    OPEN_SNAPSHOT,
+    READ_CHUNK,
+    Chunk,
+    ChunkRequest,
+    SnapshotFile,
+    SnapshotManifest,
+    SnapshotRequest,
+)
+from draftmark.replication.state import ReplicaState
+from draftmark.replication.state_machine import StateMachine
+from draftmark.rpc import Empty, RpcClient
+from draftmark.storage.files import create_directory, sync_directory
+
+CHUNK_BYTES = 4 << 20
+MAX_SEND_BYTES_PER_S = 128 << 20  # For all transfers from one node together.
+_CALL_TIMEOUT_S = 30.0
+_SESSION_TIMEOUT_S = 60.0
+_FINAL_ROUND_S = 2.0
+_MAX_ROUND_COUNT = 8
+
+
+@dataclass
+class _Session:
+    store: StateMachine
+    paths: list[Path]
+    files: dict[SnapshotFile, Path]
+    used_at_s: float
+
+
+class SnapshotServer:
+    """Keeps the files of one checkpoint pinned per shard and requester."""
+
+    def __init__(self, find_source: Callable[[int], tuple[StateMachine, ReplicaState]]) -> None:
+        self._find_source = find_source
+        self._sessions: dict[SnapshotRequest, _Session] = {}
+        self._next_send_at_s = 0.0
+
+    async def open_snapshot(self, request: SnapshotRequest) -> SnapshotManifest:
+        store, state = self._find_source(request.shard_id)
+        position, paths = store.export_snapshot()
+        files = {_describe_file(path): path for path in paths}
+        self._close_session(request)
+        self._sessions[request] = _Session(store, paths, files, time.monotonic())
+        return SnapshotManifest(state.record.generation, state.epoch, position, list(files))
+
+    async def read_chunk(self, request: ChunkRequest) -> Chunk:
+        session = self._sessions.get(request.snapshot)
+        if session is None or request.file not in session.files:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no open snapshot has the file {request.file.name!r}")
+        session.used_at_s = now_s = time.monotonic()
+        size_bytes = min(CHUNK_BYTES, request.file.size_bytes - request.offset)
+        send_at_s = max(self._next_send_at_s, now_s)
+        self._next_send_at_s = send_at_s + size_bytes / MAX_SEND_BYTES_PER_S
+        await asyncio.sleep(send_at_s - now_s)
+        return await asyncio.to_thread(_read_chunk, session.files[request.file], request.offset)
+
+    async def close_snapshot(self, request: SnapshotRequest) -> Empty:
+        self._close_session(request)
+        return Empty()
+
+    def close_idle_sessions(self) -> None:
+        for request, session in list(self._sessions.items()):
+            if time.monotonic() - session.used_at_s > _SESSION_TIMEOUT_S:
+                self._close_session(request)
+
+    def _close_session(self, request: SnapshotRequest) -> None:
+        if (session := self._sessions.pop(request, None)) is not None:
+            session.store.release_snapshot(session.paths)
+
+
+async def download_snapshot(
+    rpc_client: RpcClient, address: str, request: SnapshotRequest, staging_directory: Path
+) -> SnapshotManifest:
+    """Fill `staging_directory` with the fsynced files of the source's checkpoint.
+
+    The source may drop its log past that checkpoint during a long transfer. So further rounds fetch only the files
+    that newer checkpoints added, until a round is short.
+    """
+    await asyncio.to_thread(shutil.rmtree, staging_directory, ignore_errors=True)
+    await asyncio.to_thread(create_directory, staging_directory)
+    staged: set[SnapshotFile] = set()
+    try:
+        for _ in range(_MAX_ROUND_COUNT):
+            started_at_s = time.monotonic()
+            manifest = await rpc_client.call(address, OPEN_SNAPSHOT, request, _CALL_TIMEOUT_S)
+            for file in staged.difference(manifest.files):
+                await asyncio.to_thread((staging_directory / file.name).unlink)
+            for file in manifest.files:
+                if file not in staged:
+                    await _download_file(rpc_client, address, request, file, staging_directory)
+            staged = set(manifest.files)
+            if time.monotonic() - started_at_s < _FINAL_ROUND_S:
+                break
+    finally:
+        rpc_client.send(address, CLOSE_SNAPSHOT, request)
+    await asyncio.to_thread(sync_directory, staging_directory)
+    return manifest
+
+
+async def _download_file(
+    rpc_client: RpcClient, address: str, request: SnapshotRequest, file: SnapshotFile, staging_directory: Path
+) -> None:
+    if Path(file.name).name != file.name:
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"snapshot file name {file.name!r} is not a base name")
+    with (staging_directory / file.name).open("wb") as output:
+        for offset in range(0, file.size_bytes, CHUNK_BYTES):
+            chunk = await rpc_client.call(address, READ_CHUNK, ChunkRequest(request, file, offset), _CALL_TIMEOUT_S)
+            is_complete = len(chunk.data) == min(CHUNK_BYTES, file.size_bytes - offset)
+            if not is_complete or compute_checksum(chunk.data) != chunk.checksum:
+                raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"snapshot file {file.name} is damaged at offset {offset}")
+            await asyncio.to_thread(output.write, chunk.data)
+        output.flush()
+        await asyncio.to_thread(os.fsync, output.fileno())
+
+
+def _describe_file(path: Path) -> SnapshotFile:
+    status = path.stat()
+    return SnapshotFile(path.name, status.st_size, status.st_mtime_ns)
+
+
+def _read_chunk(path: Path, offset: int) -> Chunk:
+    with path.open("rb") as file:
+        file.seek(offset)
+        data = file.read(CHUNK_BYTES)
+    return Chunk(data, compute_checksum(data))

@@ -1,0 +1,184 @@
+"""Calls to a shard's primary or to any of its replicas, across failovers."""
+
+import asyncio
+import time
+from collections import deque
+from typing import Any
+
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.replication.methods import LIST_REPLICAS, ReplicaStatus
+from draftmark.rpc import Empty, Method
+from draftmark.rpc.method import RequestT, ResponseT
+
+_FAILOVER_CODES = frozenset({ErrorCode.NOT_PRIMARY, ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT})
+_MIN_BACKOFF_S = 0.01
+_MAX_BACKOFF_S = 0.32
+_SUSPICION_S = 5.0  # A replica that failed or was slow is tried last for this long.
+_STATUS_TIMEOUT_S = 1.0
+
+
+class ShardClient:
+    def __init__(self, context: ProcessContext) -> None:
+        self._context = context
+        self._topology = context.topology
+        self._route_changes: dict[int, tuple[tuple[int, str | None], asyncio.Future[None]]] = {}
+        self._suspected_until_s: dict[str, float] = {}
+        context.topology.add_listener(self._notify_route_changes)
+
+    async def call_primary(
+        self, shard_id: int, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float
+    ) -> ResponseT:
+        """Call the shard's primary, retrying NOT_PRIMARY, UNAVAILABLE and TIMEOUT; `request` must be idempotent.
+
+        A call to a silent primary is abandoned as soon as the shard has a new epoch.
+        """
+        deadline_s = time.monotonic() + timeout_s
+        backoff_s = _MIN_BACKOFF_S
+        cause = "no replica answered"
+        while (remaining_s := deadline_s - time.monotonic()) > 0:
+            route_change = self._watch_route(shard_id)
+            record = self._topology.epochs.get(shard_id)
+            if record is not None:
+                call = asyncio.create_task(self._call_node(record.primary, method, request, remaining_s))
+                futures: list[asyncio.Future[Any]] = [call, route_change]
+                try:
+                    await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+                    if call.done():
+                        return call.result()
+                except DraftmarkError as error:
+                    if error.code not in _FAILOVER_CODES:
+                        raise
+                    cause = error.message
+                finally:
+                    _abandon_call(call)
+            await asyncio.wait([route_change], timeout=min(backoff_s, deadline_s - time.monotonic()))
+            backoff_s = _MIN_BACKOFF_S if route_change.done() else min(2 * backoff_s, _MAX_BACKOFF_S)
+        raise DraftmarkError(
+            ErrorCode.UNAVAILABLE, f"the primary of shard {shard_id} did not answer within {timeout_s:.3g} s: {cause}"
+        )
+
+    async def call_replica(
+        self,
+        shard_id: int,
+        method: Method[RequestT, ResponseT],
+        request: RequestT,
+        timeout_s: float,
+        hedge_after_s: float | None = None,
+    ) -> ResponseT:
+        """Call one replica. Call the next when it fails retryably or, if given, every `hedge_after_s`.
+
+        The primary is tried first unless it failed or was slow recently. Each replica is tried at most once.
+        """
+        deadline_s = time.monotonic() + timeout_s
+        untried = deque(self._rank_replicas(shard_id))
+        calls: dict[asyncio.Task[ResponseT], str] = {}
+        failure = DraftmarkError(ErrorCode.UNAVAILABLE, f"shard {shard_id} has no replica that answers")
+        try:
+            while untried or calls:
+                if untried:
+                    node_id = untried.popleft()
+                    remaining_s = max(deadline_s - time.monotonic(), 0.0)
+                    calls[asyncio.create_task(self._call_node(node_id, method, request, remaining_s))] = node_id
+                done, _ = await asyncio.wait(
+                    calls, timeout=hedge_after_s if untried else None, return_when=asyncio.FIRST_COMPLETED
+                )
+                for call in done:
+                    node_id = calls.pop(call)
+                    try:
+                        return call.result()
+                    except DraftmarkError as error:
+                        if not error.retryable and error.code != ErrorCode.CORRUPT_DATA:
+                            raise
+                        failure = error
+                        self._suspect_node(node_id)
+                if not done:
+                    self._suspect_node(node_id)
+                if time.monotonic() >= deadline_s:
+                    untried.clear()
+            raise failure
+        finally:
+            for call in calls:
+                _abandon_call(call)
+
+    async def count_under_replicated_shards(self) -> int:
+        return len(await self.list_under_replicated_shards())
+
+    async def list_under_replicated_shards(self) -> list[int]:
+        """Return the shards with a replica that is down or not caught up, by asking every node now."""
+        await self._topology.refresh()
+        shards = list(self._topology.shards.values())
+        statuses = await self.read_replica_statuses()
+        return sorted(
+            shard.shard_id
+            for shard in shards
+            if not _is_fully_replicated([statuses.get((shard.shard_id, node_id)) for node_id in shard.replicas])
+        )
+
+    async def read_replica_statuses(self) -> dict[tuple[int, str], ReplicaStatus]:
+        """Return the status of every replica whose node answers, by shard id and node id."""
+
+        async def list_replicas(node_id: str) -> list[ReplicaStatus]:
+            try:
+                return await self._call_node(node_id, LIST_REPLICAS, Empty(), _STATUS_TIMEOUT_S)
+            except DraftmarkError:
+                return []
+
+        node_ids = list(self._topology.nodes)
+        replies = await asyncio.gather(*map(list_replicas, node_ids))
+        return {
+            (status.shard_id, node_id): status
+            for node_id, statuses in zip(node_ids, replies, strict=True)
+            for status in statuses
+        }
+
+    async def _call_node(
+        self, node_id: str, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float
+    ) -> ResponseT:
+        node = self._topology.nodes.get(node_id)
+        if node is None:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"node {node_id} is not registered")
+        return await self._context.rpc_client.call(node.address, method, request, timeout_s)
+
+    def _rank_replicas(self, shard_id: int) -> list[str]:
+        record, shard = self._topology.epochs.get(shard_id), self._topology.shards.get(shard_id)
+        if record is not None and record.members:
+            node_ids = sorted(record.members, key=lambda node_id: node_id != record.primary)
+        else:
+            node_ids = list(shard.replicas) if shard else []
+        now_s = time.monotonic()
+        return sorted(node_ids, key=lambda node_id: self._suspected_until_s.get(node_id, 0.0) > now_s)
+
+    def _suspect_node(self, node_id: str) -> None:
+        self._suspected_until_s[node_id] = time.monotonic() + _SUSPICION_S
+
+    def _get_route(self, shard_id: int) -> tuple[int, str | None]:
+        record = self._topology.epochs.get(shard_id)
+        node = self._topology.nodes.get(record.primary) if record else None
+        return (record.epoch if record else 0, node.address if node else None)
+
+    def _watch_route(self, shard_id: int) -> asyncio.Future[None]:
+        """Return a future that completes when the shard's epoch or its primary's address changes."""
+        if shard_id not in self._route_changes:
+            self._route_changes[shard_id] = (self._get_route(shard_id), asyncio.get_running_loop().create_future())
+        return self._route_changes[shard_id][1]
+
+    def _notify_route_changes(self) -> None:
+        for shard_id, (route, future) in list(self._route_changes.items()):
+            if route != self._get_route(shard_id):
+                del self._route_changes[shard_id]
+                future.set_result(None)
+
+
+def _is_fully_replicated(statuses: list[ReplicaStatus | None]) -> bool:
+    trusted = [status for status in statuses if status is not None and status.is_trusted]
+    return (
+        len(trusted) == len(statuses)
+        and len({status.epoch for status in trusted}) == 1
+        and any(status.is_fully_replicated for status in trusted)
+    )
+
+
+def _abandon_call(call: asyncio.Task[ResponseT]) -> None:
+    if not call.cancel() and not call.cancelled():
+        call.exception()  # Marks it as retrieved.

@@ -1,0 +1,109 @@
+"""The follower role: copy the primary's log, and poll for an election when the primary is lost."""
+
+from draftmark.replication import settings
+from draftmark.replication.messages import Acknowledgement, Append, Heartbeat, Poll, PollReply, Position, Rejection
+from draftmark.replication.quorum import compute_write_quorum, has_recovery_quorum
+from draftmark.replication.state import ReplicaState
+
+
+class Follower:
+    """Lasts for one epoch. Learners are followers too; they are absent from the record's voters."""
+
+    def __init__(self, state: ReplicaState, silence_s: float = 0.0) -> None:
+        self._state = state
+        self.primary_id: str | None = None
+        self._heard_at_s = state.now_s - silence_s
+        self._received_index = 0
+        self._primary_commit_index = 0
+        self._catch_up_index: int | None = None
+        self._poll_replies: dict[str, PollReply] = {}
+        self._next_poll_at_s = 0.0
+
+    @property
+    def received_index(self) -> int:
+        """The log equals the primary's through this index."""
+        return max(self._received_index, self._state.commit_index)
+
+    @property
+    def has_lost_primary(self) -> bool:
+        return self._state.now_s - self._heard_at_s >= settings.RESPONSE_TIMEOUT_S
+
+    def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
+        state = self._state
+        self.primary_id = sender
+        if heartbeat.has_quorum:
+            self._heard_at_s = state.now_s
+            self._poll_replies.clear()
+        if heartbeat.incarnation == state.incarnation:
+            self._catch_up_index = heartbeat.catch_up_index
+        state.replicated_index = heartbeat.replicated_index
+        self.advance_commit_index(heartbeat.commit_index)
+        self.send_acknowledgement()
+
+    def handle_append(self, sender: str, append: Append) -> None:
+        state, previous = self._state, append.previous
+        self.primary_id = sender
+        if previous.log_index > state.commit_index and not state.log.contains(previous):
+            hint_index = state.log.find_agreement_bound(Position(previous.epoch, previous.log_index - 1))
+            hint = state.log.get_position(max(hint_index, state.commit_index))
+            state.environment.send_message(sender, Rejection(state.epoch, previous.log_index, hint))
+            return
+        state.merge_entries(append)
+        end_index = previous.log_index + len(append.entries)
+        self._received_index = max(self._received_index, end_index)
+        self.advance_commit_index(self._primary_commit_index)
+        if not append.entries or end_index <= state.log.durable_index:  # Otherwise the fsync triggers the reply.
+            self.send_acknowledgement()
+
+    def advance_commit_index(self, primary_commit_index: int) -> None:
+        self._primary_commit_index = max(self._primary_commit_index, primary_commit_index)
+        self._state.commit_index = max(self._state.commit_index, min(self._primary_commit_index, self._received_index))
+
+    def get_durable_index(self) -> int:
+        return min(self.received_index, self._state.log.durable_index)
+
+    def send_acknowledgement(self) -> None:
+        state = self._state
+        if self.primary_id is None:
+            return
+        durable_index = self.get_durable_index()
+        if self._catch_up_index is not None and durable_index >= self._catch_up_index:
+            state.become_trusted()
+        state.environment.send_message(
+            self.primary_id,
+            Acknowledgement(state.epoch, state.incarnation, state.is_trusted, self.received_index, durable_index),
+        )
+
+    def poll_if_due(self) -> None:
+        state = self._state
+        if state.node_id not in state.electorate or state.now_s < self._next_poll_at_s:
+            return
+        rank = state.target.index(state.node_id) if state.node_id in state.target else len(state.target)
+        if state.now_s - self._heard_at_s < settings.ELECTION_TIMEOUT_S + rank * settings.ELECTION_STAGGER_S:
+            return
+        self._next_poll_at_s = state.now_s + settings.HEARTBEAT_INTERVAL_S
+        self._poll_replies = {state.node_id: build_poll_reply(state)}
+        for peer in state.electorate:
+            if peer != state.node_id:
+                state.environment.send_message(peer, Poll(state.epoch))
+
+    def handle_poll_reply(self, sender: str, reply: PollReply) -> None:
+        if self._poll_replies and reply.last <= self._state.log.last:
+            self._poll_replies[sender] = reply
+
+    def conclude_poll(self) -> bool:
+        """Return True, once per poll, if enough replicas have lost the primary that recovery would succeed."""
+        state, replies = self._state, self._poll_replies
+        # One of two voters can recover by itself, but should only if the controller has given up on the other.
+        remaining_count = sum(voter in state.target or voter == state.node_id for voter in state.electorate)
+        required_count = min(compute_write_quorum(len(state.electorate)), remaining_count)
+        if not replies or len(replies) < required_count:
+            return False
+        if state.record.members and not has_recovery_quorum(state.record.members, replies):
+            return False
+        self._poll_replies = {}
+        return True
+
+
+def build_poll_reply(state: ReplicaState) -> PollReply:
+    return PollReply(state.epoch, state.log.last, state.is_trusted, state.is_intact)

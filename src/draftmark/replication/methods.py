@@ -1,0 +1,61 @@
+"""The RPC methods of replication."""
+
+import msgspec
+
+from draftmark.replication.messages import Message
+from draftmark.rpc import Empty, Method
+
+
+class Envelope(msgspec.Struct, frozen=True, array_like=True):
+    shard_id: int
+    generation: int
+    sender: str
+    message: Message
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True):
+    shard_id: int
+    epoch: int
+    is_primary: bool
+    is_trusted: bool
+    is_intact: bool
+    is_fully_replicated: bool  # Only a primary reports True.
+    last_entry_epoch: int
+    last_index: int
+    commit_index: int
+
+
+class SnapshotRequest(msgspec.Struct, frozen=True):
+    shard_id: int
+    requester: str
+
+
+class SnapshotFile(msgspec.Struct, frozen=True):
+    name: str
+    size_bytes: int
+    modified_ns: int  # Tells apart files of one name in successive checkpoints.
+
+
+class SnapshotManifest(msgspec.Struct, frozen=True):
+    generation: int
+    source_epoch: int
+    position: int  # Packed.
+    files: list[SnapshotFile]
+
+
+class ChunkRequest(msgspec.Struct, frozen=True):
+    snapshot: SnapshotRequest
+    file: SnapshotFile
+    offset: int
+
+
+class Chunk(msgspec.Struct, frozen=True):
+    data: bytes
+    checksum: int
+
+
+DELIVER_MESSAGE = Method("replication.deliver_message.v1", Envelope, Empty)
+LIST_REPLICAS = Method("replication.list_replicas.v1", Empty, list[ReplicaStatus])
+OPEN_SNAPSHOT = Method("replication.open_snapshot.v1", SnapshotRequest, SnapshotManifest)
+READ_CHUNK = Method("replication.read_chunk.v1", ChunkRequest, Chunk)
+CLOSE_SNAPSHOT = Method("replication.close_snapshot.v1", SnapshotRequest, Empty)

@@ -1,0 +1,159 @@
+"""The primary role: order entries, commit them on a write quorum, repair followers and hand over."""
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.replication import settings
+from draftmark.replication.membership import VoterChange, choose_next_voters
+from draftmark.replication.messages import Acknowledgement, Commit, Entry, Rejection, TakeOver
+from draftmark.replication.progress import FollowerProgress, LagTracker
+from draftmark.replication.quorum import find_quorum_index, has_write_quorum
+from draftmark.replication.state import ReplicaState
+
+
+class Primary:
+    """Lasts until a later epoch is seen.
+
+    A primary without a quorum keeps its role: it is trusted, so it can catch up a restarted follower where an
+    election would have to wait for all three replicas.
+    """
+
+    def __init__(self, state: ReplicaState) -> None:
+        self._state = state
+        self._followers: dict[str, FollowerProgress] = {}
+        self._voter_change: VoterChange | None = None
+        self._next_heartbeat_at_s = state.now_s
+        self._next_handover_at_s = state.now_s
+        state.become_trusted()
+        state.append_entry(Entry(state.epoch, b""))
+        self._first_index = state.log.last_index
+        self._own_lag = LagTracker(state)
+        self.update_followers()
+        self.handle_timer()
+
+    @property
+    def has_quorum(self) -> bool:
+        responsive = [peer for peer, progress in self._followers.items() if progress.is_responsive]
+        return has_write_quorum(self._state.electorate, [self._state.node_id, *responsive])
+
+    @property
+    def is_fully_replicated(self) -> bool:
+        """Whether the voters are the target replicas, all of them caught up."""
+        state = self._state
+        is_settled = state.commit_index >= self._first_index and set(state.record.members) == set(state.target)
+        return is_settled and set(state.target) <= set(self._list_caught_up())
+
+    def propose(self, payload: bytes) -> int:
+        state, log = self._state, self._state.log
+        if not self.has_quorum:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"shard {state.record.shard_id} has no write quorum")
+        backlog_bytes = log.count_bytes(min(state.applied_index, log.durable_index), log.last_index)
+        if backlog_bytes >= settings.MAX_BACKLOG_BYTES * (2 if len(payload) <= settings.SMALL_PAYLOAD_BYTES else 1):
+            raise DraftmarkError(
+                ErrorCode.OVERLOADED, f"shard {state.record.shard_id} has a backlog of {backlog_bytes} log bytes"
+            )
+        state.append_entry(Entry(state.epoch, payload))
+        for progress in self._followers.values():
+            progress.send_entries()
+        return log.last_index
+
+    def handle_timer(self) -> None:
+        state = self._state
+        if state.now_s < self._next_heartbeat_at_s:
+            return
+        self._next_heartbeat_at_s = state.now_s + settings.HEARTBEAT_INTERVAL_S
+        self._own_lag.record_progress(state.log.durable_index)
+        state.replicated_index = min(self._collect_durable_indices().values())
+        has_quorum = self.has_quorum
+        for progress in self._followers.values():
+            progress.handle_heartbeat_timer(has_quorum)
+        self._change_voters()
+        self._hand_over_if_due()
+
+    def handle_reply(self, sender: str, reply: Acknowledgement | Rejection) -> None:
+        progress = self._followers.get(sender)
+        if progress is None:
+            return
+        if isinstance(reply, Rejection):
+            progress.handle_rejection(reply)
+            return
+        progress.handle_acknowledgement(reply, self.has_quorum)
+        self.advance_commit_index()
+        if not self._state.record.members and self._voter_change is None:
+            self._change_voters()  # A new shard should not wait for the timer.
+
+    def handle_sync(self) -> None:
+        self._own_lag.record_progress(self._state.log.durable_index)
+        self.advance_commit_index()
+
+    def handle_new_record(self) -> None:
+        self._voter_change = None
+        self.update_followers()
+        self.advance_commit_index()
+
+    def update_followers(self) -> None:
+        state = self._state
+        next_voters = self._voter_change.next_voters if self._voter_change else ()
+        peers = [peer for peer in (*state.record.members, *next_voters, *state.target) if peer != state.node_id]
+        self._followers = {peer: progress for peer, progress in self._followers.items() if peer in peers}
+        for peer in peers:
+            if peer not in self._followers:
+                self._followers[peer] = FollowerProgress(state, peer, state.log.last_index - 1)
+                self._followers[peer].send_entries()
+
+    def advance_commit_index(self) -> None:
+        state = self._state
+        durable_indices = self._collect_durable_indices()
+        index = find_quorum_index(state.record.members, durable_indices)
+        if self._voter_change is not None:
+            index = min(index, find_quorum_index(self._voter_change.next_voters, durable_indices))
+        if index > state.commit_index and self._can_commit(index):
+            state.commit_index = index
+            for peer, progress in self._followers.items():
+                if progress.is_responsive:
+                    state.environment.send_message(peer, Commit(state.epoch, index))
+
+    def _can_commit(self, index: int) -> bool:
+        """An entry of an earlier epoch can be overwritten even on a quorum, until one of this epoch follows it."""
+        return index >= self._first_index
+
+    def hand_over(self) -> bool:
+        """Ask the most preferred caught-up voter to take over. Return False if there is none."""
+        successors = self._list_successors()
+        if successors:
+            self._next_handover_at_s = self._state.now_s + settings.ELECTION_TIMEOUT_S
+            self._state.environment.send_message(successors[0], TakeOver(self._state.epoch))
+        return bool(successors)
+
+    def _hand_over_if_due(self) -> None:
+        state = self._state
+        successors = self._list_successors()
+        if not successors or state.now_s < self._next_handover_at_s:
+            return
+        is_preferred_ready = (
+            successors[0] == state.target[0]
+            and self._followers[successors[0]].caught_up_for_s >= settings.REBALANCE_DELAY_S
+        )
+        is_disk_stalled = self._own_lag.lag_s >= settings.DISK_STALL_TIMEOUT_S
+        if is_preferred_ready or is_disk_stalled or state.node_id not in state.target:
+            self.hand_over()
+
+    def _list_successors(self) -> list[str]:
+        state = self._state
+        peers = [peer for peer in state.target if peer != state.node_id and peer in state.electorate]
+        return [peer for peer in peers if self._followers[peer].is_caught_up]
+
+    def _change_voters(self) -> None:
+        if self._voter_change is None:
+            next_voters = choose_next_voters(self._state, self._list_caught_up())
+            if next_voters is None:
+                return
+            self._voter_change = VoterChange(self._state, next_voters)
+        self._voter_change.write_record_if_due(self._collect_durable_indices())
+
+    def _list_caught_up(self) -> list[str]:
+        caught_up = [peer for peer, progress in self._followers.items() if progress.is_caught_up]
+        return [*caught_up, self._state.node_id] if self._own_lag.lag_s <= settings.MAX_LAG_S else caught_up
+
+    def _collect_durable_indices(self) -> dict[str, int]:
+        durable_indices = {peer: progress.durable_index for peer, progress in self._followers.items()}
+        durable_indices[self._state.node_id] = self._state.log.durable_index
+        return durable_indices

@@ -1,0 +1,23 @@
+"""Timeouts and limits of the replication protocol. None of them affects safety.
+
+Times are logical: a replica's clock advances by TIMER_INTERVAL_S per timer event. A paused or starved process
+therefore does not conclude, when it resumes, that its peers were silent.
+"""
+
+TIMER_INTERVAL_S = 0.25
+HEARTBEAT_INTERVAL_S = 0.5
+RESPONSE_TIMEOUT_S = 1.5  # A peer that is silent for longer is unresponsive.
+ELECTION_TIMEOUT_S = 2.0
+ELECTION_STAGGER_S = 0.25  # Per rank in the target replica list, so that the preferred replica polls first.
+MAX_LAG_S = 1.5  # A replica that takes longer to fsync an entry is not caught up.
+DISK_STALL_TIMEOUT_S = 3.0  # A primary whose own fsync takes longer hands over to a caught-up follower.
+REBALANCE_DELAY_S = 5.0  # How long the preferred replica stays caught up before it becomes the primary again.
+VOTER_CHANGE_TIMEOUT_S = 3.0
+REMOVAL_DELAY_S = 10.0  # How long a replica that is neither a voter nor a target keeps its data.
+
+MAX_PAYLOAD_BYTES = 64 << 20
+MAX_APPEND_BYTES = 4 << 20  # One entry may exceed it.
+MAX_IN_FLIGHT_BYTES = 32 << 20  # Sent to one follower and not yet fsynced there.
+MAX_BACKLOG_BYTES = 128 << 20  # Proposed, and not yet both applied and fsynced on the primary.
+SMALL_PAYLOAD_BYTES = 4096  # Exempt from MAX_BACKLOG_BYTES, so that ticks close under overload.
+ENTRY_OVERHEAD_BYTES = 4096  # Charged per entry, so that the byte limits bound the entry count too.

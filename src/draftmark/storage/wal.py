@@ -1,0 +1,101 @@
+"""The write-ahead log that all replicas of a node share, so that one fsync commits entries of many shards."""
+
+import asyncio
+import time
+from collections import Counter, deque
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from draftmark.storage.wal_segment import Segment, SegmentWriter, WalRecord
+
+MAX_SEGMENT_BYTES = 64 << 20
+MAX_SEGMENT_AGE_S = 600.0
+MAX_CACHED_BYTES = 128 << 20  # Payloads that are fsynced but not yet applied.
+
+SyncCallback = Callable[[int], None]
+
+
+class WriteAheadLog:
+    """The queue of unwritten records is bounded by the replication protocol's flow control."""
+
+    def __init__(self, directory: Path, recovered_segments: list[Segment]) -> None:
+        self._directory = directory
+        self._closed_segments = recovered_segments
+        self._sequence = int(recovered_segments[-1].path.stem) if recovered_segments else 0
+        self._queue: list[tuple[WalRecord, SyncCallback]] = []
+        self._has_work = asyncio.Event()
+        self._cached_records: deque[WalRecord] = deque()
+        self._cached_bytes = 0
+        # A thread of its own, so that scans and checkpoints cannot delay an fsync.
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="wal")
+        self._open_segment()
+        self.appended_bytes = 0
+
+    @property
+    def size_bytes(self) -> int:
+        return self._writer.segment.size_bytes + sum(segment.size_bytes for segment in self._closed_segments)
+
+    def append(self, record: WalRecord, on_sync: SyncCallback) -> None:
+        """Queue `record`. After each fsync, `on_sync` gets the number of its records that became durable."""
+        self._queue.append((record, on_sync))
+        self.appended_bytes += record.size_bytes
+        self._has_work.set()
+
+    async def write_batches(self) -> None:
+        """Write and fsync whatever is queued, until cancelled. Raises OSError at the first disk error."""
+        loop = asyncio.get_running_loop()
+        while True:
+            await self._has_work.wait()
+            self._has_work.clear()
+            batch, self._queue = self._queue, []
+            await loop.run_in_executor(self._executor, self._writer.write_batch, [record for record, _ in batch])
+            segment = self._writer.segment
+            for record, _ in batch:
+                self._index_record(record, segment)
+            for on_sync, record_count in Counter(on_sync for _, on_sync in batch).items():
+                on_sync(record_count)
+            if segment.size_bytes >= MAX_SEGMENT_BYTES or time.monotonic() - self._opened_at_s >= MAX_SEGMENT_AGE_S:
+                await loop.run_in_executor(self._executor, self._roll_segment)
+                self._closed_segments.append(segment)
+
+    async def delete_segments(self, base_indices: Mapping[int, int]) -> None:
+        """Delete the segments in which no shard of `base_indices` has an entry after its base index.
+
+        Any segment may go, not only the oldest, so a shard without a primary retains only its own few.
+        """
+        obsolete = [
+            segment
+            for segment in self._closed_segments
+            if all(index <= base_indices.get(shard_id, index) for shard_id, index in segment.last_indices.items())
+        ]
+        for segment in obsolete:
+            self._closed_segments.remove(segment)
+            await asyncio.to_thread(segment.path.unlink)
+
+    def close(self) -> None:
+        self._executor.shutdown()
+        self._writer.close()
+
+    def _index_record(self, record: WalRecord, segment: Segment) -> None:
+        record.segment = segment
+        segment.add_record(record)
+        if record.is_evicted:
+            record.evict()
+        self._cached_records.append(record)
+        self._cached_bytes += record.size_bytes
+        while self._cached_records and (self._cached_bytes > MAX_CACHED_BYTES or self._cached_records[0].is_evicted):
+            oldest = self._cached_records.popleft()
+            oldest.evict()
+            self._cached_bytes -= oldest.size_bytes
+
+    def _roll_segment(self) -> None:
+        previous_writer = self._writer
+        previous_writer.sync()
+        self._open_segment()
+        previous_writer.close()
+
+    def _open_segment(self) -> None:
+        self._sequence += 1
+        self._writer = SegmentWriter(self._directory / f"{self._sequence:016d}.wal")
+        self._opened_at_s = time.monotonic()
