@@ -8,7 +8,11 @@ import pyarrow as pa
 
 from draftmark.schema import TableSchema
 
+MAX_TIMEOUT_MS = 7 * 86_400_000
+
 Role = Literal["reader", "writer", "admin"]
+AnswerStatus = Literal["complete", "stale", "partial"]
+ScramCredentials = tuple[bytes, bytes, bytes, int]
 
 
 class QueryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -16,7 +20,7 @@ class QueryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     mode: Literal["auto", "model", "exact"] = "auto"
     confidence: Annotated[float, msgspec.Meta(ge=0.95, le=0.999)] = 0.95
     max_error: Annotated[float, msgspec.Meta(ge=0)] = 0.02
-    timeout_ms: Annotated[float, msgspec.Meta(gt=0)] | None = None
+    timeout_ms: Annotated[float, msgspec.Meta(gt=0, le=MAX_TIMEOUT_MS)] | None = None
     min_watermark: str | None = None
     as_of: str | None = None
     lagging_shards: dict[str, str | None] | None = None
@@ -31,7 +35,7 @@ class QueryResult:
     watermark: str
     confidence: float
     command: str = "SELECT"
-    status: Literal["complete", "stale", "partial"] = "complete"
+    status: AnswerStatus = "complete"
     lagging_shards: dict[str, str | None] = field(default_factory=dict)
     max_error_met: bool = True
     rows_scanned: int = 0
@@ -55,9 +59,11 @@ class User:
 class Gateway(Protocol):
     """Every method raises DraftmarkError on failure, and checks the role of `user`."""
 
-    def authenticate_token(self, token: str) -> User: ...
+    def authenticate_token(self, token: str) -> User:
+        """Return the user of the cluster token, or of a token of the form NAME:PASSWORD."""
+        ...
 
-    def get_scram_credentials(self, user_name: str) -> tuple[User, tuple[bytes, bytes, bytes, int]]:
+    def get_scram_credentials(self, user_name: str) -> tuple[User, ScramCredentials]:
         """Return the user and its SCRAM-SHA-256 (salt, stored key, server key, iteration count)."""
         ...
 
@@ -78,5 +84,9 @@ class Gateway(Protocol):
         ...
 
     async def get_status(self) -> dict[str, Any]: ...
+
+    async def update_metrics(self) -> None:
+        """Bring the gauges in the Prometheus registry up to date."""
+        ...
 
     def is_ready(self) -> bool: ...

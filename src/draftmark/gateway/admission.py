@@ -1,0 +1,128 @@
+"""Admission control: refuse at once, and retryably, the work that the gateway cannot finish in time."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager
+
+from draftmark.errors import DraftmarkError, ErrorCode
+
+MIN_PENDING_QUERY_COUNT = 64
+MAX_PENDING_QUERY_COUNT = 2048
+MAX_BACKLOG_S = 0.2
+
+_SAMPLE_INTERVAL_S = 0.25
+_CONTENDED_ARRIVALS_PER_S = 20
+
+
+class CapacityLimit:
+    """Bounds a quantity in flight, and raises OVERLOADED past the bound. A sole holder may exceed it."""
+
+    def __init__(self, capacity: int, description: str) -> None:
+        self.capacity = capacity
+        self.used = 0
+        self._description = description
+
+    def reserve(self, amount: int = 1) -> "Reservation":
+        reservation = Reservation(self)
+        reservation.grow_to(amount)
+        return reservation
+
+
+class Reservation:
+    """A share of a CapacityLimit, released when its `with` block ends."""
+
+    def __init__(self, limit: CapacityLimit) -> None:
+        self._limit = limit
+        self._amount = 0
+
+    def grow_to(self, amount: int) -> None:
+        if amount <= self._amount:
+            return
+        limit = self._limit
+        used_by_others = limit.used - self._amount
+        if used_by_others and used_by_others + amount > limit.capacity:
+            message = f"the gateway is at its limit of {limit.capacity} {limit._description}; retry later"
+            raise DraftmarkError(ErrorCode.OVERLOADED, message)
+        limit.used, self._amount = used_by_others + amount, amount
+
+    def release(self) -> None:
+        self._limit.used -= self._amount
+        self._amount = 0
+
+    def __enter__(self) -> "Reservation":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.release()
+
+
+class SlotQueue:
+    """A semaphore whose queue is bounded in length and in waiting time."""
+
+    def __init__(self, slot_count: int, queue_length: int, description: str) -> None:
+        self._slots = asyncio.Semaphore(slot_count)
+        self._holders = CapacityLimit(slot_count + queue_length, description)
+        self._description = description
+
+    @asynccontextmanager
+    async def hold_slot(self, deadline: float) -> AsyncIterator[None]:
+        """Wait for a slot until `deadline`, a time.monotonic() value."""
+        with self._holders.reserve():
+            try:
+                async with asyncio.timeout(deadline - time.monotonic()):
+                    await self._slots.acquire()
+            except TimeoutError:
+                message = f"the timeout expired in the queue of {self._description}; retry later"
+                raise DraftmarkError(ErrorCode.OVERLOADED, message) from None
+            try:
+                yield
+            finally:
+                self._slots.release()
+
+
+class QueryAdmission:
+    """Bounds the queries that wait for the event loop to what it can answer in MAX_BACKLOG_S, at their measured cost.
+
+    Every query awaits its view before it computes. The loop thus admits all requests that are in its sockets before it
+    answers any of them, and the pending count is the length of the backlog.
+    """
+
+    def __init__(self) -> None:
+        self._pending = CapacityLimit(MIN_PENDING_QUERY_COUNT, "pending queries")
+        self._active_count = 0
+        self._overlap_times: deque[float] = deque(maxlen=_CONTENDED_ARRIVALS_PER_S)
+        self._sample_time = time.monotonic()
+        self._sample_cpu_s = time.thread_time()
+        self._sample_query_count = 0
+        self.utilization = 0.0  # The event loop's CPU time per second, over the last sample.
+
+    @contextmanager
+    def admit_query(self) -> Iterator[Reservation]:
+        """Yield the query's entry in the backlog, to be released early if it starts to wait for something else."""
+        now = time.monotonic()
+        if now - self._sample_time >= _SAMPLE_INTERVAL_S:
+            self._sample_load(now)
+        if self._active_count:
+            self._overlap_times.append(now)
+        with self._pending.reserve() as reservation:
+            self._sample_query_count += 1
+            self._active_count += 1
+            try:
+                yield reservation
+            finally:
+                self._active_count -= 1
+
+    def is_contended(self) -> bool:
+        """Return whether queries overlap often. A single client that sends them one by one causes no contention."""
+        times = self._overlap_times
+        return len(times) == times.maxlen and time.monotonic() - times[0] < 1
+
+    def _sample_load(self, now: float) -> None:
+        cpu_s = time.thread_time()
+        used_s = max(cpu_s - self._sample_cpu_s, 1e-6)
+        self.utilization = used_s / (now - self._sample_time)
+        capacity = int(MAX_BACKLOG_S * self._sample_query_count / used_s)
+        self._pending.capacity = min(max(capacity, MIN_PENDING_QUERY_COUNT), MAX_PENDING_QUERY_COUNT)
+        self._sample_time, self._sample_cpu_s, self._sample_query_count = now, cpu_s, 0

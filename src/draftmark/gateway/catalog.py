@@ -1,0 +1,146 @@
+"""Each gateway's copy of the tables and users, kept consistent by a lease.
+
+Every change also writes VERSION_KEY. A gateway uses its copy for LEASE_S after it sent a majority read of that key
+that showed nothing newer. A change returns LEASE_S after a majority shows it, so by then no gateway uses an older
+copy. CREATE TABLE skips that wait, because a gateway renews its lease before it reports an unknown table. Majority
+reads do not involve the coordinator's leader, so losing one member delays no query.
+"""
+
+import asyncio
+import hashlib
+import logging
+import time
+import uuid
+from collections.abc import Callable, Mapping
+
+from draftmark.coordinator.base import Coordinator
+from draftmark.coordinator.records import TABLES_PREFIX, decode_record
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
+from draftmark.schema import TableSchema
+
+USERS_PREFIX = "users/"
+VERSION_KEY = "catalog_version"
+LEASE_S = 1.0
+
+_RENEWAL_INTERVAL_S = 0.2
+_RETRY_INTERVAL_S = 0.02
+_MAX_VERIFIED_TOKEN_COUNT = 100_000
+
+logger = logging.getLogger(__name__)
+
+
+class Catalog:
+    def __init__(self, coordinator: Coordinator, admin_token: str) -> None:
+        self._coordinator = coordinator
+        self._admin = UserRecord(ADMIN_USER_NAME, "admin", create_credentials(admin_token))
+        self._revision = -1
+        self._validated_at = -LEASE_S  # When the last successful renewal was sent, by time.monotonic().
+        self._renewal: asyncio.Task[None] | None = None
+        self._verified_tokens = {_hash_token(admin_token): self._admin}
+        self.tables: dict[str, TableSchema] = {}
+        self.users: dict[str, UserRecord] = {}
+
+    async def run_renewals(self) -> None:
+        while True:
+            await self._join_renewal()
+            await asyncio.sleep(_RENEWAL_INTERVAL_S)
+
+    def has_lease(self) -> bool:
+        return time.monotonic() - self._validated_at < LEASE_S
+
+    async def ensure_lease(self, timeout_s: float) -> None:
+        if not self.has_lease():
+            await self.refresh(timeout_s)
+
+    async def refresh(self, timeout_s: float) -> None:
+        """Return once the copy holds every change that returned before this call."""
+        start_time = time.monotonic()
+        try:
+            async with asyncio.timeout(timeout_s):
+                while self._validated_at < start_time:
+                    await self._join_renewal()
+        except TimeoutError:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "the gateway cannot reach the coordinator") from None
+
+    async def get_table(self, name: str, timeout_s: float) -> TableSchema:
+        if name not in self.tables or not self.has_lease():
+            await self.refresh(timeout_s)
+        if name not in self.tables:
+            raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{name}" does not exist')
+        return self.tables[name]
+
+    def find_user_by_token(self, token: str) -> UserRecord | None:
+        digest = _hash_token(token)
+        if user := self._verified_tokens.get(digest):
+            return user
+        user_name, _, password = token.partition(":")
+        user = self.users.get(user_name)
+        if user is None or not user.verify_password(password):
+            return None
+        if len(self._verified_tokens) < _MAX_VERIFIED_TOKEN_COUNT:
+            self._verified_tokens[digest] = user
+        return user
+
+    async def commit_change(self, create_writes: Callable[[], Mapping[str, bytes | None]], timeout_s: float) -> None:
+        """Commit `create_writes()`, a function of the current catalog, and return once a majority shows the change."""
+        try:
+            async with asyncio.timeout(timeout_s):
+                revision = None
+                while revision is None:
+                    await self._load_catalog()
+                    writes = {**create_writes(), VERSION_KEY: uuid.uuid4().bytes}
+                    revision = await self._coordinator.commit_transaction({VERSION_KEY: self._revision}, writes)
+                while not await self._is_on_majority(revision):
+                    await asyncio.sleep(_RETRY_INTERVAL_S)
+        except TimeoutError:
+            message = "the coordinator did not confirm the statement within timeout_ms; it may still take effect"
+            raise DraftmarkError(ErrorCode.TIMEOUT, message) from None
+
+    async def _is_on_majority(self, revision: int) -> bool:
+        try:
+            return min(await self._read_revisions()) >= revision
+        except DraftmarkError:
+            return False
+
+    async def _read_revisions(self) -> list[int]:
+        return [entry.revision if entry else 0 for entry in await self._coordinator.read_majority(VERSION_KEY)]
+
+    async def _join_renewal(self) -> None:
+        if self._renewal is None or self._renewal.done():
+            self._renewal = asyncio.create_task(self._renew_lease())
+        await asyncio.shield(self._renewal)
+
+    async def _renew_lease(self) -> None:
+        send_time = time.monotonic()
+        try:
+            if max(await self._read_revisions()) > self._revision:
+                await self._load_catalog()
+            self._validated_at = send_time
+        except DraftmarkError as error:
+            logger.debug("catalog lease not renewed: %s", error)
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+
+    async def _load_catalog(self) -> None:
+        # The version is read first, so the records are at least as new as the revision that labels them.
+        version = await self._coordinator.read_entry(VERSION_KEY)
+        revision = version.revision if version else 0
+        if revision <= self._revision:
+            return
+        table_entries, user_entries = await asyncio.gather(
+            self._coordinator.read_prefix(TABLES_PREFIX), self._coordinator.read_prefix(USERS_PREFIX)
+        )
+        if revision <= self._revision:
+            return
+        tables = [decode_record(entry.value, TableSchema) for entry in table_entries.values()]
+        users = [decode_record(entry.value, UserRecord) for entry in user_entries.values()]
+        self._revision = revision
+        self.tables = {schema.name: schema for schema in tables}
+        self.users = {user.name: user for user in (*users, self._admin)}
+        self._verified_tokens = {
+            digest: user for digest, user in self._verified_tokens.items() if self.users.get(user.name) == user
+        }
+
+
+def _hash_token(token: str) -> bytes:
+    return hashlib.sha256(token.encode(errors="surrogatepass")).digest()

@@ -1,0 +1,86 @@
+"""Statements that change the catalog."""
+
+import asyncio
+import uuid
+from functools import partial
+
+from msgspec.structs import replace
+
+from draftmark.coordinator.records import encode_record, get_table_key
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.api import Role
+from draftmark.gateway.catalog import LEASE_S, USERS_PREFIX, Catalog
+from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
+from draftmark.sql.ddl import append_column
+from draftmark.sql.statements import AddColumn, AlterUser, CreateTable, CreateUser, DropTable, DropUser
+
+MAX_TABLE_COUNT = 1000
+MAX_USER_COUNT = 10_000
+
+CatalogStatement = CreateTable | DropTable | AddColumn | CreateUser | AlterUser | DropUser
+
+# The command tag of each statement, and the role that it needs.
+CATALOG_COMMANDS: dict[type, tuple[str, Role]] = {
+    CreateTable: ("CREATE TABLE", "writer"),
+    AddColumn: ("ALTER TABLE", "writer"),
+    DropTable: ("DROP TABLE", "admin"),
+    CreateUser: ("CREATE ROLE", "admin"),
+    AlterUser: ("ALTER ROLE", "admin"),
+    DropUser: ("DROP ROLE", "admin"),
+}
+
+
+async def change_catalog(catalog: Catalog, statement: CatalogStatement, timeout_s: float) -> None:
+    """Return once `statement` is in effect on every gateway."""
+    if isinstance(statement, CreateTable | DropTable | AddColumn):
+        await catalog.commit_change(partial(_plan_table_writes, catalog, statement), timeout_s)
+    else:
+        await catalog.commit_change(partial(_plan_user_writes, catalog, statement), timeout_s)
+    if not isinstance(statement, CreateTable):
+        await asyncio.sleep(LEASE_S)
+
+
+def _plan_table_writes(catalog: Catalog, statement: CreateTable | DropTable | AddColumn) -> dict[str, bytes | None]:
+    name = statement.schema.name if isinstance(statement, CreateTable) else statement.table_name
+    key, existing = get_table_key(name), catalog.tables.get(name)
+    if isinstance(statement, CreateTable):
+        if existing is None:
+            if len(catalog.tables) >= MAX_TABLE_COUNT:
+                raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"a cluster holds at most {MAX_TABLE_COUNT} tables")
+            return {key: encode_record(replace(statement.schema, table_id=uuid.uuid4().hex[:16]))}
+        if statement.if_not_exists:
+            return {}
+        raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f'table "{name}" already exists')
+    if isinstance(statement, DropTable) and (existing or statement.if_exists):
+        return {key: None}
+    if existing is None:
+        raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{name}" does not exist')
+    assert isinstance(statement, AddColumn)
+    if statement.if_not_exists and any(column.name == statement.column.name for column in existing.columns):
+        return {}
+    return {key: encode_record(append_column(existing, statement.column))}
+
+
+def _plan_user_writes(catalog: Catalog, statement: CreateUser | AlterUser | DropUser) -> dict[str, bytes | None]:
+    name = statement.user_name
+    key, user = USERS_PREFIX + name, catalog.users.get(name)
+    if name == ADMIN_USER_NAME:
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f'user "{name}" is the cluster token, and cannot be changed')
+    if isinstance(statement, CreateUser):
+        if user:
+            raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f'user "{name}" already exists')
+        if ":" in name:
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, "a user name cannot contain a colon")
+        if len(catalog.users) >= MAX_USER_COUNT:
+            raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"a cluster holds at most {MAX_USER_COUNT} users")
+        return {key: encode_record(UserRecord(name, statement.role, create_credentials(statement.password)))}
+    if isinstance(statement, DropUser) and (user or statement.if_exists):
+        return {key: None}
+    if user is None:
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f'user "{name}" does not exist')
+    assert isinstance(statement, AlterUser)
+    if statement.password is not None:
+        user = replace(user, credentials=create_credentials(statement.password))
+    if statement.answer_columns is not None:
+        user = replace(user, answer_columns=statement.answer_columns)
+    return {key: encode_record(replace(user, role=statement.role or user.role))}

@@ -1,0 +1,90 @@
+"""The Prometheus metrics of a gateway."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from draftmark.gateway.api import QueryResult
+
+_LATENCY_BUCKETS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.3, 1, 3, 10, 60)
+
+_CLUSTER_GAUGES = {
+    "node_count": "Registered nodes",
+    "shard_count": "Shards",
+    "under_replicated_shard_count": "Shards with a replica that is down or not caught up",
+    "lagging_shard_count": "Shards that the served watermark covers only in part",
+    "watermark_lag_seconds": "Upper bound on the age of the oldest acknowledged row that is not visible",
+}
+_TABLE_GAUGES = {
+    "row_count": "Visible rows",
+    "raw_bytes": "Uncompressed size of one copy of the rows",
+    "model_bytes": "Size of one copy of the models",
+    "point_bytes": "The part of model_bytes held as points",
+}
+_COVERAGE_GAUGES = {
+    "coverage": "Share of audited cells whose interval held the exact value",
+    "cell_count": "Audited cells",
+    "widening": "Factor by which the auditor has widened the intervals",
+}
+
+
+class GatewayMetrics(Collector):
+    """Counters, and gauges derived from `status`, the last result of Gateway.get_status."""
+
+    def __init__(self) -> None:
+        self.status: dict[str, Any] = {}
+        self.registry = CollectorRegistry()
+        self.queries = self._create_counter("queries", "Answered queries", "mode", "status")
+        self.errors = self._create_counter("errors", "Failed statements and inserts", "code")
+        self.scanning_queries = self._create_counter("scanning_queries", "Answered queries that read rows", "mode")
+        self.scanned_rows = self._create_counter("scanned_rows", "Rows read to answer queries", "mode")
+        self.refinements = self._create_counter("refinements", "Refinement attempts", "outcome")
+        self.cache_hits = self._create_counter("result_cache_hits", "Queries answered from the result cache")
+        self.inserted_rows = self._create_counter("inserted_rows", "Acknowledged rows")
+        self.query_seconds = Histogram(
+            "draftmark_query_seconds",
+            "Time to answer a query, before encoding",
+            ["mode"],
+            buckets=_LATENCY_BUCKETS_S,
+            registry=self.registry,
+        )
+        self.insert_seconds = Histogram(
+            "draftmark_insert_seconds",
+            "Time to acknowledge a decoded batch",
+            buckets=_LATENCY_BUCKETS_S,
+            registry=self.registry,
+        )
+        ProcessCollector(registry=self.registry)
+        self.registry.register(self)
+
+    def record_query(self, mode: str, result: QueryResult, duration_s: float) -> None:
+        self.queries.labels(mode, result.status).inc()
+        self.query_seconds.labels(mode).observe(duration_s)
+        if result.rows_scanned:
+            self.scanning_queries.labels(mode).inc()
+            self.scanned_rows.labels(mode).inc(result.rows_scanned)
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        for name, description in _CLUSTER_GAUGES.items():
+            if name in self.status:
+                value = self.status[name]
+                yield GaugeMetricFamily(f"draftmark_{name}", description, float("inf") if value is None else value)
+        tables = self.status.get("tables", {})
+        for name, description in _TABLE_GAUGES.items():
+            family = GaugeMetricFamily(f"draftmark_table_{name}", description, labels=["table"])
+            for table_name, table in tables.items():
+                family.add_metric([table_name], table[name])
+            yield family
+        for name, description in _COVERAGE_GAUGES.items():
+            family = GaugeMetricFamily(f"draftmark_audit_{name}", description, labels=["table", "query_class"])
+            for table_name, table in tables.items():
+                for query_class, report in table["coverage"].items():
+                    if report[name] is not None:
+                        family.add_metric([table_name, query_class], report[name])
+            yield family
+
+    def _create_counter(self, name: str, description: str, *labels: str) -> Counter:
+        return Counter(f"draftmark_{name}", description, labels, registry=self.registry)

@@ -1,0 +1,201 @@
+"""Runs SELECT and EXPLAIN: chooses the watermark and the source of rows for each mode, and labels the answer."""
+
+import asyncio
+import dataclasses
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import pyarrow as pa
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.admission import Reservation, SlotQueue
+from draftmark.gateway.api import AnswerStatus, QueryRequest, QueryResult
+from draftmark.gateway.coverage import classify_query
+from draftmark.gateway.metrics import GatewayMetrics
+from draftmark.gateway.result_cache import ResultCache
+from draftmark.gateway.scanner import RowScope, ScanJob
+from draftmark.gateway.served_view import ServedView
+from draftmark.gateway.sources import Engines, ExactSource, ModelSource
+from draftmark.gateway.view_cache import ViewCache
+from draftmark.schema import TableSchema
+from draftmark.sql.executor import execute_select
+from draftmark.sql.planner import SelectPlan
+from draftmark.ticks import format_watermark, parse_watermark
+
+DEFAULT_TIMEOUT_S = 0.3
+DEFAULT_EXACT_TIMEOUT_S = 60.0
+DEFAULT_WATERMARK_TIMEOUT_S = 30.0
+EXPLAIN_SCHEMA = pa.schema([("QUERY PLAN", pa.string())])
+NO_TABLE = TableSchema("", ())  # The schema of a query without FROM.
+
+_SHARD_PREFIX = "shard-"
+_PROBE_TIMEOUT_S = 2.0
+
+
+@dataclass(frozen=True)
+class PlannedQuery:
+    request: QueryRequest
+    schema: TableSchema
+    plan: SelectPlan
+    arrival_time: float  # By time.monotonic().
+    backlog_entry: Reservation
+
+
+def get_timeout_s(request: QueryRequest, default_s: float) -> float:
+    return default_s if request.timeout_ms is None else request.timeout_ms / 1000
+
+
+def label_result(table: pa.Table, request: QueryRequest, view: ServedView, command: str) -> QueryResult:
+    lagging_shards = _format_lagging_shards(view.lagging_shards)
+    return QueryResult(table, format_watermark(view.tick), request.confidence, command, view.status, lagging_shards)
+
+
+class QueryRunner:
+    def __init__(self, view_cache: ViewCache, engines: Engines, metrics: GatewayMetrics) -> None:
+        self._view_cache = view_cache
+        self._engines = engines
+        self._metrics = metrics
+        self._result_cache = ResultCache()
+        self._exact_slots = SlotQueue(8, 256, "exact queries")
+
+    async def run_query(self, query: PlannedQuery) -> QueryResult:
+        request = query.request
+        if request.as_of is not None and request.mode != "exact":
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, 'as_of requires mode "exact"')
+        if request.lagging_shards and request.as_of is None:
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, "lagging_shards requires as_of")
+        result = await (self._run_exact(query) if request.mode == "exact" else self._run_on_models(query))
+        self._metrics.record_query(request.mode, result, time.monotonic() - query.arrival_time)
+        return result
+
+    async def explain_query(self, query: PlannedQuery) -> QueryResult:
+        request, schema = query.request, query.schema
+        view = await self._acquire_view(query)
+        lines = [f"Mode {request.mode}, watermark {format_watermark(view.tick)}, {len(view.shard_ids)} shards"]
+        for aggregation in query.plan.aggregations:
+            if request.mode == "exact":
+                lines.append(f"Scan the rows of {schema.name} on every shard")
+                continue
+            widening = self._engines.auditor.get_widening(schema, aggregation)
+            lines.append(f"Query class {classify_query(schema, aggregation)}, widened by the auditor {widening:g}x")
+            confidence = query.plan.adjust_confidence(request.confidence)
+            lines += await asyncio.to_thread(view.get_model_set(schema).explain_aggregation, aggregation, confidence)
+            if request.mode == "auto":
+                lines.append(f"Refine from rows the groups that miss max_error {request.max_error:g}, if time allows")
+        if not query.plan.aggregations and schema is not NO_TABLE:
+            lines.append(f"Preview rows of {schema.name}, shard by shard, up to the limit")
+        return label_result(pa.table([lines], EXPLAIN_SCHEMA), request, view, "EXPLAIN")
+
+    async def _acquire_view(self, query: PlannedQuery) -> ServedView:
+        request = query.request
+        min_tick = 0 if request.min_watermark is None else parse_watermark(request.min_watermark)
+        timeout_s = get_timeout_s(request, DEFAULT_WATERMARK_TIMEOUT_S if min_tick else DEFAULT_TIMEOUT_S)
+        if min_tick > self._view_cache.latest_view.tick:
+            query.backlog_entry.release()
+        else:
+            # A tiny timeout_ms rules out refinement, but not the one coordinator read that every answer needs.
+            timeout_s = max(timeout_s, DEFAULT_TIMEOUT_S)
+        return await self._view_cache.acquire_view(min_tick, timeout_s)
+
+    async def _run_on_models(self, query: PlannedQuery) -> QueryResult:
+        request, schema = query.request, query.schema
+        view = await self._acquire_view(query)
+        model_set = None if schema is NO_TABLE else view.get_model_set(schema)
+        options = (request.mode, request.confidence, request.max_error, request.timeout_ms, request.time_zone)
+        cache_key = (request.sql, options, view.tick, view.status, model_set)
+        if result := self._result_cache.get_result(cache_key):
+            self._metrics.cache_hits.inc()
+            return dataclasses.replace(result, rows_scanned=0)
+        # Without timeout_ms, the wait for min_watermark has a timeout of its own.
+        start_time = time.monotonic() if request.min_watermark and not request.timeout_ms else query.arrival_time
+        timeout_s = get_timeout_s(request, DEFAULT_TIMEOUT_S if query.plan.aggregations else DEFAULT_EXACT_TIMEOUT_S)
+        job = ScanJob(start_time + timeout_s, is_background=timeout_s > DEFAULT_TIMEOUT_S)
+        scope = RowScope.from_view(view, schema)
+        confidence = query.plan.adjust_confidence(request.confidence)
+        source = ModelSource(self._engines, scope, job, view, request, confidence, query.backlog_entry)
+        if query.plan.aggregations or schema is NO_TABLE:
+            result = await _execute_plan(query, source, view.status)
+        else:
+            query.backlog_entry.release()
+            async with self._exact_slots.hold_slot(job.deadline):
+                result = await _execute_plan(query, source, view.status)
+        if model_set is not None:
+            self._result_cache.put_result(cache_key, result, len(request.sql))
+        return result
+
+    async def _run_exact(self, query: PlannedQuery) -> QueryResult:
+        request = query.request
+        query.backlog_entry.release()
+        job = ScanJob(query.arrival_time + get_timeout_s(request, DEFAULT_EXACT_TIMEOUT_S))
+        min_tick = 0 if request.min_watermark is None else parse_watermark(request.min_watermark)
+        if request.as_of is None:
+            scope, status = await self._choose_current_scope(query.schema, min_tick, job.deadline)
+        else:
+            scope, status = await self._choose_past_scope(query.schema, request, min_tick, job.deadline)
+        async with self._exact_slots.hold_slot(job.deadline):
+            return await _execute_plan(query, ExactSource(self._engines, scope, job), status)
+
+    async def _choose_current_scope(
+        self, schema: TableSchema, min_tick: int, deadline: float
+    ) -> tuple[RowScope, AnswerStatus]:
+        """Scan at the tick of a served view, so that exact answers keep watermarks monotonic too."""
+        try:
+            async with asyncio.timeout(deadline - time.monotonic()):
+                min_tick = max(min_tick, await self._view_cache.read_acknowledged_tick())
+        except TimeoutError:
+            raise DraftmarkError(ErrorCode.TIMEOUT, "timeout_ms expired while reading from the coordinator") from None
+        view = await self._view_cache.acquire_view(min_tick, deadline - time.monotonic())
+        scope = RowScope.from_view(view, schema)
+        if view.lagging_shards and schema is not NO_TABLE:
+            timeout_s = min(_PROBE_TIMEOUT_S, (deadline - time.monotonic()) / 2)
+            unreachable = dict.fromkeys(await self._engines.scanner.find_unreachable_shards(scope, timeout_s))
+            scope = dataclasses.replace(scope, lagging_shards={**view.lagging_shards, **unreachable})
+        return scope, view.status
+
+    async def _choose_past_scope(
+        self, schema: TableSchema, request: QueryRequest, min_tick: int, deadline: float
+    ) -> tuple[RowScope, AnswerStatus]:
+        assert request.as_of is not None
+        tick = parse_watermark(request.as_of)
+        if tick < min_tick:
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, "as_of is earlier than min_watermark")
+        view = await self._view_cache.acquire_view(tick, deadline - time.monotonic())
+        lagging_shards = _parse_lagging_shards(request.lagging_shards or {}, view, tick)
+        scope = dataclasses.replace(RowScope.from_view(view, schema), tick=tick, lagging_shards=lagging_shards)
+        if scope.after_tick and tick < scope.after_tick:
+            message = f"retention has dropped the rows up to {format_watermark(scope.after_tick)}, which includes as_of"
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+        return scope, "partial" if lagging_shards else "complete" if self._view_cache.is_fresh(tick) else "stale"
+
+
+async def _execute_plan(query: PlannedQuery, source: ExactSource, status: AnswerStatus) -> QueryResult:
+    selected = await execute_select(query.plan, source)
+    scope = source.scope
+    return QueryResult(
+        selected.table,
+        format_watermark(scope.tick),
+        query.request.confidence,
+        status=status,
+        lagging_shards=_format_lagging_shards(scope.lagging_shards),
+        max_error_met=bool(selected.max_relative_error <= query.request.max_error),
+        rows_scanned=source.job.row_count,
+        retained_since=None if scope.schema.retention_us is None else format_watermark(scope.after_tick),
+        bound_indices=tuple(query.plan.bound_indices),
+    )
+
+
+def _format_lagging_shards(ticks: Mapping[int, int | None]) -> dict[str, str | None]:
+    return {f"{_SHARD_PREFIX}{id_}": None if tick is None else format_watermark(tick) for id_, tick in ticks.items()}
+
+
+def _parse_lagging_shards(watermarks: Mapping[str, str | None], view: ServedView, tick: int) -> dict[int, int | None]:
+    shard_ids = {f"{_SHARD_PREFIX}{shard_id}": shard_id for shard_id in view.shard_ids}
+    ticks: dict[int, int | None] = {}
+    for name, watermark in watermarks.items():
+        if name not in shard_ids:
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"lagging_shards names {name!r}, which is not a shard")
+        shard_tick = ticks[shard_ids[name]] = None if watermark is None else parse_watermark(watermark)
+        if shard_tick is not None and shard_tick > tick:
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"the watermark of {name} is later than as_of")
+    return ticks

@@ -1,0 +1,192 @@
+"""Chooses the cheapest exact scan that recomputes some groups of a model answer, and predicts its cost."""
+
+import time
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
+from draftmark.gateway.served_view import ServedView
+from draftmark.ingest.writer import BatchWriter
+from draftmark.model.model_set import ModelSet
+from draftmark.scan.predicates import collect_columns
+from draftmark.sql.aggregation import (
+    Aggregation,
+    And,
+    ColumnKey,
+    GroupEstimates,
+    Measure,
+    Or,
+    Predicate,
+    RangeCondition,
+    TextCondition,
+)
+
+# The prior cost model. Measured scans correct it per table.
+_ROW_COST_S = 40e-9
+_SHARD_COST_S = 1e-3
+_KEY_READ_SHARE = 0.002  # Row groups hold other keys too, so a key costs about this share of the table extra.
+_CORRECTION_HALF_LIFE_S = 30.0
+_MAX_KEY_COUNT = 1000
+
+
+@dataclass(frozen=True)
+class ModelQuery:
+    """An aggregation, and the models and rows of the view that answered it."""
+
+    aggregation: Aggregation
+    model_set: ModelSet
+    scope: RowScope
+    view: ServedView
+
+    @cached_property
+    def table_row_count(self) -> int:
+        return self.view.get_table_statistics(self.scope.schema).row_count
+
+
+@dataclass(frozen=True)
+class ScanPlan:
+    """Recomputes the groups whose key at `key_index` is in `keys`, or all groups if `keys` is None."""
+
+    aggregation: Aggregation
+    prior_cost_s: float
+    cost_s: float  # Scan time, summed over shards.
+    placement_keys: list[str | int | None] | None = None  # The values of the first group column in matching rows.
+    key_index: int = 0
+    keys: pa.Array | None = None
+
+
+class ScanPlanner:
+    def __init__(self, scanner: ShardScanner, writer: BatchWriter) -> None:
+        self._scanner = scanner
+        self._writer = writer
+        self._corrections: dict[tuple[str, bool], tuple[float, float]] = {}  # (log of measured / prior cost, time)
+
+    def plan_scan(
+        self, query: ModelQuery, estimates: GroupEstimates, indices: np.ndarray, max_cost_s: float, is_thorough: bool
+    ) -> ScanPlan | None:
+        """Return a scan within `max_cost_s` of all groups, else of as many of `indices` as fit, else None.
+
+        Without `is_thorough`, give up where finding out takes a model query that is unlikely to lead to a scan.
+        """
+        schema = query.scope.schema
+        aggregation = replace(query.aggregation, top_groups=None)
+        key_column = schema.group_columns[0] if schema.group_columns else None
+        named_keys = _extract_key_values(aggregation.predicate, key_column) if key_column else None
+        placement_keys = None if named_keys is None else list(named_keys)
+
+        def create_plan(row_count: float) -> ScanPlan:
+            prior_cost_s = self._compute_prior_cost_s(query, row_count, placement_keys)
+            correction = self._get_correction(schema.table_id, placement_keys is not None)
+            return ScanPlan(aggregation, prior_cost_s, prior_cost_s * correction, placement_keys)
+
+        if (plan := create_plan(query.table_row_count)).cost_s <= max_cost_s:
+            return plan
+        if not is_thorough and placement_keys is None:
+            return None
+        if (plan := create_plan(_estimate_read_rows(query, And(), ())[1].sum())).cost_s <= max_cost_s:
+            return plan
+        if key_column is None or ColumnKey(key_column) not in aggregation.group_keys:
+            return None
+        key_index = aggregation.group_keys.index(ColumnKey(key_column))
+        keys = pc.unique(estimates.keys[key_index].take(indices))[:_MAX_KEY_COUNT]
+        return self._plan_key_scan(query, aggregation, key_index, keys, max_cost_s)
+
+    async def execute_plan(self, scope: RowScope, plan: ScanPlan, job: ScanJob) -> GroupEstimates:
+        shard_ids = None
+        if plan.placement_keys is not None:
+            shard_ids = await self._writer.find_shards(scope.schema, plan.placement_keys, scope.tick)
+        previous_duration_s = job.duration_s
+        exact = await self._scanner.aggregate_rows(scope, plan.aggregation, job, shard_ids)
+        self.record_cost(scope, plan, job.duration_s - previous_duration_s)
+        return exact
+
+    def record_cost(self, scope: RowScope, plan: ScanPlan, cost_s: float) -> None:
+        key = (scope.schema.table_id, plan.placement_keys is not None)
+        ratio = max(cost_s, _SHARD_COST_S) / plan.prior_cost_s
+        self._corrections[key] = (0.7 * np.log(self._get_correction(*key)) + 0.3 * np.log(ratio), time.monotonic())
+
+    def _plan_key_scan(
+        self, query: ModelQuery, aggregation: Aggregation, key_index: int, keys: pa.Array, max_cost_s: float
+    ) -> ScanPlan | None:
+        """Plan a scan of the smallest of `keys`, which are also the ones with the widest intervals."""
+        group_key = aggregation.group_keys[key_index]
+        correction = self._get_correction(query.scope.schema.table_id, True)
+        key_cost_s = _SHARD_COST_S / 8 + _ROW_COST_S * _KEY_READ_SHARE * query.table_row_count
+        if key_cost_s * correction > max_cost_s:
+            return None
+        counts, row_counts = _estimate_read_rows(query, _create_key_condition(group_key.column, keys), (group_key,))
+        order = np.argsort(row_counts, kind="stable")
+        prior_costs_s = np.cumsum(key_cost_s + _ROW_COST_S * row_counts[order])
+        key_count = int(np.searchsorted(prior_costs_s, max_cost_s / correction))
+        if not key_count:
+            return None
+        keys = counts.keys[0].take(order[:key_count])
+        predicate = And((*_list_conjuncts(aggregation.predicate), _create_key_condition(group_key.column, keys)))
+        prior_cost_s = float(prior_costs_s[key_count - 1])
+        restricted = replace(aggregation, predicate=predicate)
+        return ScanPlan(restricted, prior_cost_s, prior_cost_s * correction, keys.to_pylist(), key_index, keys)
+
+    def _compute_prior_cost_s(self, query: ModelQuery, row_count: float, keys: list[str | int | None] | None) -> float:
+        shard_count = len(query.scope.shard_ids)
+        if keys is not None:
+            row_count = min(row_count + len(keys) * _KEY_READ_SHARE * query.table_row_count, query.table_row_count)
+            if query.scope.schema.placement == "key":
+                shard_count = min(shard_count, len(keys))
+        return _ROW_COST_S * row_count + _SHARD_COST_S * max(shard_count, 1)
+
+    def _get_correction(self, table_id: str, is_keyed: bool) -> float:
+        """A pessimistic correction decays, or one slow period would prevent the scans that could revise it."""
+        log_ratio, update_time = self._corrections.get((table_id, is_keyed), (0.0, 0.0))
+        if log_ratio > 0:
+            log_ratio *= 0.5 ** ((time.monotonic() - update_time) / _CORRECTION_HALF_LIFE_S)
+        return float(np.exp(log_ratio))
+
+
+def _estimate_read_rows(
+    query: ModelQuery, key_condition: Predicate, group_keys: tuple[ColumnKey, ...]
+) -> tuple[GroupEstimates, np.ndarray]:
+    """Count, from the models, the rows that pass the conditions by which storage prunes."""
+    schema = query.scope.schema
+    pruning_columns = ({schema.time_column}, set(schema.group_columns[:1]))
+    conjuncts = [c for c in _list_conjuncts(query.aggregation.predicate) if collect_columns(c) in pruning_columns]
+    predicate = And((*conjuncts, *_list_conjuncts(key_condition)))
+    counts = query.model_set.estimate_groups(Aggregation(predicate, group_keys, (Measure("count"),)), 0.95)
+    return counts, counts.measures[0].estimate.to_numpy()
+
+
+def _extract_key_values(predicate: Predicate, column: str) -> set[str | int | None] | None:
+    """Return a small superset of the values of `column` in matching rows, or None if there is none."""
+    if isinstance(predicate, And | Or):
+        results = [_extract_key_values(operand, column) for operand in predicate.operands]
+        value_sets = [values for values in results if values is not None]
+        if isinstance(predicate, And):
+            return min(value_sets, key=len, default=None)
+        return set().union(*value_sets) if len(value_sets) == len(results) else None
+    if predicate.column != column:
+        return None
+    values: set[str | int | None] = {None} if predicate.matches_null else set()
+    if isinstance(predicate, TextCondition):
+        return values | set(predicate.operands) if predicate.operator == "in" and not predicate.is_negated else None
+    for low, high in predicate.ranges:
+        if low is None or high is None or len(values) + high - low > _MAX_KEY_COUNT:
+            return None
+        values.update(range(int(low), int(high)))
+    return values
+
+
+def _list_conjuncts(predicate: Predicate) -> list[Predicate]:
+    if isinstance(predicate, And):
+        return [conjunct for operand in predicate.operands for conjunct in _list_conjuncts(operand)]
+    return [predicate]
+
+
+def _create_key_condition(column: str, keys: pa.Array) -> Predicate:
+    values = sorted(keys.drop_null().to_pylist())
+    if pa.types.is_string(keys.type):
+        return TextCondition(column, "in", tuple(values), matches_null=keys.null_count > 0)
+    return RangeCondition(column, tuple((value, value + 1) for value in values), matches_null=keys.null_count > 0)

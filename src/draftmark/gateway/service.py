@@ -1,0 +1,223 @@
+"""The Gateway that the HTTP and PostgreSQL servers call."""
+
+import asyncio
+import math
+import time
+from collections.abc import AsyncIterator, Iterator
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from typing import Any
+
+import pyarrow as pa
+
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.admission import CapacityLimit, QueryAdmission
+from draftmark.gateway.api import InsertResult, QueryRequest, QueryResult, Role, ScramCredentials, User
+from draftmark.gateway.auditor import Auditor
+from draftmark.gateway.catalog import Catalog
+from draftmark.gateway.ddl import CATALOG_COMMANDS, CatalogStatement, change_catalog
+from draftmark.gateway.metrics import GatewayMetrics
+from draftmark.gateway.model_executor import ModelExecutor
+from draftmark.gateway.queries import (
+    DEFAULT_TIMEOUT_S,
+    EXPLAIN_SCHEMA,
+    NO_TABLE,
+    PlannedQuery,
+    QueryRunner,
+    get_timeout_s,
+    label_result,
+)
+from draftmark.gateway.refinement import Refiner
+from draftmark.gateway.scan_planner import ScanPlanner
+from draftmark.gateway.scanner import ShardScanner
+from draftmark.gateway.served_view import ServedView
+from draftmark.gateway.sources import Engines
+from draftmark.gateway.users import require_role
+from draftmark.gateway.view_cache import ViewCache
+from draftmark.ingest.writer import BatchWriter
+from draftmark.replication.client import ShardClient
+from draftmark.schema import TableSchema
+from draftmark.sql.parser import parse_statement
+from draftmark.sql.planner import SelectPlan, plan_select
+from draftmark.sql.statements import Explain, OptimizeTable, Select, Statement
+from draftmark.ticks import format_watermark
+
+DEFAULT_DDL_TIMEOUT_S = 600.0
+MAX_STATEMENT_COUNT = 4096  # In progress, including those that wait for a watermark or a scan.
+
+_CATALOG_TIMEOUT_S = 5.0
+_MAX_INLINE_SQL_LENGTH = 4096
+
+
+class GatewayService:
+    """Implements gateway.api.Gateway."""
+
+    def __init__(self, context: ProcessContext) -> None:
+        self.metrics = GatewayMetrics()
+        self._context = context
+        self._catalog = Catalog(context.coordinator, context.gateway_config.admin_token)
+        self._shard_client = ShardClient(context)
+        self._view_cache = ViewCache(context)
+        self._writer = BatchWriter(context, self._shard_client, lambda: self._view_cache.latest_view.tick)
+        self._admission = QueryAdmission()
+        self._statement_limit = CapacityLimit(MAX_STATEMENT_COUNT, "statements in progress")
+        scanner = ShardScanner(context, self._shard_client)
+        planner = ScanPlanner(scanner, self._writer)
+        refiner = Refiner(planner, self._admission, self.metrics)
+        self._engines = Engines(scanner, ModelExecutor(), refiner, Auditor(context, planner))
+        self._query_runner = QueryRunner(self._view_cache, self._engines, self.metrics)
+
+    @asynccontextmanager
+    async def serve(self) -> AsyncIterator[None]:
+        """Enter once a view and the catalog are loaded, and run the background tasks until exit."""
+        async with AsyncExitStack() as stack:
+            stack.callback(self._engines.scanner.close)
+            stack.callback(self._engines.model_executor.close)
+            stack.push_async_callback(self._view_cache.close)
+            await self._view_cache.start()
+            stack.push_async_callback(self._writer.close)
+            await self._writer.start()
+            group = await stack.enter_async_context(asyncio.TaskGroup())
+            auditor = self._engines.auditor
+            for run in (self._catalog.run_renewals, auditor.follow_widenings, auditor.run_audits):
+                stack.callback(group.create_task(run()).cancel)
+            await self._catalog.refresh(DEFAULT_DDL_TIMEOUT_S)
+            yield
+
+    def authenticate_token(self, token: str) -> User:
+        record = self._catalog.find_user_by_token(token)
+        if record is None:
+            raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "the token is not valid")
+        return record.to_user()
+
+    def get_scram_credentials(self, user_name: str) -> tuple[User, ScramCredentials]:
+        record = self._catalog.users.get(user_name)
+        if record is None:
+            raise DraftmarkError(ErrorCode.UNAUTHENTICATED, f'password authentication failed for user "{user_name}"')
+        return record.to_user(), record.credentials
+
+    async def list_tables(self) -> list[TableSchema]:
+        await self._catalog.refresh(_CATALOG_TIMEOUT_S)
+        return list(self._catalog.tables.values())
+
+    async def get_table(self, name: str) -> TableSchema:
+        return await self._catalog.get_table(name, _CATALOG_TIMEOUT_S)
+
+    async def describe_statement(self, sql: str, time_zone: str) -> tuple[pa.Schema, tuple[int, ...]]:
+        statement = await _parse_statement(sql)
+        if isinstance(statement, Select):
+            _, plan = await self._plan_select(statement, sql, time_zone, _CATALOG_TIMEOUT_S)
+            return plan.result_schema, tuple(plan.bound_indices)
+        return EXPLAIN_SCHEMA if isinstance(statement, Explain) else pa.schema([]), ()
+
+    async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult:
+        arrival_time = time.monotonic()
+        with self._count_errors(), self._statement_limit.reserve(), self._admission.admit_query() as backlog_entry:
+            statement = await _parse_statement(request.sql)
+            if not isinstance(statement, Select | Explain):
+                backlog_entry.release()
+                return await self._execute_command(statement, request, user)
+            is_slow_allowed = request.mode == "exact" or request.min_watermark is not None
+            timeout_s = max(get_timeout_s(request, _CATALOG_TIMEOUT_S if is_slow_allowed else 0), DEFAULT_TIMEOUT_S)
+            await self._authorize_user(user, "reader", timeout_s)
+            select = statement.select if isinstance(statement, Explain) else statement
+            schema, plan = await self._plan_select(select, request.sql, request.time_zone, timeout_s)
+            query = PlannedQuery(request, schema, plan, arrival_time, backlog_entry)
+            if isinstance(statement, Explain):
+                return await self._query_runner.explain_query(query)
+            return await self._query_runner.run_query(query)
+
+    async def insert_rows(
+        self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User
+    ) -> InsertResult:
+        with self._count_errors(), self.metrics.insert_seconds.time():
+            await self._authorize_user(user, "writer", _CATALOG_TIMEOUT_S)
+            if (await self.get_table(schema.name)).table_id != schema.table_id:
+                raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{schema.name}" was dropped during the upload')
+            first_tick, last_tick = await self._writer.write_batch(schema, rows, idempotency_key)
+        self._view_cache.notify_write(last_tick)
+        self.metrics.inserted_rows.inc(rows.num_rows)
+        return InsertResult(rows.num_rows, format_watermark(first_tick), format_watermark(last_tick))
+
+    async def get_status(self) -> dict[str, Any]:
+        """Report the newest servable view. Without a coordinator quorum, report the last one, as not ready."""
+        under_replicated_count = await self._shard_client.count_under_replicated_shards()
+        try:
+            await self._catalog.refresh(1.0)
+            view = await self._view_cache.acquire_view(0, 1.0)
+        except DraftmarkError:
+            view = self._view_cache.latest_view
+        topology, lag_s = self._context.topology, self._view_cache.get_lag_s()
+        return {
+            "gateway_id": self._context.gateway_config.gateway_id,
+            "ready": self.is_ready(),
+            "watermark": format_watermark(view.tick),
+            "status": view.status,
+            "watermark_lag_seconds": lag_s if math.isfinite(lag_s) else None,
+            "lagging_shard_count": len(view.lagging_shards),
+            "node_count": len(topology.nodes),
+            "shard_count": len(topology.shards),
+            "under_replicated_shard_count": under_replicated_count,
+            "controller": topology.controller.node_id if topology.controller else None,
+            "view_cache": self._view_cache.get_status(),
+            "tables": {name: self._describe_table(view, schema) for name, schema in self._catalog.tables.items()},
+        }
+
+    async def update_metrics(self) -> None:
+        self.metrics.status = await self.get_status()
+
+    def is_ready(self) -> bool:
+        return self._catalog.has_lease()
+
+    def _describe_table(self, view: ServedView, schema: TableSchema) -> dict[str, Any]:
+        statistics = view.get_table_statistics(schema)
+        return {
+            **statistics._asdict(),
+            "raw_bytes": statistics.row_count * schema.raw_row_bytes,
+            "coverage": self._engines.auditor.get_coverage(schema),
+        }
+
+    async def _authorize_user(self, user: User, role: Role, timeout_s: float) -> None:
+        """Check the user's current role, since a connection can outlive ALTER USER and DROP USER."""
+        await self._catalog.ensure_lease(timeout_s)
+        record = self._catalog.users.get(user.name)
+        if record is None:
+            raise DraftmarkError(ErrorCode.UNAUTHENTICATED, f'user "{user.name}" no longer exists')
+        require_role(record, role)
+
+    async def _plan_select(
+        self, select: Select, sql: str, time_zone: str, timeout_s: float
+    ) -> tuple[TableSchema, SelectPlan]:
+        schema = None if select.table_name is None else await self._catalog.get_table(select.table_name, timeout_s)
+        arguments = (select, schema, time.time_ns() // 1000, time_zone)
+        if len(sql) > _MAX_INLINE_SQL_LENGTH:
+            return schema or NO_TABLE, await asyncio.to_thread(plan_select, *arguments)
+        return schema or NO_TABLE, plan_select(*arguments)
+
+    async def _execute_command(
+        self, statement: CatalogStatement | OptimizeTable, request: QueryRequest, user: User
+    ) -> QueryResult:
+        timeout_s = get_timeout_s(request, DEFAULT_DDL_TIMEOUT_S)
+        if isinstance(statement, OptimizeTable):
+            command = "OPTIMIZE"
+            await self._authorize_user(user, "writer", timeout_s)
+            schema = await self._catalog.get_table(statement.table_name, timeout_s)
+            await self._view_cache.optimize_table(schema, timeout_s)
+        else:
+            command, role = CATALOG_COMMANDS[type(statement)]
+            await self._authorize_user(user, role, timeout_s)
+            await change_catalog(self._catalog, statement, timeout_s)
+        view = await self._view_cache.acquire_view(0, max(timeout_s, _CATALOG_TIMEOUT_S))
+        return label_result(pa.table({}), request, view, command)
+
+    @contextmanager
+    def _count_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except DraftmarkError as error:
+            self.metrics.errors.labels(error.code).inc()
+            raise
+
+
+async def _parse_statement(sql: str) -> Statement:
+    return await asyncio.to_thread(parse_statement, sql) if len(sql) > _MAX_INLINE_SQL_LENGTH else parse_statement(sql)

@@ -1,0 +1,64 @@
+"""The two row sources with which the SQL executor runs a query: exact scans, and models with refinement."""
+
+from dataclasses import dataclass
+
+import pyarrow as pa
+
+from draftmark.gateway.admission import Reservation
+from draftmark.gateway.api import QueryRequest
+from draftmark.gateway.auditor import Auditor, ServedAnswer
+from draftmark.gateway.model_executor import ModelExecutor
+from draftmark.gateway.refinement import Refiner, SelectGroups
+from draftmark.gateway.scan_planner import ModelQuery
+from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
+from draftmark.gateway.served_view import ServedView
+from draftmark.node.scan_service import Preview
+from draftmark.sql.aggregation import Aggregation, GroupEstimates, Predicate
+
+
+@dataclass(frozen=True)
+class Engines:
+    """The long-lived objects that sources share."""
+
+    scanner: ShardScanner
+    model_executor: ModelExecutor
+    refiner: Refiner
+    auditor: Auditor
+
+
+@dataclass
+class ExactSource:
+    engines: Engines
+    scope: RowScope
+    job: ScanJob
+
+    async def aggregate(self, aggregation: Aggregation, select_groups: SelectGroups) -> GroupEstimates:
+        return await self.engines.scanner.aggregate_rows(self.scope, aggregation, self.job)
+
+    async def preview_rows(self, columns: tuple[str, ...], predicate: Predicate, limit: int) -> pa.Table:
+        return await self.engines.scanner.preview_rows(self.scope, Preview(columns, predicate, limit), self.job)
+
+
+@dataclass
+class ModelSource(ExactSource):
+    view: ServedView
+    request: QueryRequest
+    confidence: float  # Of each aggregate; above the request's if the query combines several in one cell.
+    backlog_entry: Reservation
+
+    async def aggregate(self, aggregation: Aggregation, select_groups: SelectGroups) -> GroupEstimates:
+        engines, schema = self.engines, self.scope.schema
+        model_set = self.view.get_model_set(schema)
+        widening = engines.auditor.get_widening(schema, aggregation)
+        estimates = await engines.model_executor.estimate_groups(
+            schema.table_id, model_set, aggregation, self.confidence, widening
+        )
+        self.backlog_entry.release()
+        query = ModelQuery(aggregation, model_set, self.scope, self.view)
+        if self.request.mode == "auto":
+            estimates = await engines.refiner.refine_groups(
+                query, estimates, select_groups, self.request.max_error, self.job
+            )
+        if not self.job.row_count:
+            engines.auditor.offer_answer(ServedAnswer(query, estimates, select_groups, self.confidence, widening))
+        return estimates

@@ -1,0 +1,128 @@
+"""The HTTP endpoints."""
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.admission import CapacityLimit
+from draftmark.gateway.api import Gateway, QueryRequest, User
+from draftmark.gateway.users import require_role
+from draftmark.ingest.decoding import MAX_BODY_BYTES, decode_rows
+from draftmark.protocols.http.results import encode_arrow, encode_json
+
+ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
+MAX_QUERY_BODY_BYTES = 2 << 20
+MAX_IN_FLIGHT_INGEST_BYTES = 1 << 30
+MAX_IDEMPOTENCY_KEY_LENGTH = 512
+BODY_TIMEOUT_S = 120
+USER_KEY = web.RequestKey("user", User)
+
+_MIN_BATCH_CHARGE_BYTES = 256 << 10  # Bounds the number of small batches in flight.
+_MAX_INLINE_CELL_COUNT = 30_000
+
+_query_decoder = msgspec.json.Decoder(QueryRequest)
+
+
+class Handlers:
+    def __init__(self, gateway: Gateway, registry: CollectorRegistry) -> None:
+        self._gateway = gateway
+        self._registry = registry
+        self._ingest_bytes = CapacityLimit(MAX_IN_FLIGHT_INGEST_BYTES, "bytes of batches in flight")
+        self._decoding_executor = ThreadPoolExecutor(4, "decode")
+        self._encoding_executor = ThreadPoolExecutor(4, "encode")
+
+    def close(self) -> None:
+        self._decoding_executor.shutdown(wait=False, cancel_futures=True)
+        self._encoding_executor.shutdown(wait=False, cancel_futures=True)
+
+    async def execute_query(self, request: web.Request) -> web.Response:
+        try:
+            query = _query_decoder.decode(b"".join(await _read_body(request, MAX_QUERY_BODY_BYTES)))
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"invalid request body: {error}") from None
+        result = await self._gateway.execute_statement(query, request[USER_KEY])
+        if ARROW_CONTENT_TYPE in request.headers.get("Accept", ""):
+            encode_result, content_type = encode_arrow, ARROW_CONTENT_TYPE
+        else:
+            encode_result, content_type = encode_json, "application/json"
+        if result.table.num_rows * result.table.num_columns <= _MAX_INLINE_CELL_COUNT:
+            body = encode_result(result)
+        else:
+            body = await asyncio.get_running_loop().run_in_executor(self._encoding_executor, encode_result, result)
+        return web.Response(body=body, content_type=content_type)
+
+    async def insert_rows(self, request: web.Request) -> web.Response:
+        require_role(request[USER_KEY], "writer")
+        idempotency_key = request.headers.get("Idempotency-Key")
+        if idempotency_key is not None and not (
+            0 < len(idempotency_key) <= MAX_IDEMPOTENCY_KEY_LENGTH and idempotency_key.isprintable()
+        ):
+            message = f"Idempotency-Key must have 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} printable characters"
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+        _check_body_size(request.content_length or 0, MAX_BODY_BYTES)
+        schema = await self._gateway.get_table(request.match_info["table"])
+        with self._ingest_bytes.reserve(max(request.content_length or 0, _MIN_BATCH_CHARGE_BYTES)) as reservation:
+            chunks = await _read_body(request, MAX_BODY_BYTES, reservation.grow_to)
+            content_type = request.headers.get("Content-Type", "")
+            content_encoding = request.headers.get("Content-Encoding")
+            rows = await asyncio.get_running_loop().run_in_executor(
+                self._decoding_executor, lambda: decode_rows(schema, b"".join(chunks), content_type, content_encoding)
+            )
+            chunks.clear()
+            reservation.grow_to(rows.nbytes)
+            result = await self._gateway.insert_rows(schema, rows, idempotency_key, request[USER_KEY])
+        return create_json_response(result)
+
+    async def list_tables(self, request: web.Request) -> web.Response:
+        return create_json_response({"tables": await self._gateway.list_tables()})
+
+    async def get_table(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._gateway.get_table(request.match_info["table"]))
+
+    async def get_status(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._gateway.get_status())
+
+    async def get_metrics(self, request: web.Request) -> web.Response:
+        await self._gateway.update_metrics()
+        return web.Response(body=generate_latest(self._registry), headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
+
+    async def get_readiness(self, request: web.Request) -> web.Response:
+        if not self._gateway.is_ready():
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "the gateway cannot reach a majority of the coordinator")
+        return create_json_response({"ready": True})
+
+
+def create_json_response(value: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
+
+
+async def _read_body(
+    request: web.Request, max_bytes: int, on_progress: Callable[[int], None] | None = None
+) -> list[bytes]:
+    """Return the chunks of the body, calling `on_progress` with the byte count after each."""
+    _check_body_size(request.content_length or 0, max_bytes)
+    chunks = []
+    size_bytes = 0
+    try:
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            while chunk := await request.content.readany():
+                chunks.append(chunk)
+                size_bytes += len(chunk)
+                _check_body_size(size_bytes, max_bytes)
+                if on_progress:
+                    on_progress(size_bytes)
+    except TimeoutError:
+        raise DraftmarkError(ErrorCode.TIMEOUT, f"the request body did not arrive in {BODY_TIMEOUT_S} s") from None
+    except (web.RequestPayloadError, ConnectionError) as error:
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"the request body is incomplete: {error}") from None
+    return chunks
+
+
+def _check_body_size(size_bytes: int, max_bytes: int) -> None:
+    if size_bytes > max_bytes:
+        raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"the request body exceeds the limit of {max_bytes} bytes")

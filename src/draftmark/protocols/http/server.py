@@ -1,0 +1,131 @@
+"""The HTTP listener: connection limit, authentication, routing and error responses."""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Awaitable, Callable
+
+import msgspec
+from aiohttp import web
+from prometheus_client import CollectorRegistry
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.api import Gateway, User
+from draftmark.protocols.http.handlers import USER_KEY, Handlers, create_json_response
+
+MAX_CONNECTION_COUNT = 8192
+
+_STATUS_BY_CODE = {
+    ErrorCode.UNKNOWN_TABLE: 404,
+    ErrorCode.ALREADY_EXISTS: 409,
+    ErrorCode.IDEMPOTENCY_CONFLICT: 409,
+    ErrorCode.LIMIT_EXCEEDED: 413,
+    ErrorCode.UNAUTHENTICATED: 401,
+    ErrorCode.FORBIDDEN: 403,
+    ErrorCode.OVERLOADED: 429,
+    ErrorCode.UNAVAILABLE: 503,
+    ErrorCode.NOT_PRIMARY: 503,
+    ErrorCode.TIMEOUT: 504,
+    ErrorCode.CORRUPT_DATA: 500,
+    ErrorCode.INTERNAL: 500,
+}
+
+logger = logging.getLogger(__name__)
+
+
+class HttpServer:
+    def __init__(self, gateway: Gateway, registry: CollectorRegistry) -> None:
+        self._gateway = gateway
+        self._handlers = Handlers(gateway, registry)
+        self._public_paths = {"/ready"}
+        application = web.Application(middlewares=[self._handle_request])
+        application.add_routes(
+            [
+                web.post("/v1/query", self._handlers.execute_query),
+                web.post("/v1/tables/{table}/rows", self._handlers.insert_rows),
+                web.get("/v1/tables", self._handlers.list_tables),
+                web.get("/v1/tables/{table}", self._handlers.get_table),
+                web.get("/v1/status", self._handlers.get_status),
+                web.get("/metrics", self._handlers.get_metrics),
+                web.get("/ready", self._handlers.get_readiness),
+            ]
+        )
+        self._runner = web.AppRunner(
+            application,
+            access_log=None,
+            auto_decompress=False,  # decode_rows decompresses in a thread, under a size limit.
+            handler_cancellation=True,
+            keepalive_timeout=600,
+            read_bufsize=1 << 20,
+            shutdown_timeout=5,
+        )
+
+    async def start(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> int:
+        """Listen on `host` and `port` (0 for any free port), and return the bound port."""
+        await self._runner.setup()
+        self._listener = await asyncio.get_running_loop().create_server(
+            self._create_protocol, host, port, ssl=ssl_context, backlog=1024
+        )
+        return self._listener.sockets[0].getsockname()[1]
+
+    async def close(self) -> None:
+        self._listener.close()
+        await self._runner.cleanup()
+        self._handlers.close()
+
+    def _create_protocol(self) -> asyncio.Protocol:
+        server = self._runner.server
+        assert server is not None
+        return server() if len(server.connections) < MAX_CONNECTION_COUNT else _RefusingProtocol()
+
+    @web.middleware
+    async def _handle_request(
+        self, request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
+    ) -> web.StreamResponse:
+        try:
+            if request.path not in self._public_paths:
+                request[USER_KEY] = self._authenticate_request(request)
+            return await handler(request)
+        except DraftmarkError as error:
+            return _create_error_response(error, _STATUS_BY_CODE.get(error.code, 400))
+        except web.HTTPError as error:
+            message = f"{request.method} {request.path}: {error.reason}"
+            return _create_error_response(DraftmarkError(ErrorCode.INVALID_REQUEST, message), error.status)
+        except Exception:
+            logger.exception("%s %s failed", request.method, request.path)
+            return _create_error_response(
+                DraftmarkError(ErrorCode.INTERNAL, "internal error; see the gateway log"), 500
+            )
+
+    def _authenticate_request(self, request: web.Request) -> User:
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        if scheme.lower() != "bearer":
+            raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "the header `Authorization: Bearer TOKEN` is required")
+        return self._gateway.authenticate_token(token.strip())
+
+
+class _RefusingProtocol(asyncio.Protocol):
+    """Answers a connection past MAX_CONNECTION_COUNT with 429 and closes it."""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        message = f"the gateway has reached its limit of {MAX_CONNECTION_COUNT} HTTP connections"
+        body = msgspec.json.encode(_describe_error(DraftmarkError(ErrorCode.OVERLOADED, message)))
+        transport.write(  # type: ignore[attr-defined]
+            b"HTTP/1.1 429 Too Many Requests\r\nRetry-After: 1\r\nConnection: close\r\n"
+            b"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body)
+        )
+        # Closing with the request unread resets the connection, and the client may then lose the response.
+        asyncio.get_running_loop().call_later(0.1, transport.close)
+
+
+def _describe_error(error: DraftmarkError) -> dict[str, object]:
+    return {"error": {"code": error.code, "message": error.message, "retryable": error.retryable}}
+
+
+def _create_error_response(error: DraftmarkError, status: int) -> web.Response:
+    response = create_json_response(_describe_error(error), status)
+    if error.retryable:
+        response.headers["Retry-After"] = "1"
+    if error.code is ErrorCode.UNAUTHENTICATED:
+        response.headers["WWW-Authenticate"] = "Bearer"
+    return response

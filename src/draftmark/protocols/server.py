@@ -1,0 +1,36 @@
+"""The gateway process: one GatewayService behind the HTTP and PostgreSQL listeners."""
+
+import asyncio
+import gc
+import logging
+import sys
+from contextlib import AsyncExitStack
+
+from draftmark.config import GatewayConfig
+from draftmark.coordinator.context import open_context
+from draftmark.gateway.service import GatewayService
+from draftmark.protocols.http.server import HttpServer
+from draftmark.tls import create_server_context
+
+# How long a busy thread can keep the GIL from the event loop each time the loop needs it. The default is 5 ms.
+_SWITCH_INTERVAL_S = 0.0005
+# Encoding a result allocates one tuple per row. At the default of 700, that alone triggers full collections.
+_GC_THRESHOLD = 50_000
+
+logger = logging.getLogger(__name__)
+
+
+async def run_gateway(config: GatewayConfig) -> None:
+    """Serve until cancelled. The ports open only once queries can be answered."""
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
+    gc.set_threshold(_GC_THRESHOLD)
+    async with AsyncExitStack() as stack:
+        gateway = GatewayService(await stack.enter_async_context(open_context(config)))
+        await stack.enter_async_context(gateway.serve())
+        gc.freeze()
+        ssl_context = create_server_context(config.tls)
+        http_server = HttpServer(gateway, gateway.metrics.registry)
+        http_port = await http_server.start(config.listen_host, config.http_port, ssl_context)
+        stack.push_async_callback(http_server.close)
+        logger.info("gateway %s serves HTTP on port %d", config.gateway_id, http_port)
+        await asyncio.Future()
