@@ -1,0 +1,47 @@
+"""Admission of batches: bounds on buffered rows and on how far published models may lag behind ingest."""
+
+from collections import deque
+
+from draftmark.errors import DraftmarkError, ErrorCode
+
+MAX_BUFFERED_BYTES = 512 << 20
+MAX_BATCH_COUNT = 8192
+# Above the 20 s for which the controller waits for an unavailable shard, and below the 30 s freshness promise.
+MAX_VISIBILITY_LAG_S = 25.0
+# Without new ticks the controller is down, and refusing writes would not help it.
+MAX_TICK_AGE_S = 10.0
+_MAX_TRACKED_TICK_COUNT = 1024
+
+
+class IngestAdmission:
+    def __init__(self) -> None:
+        self.batch_count = 0
+        self._buffered_bytes = 0
+        # Each acknowledged tick that may be unpublished, with the monotonic time of its first acknowledgement.
+        self._acknowledged: deque[tuple[int, float]] = deque(maxlen=_MAX_TRACKED_TICK_COUNT)
+
+    def admit_batch(self, size_bytes: int, published_tick: int, now_s: float) -> None:
+        """Reserve `size_bytes` or raise OVERLOADED. A batch of any size is admitted when no other is in progress."""
+        if self.batch_count >= MAX_BATCH_COUNT or (
+            self.batch_count and self._buffered_bytes + size_bytes > MAX_BUFFERED_BYTES
+        ):
+            message = f"the gateway is already writing {self.batch_count} batches of {self._buffered_bytes} bytes"
+            raise DraftmarkError(ErrorCode.OVERLOADED, message)
+        while self._acknowledged and self._acknowledged[0][0] <= published_tick:
+            self._acknowledged.popleft()
+        # While ticks advance, one batch is admitted every MAX_TICK_AGE_S, which detects when they stop.
+        if len(self._acknowledged) > 1 and now_s - self._acknowledged[-1][1] < MAX_TICK_AGE_S:
+            lag_s = now_s - self._acknowledged[0][1]
+            if lag_s > MAX_VISIBILITY_LAG_S:
+                message = f"models are {lag_s:.0f} s behind ingest; the limit is {MAX_VISIBILITY_LAG_S:.0f} s"
+                raise DraftmarkError(ErrorCode.OVERLOADED, message)
+        self.batch_count += 1
+        self._buffered_bytes += size_bytes
+
+    def release_batch(self, size_bytes: int) -> None:
+        self.batch_count -= 1
+        self._buffered_bytes -= size_bytes
+
+    def record_acknowledgement(self, tick: int, now_s: float) -> None:
+        if not self._acknowledged or tick > self._acknowledged[-1][0]:
+            self._acknowledged.append((tick, now_s))

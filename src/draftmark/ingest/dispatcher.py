@@ -1,0 +1,160 @@
+"""Coalescing of concurrent batches into rounds of one message per shard."""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.outbox import ShardOutbox
+from draftmark.ingest.splitting import Chunk, split_chunks
+from draftmark.replication.client import ShardClient
+from draftmark.schema import TableSchema
+from draftmark.storage.commands import Command, Result, RowsAppended
+
+logger = logging.getLogger(__name__)
+
+# With concurrent batches, a round of n messages is followed by a delay of n times this, up to the maximum.
+DELAY_PER_MESSAGE_S = 0.002
+MAX_DELAY_S = 0.25
+# A round starts early once its messages would average this size, at which their fixed cost no longer matters.
+FULL_MESSAGE_BYTES = 512 << 10
+MAX_ROUND_BYTES = 16 << 20
+BACKGROUND_FLUSH_S = 1.0
+
+PieceTicks = dict[int, int | None]  # By shard id; None where the chunk's lease has expired.
+
+
+@dataclass(slots=True)
+class _PendingChunk:
+    schema: TableSchema
+    chunk: Chunk
+    future: asyncio.Future[PieceTicks]
+    piece_count: int = 0
+    ticks: PieceTicks = field(default_factory=dict)
+
+    def set_error(self, error: BaseException) -> None:
+        if not self.future.done():
+            self.future.set_exception(error)
+
+
+class Dispatcher:
+    def __init__(self, shard_client: ShardClient, count_batches: Callable[[], int]) -> None:
+        self._shard_client = shard_client
+        self._count_batches = count_batches
+        self._outboxes: dict[int, ShardOutbox] = {}
+        self._due_outboxes: set[ShardOutbox] = set()
+        self._pending: deque[_PendingChunk] = deque()
+        self._pending_bytes = 0
+        self._has_work = asyncio.Event()
+        self._full_round_bytes = MAX_ROUND_BYTES
+        self._is_round_full = asyncio.Event()
+        self._executor = ThreadPoolExecutor(1, "ingest-split")
+        self._tasks: list[asyncio.Task[None]] = []
+
+    def start(self) -> None:
+        self._tasks = [asyncio.create_task(self._run_rounds()), asyncio.create_task(self._flush_in_background())]
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(
+            *self._tasks, *(outbox.close() for outbox in self._outboxes.values()), return_exceptions=True
+        )
+        self._executor.shutdown(wait=False)
+
+    def get_outbox(self, shard_id: int) -> ShardOutbox:
+        """Commands queued directly in an outbox go with the shard's next message, or within BACKGROUND_FLUSH_S."""
+        if shard_id not in self._outboxes:
+            self._outboxes[shard_id] = ShardOutbox(shard_id, self._shard_client)
+        return self._outboxes[shard_id]
+
+    def list_unwritable_shards(self) -> set[int]:
+        return {shard_id for shard_id, outbox in self._outboxes.items() if not outbox.is_writable}
+
+    def submit_command(self, shard_id: int, command: Command) -> asyncio.Future[Result]:
+        """Send `command` in the next round."""
+        outbox = self.get_outbox(shard_id)
+        self._due_outboxes.add(outbox)
+        self._has_work.set()
+        return outbox.submit_command(command)
+
+    def submit_chunk(self, schema: TableSchema, chunk: Chunk) -> asyncio.Future[PieceTicks]:
+        """Send the pieces of `chunk` in the next round."""
+        pending = _PendingChunk(schema, chunk, asyncio.get_running_loop().create_future())
+        self._pending.append(pending)
+        self._pending_bytes += chunk.size_bytes
+        self._has_work.set()
+        if self._pending_bytes >= self._full_round_bytes:
+            self._is_round_full.set()
+        return pending.future
+
+    async def _run_rounds(self) -> None:
+        next_round_s = 0.0
+        while True:
+            await self._has_work.wait()
+            delay_s = next_round_s - time.monotonic()
+            if delay_s > 0 and self._count_batches() > 1 and self._pending_bytes < self._full_round_bytes:
+                self._is_round_full.clear()
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._is_round_full.wait(), delay_s)
+            start_s = time.monotonic()
+            for schema, group in self._take_round().items():
+                await self._queue_pieces(schema, group)
+            due_outboxes, self._due_outboxes = self._due_outboxes, set()
+            for outbox in due_outboxes:
+                outbox.flush_commands()
+            next_round_s = start_s + min(len(due_outboxes) * DELAY_PER_MESSAGE_S, MAX_DELAY_S)
+            self._full_round_bytes = min(len(due_outboxes) * FULL_MESSAGE_BYTES, MAX_ROUND_BYTES)
+            if not self._pending:
+                self._has_work.clear()
+
+    def _take_round(self) -> dict[TableSchema, list[_PendingChunk]]:
+        groups: dict[TableSchema, list[_PendingChunk]] = {}
+        size_bytes = 0
+        while self._pending and size_bytes < MAX_ROUND_BYTES:
+            pending = self._pending.popleft()
+            size_bytes += pending.chunk.size_bytes
+            if not pending.future.done():
+                groups.setdefault(pending.schema, []).append(pending)
+        self._pending_bytes -= size_bytes
+        return groups
+
+    async def _queue_pieces(self, schema: TableSchema, group: list[_PendingChunk]) -> None:
+        chunks = [pending.chunk for pending in group]
+        try:
+            commands = await asyncio.get_running_loop().run_in_executor(self._executor, split_chunks, schema, chunks)
+        except Exception as error:
+            logger.exception("cannot encode rows of table %s", schema.name)
+            for pending in group:
+                pending.set_error(DraftmarkError(ErrorCode.INTERNAL, f"cannot encode the batch: {error}"))
+            return
+        for shard_id, (command, chunk_indices) in commands.items():
+            members = [group[index] for index in chunk_indices]
+            for pending in members:
+                pending.piece_count += 1
+            self.submit_command(shard_id, command).add_done_callback(partial(_record_ticks, shard_id, members))
+
+    async def _flush_in_background(self) -> None:
+        while True:
+            await asyncio.sleep(BACKGROUND_FLUSH_S / 2)
+            for outbox in self._outboxes.values():
+                outbox.flush_commands(min_age_s=BACKGROUND_FLUSH_S / 2)
+
+
+def _record_ticks(shard_id: int, members: list[_PendingChunk], future: asyncio.Future[Result]) -> None:
+    if (error := future.exception()) is not None:
+        for pending in members:
+            pending.set_error(error)
+        return
+    result = future.result()
+    assert isinstance(result, RowsAppended)
+    for pending, tick in zip(members, result.ticks, strict=True):
+        pending.ticks[shard_id] = tick
+        if len(pending.ticks) == pending.piece_count and not pending.future.done():
+            pending.future.set_result(pending.ticks)

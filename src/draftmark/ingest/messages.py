@@ -1,0 +1,39 @@
+"""The RPC methods that write to a shard's log. All of them are idempotent and go to the shard's primary."""
+
+import msgspec
+
+from draftmark.rpc import Method
+
+
+class WriteRequest(msgspec.Struct, frozen=True, array_like=True):
+    shard_id: int
+    entry: bytes  # The output of storage.commands.encode_entry.
+
+
+class WriteResponse(msgspec.Struct, frozen=True, array_like=True):
+    results: bytes  # The input of storage.commands.decode_results.
+
+
+class CloseTickRequest(msgspec.Struct, frozen=True):
+    shard_id: int
+    tick: int
+    after_tick: int
+
+
+class CloseTickResponse(msgspec.Struct, frozen=True):
+    row_counts: dict[str, int]  # Rows in (after_tick, tick] by table_id. Tables without such rows are absent.
+
+
+class DropRowsRequest(msgspec.Struct, frozen=True):
+    shard_id: int
+    table_id: str
+    through_tick: int | None = None  # None drops the table, including rows that arrive later.
+
+
+class DropRowsResponse(msgspec.Struct, frozen=True):
+    pass
+
+
+WRITE = Method("store.write", WriteRequest, WriteResponse)
+CLOSE_TICK = Method("store.close_tick", CloseTickRequest, CloseTickResponse)
+DROP_ROWS = Method("store.drop_rows", DropRowsRequest, DropRowsResponse)

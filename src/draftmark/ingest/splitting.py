@@ -1,0 +1,42 @@
+"""Splitting chunks of batches into one AppendRows command per shard."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.schema import TableSchema
+from draftmark.storage.block_kernels import sort_by_label
+from draftmark.storage.commands import AppendRows, Piece
+from draftmark.storage.row_blocks import encode_blocks
+
+
+@dataclass(frozen=True, slots=True)
+class Chunk:
+    """Consecutive rows of a batch. Its pieces on all shards have the same `piece_id`."""
+
+    piece_id: bytes
+    lease_tick: int
+    rows: pa.Table
+    size_bytes: int
+    route_rows: Callable[[], np.ndarray]  # Returns the int32 shard id of each row.
+
+
+def split_chunks(schema: TableSchema, chunks: Sequence[Chunk]) -> dict[int, tuple[AppendRows, list[int]]]:
+    """Return each shard's command, and the index in `chunks` of each of its pieces."""
+    routes = [chunk.route_rows() for chunk in chunks]
+    pieces: dict[int, list[Piece]] = {}
+    chunk_indices: dict[int, list[int]] = {}
+    for index, (chunk, route) in enumerate(zip(chunks, routes, strict=True)):
+        row_counts = np.bincount(route)
+        shard_ids = np.flatnonzero(row_counts)
+        for shard_id, row_count in zip(shard_ids.tolist(), row_counts[shard_ids].tolist(), strict=True):
+            pieces.setdefault(shard_id, []).append(Piece(chunk.piece_id, chunk.lease_tick, row_count))
+            chunk_indices.setdefault(shard_id, []).append(index)
+    row_order, bounds = sort_by_label(np.concatenate(routes), max(pieces) + 1)
+    blocks = encode_blocks(pa.concat_tables(chunk.rows for chunk in chunks), row_order, np.unique(bounds))
+    return {
+        shard_id: (AppendRows(schema, pieces[shard_id], columns), chunk_indices[shard_id])
+        for shard_id, columns in zip(sorted(pieces), blocks, strict=True)
+    }

@@ -1,0 +1,25 @@
+"""Compilation of the ingest and storage kernels before a process serves."""
+
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.ingest.hashing import SLOT_COUNT, compute_digest, compute_slots
+from draftmark.ingest.routing import Router, RoutingMap, add_slot_counts
+from draftmark.ingest.splitting import Chunk, split_chunks
+from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.storage.row_blocks import decode_blocks
+from draftmark.storage.shard_state import RowBlock
+
+
+def compile_ingest_kernels() -> None:
+    """Compile every kernel, or load it from the cache. Starts no thread, so the caller may fork afterwards."""
+    schema = TableSchema("warmup", (Column("key", ColumnType.TEXT), Column("value", ColumnType.BIGINT)))
+    rows = pa.table({"key": ["a", None], "value": [1, None]}, schema.to_arrow())
+    compute_digest(rows)
+    slots = compute_slots(rows["key"].chunk(0))
+    add_slot_counts(np.zeros(SLOT_COUNT, np.int64), slots)
+    route_rows = partial(Router(RoutingMap((0,))).route_rows, slots, b"")
+    command, _ = split_chunks(schema, [Chunk(b"", 0, rows, 0, route_rows)])[0]
+    decode_blocks(schema, [RowBlock(1, rows.num_rows, command.columns)], rows.column_names)

@@ -1,0 +1,217 @@
+"""The gateway's side of the exactly-once write protocol, which docs/ingest.md describes."""
+
+import asyncio
+import hashlib
+import random
+import secrets
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.admission import IngestAdmission
+from draftmark.ingest.dispatcher import Dispatcher, PieceTicks
+from draftmark.ingest.hashing import compute_digest, compute_slots
+from draftmark.ingest.outbox import COMMAND_TIMEOUT_S
+from draftmark.ingest.routing_maps import RoutingMaps
+from draftmark.ingest.shard_directory import ShardDirectory
+from draftmark.ingest.splitting import Chunk
+from draftmark.replication.client import ShardClient
+from draftmark.schema import ARROW_TYPES, TableSchema
+from draftmark.storage.column_buffers import combine_column
+from draftmark.storage.commands import (
+    BATCH_KEY_BYTES,
+    DIGEST_BYTES,
+    Applied,
+    BatchFinished,
+    BatchOpened,
+    FinishBatch,
+    OpenBatch,
+    ReleasePieces,
+    Result,
+    Routing,
+    TooManyBatches,
+)
+
+CHUNK_BYTES = 8 << 20
+MAX_INLINE_BYTES = 256 << 10  # A smaller batch is hashed on the event loop, which is cheaper than a thread switch.
+LEASE_RETRY_S = 0.1
+_BATCH_ID_BYTES = 12
+
+
+@dataclass(frozen=True)
+class _Batch:
+    schema: TableSchema
+    rows: pa.Table
+    size_bytes: int
+    idempotency_key: str | None
+    digest: bytes
+    slots: np.ndarray | None  # None if no row is routed by key.
+
+
+class BatchWriter:
+    def __init__(
+        self, context: ProcessContext, shard_client: ShardClient, get_published_tick: Callable[[], int]
+    ) -> None:
+        self._context = context
+        self._get_published_tick = get_published_tick
+        self._admission = IngestAdmission()
+        self._dispatcher = Dispatcher(shard_client, lambda: self._admission.batch_count)
+        self._shards = ShardDirectory(context.topology, context.config.host_id, self._dispatcher.list_unwritable_shards)
+        self._routing_maps: dict[str, RoutingMaps] = {}
+        self._tasks: set[asyncio.Task[tuple[int, int]]] = set()
+
+    async def start(self) -> None:
+        self._dispatcher.start()
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._dispatcher.close()
+
+    async def write_batch(self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None) -> tuple[int, int]:
+        """Store validated `rows` durably and return the first and last of their ticks.
+
+        After OVERLOADED or IDEMPOTENCY_CONFLICT this call has stored nothing. After another error the batch may be
+        partly stored, and a call with the same `idempotency_key` completes it. Cancellation does not stop the write.
+        """
+        size_bytes = rows.nbytes
+        self._admission.admit_batch(size_bytes, self._get_published_tick(), time.monotonic())
+        task = asyncio.create_task(self._write_admitted_batch(schema, rows, size_bytes, idempotency_key))
+        self._tasks.add(task)
+        task.add_done_callback(self._discard_task)
+        return await asyncio.shield(task)
+
+    async def find_shards(
+        self, schema: TableSchema, key_values: Iterable[str | int | None], through_tick: int | None = None
+    ) -> set[int]:
+        """Return every shard that can hold rows with these placement keys, up to the watermark `through_tick`."""
+        if schema.placement != "key":
+            return set(self._context.topology.shards)
+        keys = pa.array(list(key_values), ARROW_TYPES[schema.get_column(schema.group_columns[0]).type])
+        return (
+            await self._get_routing_maps(schema).find_shards(compute_slots(keys), through_tick) if len(keys) else set()
+        )
+
+    def _discard_task(self, task: asyncio.Task[tuple[int, int]]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled():
+            task.exception()  # Marks it as retrieved, in case the caller was cancelled.
+
+    async def _write_admitted_batch(
+        self, schema: TableSchema, rows: pa.Table, size_bytes: int, idempotency_key: str | None
+    ) -> tuple[int, int]:
+        try:
+            async with asyncio.timeout(COMMAND_TIMEOUT_S):
+                prepare = partial(_prepare_batch, schema, rows, size_bytes, idempotency_key)
+                batch = prepare() if size_bytes <= MAX_INLINE_BYTES else await asyncio.to_thread(prepare)
+                first_tick, last_tick = await self._store_batch(batch)
+        except TimeoutError:
+            message = f"the batch was not stored on all of its shards within {COMMAND_TIMEOUT_S:.0f} s"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; retry with the same Idempotency-Key") from None
+        finally:
+            self._admission.release_batch(size_bytes)
+        self._admission.record_acknowledgement(last_tick, time.monotonic())
+        return first_tick, last_tick
+
+    async def _store_batch(self, batch: _Batch) -> tuple[int, int]:
+        maps = self._get_routing_maps(batch.schema)
+        routing = await self._propose_routing(batch, maps)
+        batch_key, home_shard_id = self._locate_home(batch, maps)
+        is_retry = False
+        while True:
+            result = await self._dispatcher.submit_command(home_shard_id, OpenBatch(batch_key, batch.digest, routing))
+            if isinstance(result, TooManyBatches):
+                code = ErrorCode.UNAVAILABLE if is_retry else ErrorCode.OVERLOADED
+                raise DraftmarkError(code, f"shard-{home_shard_id} has too many unfinished batches")
+            assert isinstance(result, BatchOpened | BatchFinished)
+            if result.digest != batch.digest:
+                message = (
+                    f'Idempotency-Key {batch.idempotency_key!r} was used on table "{batch.schema.name}" with other rows'
+                )
+                raise DraftmarkError(ErrorCode.IDEMPOTENCY_CONFLICT, message)
+            if isinstance(result, BatchFinished):
+                return result.first_tick, result.last_tick
+            piece_ticks = await self._append_chunks(batch, maps, result)
+            ticks = [tick for shard_ticks in piece_ticks.values() for tick in shard_ticks.values()]
+            if None not in ticks:
+                break
+            is_retry = True
+            await asyncio.sleep(LEASE_RETRY_S)
+
+        stored_ticks = [tick for tick in ticks if tick is not None] or [result.lease_tick]
+        is_retained = batch.idempotency_key is not None
+        finish = FinishBatch(batch_key, result.routing.batch_id, min(stored_ticks), max(stored_ticks), is_retained)
+        # The acknowledgement does not wait for this: until it commits, a duplicate gets its ticks from the pieces.
+        finished = self._dispatcher.get_outbox(home_shard_id).submit_command(finish)
+        finished.add_done_callback(partial(self._release_pieces, piece_ticks))
+        return finish.first_tick, finish.last_tick
+
+    async def _propose_routing(self, batch: _Batch, maps: RoutingMaps) -> Routing:
+        """Return the routing that the batch gets unless an earlier attempt has recorded one."""
+        if batch.slots is not None:
+            maps.observe_traffic(batch.slots)
+        is_keyed = batch.schema.placement == "key"
+        shard_ids, excluded_shard_ids = self._shards.get_shard_sets()
+        return Routing(
+            batch_id=secrets.token_bytes(_BATCH_ID_BYTES),
+            chunk_row_count=max(1, CHUNK_BYTES * batch.rows.num_rows // max(1, batch.size_bytes)),
+            map_version=await maps.select_version((shard_ids, excluded_shard_ids if is_keyed else ())),
+            shard_id=None if is_keyed else self._shards.select_local_shard(),
+        )
+
+    def _locate_home(self, batch: _Batch, maps: RoutingMaps) -> tuple[bytes, int]:
+        """Return the batch's key and home shard."""
+        if batch.idempotency_key is None:
+            return secrets.token_bytes(BATCH_KEY_BYTES), random.choice(self._shards.list_writable_shards())
+        name = f"{batch.schema.table_id}/{batch.idempotency_key}".encode(errors="surrogatepass")
+        batch_key = hashlib.blake2b(name, digest_size=BATCH_KEY_BYTES).digest()
+        shard_id = maps.home_shard_ids[int.from_bytes(batch_key[8:], "little") % len(maps.home_shard_ids)]
+        return batch_key, shard_id
+
+    async def _append_chunks(self, batch: _Batch, maps: RoutingMaps, record: BatchOpened) -> dict[bytes, PieceTicks]:
+        routing = record.routing
+        router = None if batch.slots is None else await maps.load_router(routing.map_version)
+        futures = {}
+        for index, start in enumerate(range(0, batch.rows.num_rows, routing.chunk_row_count)):
+            rows = batch.rows.slice(start, routing.chunk_row_count)
+            piece_id = routing.batch_id + index.to_bytes(4, "little")
+            if router is not None and batch.slots is not None:
+                route_rows = partial(router.route_rows, batch.slots[start : start + rows.num_rows], piece_id)
+            else:
+                route_rows = partial(np.full, rows.num_rows, routing.shard_id, np.int32)
+            size_bytes = batch.size_bytes * rows.num_rows // batch.rows.num_rows
+            chunk = Chunk(piece_id, record.lease_tick, rows, size_bytes, route_rows)
+            futures[chunk.piece_id] = self._dispatcher.submit_chunk(batch.schema, chunk)
+        return dict(zip(futures, await asyncio.gather(*futures.values()), strict=True))
+
+    def _release_pieces(self, piece_ticks: dict[bytes, PieceTicks], finished: asyncio.Future[Result]) -> None:
+        if finished.cancelled() or finished.exception() is not None:
+            return
+        result = finished.result()
+        assert isinstance(result, Applied)
+        for piece_id, shard_ticks in piece_ticks.items():
+            command = ReleasePieces([piece_id], result.open_tick)
+            for shard_id in shard_ticks:
+                self._dispatcher.get_outbox(shard_id).post_command(command)
+
+    def _get_routing_maps(self, schema: TableSchema) -> RoutingMaps:
+        if schema.table_id not in self._routing_maps:
+            table_ids = {table.table_id for table in self._context.topology.tables.values()}
+            self._routing_maps = {key: maps for key, maps in self._routing_maps.items() if key in table_ids}
+            self._routing_maps[schema.table_id] = RoutingMaps(self._context.coordinator, schema.table_id)
+        return self._routing_maps[schema.table_id]
+
+
+def _prepare_batch(schema: TableSchema, rows: pa.Table, size_bytes: int, idempotency_key: str | None) -> _Batch:
+    rows = rows.combine_chunks()
+    digest = bytes(DIGEST_BYTES) if idempotency_key is None else compute_digest(rows)
+    is_routed = schema.placement == "key" and rows.num_rows > 0
+    slots = compute_slots(combine_column(rows[schema.group_columns[0]])) if is_routed else None
+    return _Batch(schema, rows, size_bytes, idempotency_key, digest, slots)

@@ -1,0 +1,38 @@
+"""The node's RPC handlers that append to a shard's log."""
+
+from draftmark.coordinator.context import ProcessContext
+from draftmark.ingest.messages import (
+    CLOSE_TICK,
+    DROP_ROWS,
+    WRITE,
+    CloseTickRequest,
+    CloseTickResponse,
+    DropRowsRequest,
+    DropRowsResponse,
+    WriteRequest,
+    WriteResponse,
+)
+from draftmark.node.replica_host import ReplicaHost
+from draftmark.storage.commands import CloseTick, DropRows, decode_entry, encode_entry
+
+
+def register_write_service(context: ProcessContext, host: ReplicaHost) -> None:
+    async def write_entry(request: WriteRequest) -> WriteResponse:
+        # A malformed entry would stop every replica once it is committed.
+        decode_entry(request.entry)
+        return WriteResponse(await host.propose(request.shard_id, request.entry))
+
+    async def close_tick(request: CloseTickRequest) -> CloseTickResponse:
+        await host.propose(request.shard_id, encode_entry([CloseTick(request.tick)]))
+        store = host.get_store(request.shard_id)
+        # The replica may have been rebuilt since the proposal returned.
+        await store.wait_closed(request.tick, timeout_s=0)
+        return CloseTickResponse(store.count_rows(request.after_tick, request.tick))
+
+    async def drop_rows(request: DropRowsRequest) -> DropRowsResponse:
+        await host.propose(request.shard_id, encode_entry([DropRows(request.table_id, request.through_tick)]))
+        return DropRowsResponse()
+
+    context.rpc_server.register(WRITE, write_entry)
+    context.rpc_server.register(CLOSE_TICK, close_tick)
+    context.rpc_server.register(DROP_ROWS, drop_rows)

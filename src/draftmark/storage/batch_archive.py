@@ -1,0 +1,70 @@
+"""Files of finished batch records, which keep the 24-hour deduplication window out of memory.
+
+A file is a hash table: fixed-size records grouped into buckets by the leading bits of their batch key, then a footer
+with the end offset and the checksum of each bucket. A lookup reads and verifies one bucket.
+"""
+
+import struct
+from collections.abc import Mapping, Sequence
+from itertools import pairwise
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+
+from draftmark.storage.data_files import DataFile, FileInfo, write_data_file
+from draftmark.storage.shard_state import FinishedRecord
+
+_RECORD = struct.Struct("<16s16sqqq")
+_RECORD_TYPE = np.dtype([("key_prefix", ">u4"), ("middle", "V44"), ("expiry_age_us", "<i8")])
+_RECORDS_PER_BUCKET = 64
+
+
+class ArchiveInfo(msgspec.Struct, frozen=True, array_like=True):
+    file: FileInfo
+    record_count: int
+    expiry_age_us: int  # When its last record expires.
+
+
+class BatchArchive:
+    def __init__(self, file: DataFile, info: ArchiveInfo) -> None:
+        self.file = file
+        self.info = info
+        self._buckets = np.frombuffer(file.read_footer(), "<u8").reshape(-1, 2)
+
+    def find_record(self, batch_key: bytes, age_us: int) -> FinishedRecord | None:
+        bucket = int.from_bytes(batch_key[:4], "big") * len(self._buckets) >> 32
+        start = int(self._buckets[bucket - 1, 0]) if bucket else 0
+        stop, checksum = self._buckets[bucket].tolist()
+        data = self.file.read_range(start, stop - start, checksum)
+        if batch_key in data:
+            for key, *fields in _RECORD.iter_unpack(data):
+                record = FinishedRecord(*fields)
+                if key == batch_key and record.expiry_age_us > age_us:
+                    return record
+        return None
+
+
+def write_archive(directory: Path, records: Mapping[bytes, FinishedRecord]) -> BatchArchive:
+    packed = b"".join(_RECORD.pack(key, *record) for key, record in records.items())
+    return _write_records(directory, np.frombuffer(packed, _RECORD_TYPE))
+
+
+def merge_archives(directory: Path, archives: Sequence[BatchArchive], age_us: int) -> BatchArchive:
+    """Write the unexpired records of `archives`, of which there must be one, to a new file."""
+    packed = b"".join(archive.file.read_contents()[: -archive.info.file.footer_bytes] for archive in archives)
+    records = np.frombuffer(packed, _RECORD_TYPE)
+    return _write_records(directory, records[records["expiry_age_us"] > age_us])
+
+
+def _write_records(directory: Path, records: np.ndarray) -> BatchArchive:
+    bucket_count = len(records) // _RECORDS_PER_BUCKET + 1
+    buckets = records["key_prefix"].astype(np.int64) * bucket_count >> 32
+    body = records[np.argsort(buckets)].tobytes()
+    stops = (np.cumsum(np.bincount(buckets, minlength=bucket_count)) * _RECORD.size).tolist()
+    footer = b"".join(
+        struct.pack("<QQ", stop, xxhash.xxh3_64_intdigest(body[start:stop])) for start, stop in pairwise([0, *stops])
+    )
+    file = write_data_file(directory, ".batches", body + footer, len(footer))
+    return BatchArchive(file, ArchiveInfo(file.info, len(records), int(records["expiry_age_us"].max())))

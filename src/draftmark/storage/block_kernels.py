@@ -1,0 +1,249 @@
+"""Kernels that write and read the columns of row blocks.
+
+A run stores int64 values as a base (8 bytes), a width (8 bytes: 0, 1, 2, 4 or 8), and `value - base` in that many
+bytes each, padded to a multiple of 8. All numbers are little-endian.
+
+A column is its row count (8 bytes), a run of validity flags, and a run of values: integers, microseconds, the bits
+of doubles, or dictionary indices. A text column continues with its dictionary: the entry count (8 bytes), a run of
+lengths, and the UTF-8 bytes, padded to a multiple of 8. A column of only NULLs has the negated row count and nothing
+else, for any type.
+"""
+
+import numpy as np
+from numba import njit
+
+RUN_HEADER_BYTES = 16
+COLUMN_OVERHEAD_BYTES = 128  # An upper bound on the headers and padding of one column.
+
+
+@njit(cache=True, nogil=True, inline="always")
+def _align_size(size: int) -> int:
+    return (size + 7) & ~7
+
+
+@njit(cache=True, nogil=True)
+def _write_integer(output: np.ndarray, position: int, value: int) -> int:
+    output[position : position + 8].view(np.int64)[0] = value
+    return position + 8
+
+
+@njit(cache=True, nogil=True)
+def _read_integer(data: np.ndarray, position: int) -> int:
+    if position + 8 > len(data):
+        raise ValueError("row block is truncated")
+    return data[position : position + 8].view(np.int64)[0]
+
+
+@njit(cache=True, nogil=True)
+def _copy_with_offset(source: np.ndarray, destination: np.ndarray, offset: int) -> None:
+    for index in range(len(destination)):
+        destination[index] = np.int64(source[index]) + offset
+
+
+@njit(cache=True, nogil=True)
+def _write_run(output: np.ndarray, position: int, values: np.ndarray) -> int:
+    base = high = values[0]
+    for index in range(len(values)):
+        base = min(base, values[index])
+        high = max(high, values[index])
+    span = np.uint64(high) - np.uint64(base)
+    width = 0 if span == 0 else 1 if span < 2**8 else 2 if span < 2**16 else 4 if span < 2**32 else 8
+    if width == 8:
+        base = 0
+    position = _write_integer(output, _write_integer(output, position, base), width)
+    size = width * len(values)
+    output[position + size : position + _align_size(size)] = 0
+    body = output[position : position + size]
+    if width == 1:
+        _copy_with_offset(values, body, -base)
+    elif width == 2:
+        _copy_with_offset(values, body.view(np.uint16), -base)
+    elif width == 4:
+        _copy_with_offset(values, body.view(np.uint32), -base)
+    elif width == 8:
+        _copy_with_offset(values, body.view(np.int64), 0)
+    return position + _align_size(size)
+
+
+@njit(cache=True, nogil=True)
+def _read_run(data: np.ndarray, position: int, values: np.ndarray) -> int:
+    base = _read_integer(data, position)
+    width = _read_integer(data, position + 8)
+    position += RUN_HEADER_BYTES
+    size = width * len(values)
+    if width not in (0, 1, 2, 4, 8) or position + size > len(data):
+        raise ValueError("row block has an invalid run")
+    body = data[position : position + size]
+    if width == 0:
+        values[:] = base
+    elif width == 1:
+        _copy_with_offset(body, values, base)
+    elif width == 2:
+        _copy_with_offset(body.view(np.uint16), values, base)
+    elif width == 4:
+        _copy_with_offset(body.view(np.uint32), values, base)
+    else:
+        _copy_with_offset(body.view(np.int64), values, base)
+    return position + _align_size(size)
+
+
+@njit(cache=True, nogil=True)
+def _write_values(output: np.ndarray, position: int, values: np.ndarray, flags: np.ndarray) -> int:
+    """Write a column up to its dictionary. Values under NULL are replaced, so that they do not widen the run."""
+    first_valid = 0
+    while first_valid < len(flags) and not flags[first_valid]:
+        first_valid += 1
+    if first_valid == len(flags):
+        return _write_integer(output, position, -len(flags))
+    filler = values[first_valid]
+    for index in range(len(values)):
+        values[index] = values[index] if flags[index] else filler
+    position = _write_integer(output, position, len(values))
+    return _write_run(output, _write_run(output, position, flags), values)
+
+
+@njit(cache=True, nogil=True)
+def _gather_flags(is_valid: np.ndarray, rows: np.ndarray, flags: np.ndarray) -> None:
+    if len(is_valid) == 0:
+        flags[:] = 1
+        return
+    for index in range(len(rows)):
+        flags[index] = is_valid[rows[index]]
+
+
+@njit(cache=True, nogil=True)
+def encode_numbers(
+    values: np.ndarray, is_valid: np.ndarray, row_order: np.ndarray, bounds: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Encode one column for each block; block i has the rows row_order[bounds[i]:bounds[i + 1]].
+
+    `is_valid` is empty if there are no NULLs. Return the bytes and the offset of each block in them.
+    """
+    output = np.empty(9 * len(row_order) + COLUMN_OVERHEAD_BYTES * len(bounds), np.uint8)
+    offsets = np.zeros(len(bounds), np.int64)
+    scratch = np.empty((2, np.diff(bounds).max()), np.int64)
+    for block in range(len(bounds) - 1):
+        rows = row_order[bounds[block] : bounds[block + 1]]
+        block_values, flags = scratch[0][: len(rows)], scratch[1][: len(rows)]
+        _gather_flags(is_valid, rows, flags)
+        for index in range(len(rows)):
+            block_values[index] = values[rows[index]]
+        offsets[block + 1] = _write_values(output, offsets[block], block_values, flags)
+    return output, offsets
+
+
+@njit(cache=True, nogil=True)
+def encode_text(
+    indices: np.ndarray,
+    is_valid: np.ndarray,
+    text_offsets: np.ndarray,
+    text_bytes: np.ndarray,
+    row_order: np.ndarray,
+    bounds: np.ndarray,
+) -> tuple[np.ndarray, np.ndarray]:
+    """Like encode_numbers, for a dictionary column. Each block gets only the dictionary entries that it uses."""
+    block_count = len(bounds) - 1
+    local_indices = np.zeros(len(row_order), np.int64)
+    flags = np.empty(len(row_order), np.int64)
+    _gather_flags(is_valid, row_order, flags)
+    # used_entries lists each block's dictionary. An entry is in the current one if its position is not before it.
+    used_entries = np.empty(len(row_order), np.int32)
+    entry_positions = np.full(len(text_offsets), -1, np.int32)
+    entry_bounds = np.zeros(len(bounds), np.int64)
+    used_count = text_size = 0
+    for block in range(block_count):
+        first_position = used_count
+        for index in range(bounds[block], bounds[block + 1]):
+            if flags[index]:
+                entry = indices[row_order[index]]
+                if entry_positions[entry] < first_position:
+                    entry_positions[entry] = used_count
+                    used_entries[used_count] = entry
+                    used_count += 1
+                    text_size += text_offsets[entry + 1] - text_offsets[entry]
+                local_indices[index] = entry_positions[entry] - first_position
+        entry_bounds[block + 1] = used_count
+
+    output = np.empty(5 * len(row_order) + 4 * used_count + text_size + COLUMN_OVERHEAD_BYTES * block_count, np.uint8)
+    offsets = np.zeros(len(bounds), np.int64)
+    lengths = np.empty(np.diff(entry_bounds).max(), np.int64)
+    for block in range(block_count):
+        start, stop = bounds[block], bounds[block + 1]
+        position = _write_values(output, offsets[block], local_indices[start:stop], flags[start:stop])
+        entries = used_entries[entry_bounds[block] : entry_bounds[block + 1]]
+        if len(entries):
+            for index, entry in enumerate(entries):
+                lengths[index] = text_offsets[entry + 1] - text_offsets[entry]
+            position = _write_run(output, _write_integer(output, position, len(entries)), lengths[: len(entries)])
+            for entry in entries:
+                for source in range(text_offsets[entry], text_offsets[entry + 1]):
+                    output[position] = text_bytes[source]
+                    position += 1
+            output[position : _align_size(position)] = 0
+        offsets[block + 1] = _align_size(position)
+    return output, offsets
+
+
+@njit(cache=True, nogil=True)
+def decode_column(
+    data: np.ndarray, row_count: int, is_text: bool
+) -> tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]:
+    """Decode the concatenation of one column of several blocks, with `row_count` rows in total.
+
+    Return the values, the validity flags, and the offsets and bytes of the concatenated dictionaries, into which the
+    values of a text column point. Raise ValueError if `data` is malformed.
+    """
+    values = np.empty(row_count, np.int64)
+    flags = np.empty(row_count, np.uint8)
+    text_offsets = np.empty(row_count + 1 if is_text else 1, np.int64)
+    text_bytes = np.empty(len(data) if is_text else 0, np.uint8)
+    text_offsets[0] = position = start = entry_count = 0
+    while start < row_count:
+        signed_count = _read_integer(data, position)
+        position += 8
+        if not start - row_count <= signed_count <= row_count - start:
+            raise ValueError("row block has an invalid row count")
+        stop = start + abs(signed_count)
+        if signed_count <= 0:
+            values[start:stop] = 0
+            flags[start:stop] = 0
+            start = stop
+            continue
+        block_values = values[start:stop]
+        position = _read_run(data, _read_run(data, position, flags[start:stop]), block_values)
+        if is_text:
+            added_count = _read_integer(data, position)
+            low = high = 0
+            for index in range(len(block_values)):
+                low, high = min(low, block_values[index]), max(high, block_values[index])
+                block_values[index] += entry_count
+            if low < 0 or not high < added_count <= signed_count:
+                raise ValueError("row block has an invalid dictionary index")
+            position = _read_run(data, position + 8, text_offsets[entry_count + 1 : entry_count + 1 + added_count])
+            for index in range(entry_count, entry_count + added_count):
+                if not 0 <= text_offsets[index + 1] <= len(data):
+                    raise ValueError("row block has an invalid text length")
+                text_offsets[index + 1] += text_offsets[index]
+            size = text_offsets[entry_count + added_count] - text_offsets[entry_count]
+            if position + size > len(data):
+                raise ValueError("row block is truncated")
+            _copy_with_offset(data[position:], text_bytes[text_offsets[entry_count] :][:size], 0)
+            position += _align_size(size)
+            entry_count += added_count
+        start = stop
+    return values, flags, text_offsets[: entry_count + 1], text_bytes[: text_offsets[entry_count]]
+
+
+@njit(cache=True, nogil=True)
+def sort_by_label(labels: np.ndarray, label_count: int) -> tuple[np.ndarray, np.ndarray]:
+    """Return the stable order of rows by their label in [0, label_count), and where each label starts in it."""
+    bounds = np.zeros(label_count + 1, np.int64)
+    for label in labels:
+        bounds[label + 1] += 1
+    bounds = np.cumsum(bounds)
+    positions = bounds.copy()
+    row_order = np.empty(len(labels), np.uint32)
+    for row, label in enumerate(labels):
+        row_order[positions[label]] = row
+        positions[label] += 1
+    return row_order, bounds

@@ -1,0 +1,196 @@
+"""Checkpoints: immutable durable states of a store, and the blocking steps from one to the next."""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.schema import TableSchema
+from draftmark.storage.batch_archive import BatchArchive, merge_archives, write_archive
+from draftmark.storage.data_files import DataFile, FileInfo, create_file_name
+from draftmark.storage.files import create_directory, sync_directory
+from draftmark.storage.manifest import (
+    MANIFEST_NAME,
+    TEMPORARY_MANIFEST_NAME,
+    Manifest,
+    TableInfo,
+    read_manifest,
+    replace_manifest,
+)
+from draftmark.storage.row_blocks import decode_blocks
+from draftmark.storage.segments import Segment, write_segment
+from draftmark.storage.shard_state import RowBlock, ShardState
+
+SNAPSHOT_MANIFEST_SUFFIX = ".manifest"
+MAX_CHUNK_ROW_COUNT = 1 << 20
+MAX_CHUNK_BYTES = 64 << 20
+# Files of at least these sizes are never rewritten, so sustained ingest writes each row to Parquet once.
+FULL_SEGMENT_BYTES = 16 << 20
+FULL_ARCHIVE_RECORD_COUNT = 250_000
+MERGE_FILE_COUNT = 4
+# Opening verifies every footer, and the whole contents of the newest files up to this size.
+OPEN_VERIFICATION_BYTES = 32 << 20
+
+FileT = TypeVar("FileT", Segment, BatchArchive)
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    shard_id: int
+    index: int
+    state: ShardState
+    schemas: dict[str, TableSchema] = field(default_factory=dict)
+    segments: dict[str, list[Segment]] = field(default_factory=dict)
+    archives: list[BatchArchive] = field(default_factory=list)
+
+    def list_files(self) -> list[DataFile]:
+        """Return all files; each table's segments are oldest first."""
+        segment_files = [segment.file for segments in self.segments.values() for segment in segments]
+        return segment_files + [archive.file for archive in self.archives]
+
+    def to_manifest(self) -> Manifest:
+        tables = [
+            TableInfo(self.schemas[table_id], [segment.info for segment in segments])
+            for table_id, segments in self.segments.items()
+        ]
+        return Manifest(self.shard_id, self.index, self.state, tables, [archive.info for archive in self.archives])
+
+
+def open_checkpoint(directory: Path, shard_id: int, created_tick: int) -> Checkpoint:
+    """Load and verify the checkpoint in `directory`, or create an empty one, and delete unlisted files."""
+    create_directory(directory)
+    paths = [path for path in directory.iterdir() if path.is_file()]
+    if all(path.name == TEMPORARY_MANIFEST_NAME for path in paths):
+        replace_manifest(directory, Manifest(shard_id, 0, ShardState(created_tick)))
+    checkpoint = _load_files(read_manifest(directory / MANIFEST_NAME, shard_id), lambda info: DataFile(directory, info))
+    verified_bytes = 0
+    for file in reversed(checkpoint.list_files()):
+        if verified_bytes < OPEN_VERIFICATION_BYTES:
+            verified_bytes += len(file.read_contents())
+        else:
+            file.read_footer()
+    listed_names = {MANIFEST_NAME, *(file.info.name for file in checkpoint.list_files())}
+    for path in paths:
+        if path.name not in listed_names:
+            path.unlink(missing_ok=True)
+    # A previous process may have renamed the manifest and stopped before it synced the directory.
+    sync_directory(directory)
+    return checkpoint
+
+
+def install_checkpoint(directory: Path, staging_directory: Path, shard_id: int) -> Checkpoint:
+    """Verify the snapshot in `staging_directory`, move its files into `directory` and make it the durable state."""
+    manifest_path = next(staging_directory.glob(f"*{SNAPSHOT_MANIFEST_SUFFIX}"), None)
+    if manifest_path is None:
+        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"snapshot {staging_directory} has no manifest")
+
+    def import_file(info: FileInfo) -> DataFile:
+        staged = DataFile(staging_directory, info)
+        staged.read_contents()
+        file = DataFile(directory, msgspec.structs.replace(info, name=create_file_name(staged.path.suffix)))
+        staged.path.rename(file.path)
+        return file
+
+    checkpoint = _load_files(read_manifest(manifest_path, shard_id), import_file)
+    replace_manifest(directory, checkpoint.to_manifest())
+    return checkpoint
+
+
+def write_checkpoint(
+    directory: Path,
+    previous: Checkpoint,
+    index: int,
+    state: ShardState,
+    new_rows: Mapping[str, tuple[TableSchema, Sequence[RowBlock]]],
+) -> Checkpoint:
+    """Add `new_rows` and the finished records of `state` to `previous`, compact, and replace the manifest."""
+    schemas = previous.schemas | {table_id: schema for table_id, (schema, _) in new_rows.items()}
+    intermediate_files = []
+    segments = {}
+    for table_id, schema in schemas.items():
+        dropped_tick = state.dropped_ticks.get(table_id, 0)
+        retained = [segment for segment in previous.segments.get(table_id, []) if segment.last_tick > dropped_tick]
+        for blocks in split_blocks(new_rows[table_id][1] if table_id in new_rows else []):
+            rows = decode_blocks(schema, blocks, [column.name for column in schema.columns])
+            ticks = np.repeat([block.tick for block in blocks], [block.row_count for block in blocks])
+            retained.append(write_segment(directory, schema, rows, ticks))
+        while merged := _select_merge(retained, lambda segment: segment.info.decoded_bytes, FULL_SEGMENT_BYTES):
+            retained[-len(merged) :] = [_merge_segments(directory, schema, merged)]
+            intermediate_files += [segment.file for segment in merged]
+        if retained:
+            segments[table_id] = retained
+
+    archives = [archive for archive in previous.archives if archive.info.expiry_age_us > state.age_us]
+    if records := {
+        key: record for key, record in state.finished_records.items() if record.expiry_age_us > state.age_us
+    }:
+        archives.append(write_archive(directory, records))
+    while merged_archives := _select_merge(
+        archives, lambda archive: archive.info.record_count, FULL_ARCHIVE_RECORD_COUNT
+    ):
+        archives[-len(merged_archives) :] = [merge_archives(directory, merged_archives, state.age_us)]
+        intermediate_files += [archive.file for archive in merged_archives]
+
+    checkpoint = Checkpoint(
+        shard_id=previous.shard_id,
+        index=index,
+        state=msgspec.structs.replace(state, finished_records={}),
+        schemas={table_id: schemas[table_id] for table_id in segments},
+        segments=segments,
+        archives=archives,
+    )
+    replace_manifest(directory, checkpoint.to_manifest())
+    for file in {*previous.list_files(), *intermediate_files} - set(checkpoint.list_files()):
+        file.mark_obsolete()
+    return checkpoint
+
+
+def split_blocks(blocks: Sequence[RowBlock]) -> Iterator[Sequence[RowBlock]]:
+    """Yield consecutive runs of `blocks` that are small enough to decode at once."""
+    start = row_count = size_bytes = 0
+    for stop, block in enumerate(blocks, 1):
+        row_count += block.row_count
+        size_bytes += block.size_bytes
+        if row_count >= MAX_CHUNK_ROW_COUNT or size_bytes >= MAX_CHUNK_BYTES or stop == len(blocks):
+            yield blocks[start:stop]
+            start, row_count, size_bytes = stop, 0, 0
+
+
+def _load_files(manifest: Manifest, open_file: Callable[[FileInfo], DataFile]) -> Checkpoint:
+    segments: dict[str, list[Segment]] = {table.schema.table_id: [] for table in manifest.tables}
+    for table in manifest.tables:
+        for segment_info in table.segments:
+            file = open_file(segment_info.file)
+            segments[table.schema.table_id].append(Segment(file, msgspec.structs.replace(segment_info, file=file.info)))
+    archives = []
+    for archive_info in manifest.archives:
+        file = open_file(archive_info.file)
+        archives.append(BatchArchive(file, msgspec.structs.replace(archive_info, file=file.info)))
+    schemas = {table.schema.table_id: table.schema for table in manifest.tables}
+    return Checkpoint(manifest.shard_id, manifest.index, manifest.state, schemas, segments, archives)
+
+
+def _select_merge(files: list[FileT], get_size: Callable[[FileT], int], full_size: int) -> list[FileT]:
+    """Return the newest files to merge, if any: MERGE_FILE_COUNT or more, the oldest of them under half their total.
+
+    Each merge at least doubles the size of the oldest file, so a row is rewritten a logarithmic number of times.
+    """
+    selected_count = total_size = 0
+    for count, file in enumerate(reversed(files), 1):
+        size = get_size(file)
+        if size >= full_size or total_size >= 2 * full_size:
+            break
+        if count >= MERGE_FILE_COUNT and size <= total_size:
+            selected_count = count
+        total_size += size
+    return files[len(files) - selected_count :]
+
+
+def _merge_segments(directory: Path, schema: TableSchema, segments: Sequence[Segment]) -> Segment:
+    tables, ticks = zip(*(segment.read_all(schema) for segment in segments), strict=True)
+    return write_segment(directory, schema, pa.concat_tables(tables), np.concatenate(ticks))

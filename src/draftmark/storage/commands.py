@@ -1,0 +1,125 @@
+"""The commands in a shard's log entries, and their results. docs/ingest.md describes the write protocol."""
+
+import msgspec
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.schema import TableSchema
+
+ENTRY_FORMAT_VERSION = 1
+BATCH_KEY_BYTES = 16
+DIGEST_BYTES = 16
+
+
+class Routing(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Together with the rows, this determines the pieces of a batch: their identifiers, contents and shards."""
+
+    batch_id: bytes  # Random, so that a key that is reused after its expiry does not match older pieces.
+    chunk_row_count: int
+    map_version: int
+    shard_id: int | None = None  # The shard of every row, for placement 'arrival'.
+
+
+class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The rows of one chunk of a batch that belong to one shard."""
+
+    piece_id: bytes
+    lease_tick: int  # A tick of the home shard at which the batch was unfinished.
+    row_count: int
+
+
+class _TaggedStruct(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    pass
+
+
+class OpenBatch(_TaggedStruct, frozen=True, tag=1):
+    """On the home shard: create the batch's record, unless `batch_key` has one."""
+
+    batch_key: bytes
+    digest: bytes
+    routing: Routing
+
+
+class AppendRows(_TaggedStruct, frozen=True, tag=2):
+    """Store those of `pieces` that are new. `columns` is a row block with their rows, in the same order."""
+
+    schema: TableSchema
+    pieces: list[Piece]
+    columns: list[bytes]
+
+
+class FinishBatch(_TaggedStruct, frozen=True, tag=3):
+    """On the home shard: record that every piece is stored. Without `is_retained`, delete the record instead."""
+
+    batch_key: bytes
+    batch_id: bytes
+    first_tick: int
+    last_tick: int
+    is_retained: bool = True
+
+
+class ReleasePieces(_TaggedStruct, frozen=True, tag=4):
+    """Allow a shard to delete its records of pieces whose batch has no lease later than `finish_tick`."""
+
+    piece_ids: list[bytes]
+    finish_tick: int
+
+
+class CloseTick(_TaggedStruct, frozen=True, tag=5):
+    tick: int
+
+
+class DropRows(_TaggedStruct, frozen=True, tag=6):
+    table_id: str
+    through_tick: int | None  # None drops the table.
+
+
+class BatchOpened(_TaggedStruct, frozen=True, tag=1):
+    digest: bytes
+    routing: Routing
+    lease_tick: int
+
+
+class BatchFinished(_TaggedStruct, frozen=True, tag=2):
+    digest: bytes
+    first_tick: int
+    last_tick: int
+
+
+class TooManyBatches(_TaggedStruct, frozen=True, tag=3):
+    """The home shard has the maximum number of unfinished batches."""
+
+
+class RowsAppended(_TaggedStruct, frozen=True, tag=4):
+    ticks: list[int | None]  # For each piece, the tick of its rows, or None if its lease has expired.
+
+
+class Applied(_TaggedStruct, frozen=True, tag=5):
+    open_tick: int
+
+
+Command = OpenBatch | AppendRows | FinishBatch | ReleasePieces | CloseTick | DropRows
+Result = BatchOpened | BatchFinished | TooManyBatches | RowsAppended | Applied
+
+_ENTRY_DECODER = msgspec.msgpack.Decoder(list[Command])
+_RESULTS_DECODER = msgspec.msgpack.Decoder(list[Result])
+
+
+def encode_entry(commands: list[Command]) -> bytes:
+    return bytes([ENTRY_FORMAT_VERSION]) + msgspec.msgpack.encode(commands)
+
+
+def decode_entry(payload: bytes) -> list[Command]:
+    if not payload or payload[0] != ENTRY_FORMAT_VERSION:
+        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"log entry does not have format version {ENTRY_FORMAT_VERSION}")
+    try:
+        return _ENTRY_DECODER.decode(memoryview(payload)[1:])
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"log entry is malformed: {error}") from None
+
+
+def encode_results(results: list[Result]) -> bytes:
+    return msgspec.msgpack.encode(results)
+
+
+def decode_results(payload: bytes) -> list[Result]:
+    return _RESULTS_DECODER.decode(payload)

@@ -1,0 +1,70 @@
+"""Row blocks: the columnar encoding of rows in log entries and in memory.
+
+A block is one byte string per column. One kernel call per column encodes the blocks of all shards, or decodes any
+number of blocks, so the interpreter's work does not grow with the number of shards times columns.
+"""
+
+from collections.abc import Sequence
+from itertools import pairwise
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.schema import ARROW_TYPES, ColumnType, TableSchema
+from draftmark.storage.block_kernels import decode_column, encode_numbers, encode_text
+from draftmark.storage.column_buffers import combine_column, view_column
+from draftmark.storage.shard_state import RowBlock
+
+
+def encode_blocks(rows: pa.Table, row_order: np.ndarray, bounds: np.ndarray) -> list[list[bytes]]:
+    """Return the columns of each block; block i has the rows row_order[bounds[i]:bounds[i + 1]] and is not empty."""
+    blocks: list[list[bytes]] = [[] for _ in range(len(bounds) - 1)]
+    for column in rows.columns:
+        values, is_valid, text_offsets, text_bytes = view_column(combine_column(column))
+        if text_offsets is None or text_bytes is None:
+            output, offsets = encode_numbers(values, is_valid, row_order, bounds)
+        else:
+            output, offsets = encode_text(values, is_valid, text_offsets, text_bytes, row_order, bounds)
+        output_view = output.data
+        for block, (start, stop) in zip(blocks, pairwise(offsets.tolist()), strict=True):
+            block.append(bytes(output_view[start:stop]))
+    return blocks
+
+
+def decode_blocks(schema: TableSchema, blocks: Sequence[RowBlock], column_names: Sequence[str]) -> pa.Table:
+    """Return the new rows of `blocks` in order. Columns that were appended after a block was written are NULL."""
+    pieces = [block.new_pieces or [(block.row_count, True)] for block in blocks]
+    row_counts = [sum(row_count for row_count, _ in block_pieces) for block_pieces in pieces]
+    column_indices = {column.name: index for index, column in enumerate(schema.columns)}
+    arrays = []
+    for name in column_names:
+        index = column_indices[name]
+        data = b"".join(
+            block.columns[index] if index < len(block.columns) else (-row_count).to_bytes(8, "little", signed=True)
+            for block, row_count in zip(blocks, row_counts, strict=True)
+        )
+        arrays.append(_decode_array(data, sum(row_counts), schema.columns[index].type))
+    rows = pa.Table.from_arrays(arrays, list(column_names))
+    if any(block.new_pieces for block in blocks):
+        piece_row_counts, is_new = zip(*(piece for block_pieces in pieces for piece in block_pieces), strict=True)
+        rows = rows.filter(np.repeat(is_new, piece_row_counts))
+    return rows
+
+
+def _decode_array(data: bytes, row_count: int, column_type: ColumnType) -> pa.Array:
+    is_text = column_type is ColumnType.TEXT
+    try:
+        values, flags, text_offsets, text_bytes = decode_column(np.frombuffer(data, np.uint8), row_count, is_text)
+    except ValueError as error:
+        raise DraftmarkError(ErrorCode.CORRUPT_DATA, str(error)) from None
+    null_count = row_count - np.count_nonzero(flags)
+    if null_count == row_count:
+        return pa.nulls(row_count, ARROW_TYPES[column_type])
+    validity = pa.py_buffer(np.packbits(flags, bitorder="little")) if null_count else None
+    if not is_text:
+        return pa.Array.from_buffers(ARROW_TYPES[column_type], row_count, [validity, pa.py_buffer(values)], null_count)
+    text_buffers = [None, pa.py_buffer(text_offsets.astype(np.int32)), pa.py_buffer(text_bytes)]
+    entries = pa.Array.from_buffers(pa.string(), len(text_offsets) - 1, text_buffers).dictionary_encode()
+    indices = pa.py_buffer(view_column(entries).values.take(values))
+    return pa.DictionaryArray.from_buffers(entries.type, row_count, [validity, indices], entries.dictionary, null_count)

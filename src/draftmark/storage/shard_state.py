@@ -1,0 +1,168 @@
+"""The deterministic state of a shard, without I/O: ticks, home records of batches and piece deduplication.
+
+A piece is stored once because its record exists for as long as a copy of it can be accepted. Every copy carries a
+lease tick, at which the home shard reported the batch as unfinished, so no lease is later than the batch's finish
+tick. A record is deleted only when its finish tick is over LEASE_US old, and a piece whose lease is that old is
+refused. The argument uses only the order of ticks.
+
+Records expire by `age_us`, which follows the ticks but advances by at most MAX_AGE_STEP_US per tick. A controller
+whose clock jumps forward therefore cannot shorten the deduplication window.
+"""
+
+import copy
+from collections.abc import Callable
+from itertools import takewhile
+from typing import NamedTuple
+
+import msgspec
+
+from draftmark.storage.commands import (
+    AppendRows,
+    Applied,
+    BatchFinished,
+    BatchOpened,
+    CloseTick,
+    Command,
+    DropRows,
+    FinishBatch,
+    OpenBatch,
+    ReleasePieces,
+    Result,
+    Routing,
+    RowsAppended,
+    TooManyBatches,
+)
+
+HOUR_US = 3_600_000_000
+BATCH_RETENTION_US = 25 * HOUR_US
+PIECE_RETENTION_US = 26 * HOUR_US
+LEASE_US = 10_000_000
+MAX_AGE_STEP_US = 10_000_000
+MAX_OPEN_BATCH_COUNT = 100_000
+MAX_TICK = 2**63 - 1
+
+
+class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    digest: bytes
+    routing: Routing
+    expiry_age_us: int
+
+
+class FinishedRecord(NamedTuple):
+    digest: bytes
+    first_tick: int
+    last_tick: int
+    expiry_age_us: int
+
+
+class RowBlock(msgspec.Struct, frozen=True, gc=False):
+    """Encoded rows with one tick. `new_pieces` is None if all are new; otherwise it has (row_count, is_new) pairs."""
+
+    tick: int
+    row_count: int
+    columns: list[bytes]
+    new_pieces: list[tuple[int, bool]] | None = None
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(map(len, self.columns))
+
+
+# Returns the finished record of a batch key whose expiry is after the given age.
+FindRecord = Callable[[bytes, int], FinishedRecord | None]
+
+
+class ShardState(msgspec.Struct):
+    closed_tick: int
+    age_us: int = 0
+    dropped_ticks: dict[str, int] = {}  # By table_id; MAX_TICK for a dropped table.
+    open_records: dict[bytes, OpenRecord] = {}  # In order of expiry.
+    finished_records: dict[bytes, FinishedRecord] = {}  # The store moves these to its batch archive.
+    stored_pieces: dict[bytes, tuple[int, int]] = {}  # (tick, expiry_age_us), in order of expiry.
+    released_pieces: dict[bytes, tuple[int, int]] = {}  # (tick, finish_tick).
+
+    @property
+    def open_tick(self) -> int:
+        return self.closed_tick + 1
+
+    def copy_state(self) -> "ShardState":
+        return ShardState(*map(copy.copy, msgspec.structs.astuple(self)))
+
+    def apply_command(self, command: Command, find_archived_record: FindRecord) -> tuple[Result, RowBlock | None]:
+        """Return the command's result and the rows that it adds."""
+        match command:
+            case AppendRows():
+                return self._append_rows(command)
+            case OpenBatch():
+                return self._open_batch(command, find_archived_record), None
+            case ReleasePieces():
+                self._release_pieces(command)
+            case FinishBatch():
+                self._finish_batch(command)
+            case CloseTick():
+                self._close_tick(command.tick)
+            case DropRows():
+                tick = MAX_TICK if command.through_tick is None else min(command.through_tick, self.closed_tick)
+                self.dropped_ticks[command.table_id] = max(tick, self.dropped_ticks.get(command.table_id, 0))
+        return Applied(self.open_tick), None
+
+    def _open_batch(self, command: OpenBatch, find_archived_record: FindRecord) -> Result:
+        record = self.open_records.get(command.batch_key)
+        if record is None:
+            finished = self.finished_records.get(command.batch_key)
+            if finished is None or finished.expiry_age_us <= self.age_us:
+                finished = find_archived_record(command.batch_key, self.age_us)
+            if finished is not None:
+                return BatchFinished(finished.digest, finished.first_tick, finished.last_tick)
+            if len(self.open_records) >= MAX_OPEN_BATCH_COUNT:
+                return TooManyBatches()
+            record = OpenRecord(command.digest, command.routing, self.age_us + BATCH_RETENTION_US)
+            self.open_records[command.batch_key] = record
+        return BatchOpened(record.digest, record.routing, self.open_tick)
+
+    def _finish_batch(self, command: FinishBatch) -> None:
+        record = self.open_records.get(command.batch_key)
+        if record is None or record.routing.batch_id != command.batch_id:
+            return
+        del self.open_records[command.batch_key]
+        if command.is_retained:
+            self.finished_records[command.batch_key] = FinishedRecord(
+                record.digest, command.first_tick, command.last_tick, self.age_us + BATCH_RETENTION_US
+            )
+
+    def _append_rows(self, command: AppendRows) -> tuple[Result, RowBlock | None]:
+        new_record = (self.open_tick, self.age_us + PIECE_RETENTION_US)
+        min_lease_tick = self.closed_tick - LEASE_US
+        ticks: list[int | None] = []
+        new_pieces = []
+        for piece in command.pieces:
+            record = self.stored_pieces.get(piece.piece_id) or self.released_pieces.get(piece.piece_id)
+            is_new = record is None and piece.lease_tick >= min_lease_tick
+            if is_new:
+                record = self.stored_pieces[piece.piece_id] = new_record
+            ticks.append(None if record is None else record[0])
+            new_pieces.append((piece.row_count, is_new))
+        row_count = sum(row_count for row_count, is_new in new_pieces if is_new)
+        if row_count == 0 or self.dropped_ticks.get(command.schema.table_id) == MAX_TICK:
+            return RowsAppended(ticks), None
+        is_all_new = all(is_new for _, is_new in new_pieces)
+        block = RowBlock(self.open_tick, row_count, command.columns, None if is_all_new else new_pieces)
+        return RowsAppended(ticks), block
+
+    def _release_pieces(self, command: ReleasePieces) -> None:
+        for piece_id in command.piece_ids:
+            if record := self.stored_pieces.pop(piece_id, None):
+                self.released_pieces[piece_id] = (record[0], command.finish_tick)
+
+    def _close_tick(self, tick: int) -> None:
+        if tick <= self.closed_tick:
+            return
+        self.age_us += min(tick - self.closed_tick, MAX_AGE_STEP_US)
+        self.closed_tick = tick
+        self.released_pieces = {
+            piece_id: record for piece_id, record in self.released_pieces.items() if record[1] >= tick - LEASE_US
+        }
+        for key, _ in list(takewhile(lambda item: item[1].expiry_age_us <= self.age_us, self.open_records.items())):
+            del self.open_records[key]
+        for key, _ in list(takewhile(lambda item: item[1][1] <= self.age_us, self.stored_pieces.items())):
+            del self.stored_pieces[key]

@@ -1,0 +1,263 @@
+"""The rows and deduplication state of one replica: the state machine that a shard's log is applied to."""
+
+import asyncio
+from collections import Counter, deque
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import pyarrow as pa
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.schema import TableSchema
+from draftmark.sql.aggregation import Predicate
+from draftmark.storage.checkpoints import (
+    SNAPSHOT_MANIFEST_SUFFIX,
+    Checkpoint,
+    install_checkpoint,
+    open_checkpoint,
+    split_blocks,
+    write_checkpoint,
+)
+from draftmark.storage.commands import AppendRows, CloseTick, DropRows, decode_entry, encode_results
+from draftmark.storage.data_files import create_file_name
+from draftmark.storage.manifest import encode_manifest
+from draftmark.storage.row_blocks import decode_blocks
+from draftmark.storage.segments import Segment
+from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock
+
+# Flushed blocks stay in memory this long, so that delta models never have to read a segment.
+RECENT_ROWS_US = 4_000_000
+MAX_RECENT_BYTES = 64 << 20
+
+
+@dataclass
+class _TableBuffer:
+    """The rows of a table that are in memory. They include every row with a tick after `complete_after_tick`."""
+
+    schema: TableSchema
+    complete_after_tick: int
+    flushed: deque[RowBlock] = field(default_factory=deque)
+    unflushed: list[RowBlock] = field(default_factory=list)
+
+    def evict_blocks(self, through_tick: int) -> None:
+        size_bytes = sum(block.size_bytes for block in self.flushed)
+        while self.flushed and (self.flushed[0].tick <= through_tick or size_bytes > MAX_RECENT_BYTES):
+            block = self.flushed.popleft()
+            size_bytes -= block.size_bytes
+            self.complete_after_tick = block.tick
+
+
+class ShardStore:
+    """Implements replication.state_machine.StateMachine. Call every method on the event loop.
+
+    `damage` is set once any read finds a damaged file. From then on reads and checkpoints raise it, until a snapshot
+    is installed.
+    """
+
+    def __init__(self, directory: Path, shard_id: int, created_tick: int) -> None:
+        self.shard_id = shard_id
+        self._directory = directory
+        self._exported: dict[Path, Checkpoint] = {}
+        self._tick_closed = asyncio.Event()
+        self._reset_state(open_checkpoint(directory, shard_id, created_tick))
+
+    def _reset_state(self, checkpoint: Checkpoint) -> None:
+        self.damage: DraftmarkError | None = None
+        self.applied_index = checkpoint.index
+        self.unflushed_bytes = 0
+        self._checkpoint = checkpoint
+        self._state = checkpoint.state.copy_state()
+        self._buffers: dict[str, _TableBuffer] = {}
+
+    @property
+    def durable_index(self) -> int:
+        return self._checkpoint.index
+
+    @property
+    def closed_tick(self) -> int:
+        return self._state.closed_tick
+
+    def get_dropped_tick(self, table_id: str) -> int:
+        """Return the tick through which the table's rows are dropped; 0 if none are, MAX_TICK if the table is."""
+        return self._state.dropped_ticks.get(table_id, 0)
+
+    def apply(self, index: int, payload: bytes) -> bytes:
+        """Apply one entry. Raise CORRUPT_DATA if its result depends on a damaged file."""
+        results = []
+        for command in decode_entry(payload):
+            result, block = self._state.apply_command(command, self._find_archived_record)
+            results.append(result)
+            if block is not None and isinstance(command, AppendRows):
+                self._buffer_block(command.schema, block)
+            elif isinstance(command, CloseTick):
+                for buffer in self._buffers.values():
+                    buffer.evict_blocks(self.closed_tick - RECENT_ROWS_US)
+                self._notify_tick_waiters()
+            elif isinstance(command, DropRows) and command.through_tick is None:
+                self._buffers.pop(command.table_id, None)
+        self.applied_index = index
+        self.unflushed_bytes += len(payload)
+        return encode_results(results)
+
+    async def wait_closed(self, tick: int, timeout_s: float) -> None:
+        """Return once `tick` is closed on this replica; raise UNAVAILABLE after `timeout_s`."""
+        try:
+            async with asyncio.timeout(timeout_s):
+                while self.closed_tick < tick:
+                    await self._tick_closed.wait()
+        except TimeoutError:
+            message = f"shard-{self.shard_id} has closed tick {self.closed_tick} on this replica, expected {tick}"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message) from None
+
+    def count_rows(self, after_tick: int, through_tick: int) -> dict[str, int]:
+        """Return the number of retained rows in (after_tick, through_tick] for each table that has any."""
+        row_counts: Counter[str] = Counter()
+        for table_id in self._checkpoint.segments.keys() | self._buffers.keys():
+            retained_tick = max(after_tick, self.get_dropped_tick(table_id))
+            segments, blocks = self._select_rows(table_id, retained_tick, through_tick)
+            row_counts[table_id] += sum(segment.count_rows(retained_tick, through_tick) for segment in segments)
+            row_counts[table_id] += sum(block.row_count for block in blocks)
+        return dict(+row_counts)
+
+    def read_rows(
+        self,
+        schema: TableSchema,
+        after_tick: int,
+        through_tick: int,
+        columns: Sequence[str] | None = None,
+        predicate: Predicate | None = None,
+    ) -> Iterator[pa.Table]:
+        """Return the rows in (after_tick, through_tick] as non-empty chunks of one Arrow array per column.
+
+        The iterator pins its files and may be consumed in any thread. The order of rows differs between replicas.
+        `predicate` only skips data that cannot match; the caller still filters.
+        """
+        self._check_readable(schema, after_tick, through_tick)
+        segments, blocks = self._select_rows(schema.table_id, after_tick, through_tick)
+        column_names = [column.name for column in schema.columns] if columns is None else list(columns)
+        # A table without columns cannot be built with a row count, but it keeps its row count when they are removed.
+        read_names = column_names or [schema.columns[0].name]
+
+        def generate_chunks() -> Iterator[pa.Table]:
+            try:
+                for segment in segments:
+                    for chunk in segment.read_rows(schema, after_tick, through_tick, read_names, predicate):
+                        yield chunk.select(column_names)
+                for run in split_blocks(blocks):
+                    yield decode_blocks(schema, run, read_names).select(column_names)
+            except DraftmarkError as error:
+                self._record_damage(error)
+                raise
+
+        return generate_chunks()
+
+    async def checkpoint(self) -> None:
+        if self.damage is not None:
+            raise self.damage
+        previous, index, state = self._checkpoint, self.applied_index, self._state.copy_state()
+        flushed_bytes = self.unflushed_bytes
+        new_rows = {
+            table_id: (buffer.schema, list(buffer.unflushed))
+            for table_id, buffer in self._buffers.items()
+            if buffer.unflushed
+        }
+        try:
+            self._checkpoint = await _run_to_completion(
+                lambda: write_checkpoint(self._directory, previous, index, state, new_rows)
+            )
+        except DraftmarkError as error:
+            self._record_damage(error)
+            raise
+        self.unflushed_bytes -= flushed_bytes
+        for key, record in state.finished_records.items():
+            if self._state.finished_records[key] is record:
+                del self._state.finished_records[key]
+        for table_id, (_, blocks) in new_rows.items():
+            if buffer := self._buffers.get(table_id):
+                del buffer.unflushed[: len(blocks)]
+                buffer.flushed.extend(blocks)
+                buffer.evict_blocks(self.closed_tick - RECENT_ROWS_US)
+
+    def export_snapshot(self) -> tuple[int, list[Path]]:
+        manifest_path = self._directory / create_file_name(SNAPSHOT_MANIFEST_SUFFIX)
+        manifest_path.write_bytes(encode_manifest(self._checkpoint.to_manifest()))
+        self._exported[manifest_path] = self._checkpoint
+        return self.durable_index, [manifest_path, *(file.path for file in self._checkpoint.list_files())]
+
+    def release_snapshot(self, paths: list[Path]) -> None:
+        self._exported.pop(paths[0], None)
+        paths[0].unlink(missing_ok=True)
+
+    async def install_snapshot(self, staging_directory: Path) -> None:
+        checkpoint = await _run_to_completion(
+            lambda: install_checkpoint(self._directory, staging_directory, self.shard_id)
+        )
+        for file in self._checkpoint.list_files():
+            file.mark_obsolete()
+        self._reset_state(checkpoint)
+        self._notify_tick_waiters()
+
+    def _buffer_block(self, schema: TableSchema, block: RowBlock) -> None:
+        buffer = self._buffers.get(schema.table_id)
+        if buffer is None:
+            segments = self._checkpoint.segments.get(schema.table_id)
+            stored_schema = self._checkpoint.schemas.get(schema.table_id, schema)
+            buffer = _TableBuffer(stored_schema, segments[-1].last_tick if segments else 0)
+            self._buffers[schema.table_id] = buffer
+        if len(schema.columns) > len(buffer.schema.columns):
+            buffer.schema = schema
+        buffer.unflushed.append(block)
+
+    def _select_rows(self, table_id: str, after_tick: int, through_tick: int) -> tuple[list[Segment], list[RowBlock]]:
+        segments = self._checkpoint.segments.get(table_id, [])
+        blocks: list[RowBlock] = []
+        if buffer := self._buffers.get(table_id):
+            blocks = buffer.unflushed
+            if after_tick >= buffer.complete_after_tick:
+                segments, blocks = [], [*buffer.flushed, *blocks]
+        return (
+            [segment for segment in segments if segment.last_tick > after_tick and segment.first_tick <= through_tick],
+            [block for block in blocks if after_tick < block.tick <= through_tick],
+        )
+
+    def _check_readable(self, schema: TableSchema, after_tick: int, through_tick: int) -> None:
+        if self.damage is not None:
+            raise self.damage
+        if through_tick > self.closed_tick:
+            message = f"through_tick {through_tick} is after closed tick {self.closed_tick} of shard-{self.shard_id}"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
+        dropped_tick = self.get_dropped_tick(schema.table_id)
+        if dropped_tick == MAX_TICK:
+            raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{schema.name}" has been dropped')
+        if after_tick < min(dropped_tick, through_tick):
+            message = f'retention has dropped the rows of table "{schema.name}" through tick {dropped_tick}'
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}, but after_tick is {after_tick}")
+
+    def _find_archived_record(self, batch_key: bytes, age_us: int) -> FinishedRecord | None:
+        try:
+            for archive in reversed(self._checkpoint.archives):
+                if record := archive.find_record(batch_key, age_us):
+                    return record
+        except DraftmarkError as error:
+            self._record_damage(error)
+            raise
+        return None
+
+    def _record_damage(self, error: DraftmarkError) -> None:
+        if error.code is ErrorCode.CORRUPT_DATA:
+            self.damage = DraftmarkError(error.code, error.message)
+
+    def _notify_tick_waiters(self) -> None:
+        self._tick_closed.set()
+        self._tick_closed.clear()
+
+
+async def _run_to_completion(function: Callable[[], Checkpoint]) -> Checkpoint:
+    """Run `function` in a thread. Cancellation waits for it, so that it cannot write into a successor's directory."""
+    future = asyncio.get_running_loop().run_in_executor(None, function)
+    try:
+        return await asyncio.shield(future)
+    except asyncio.CancelledError:
+        await asyncio.wait([future])
+        raise
