@@ -1,1 +1,1 @@
-"""Data generators, workloads and benchmark reports."""
+"""Data generators, query mixes and the accuracy, ingest and load benchmarks."""

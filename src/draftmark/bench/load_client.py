@@ -1,0 +1,84 @@
+"""One process of the open-loop query load."""
+
+import asyncio
+import ssl
+import time
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import aiohttp
+import msgspec
+import pyarrow as pa
+import uvloop
+
+from draftmark.bench.target import Target, wait_for_start
+
+_MAX_IN_FLIGHT = 900
+_RESPONSE_TIMEOUT_S = 10.0
+
+
+class ScheduledQuery(NamedTuple):
+    query_index: int
+    offset_s: float
+    sql: str
+    keeps_answer: bool
+
+
+class Outcome(NamedTuple):
+    """`status` is the answer's status, or the kind of failure. Times count from the scheduled send time."""
+
+    query_index: int
+    status: str
+    latency_s: float
+    send_delay_s: float
+    rows_scanned: int = 0
+    answer: bytes | None = None
+
+
+def send_queries(target: Target, schedule: Sequence[ScheduledQuery], mode: str) -> list[Outcome]:
+    return uvloop.run(_send_schedule(target, schedule, mode))
+
+
+async def _send_schedule(target: Target, schedule: Sequence[ScheduledQuery], mode: str) -> list[Outcome]:
+    outcomes: list[Outcome] = []
+    in_flight: set[asyncio.Task[None]] = set()
+    headers = {
+        "Authorization": f"Bearer {target.token}",
+        "Accept": "application/vnd.apache.arrow.stream",
+        "Content-Type": "application/json",
+    }
+
+    async def send_query(query: ScheduledQuery, url: str) -> None:
+        scheduled_s = start_s + query.offset_s
+        send_delay_s = time.monotonic() - scheduled_s
+        try:
+            async with session.post(url, data=msgspec.json.encode({"sql": query.sql, "mode": mode})) as response:
+                body = await response.read()
+            failure = None if response.status == 200 else f"http_{response.status}"
+        except (aiohttp.ClientError, TimeoutError) as error:
+            failure = type(error).__name__
+        latency_s = time.monotonic() - scheduled_s
+        if failure:
+            outcomes.append(Outcome(query.query_index, failure, latency_s, send_delay_s))
+            return
+        metadata = pa.ipc.open_stream(body).schema.metadata
+        status, rows_scanned = metadata[b"status"].decode(), int(metadata[b"rows_scanned"])
+        answer = body if query.keeps_answer else None
+        outcomes.append(Outcome(query.query_index, status, latency_s, send_delay_s, rows_scanned, answer))
+
+    connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=target.ca_file))
+    timeout = aiohttp.ClientTimeout(total=_RESPONSE_TIMEOUT_S)
+    async with aiohttp.ClientSession(connector=connector, headers=headers, timeout=timeout) as session:
+        start_s = wait_for_start()
+        for position, query in enumerate(schedule):
+            await asyncio.sleep(max(0.0, start_s + query.offset_s - time.monotonic()))
+            if len(in_flight) >= _MAX_IN_FLIGHT:
+                outcomes.append(Outcome(query.query_index, "not_sent", 0.0, 0.0))
+                continue
+            task = asyncio.create_task(send_query(query, f"{target.urls[position % len(target.urls)]}/v1/query"))
+            in_flight.add(task)
+            task.add_done_callback(in_flight.discard)
+        await asyncio.gather(*in_flight)
+    if len(outcomes) != len(schedule):
+        raise RuntimeError(f"{len(schedule) - len(outcomes)} responses could not be decoded")
+    return outcomes

@@ -1,0 +1,153 @@
+"""Builds a table's models in one process, through the product's model code, without storing any rows."""
+
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import Any, Literal, TypeVar
+
+import pyarrow as pa
+
+from draftmark.bench.generator import RowGenerator
+from draftmark.bench.placement import ShardedRows
+from draftmark.model.delta import build_delta, choose_sample_rate, merge_deltas
+from draftmark.model.merger import WindowMerger
+from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.shard_fit import fit_piece, sketch_rows
+
+_Result = TypeVar("_Result")
+
+_MAX_TICK_ROW_COUNT = 4_000_000  # Two seconds at 2M rows/s.
+_MIN_TICKS_PER_TABLE = 250
+
+
+@dataclass(frozen=True)
+class ModelState:
+    """A settled table has fully trained windows. A streaming one has background windows, then `tick_count` deltas."""
+
+    name: Literal["settled", "streaming"] = "settled"
+    shard_count: int = 32
+    window_count: int = 1
+    tick_count: int = 10
+
+
+@dataclass
+class OfflineModels:
+    """The model files in row order, with the bytes sent and the CPU time spent in each stage of building them."""
+
+    generator: RowGenerator
+    files: list[bytes] = field(default_factory=list)
+    message_bytes: Counter[str] = field(default_factory=Counter)
+    cpu_ns: Counter[str] = field(default_factory=Counter)
+    stage_row_counts: Counter[str] = field(default_factory=Counter)
+
+    def open_model_set(self) -> ModelSet:
+        return ModelSet(self.generator.schema, [open_model(file) for file in self.files])
+
+    def summarize_costs(self) -> dict[str, Any]:
+        models = [open_model(file) for file in self.files]
+        row_bytes = self.generator.schema.raw_row_bytes
+        raw_bytes = self.generator.total_row_count * row_bytes
+        model_bytes = sum(model.size_bytes for model in models)
+        stages = [
+            {
+                "stage": stage,
+                "rows": row_count,
+                "cpu_s": self.cpu_ns[stage] / 1e9,
+                "cpu_ns_per_row": self.cpu_ns[stage] / row_count,
+                "output_bytes": self.message_bytes[stage],
+                "output_percent_of_raw": 100 * self.message_bytes[stage] / (row_count * row_bytes),
+            }
+            for stage, row_count in self.stage_row_counts.items()
+        ]
+        sent_bytes = sum(self.message_bytes[stage] for stage in ("sketch_rows", "fit_piece", "build_delta"))
+        return {
+            "training stages": stages,
+            "raw_bytes": raw_bytes,
+            "model_bytes": model_bytes,
+            "model_percent_of_raw": 100 * model_bytes / raw_bytes,
+            "point_percent_of_model": 100 * sum(model.point_bytes for model in models) / model_bytes,
+            "sent_by_shards_percent_of_raw": 100 * sent_bytes / raw_bytes,
+            "training_cpu_ns_per_row": self.cpu_ns.total() / self.generator.total_row_count,
+        }
+
+
+def build_models(generator: RowGenerator, state: ModelState, thread_count: int) -> OfflineModels:
+    row_count = generator.total_row_count
+    tick_row_count = max(1, min(_MAX_TICK_ROW_COUNT, row_count // max(_MIN_TICKS_PER_TABLE, 2 * state.tick_count)))
+    window_row_count = row_count - (state.tick_count * tick_row_count if state.name == "streaming" else 0)
+    window_edges = [window_row_count * index // state.window_count for index in range(state.window_count + 1)]
+    models = OfflineModels(generator)
+    with ThreadPoolExecutor(thread_count) as pool:
+        for start, stop in pairwise(window_edges):
+            builder = _ModelBuilder(models, range(start, stop), state.shard_count, pool)
+            is_exact = choose_sample_rate(stop - start) == 1
+            models.files.append(builder.build_delta() if is_exact else builder.train_window(state.name == "settled"))
+        for start in range(window_row_count, row_count, tick_row_count):
+            builder = _ModelBuilder(models, range(start, start + tick_row_count), state.shard_count, pool)
+            models.files.append(builder.build_delta())
+    return models
+
+
+class _ModelBuilder:
+    """Plays the shards and the merger for one range of rows."""
+
+    def __init__(self, models: OfflineModels, rows: range, shard_count: int, pool: ThreadPoolExecutor) -> None:
+        self._models = models
+        self._schema = models.generator.schema
+        self._rows = rows
+        self._shards = ShardedRows(models.generator, rows, shard_count, pool)
+        self._pool = pool
+        self._lock = threading.Lock()
+        self._stages: set[str] = set()
+
+    def train_window(self, is_settled: bool) -> bytes:
+        merger = WindowMerger(self._schema, is_settled)
+
+        def sketch_shard(shard_id: int) -> None:
+            sketch = self._run_stage(sketch_rows, self._schema, self._read_shard(shard_id, "sketch_rows"))
+            self._run_stage(merger.add_sketch, shard_id, sketch)
+
+        def fit_shard(shard_id: int) -> None:
+            layout = self._run_stage(merger.get_layout, shard_id)
+            piece = self._run_stage(fit_piece, self._schema, layout, self._read_shard(shard_id, "fit_piece"))
+            self._run_stage(merger.add_piece, shard_id, piece)
+
+        list(self._pool.map(sketch_shard, self._shards.shard_ids))
+        self._run_stage(merger.plan_layout)
+        list(self._pool.map(fit_shard, self._shards.shard_ids))
+        return self._run_stage(merger.build_model)
+
+    def build_delta(self) -> bytes:
+        sample_rate = choose_sample_rate(len(self._rows))
+
+        def sample_shard(shard_id: int) -> bytes:
+            seed = (self._models.generator.seed << 64) + (self._rows.start << 16) + shard_id
+            chunks = self._read_shard(shard_id, "build_delta")
+            return self._run_stage(build_delta, self._schema, chunks, sample_rate, seed)
+
+        return self._run_stage(merge_deltas, self._schema, list(self._pool.map(sample_shard, self._shards.shard_ids)))
+
+    def _run_stage(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
+        stage = function.__name__
+        start_ns = time.thread_time_ns()
+        result = function(*arguments)
+        with self._lock:
+            self._models.cpu_ns[stage] += time.thread_time_ns() - start_ns
+            self._models.message_bytes[stage] += len(result) if isinstance(result, bytes) else 0
+            if stage not in self._stages:
+                self._stages.add(stage)
+                self._models.stage_row_counts[stage] += len(self._rows)
+        return result
+
+    def _read_shard(self, shard_id: int, stage: str) -> Iterator[pa.Table]:
+        """Yield the shard's rows, and deduct the CPU time of generating them from `stage`."""
+        start_ns = time.thread_time_ns()
+        for chunk in self._shards.read_shard(shard_id):
+            with self._lock:
+                self._models.cpu_ns[stage] -= time.thread_time_ns() - start_ns
+            yield chunk
+            start_ns = time.thread_time_ns()

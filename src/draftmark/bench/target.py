@@ -1,0 +1,100 @@
+"""The cluster under test, and the worker processes that load it."""
+
+import contextlib
+import multiprocessing
+import time
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
+from multiprocessing.synchronize import Barrier
+from pathlib import Path
+
+import psutil
+from prometheus_client.parser import text_string_to_metric_families
+
+from draftmark.client import Client, connect
+from draftmark.client.transport import Transport
+from draftmark.cluster import read_cluster_file
+
+_WORKER_START_TIMEOUT_S = 300.0
+_start_barrier: Barrier
+
+
+@dataclass(frozen=True)
+class Target:
+    """`directory` is set for a local cluster, which also allows faults and CPU measurement of every process."""
+
+    urls: tuple[str, ...]
+    token: str = field(repr=False)
+    ca_file: str | None = None
+    directory: Path | None = None
+
+    def connect_client(self) -> Client:
+        return connect(self.urls, self.token, ca_file=self.ca_file)
+
+    def open_transport(self, first_url_index: int) -> Transport:
+        index = first_url_index % len(self.urls)
+        return Transport(self.urls[index:] + self.urls[:index], self.token, self.ca_file)
+
+
+class CpuMeter:
+    """Measures CPU seconds by process role since its creation. A remote cluster reports only its gateways."""
+
+    def __init__(self, target: Target) -> None:
+        self._target = target
+        self._first = self._read_counters()
+        self._latest = dict(self._first)
+
+    def measure_cpu_s(self) -> Counter[str]:
+        """A process that has exited counts with its value at the previous call."""
+        self._latest |= self._read_counters()
+        totals: Counter[str] = Counter()
+        for key, cpu_s in self._latest.items():
+            totals[key[0]] += cpu_s - self._first.get(key, 0.0)  # type: ignore[assignment]
+        return totals
+
+    def _read_counters(self) -> dict[tuple[str, int], float]:
+        if self._target.directory is None:
+            return {("gateway", index): self._fetch_gateway_cpu_s(index) for index in range(len(self._target.urls))}
+        cluster = read_cluster_file(self._target.directory)
+        pids = {gateway.pid: "gateway" for gateway in cluster.gateways}
+        pids |= {node.pid: "node" for node in cluster.nodes}
+        pids |= {coordinator.pid: "coordinator" for coordinator in cluster.coordinators}
+        counters = {}
+        for pid, role in pids.items():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                cpu_times = psutil.Process(pid).cpu_times()
+                counters[role, pid] = cpu_times.user + cpu_times.system
+        return counters
+
+    def _fetch_gateway_cpu_s(self, index: int) -> float:
+        with contextlib.closing(self._target.open_transport(index)) as transport:
+            text = transport.send_request("GET", "/metrics", response_timeout_s=10, retry_timeout_s=10).decode()
+        samples = (sample for family in text_string_to_metric_families(text) for sample in family.samples)
+        return sum(sample.value for sample in samples if sample.name == "process_cpu_seconds_total")
+
+
+def _set_start_barrier(barrier: Barrier) -> None:
+    global _start_barrier
+    _start_barrier = barrier
+
+
+def wait_for_start() -> float:
+    """Wait until every worker and the parent are ready; return time.monotonic(), which processes of a host share."""
+    _start_barrier.wait(_WORKER_START_TIMEOUT_S)
+    return time.monotonic()
+
+
+@contextlib.contextmanager
+def start_workers(worker_count: int) -> Iterator[ProcessPoolExecutor]:
+    """Submit exactly `worker_count` tasks. Each of them, and the caller, must call `wait_for_start` once."""
+    context = multiprocessing.get_context("spawn")
+    barrier = context.Barrier(worker_count + 1)
+    _set_start_barrier(barrier)
+    with ProcessPoolExecutor(worker_count, context, _set_start_barrier, (barrier,)) as pool:
+        try:
+            yield pool
+        except BaseException:
+            barrier.abort()
+            raise
