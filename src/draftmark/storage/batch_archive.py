@@ -66,5 +66,5 @@ def _write_records(directory: Path, records: np.ndarray) -> BatchArchive:
     footer = b"".join(
         struct.pack("<QQ", stop, xxhash.xxh3_64_intdigest(body[start:stop])) for start, stop in pairwise([0, *stops])
     )
-    file = write_data_file(directory, ".batches", body + footer, len(footer))
+    file = write_data_file(directory, ".batches", body, footer)
     return BatchArchive(file, ArchiveInfo(file.info, len(records), int(records["expiry_age_us"].max())))

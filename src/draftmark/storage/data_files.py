@@ -1,9 +1,10 @@
 """The immutable files of a store: names, durability, checksums and deletion once no reader uses them."""
 
+import errno
 import os
 import secrets
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -32,20 +33,27 @@ class DataFile:
     def mark_obsolete(self) -> None:
         weakref.finalize(self, self.path.unlink, missing_ok=True).atexit = False
 
-    def create_error(self, cause: object) -> DraftmarkError:
+    def _create_error(self, cause: object) -> DraftmarkError:
         return DraftmarkError(ErrorCode.CORRUPT_DATA, f"file {self.path} is damaged: {cause}")
 
-    def read_range(self, offset: int, size_bytes: int, checksum: int) -> bytes:
+    def read_ranges(self, ranges: Iterable[tuple[int, int, int]]) -> Iterator[bytes]:
+        """Yield the verified bytes of each (offset, size_bytes, checksum)."""
         try:
             with self.path.open("rb", buffering=0) as file:
-                actual_size = os.fstat(file.fileno()).st_size
-                data = os.pread(file.fileno(), size_bytes, offset)
-        except FileNotFoundError:
-            raise self.create_error("it is missing") from None
-        if actual_size != self.info.size_bytes:
-            raise self.create_error(f"it has {actual_size} bytes, expected {self.info.size_bytes}")
-        if xxhash.xxh3_64_intdigest(data) != checksum:
-            raise self.create_error(f"checksum mismatch in the {size_bytes} bytes at offset {offset}")
+                if (actual_size := os.fstat(file.fileno()).st_size) != self.info.size_bytes:
+                    raise self._create_error(f"it has {actual_size} bytes, expected {self.info.size_bytes}")
+                for offset, size_bytes, checksum in ranges:
+                    data = os.pread(file.fileno(), size_bytes, offset)
+                    if xxhash.xxh3_64_intdigest(data) != checksum:
+                        raise self._create_error(f"checksum mismatch in the {size_bytes} bytes at offset {offset}")
+                    yield data
+        except OSError as error:
+            if error.errno in (errno.ENOENT, errno.EIO):
+                raise self._create_error(error.strerror) from None
+            raise
+
+    def read_range(self, offset: int, size_bytes: int, checksum: int) -> bytes:
+        (data,) = self.read_ranges([(offset, size_bytes, checksum)])
         return data
 
     def read_footer(self) -> bytes:
@@ -61,16 +69,18 @@ def create_file_name(suffix: str) -> str:
     return secrets.token_hex(12) + suffix
 
 
-def write_data_file(directory: Path, suffix: str, contents: bytes | memoryview, footer_bytes: int) -> DataFile:
+def write_data_file(directory: Path, suffix: str, body: bytes | memoryview, footer: bytes) -> DataFile:
     """Write and fsync a new file. The directory is fsynced when the manifest is replaced."""
+    checksum = xxhash.xxh3_64(body)
+    checksum.update(footer)
     info = FileInfo(
         name=create_file_name(suffix),
-        size_bytes=len(contents),
-        checksum=xxhash.xxh3_64_intdigest(contents),
-        footer_bytes=footer_bytes,
-        footer_checksum=xxhash.xxh3_64_intdigest(contents[-footer_bytes:]),
+        size_bytes=len(body) + len(footer),
+        checksum=checksum.intdigest(),
+        footer_bytes=len(footer),
+        footer_checksum=xxhash.xxh3_64_intdigest(footer),
     )
-    write_durably(directory / info.name, [contents])
+    write_durably(directory / info.name, [body, footer])
     return DataFile(directory, info)
 
 

@@ -1,4 +1,7 @@
-"""Segments: immutable Parquet files with rows of one table, sorted by placement key and then by arrival."""
+"""Segments: immutable Parquet files with rows of one table, sorted by placement key and then by arrival.
+
+A table of column chunk checksums lies between the last row group and Parquet's footer, where other readers skip it.
+"""
 
 from collections.abc import Iterator, Sequence
 from functools import partial
@@ -10,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+import xxhash
 
 from draftmark.schema import ARROW_TYPES, ColumnType, TableSchema
 from draftmark.sql.aggregation import Predicate
@@ -77,33 +81,27 @@ class Segment:
         if needs_ticks or not parquet_names:
             parquet_names.append(_TICK_COLUMN)
         text_names = [_get_parquet_name(i) for i in stored.values() if schema.columns[i].type is ColumnType.TEXT]
-        metadata = pq.read_metadata(pa.BufferReader(self.file.read_footer()))
+        footer = self.file.read_footer()
+        metadata = pq.read_metadata(pa.BufferReader(footer))
         row_groups = [
             index
             for index in range(metadata.num_row_groups)
             if predicate is None or can_match(predicate, partial(_get_bounds, metadata.row_group(index), stored))
         ]
-        expected_count = sum(metadata.row_group(index).num_rows for index in row_groups)
-        if expected_count == 0:
+        if not row_groups:
             return pa.table({}), np.empty(0, np.int64)
+        chunks = np.frombuffer(footer, "<u8", 3 * metadata.num_row_groups * metadata.num_columns)
+        chunks = chunks.reshape(metadata.num_row_groups, metadata.num_columns, 3)
+        column_indices = [metadata.schema.names.index(name) for name in parquet_names]
+        for _ in self.file.read_ranges(chunks[np.ix_(row_groups, column_indices)].reshape(-1, 3).tolist()):
+            pass
         with pa.OSFile(str(self.file.path)) as source:
-            try:
-                reader = pq.ParquetFile(
-                    source,
-                    metadata=metadata,
-                    read_dictionary=text_names,
-                    pre_buffer=False,
-                    page_checksum_verification=True,
-                )
-                table = reader.read_row_groups(row_groups, parquet_names, use_threads=False)
-            except (OSError, pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
-                raise self.file.create_error(error) from None
-        if table.num_rows != expected_count:
-            raise self.file.create_error(f"read {table.num_rows} rows, expected {expected_count}")
+            reader = pq.ParquetFile(source, metadata=metadata, read_dictionary=text_names, pre_buffer=False)
+            table = reader.read_row_groups(row_groups, parquet_names, use_threads=False)
         arrays = [
             table[_get_parquet_name(stored[name])].combine_chunks()
             if name in stored
-            else pa.nulls(expected_count, ARROW_TYPES[column_type])
+            else pa.nulls(table.num_rows, ARROW_TYPES[column_type])
             for name, column_type in zip(column_names, types, strict=True)
         ]
         ticks = table[_TICK_COLUMN].to_numpy() if needs_ticks else np.empty(0, np.int64)
@@ -112,37 +110,55 @@ class Segment:
 
 def write_segment(directory: Path, schema: TableSchema, rows: pa.Table, ticks: np.ndarray) -> Segment:
     """Write `rows`, which have all columns of `schema` and are in arrival order for each key."""
-    arrays = [combine_column(column) for column in rows.columns]
-    names = [_get_parquet_name(index) for index in range(len(arrays))]
-    parquet_names = dict(zip(rows.column_names, names, strict=True))
-    table = pa.Table.from_arrays([*arrays, pa.array(ticks)], [*names, _TICK_COLUMN])
-    if schema.group_columns:
-        table = table.take(_sort_by_key(arrays[rows.column_names.index(schema.group_columns[0])]))
-    encodings = {}
-    for index, (name, column) in enumerate(zip(names, schema.columns, strict=True)):
-        if column.type is not ColumnType.TEXT:
-            encodings[name] = "BYTE_STREAM_SPLIT" if column.type is ColumnType.DOUBLE else "DELTA_BINARY_PACKED"
-        elif len(arrays[index].dictionary) > _MAX_SHARED_DICTIONARY_SIZE:
-            table = table.set_column(index, name, table[name].cast(pa.large_string()))
+    contents = _encode_parquet(schema, rows, ticks)
+    parquet_footer_bytes = int.from_bytes(contents[-8:-4], "little") + 8
+    footer = _encode_chunk_checksums(contents) + contents[-parquet_footer_bytes:]
+    file = write_data_file(directory, ".parquet", contents[:-parquet_footer_bytes], footer)
+    info = SegmentInfo(file.info, rows.num_columns, rows.nbytes, _count_ticks(ticks), _find_time_bounds(schema, rows))
+    return Segment(file, info)
+
+
+def _encode_parquet(schema: TableSchema, rows: pa.Table, ticks: np.ndarray) -> memoryview:
+    names = {column.name: _get_parquet_name(index) for index, column in enumerate(schema.columns)}
+    text_names = [names[column.name] for column in schema.columns if column.type is ColumnType.TEXT]
+    batch = pa.RecordBatch.from_arrays(
+        [*map(combine_column, rows.columns), pa.array(ticks)], [*names.values(), _TICK_COLUMN]
+    )
+    row_order = _sort_by_key(batch[names[schema.group_columns[0]]]) if schema.group_columns else np.arange(len(batch))
+    file_schema = pa.schema(
+        field.with_type(pa.string())
+        if field.name in text_names and len(batch[field.name].dictionary) > _MAX_SHARED_DICTIONARY_SIZE
+        else field.with_nullable(batch[field.name].null_count > 0)
+        for field in batch.schema
+    )
     sink = pa.BufferOutputStream()
-    pq.write_table(
-        table,
+    with pq.ParquetWriter(
         sink,
-        row_group_size=ROW_GROUP_ROW_COUNT,
+        file_schema,
         compression="zstd",
         compression_level=1,
-        use_dictionary=[name for name in table.column_names if name not in encodings],
-        column_encoding=encodings,
-        write_statistics=[parquet_names[name] for name in (schema.time_column, *schema.group_columns[:1]) if name],
+        use_dictionary=text_names,
+        column_encoding={name: "BYTE_STREAM_SPLIT" for name in names.values() if name not in text_names}
+        | {_TICK_COLUMN: "DELTA_BINARY_PACKED"},
+        write_statistics=[names[name] for name in (schema.time_column, *schema.group_columns[:1]) if name],
         write_page_checksum=True,
+        write_batch_size=ROW_GROUP_ROW_COUNT,
         store_schema=False,
-    )
-    contents = memoryview(sink.getvalue())
-    footer_bytes = int.from_bytes(contents[-8:-4], "little") + 8
-    file = write_data_file(directory, ".parquet", contents, footer_bytes)
-    return Segment(
-        file, SegmentInfo(file.info, len(arrays), rows.nbytes, _count_ticks(ticks), _find_time_bounds(schema, rows))
-    )
+    ) as writer:
+        for start in range(0, len(batch), ROW_GROUP_ROW_COUNT):
+            writer.write_batch(batch.take(row_order[start : start + ROW_GROUP_ROW_COUNT]).cast(file_schema))
+    return memoryview(sink.getvalue())
+
+
+def _encode_chunk_checksums(contents: memoryview) -> bytes:
+    """Return the offset, size and checksum of every column chunk. Parquet's own checksums omit the page headers."""
+    metadata = pq.read_metadata(pa.BufferReader(contents))
+    entries = []
+    for row_group in map(metadata.row_group, range(metadata.num_row_groups)):
+        for chunk in map(row_group.column, range(metadata.num_columns)):
+            offset, size_bytes = chunk.dictionary_page_offset or chunk.data_page_offset, chunk.total_compressed_size
+            entries.append((offset, size_bytes, xxhash.xxh3_64_intdigest(contents[offset : offset + size_bytes])))
+    return np.array(entries, "<u8").tobytes()
 
 
 def _get_parquet_name(column_index: int) -> str:
@@ -165,7 +181,8 @@ def _sort_by_key(keys: pa.Array) -> np.ndarray:
 
 
 def _count_ticks(ticks: np.ndarray) -> bytes:
-    return np.column_stack(np.unique(ticks, return_counts=True)).astype("<i8").tobytes()
+    counts = pc.value_counts(ticks).sort(by="values")
+    return np.column_stack([counts.field("values"), counts.field("counts")]).astype("<i8").tobytes()
 
 
 def _find_time_bounds(schema: TableSchema, rows: pa.Table) -> tuple[int, int] | None:
