@@ -1,12 +1,36 @@
 """The narrow key-value interface that every coordinator implements."""
 
+import asyncio
 from collections.abc import AsyncIterator, Mapping
 from typing import NamedTuple, Protocol
+
+from draftmark.errors import DraftmarkError, ErrorCode
+
+# Within etcd's defaults (--max-txn-ops, --max-request-bytes). Every implementation enforces them.
+MAX_TRANSACTION_KEY_COUNT = 128
+MAX_TRANSACTION_BYTES = 1 << 20
 
 
 class Entry(NamedTuple):
     value: bytes
     revision: int  # The store-wide revision that last modified the key; at least 1.
+
+
+class Snapshot(dict[str, Entry]):
+    """The keys under a prefix at one store-wide revision. Treat it as immutable."""
+
+    revision: int = 0
+
+    def apply_changes(self, changes: Mapping[str, Entry | None], revision: int) -> "Snapshot":
+        """Return a copy at `revision` with `changes` applied (None deletes)."""
+        snapshot = Snapshot(self)
+        snapshot.revision = revision
+        for key, entry in changes.items():
+            if entry is None:
+                snapshot.pop(key, None)
+            else:
+                snapshot[key] = entry
+        return snapshot
 
 
 class Coordinator(Protocol):
@@ -16,12 +40,15 @@ class Coordinator(Protocol):
         """Read one key linearizably."""
         ...
 
-    async def read_prefix(self, prefix: str) -> dict[str, Entry]:
-        """Read all keys under `prefix` linearizably, at one revision."""
+    async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
+        """Read all keys under `prefix` linearizably, transferring only the changes since `previous`."""
         ...
 
-    async def read_majority(self, key: str) -> list[Entry | None]:
-        """Read the local copy of `key` on each of a majority of members, without involving the leader."""
+    async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
+        """Read the local copy of `key` on each of a majority of members, without involving the leader.
+
+        Only copies with at least `min_revision` count toward the majority.
+        """
         ...
 
     async def commit_transaction(self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
@@ -31,8 +58,30 @@ class Coordinator(Protocol):
         """
         ...
 
-    def watch_prefix(self, prefix: str) -> AsyncIterator[dict[str, Entry]]:
+    def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncIterator[Snapshot]:
         """Yield all keys under `prefix` now and after changes, surviving outages. Snapshots never go back."""
         ...
 
     async def close(self) -> None: ...
+
+
+def validate_transaction(expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> None:
+    key_count = max(len(expected), len(writes))
+    size_bytes = sum(len(key) + len(value or b"") for key, value in writes.items())
+    if key_count > MAX_TRANSACTION_KEY_COUNT or size_bytes > MAX_TRANSACTION_BYTES:
+        raise DraftmarkError(
+            ErrorCode.LIMIT_EXCEEDED,
+            f"coordinator transaction of {key_count} keys and {size_bytes} bytes exceeds the limit of "
+            f"{MAX_TRANSACTION_KEY_COUNT} keys and {MAX_TRANSACTION_BYTES} bytes",
+        )
+
+
+def require_revision(key: str, entry: Entry | None, min_revision: int) -> Entry | None:
+    if (entry.revision if entry else 0) < min_revision:
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"coordinator key {key!r} has not reached revision {min_revision}")
+    return entry
+
+
+async def throttle_watch(snapshot: Snapshot) -> None:
+    """Wait after yielding `snapshot`, so that bursts coalesce. Watchers and keys both grow with the node count."""
+    await asyncio.sleep(min(len(snapshot) * 1e-4, 0.5))

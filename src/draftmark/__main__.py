@@ -1,0 +1,3 @@
+from draftmark.cli.main import main
+
+main(prog_name="draftmark")

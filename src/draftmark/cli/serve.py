@@ -1,0 +1,132 @@
+"""`draftmark node` and `draftmark gateway`: foreground processes for real servers."""
+
+import ipaddress
+import os
+import re
+import socket
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import click
+
+from draftmark.cli.options import DIRECTORY, EXISTING_FILE, Command, add_connection_options
+from draftmark.cluster.credentials import read_secret_file
+from draftmark.cluster.local import MAX_GATEWAY_COUNT, MAX_NODE_COUNT
+from draftmark.cluster.runtime import THREAD_LIMITS, ServerConfig
+from draftmark.cluster.supervisor import run_servers
+from draftmark.config import GatewayConfig, NodeConfig, ProcessConfig
+
+_PORT = click.IntRange(1, 65535)
+
+
+def _validate_id(_: click.Context, __: click.Parameter, value: str | None) -> str | None:
+    if value is not None and not re.fullmatch(r"\w[\w.-]{0,99}", value, re.ASCII):
+        raise click.BadParameter(f"{value!r} must be 1 to 100 letters, digits, '_', '.' and '-'")
+    return value
+
+
+def _add_server_options(command: Command) -> Command:
+    for option in (
+        click.option("--log-directory", type=DIRECTORY, help="Write one log file per process, not standard error."),
+        click.option("--allow-plaintext", is_flag=True, help="Allow listening beyond loopback without TLS."),
+        click.option("--listen-host", default="127.0.0.1", show_default=True, help="Address to listen on."),
+        click.option("--host-id", callback=_validate_id, help="Failure domain. Defaults to the host name."),
+    ):
+        command = option(command)
+    return add_connection_options(command)
+
+
+@click.command()
+@click.option("--data-directory", type=DIRECTORY, required=True, help="Holds one subdirectory per node.")
+@click.option("--count", type=click.IntRange(1, MAX_NODE_COUNT), default=1, help="Number of node processes.")
+@click.option("--first-index", type=click.IntRange(0), default=0, help="Node ids are HOST_ID-INDEX, from this index.")
+@click.option("--port", type=_PORT, default=7400, show_default=True, help="Node INDEX listens on this port + INDEX.")
+@click.option("--advertise-host", help="Name that peers connect to. Defaults to --listen-host or the host name.")
+@_add_server_options
+def node(
+    config: ProcessConfig,
+    data_directory: Path,
+    count: int,
+    first_index: int,
+    port: int,
+    advertise_host: str | None,
+    log_directory: Path | None,
+    **options: Any,
+) -> None:
+    """Run this host's nodes in the foreground and join them to a cluster."""
+    fields = _build_common_fields(config, port + first_index + count - 1, **options)
+    is_wildcard = fields["listen_host"] in ("0.0.0.0", "::")
+    fields["advertise_host"] = advertise_host or (socket.gethostname() if is_wildcard else fields["listen_host"])
+    node_ids = {index: f"{fields['host_id']}-{index}" for index in range(first_index, first_index + count)}
+    configs = [
+        NodeConfig(**fields, node_id=node_id, data_directory=data_directory / node_id, port=port + index)
+        for index, node_id in node_ids.items()
+    ]
+    _run_with_thread_limits(configs, log_directory)
+
+
+@click.command()
+@click.option("--cache-directory", type=DIRECTORY, required=True, help="Model cache, shared by this host's gateways.")
+@click.option(
+    "--token-file", type=EXISTING_FILE, required=True, envvar="DRAFTMARK_TOKEN_FILE", help="File with the admin token."
+)
+@click.option("--count", type=click.IntRange(1, MAX_GATEWAY_COUNT), default=1, help="Number of gateway processes.")
+@click.option("--http-port", type=_PORT, default=7000, show_default=True, help="First of --count consecutive ports.")
+@click.option(
+    "--postgres-port", type=_PORT, default=6400, show_default=True, help="First of --count consecutive ports."
+)
+@_add_server_options
+def gateway(
+    config: ProcessConfig,
+    cache_directory: Path,
+    token_file: Path,
+    count: int,
+    http_port: int,
+    postgres_port: int,
+    log_directory: Path | None,
+    **options: Any,
+) -> None:
+    """Run this host's gateways in the foreground."""
+    if abs(http_port - postgres_port) < count:
+        raise click.UsageError(f"the {count} ports from --http-port and from --postgres-port overlap")
+    fields = _build_common_fields(config, max(http_port, postgres_port) + count - 1, **options)
+    configs = [
+        GatewayConfig(
+            **fields,
+            gateway_id=f"{fields['host_id']}-gateway-{http_port + index}",
+            cache_directory=cache_directory,
+            http_port=http_port + index,
+            postgres_port=postgres_port + index,
+            admin_token=read_secret_file(token_file),
+        )
+        for index in range(count)
+    ]
+    _run_with_thread_limits(configs, log_directory)
+
+
+def _build_common_fields(
+    config: ProcessConfig, last_port: int, host_id: str | None, listen_host: str, allow_plaintext: bool
+) -> dict[str, Any]:
+    if last_port > 65535:
+        raise click.UsageError(f"the last port would be {last_port}, above 65535")
+    if config.tls is None and not allow_plaintext and not _is_loopback(listen_host):
+        raise click.UsageError(
+            f"--listen-host {listen_host} is not loopback: pass --tls-directory or --allow-plaintext"
+        )
+    return vars(config) | {"host_id": host_id or config.host_id, "listen_host": listen_host}
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _run_with_thread_limits(configs: Sequence[ServerConfig], log_directory: Path | None) -> None:
+    # NumPy and Arrow read the limits when they are imported, which has already happened.
+    if not THREAD_LIMITS.keys() <= os.environ.keys():
+        os.execve(sys.executable, sys.orig_argv, THREAD_LIMITS | os.environ)
+    run_servers(configs, log_directory)

@@ -1,0 +1,108 @@
+"""Administration through the coordinator, for local and multi-host clusters alike."""
+
+import asyncio
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from contextlib import AsyncExitStack, asynccontextmanager
+
+import msgspec
+
+from draftmark.config import ProcessConfig
+from draftmark.controller.replica_placement import REPLICA_COUNT
+from draftmark.coordinator.context import ProcessContext, open_context, ping_node
+from draftmark.coordinator.records import SETTINGS_KEY, ClusterSettings, NodeRecord, encode_record, get_node_key
+from draftmark.coordinator.topology import Topology
+from draftmark.errors import DraftmarkError, ErrorCode
+
+_PING_TIMEOUT_S = 2.0
+
+
+@asynccontextmanager
+async def open_admin_context(config: ProcessConfig, timeout_s: float = 8.0) -> AsyncIterator[ProcessContext]:
+    """Like `open_context`, but raise UNAVAILABLE if the coordinator does not answer within `timeout_s`."""
+    async with AsyncExitStack() as stack:
+        try:
+            context = await asyncio.wait_for(stack.enter_async_context(open_context(config)), timeout_s)
+        except TimeoutError:
+            message = f"the coordinator at {', '.join(config.coordinator.endpoints)} did not answer in {timeout_s} s"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message) from None
+        yield context
+
+
+async def list_reachable_nodes(context: ProcessContext, node_ids: Collection[str]) -> set[str]:
+    nodes = [node for node_id in node_ids if (node := context.topology.nodes.get(node_id))]
+    results = await asyncio.gather(*(ping_node(context.rpc_client, node, _PING_TIMEOUT_S) for node in nodes))
+    return {node.node_id for node, is_reachable in zip(nodes, results, strict=True) if is_reachable}
+
+
+def count_replicas(topology: Topology) -> Counter[str]:
+    """Count, per node, the shards in which it is a voter or a target."""
+    counts: Counter[str] = Counter()
+    for shard_id, shard in topology.shards.items():
+        epoch = topology.epochs.get(shard_id)
+        counts.update({*shard.replicas, *(epoch.members if epoch else ())})
+    return counts
+
+
+def apply_setting_changes(settings: ClusterSettings, changes: Mapping[str, object]) -> ClusterSettings:
+    """Return `settings` with `changes`, whose values may be text."""
+    values = msgspec.structs.asdict(settings)
+    names = sorted(values.keys() - {"format_version"})
+    for name in changes:
+        if name not in names:
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"unknown setting {name!r}; expected one of {names}")
+    try:
+        return msgspec.convert({**values, **changes}, ClusterSettings, strict=False)
+    except msgspec.ValidationError as error:
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"invalid setting: {error}") from None
+
+
+async def update_settings(context: ProcessContext, changes: Mapping[str, object]) -> ClusterSettings:
+    topology = context.topology
+    while (settings := apply_setting_changes(topology.settings, changes)) != topology.settings:
+        expected = {SETTINGS_KEY: topology.get_revision(SETTINGS_KEY)}
+        await context.coordinator.commit_transaction(expected, {SETTINGS_KEY: encode_record(settings)})
+        await topology.refresh()
+    return settings
+
+
+async def set_draining(context: ProcessContext, node_id: str, is_draining: bool) -> None:
+    topology, key = context.topology, get_node_key(node_id)
+    while (node := _get_node(topology, node_id)).is_draining != is_draining:
+        remaining_count = sum(not other.is_draining for other in topology.nodes.values()) - 1
+        if is_draining and remaining_count < REPLICA_COUNT:
+            raise DraftmarkError(
+                ErrorCode.INVALID_REQUEST,
+                f"draining {node_id} leaves {remaining_count} nodes for {REPLICA_COUNT} replicas; add a node first",
+            )
+        record = encode_record(msgspec.structs.replace(node, is_draining=is_draining))
+        await context.coordinator.commit_transaction({key: topology.get_revision(key)}, {key: record})
+        await topology.refresh()
+
+
+async def drain_node(context: ProcessContext, node_id: str, report_progress: Callable[[int], object]) -> None:
+    """Return once `node_id` holds no replica. `report_progress` gets the number that remain."""
+    await set_draining(context, node_id, True)
+    # A move to this node that the controller planned just before the flag was set commits within one round.
+    empty_poll_count = 0
+    while empty_poll_count < 4:
+        if not _get_node(context.topology, node_id).is_draining:
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"the drain of {node_id} was cancelled")
+        replica_count = count_replicas(context.topology)[node_id]
+        report_progress(replica_count)
+        empty_poll_count = 0 if replica_count else empty_poll_count + 1
+        await asyncio.sleep(0.25)
+
+
+async def unregister_node(context: ProcessContext, node_id: str) -> None:
+    """Delete the record of a drained node. The node registers again if it is started again."""
+    await context.topology.refresh()
+    if replica_count := count_replicas(context.topology)[node_id]:
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{node_id} still holds {replica_count} replicas")
+    await context.coordinator.commit_transaction({}, {get_node_key(node_id): None})
+
+
+def _get_node(topology: Topology, node_id: str) -> NodeRecord:
+    if node_id not in topology.nodes:
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"the cluster has no node {node_id!r}")
+    return topology.nodes[node_id]

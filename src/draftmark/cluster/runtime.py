@@ -1,0 +1,103 @@
+"""Runs a server in the current process or in a fork of it."""
+
+import asyncio
+import faulthandler
+import gc
+import logging
+import os
+import pkgutil
+import resource
+import signal
+import sys
+import traceback
+from collections.abc import Callable, Coroutine, Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+import pyarrow as pa
+import uvloop
+
+from draftmark.config import GatewayConfig, NodeConfig
+from draftmark.logs import configure_logging
+
+logger = logging.getLogger(__name__)
+
+ServerConfig = NodeConfig | GatewayConfig
+
+SHUTDOWN_TIMEOUT_S = 10
+# Libraries size their pools by the core count at import, which is too many for a host with many processes.
+THREAD_LIMITS = {"OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1", "OMP_NUM_THREADS": "4", "ARROW_IO_THREADS": "2"}
+_ENTRY_POINTS = {NodeConfig: "draftmark.node.server:run_node", GatewayConfig: "draftmark.protocols.server:run_gateway"}
+_KERNEL_COMPILERS = ("draftmark.model.warmup:compile_kernels", "draftmark.ingest.warmup:compile_ingest_kernels")
+
+
+def get_process_name(config: ServerConfig) -> str:
+    return config.node_id if isinstance(config, NodeConfig) else config.gateway_id
+
+
+def preload_modules(configs: Iterable[ServerConfig]) -> None:
+    """Load the code and kernels that `configs` need, so that forked processes share those pages."""
+    for config_type in {type(config) for config in configs}:
+        pkgutil.resolve_name(_ENTRY_POINTS[config_type])
+    for name in _KERNEL_COMPILERS:
+        pkgutil.resolve_name(name)()
+    pa.array([0])  # The first conversion imports pandas if it is installed.
+    gc.collect()
+    gc.freeze()  # A collection would otherwise write to every shared page that holds an object.
+
+
+def fork_process(run: Callable[[], object]) -> int:
+    """Call `run` in a child process that never returns to the caller. Return its pid."""
+    sys.stdout.flush()
+    sys.stderr.flush()
+    if pid := os.fork():
+        return pid
+    try:
+        run()
+    except BaseException:
+        traceback.print_exc()
+    os._exit(1)
+
+
+def run_configured_server(config: ServerConfig, log_file: Path | None) -> NoReturn:
+    entry_point = pkgutil.resolve_name(_ENTRY_POINTS[type(config)])
+    run_server(get_process_name(config), lambda: entry_point(config), log_file)
+
+
+def run_server(name: str, serve: Callable[[], Coroutine[None, None, None]], log_file: Path | None) -> NoReturn:
+    """Run `serve` until SIGTERM or SIGINT cancels it (exit status 0) or it fails (1). SIGUSR1 dumps the stacks."""
+    os.umask(0o077)
+    configure_logging(name, log_file)
+    faulthandler.enable()
+    faulthandler.register(signal.SIGUSR1)
+    with suppress(ValueError):  # Some systems report an unlimited hard limit and then refuse it.
+        _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    loop = uvloop.new_event_loop()
+    asyncio.set_event_loop(loop)
+    exit_status = loop.run_until_complete(_serve_until_signal(serve))
+    logging.shutdown()
+    os._exit(exit_status)  # A normal exit would join threads that are still training or scanning.
+
+
+async def _serve_until_signal(serve: Callable[[], Coroutine[None, None, None]]) -> int:
+    task = asyncio.create_task(serve())
+
+    def request_shutdown() -> None:
+        if not task.cancelling():
+            signal.alarm(SHUTDOWN_TIMEOUT_S)
+            task.cancel()
+
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, request_shutdown)
+    logger.info("starting with pid %d", os.getpid())
+    try:
+        await task
+    except asyncio.CancelledError:
+        pass
+    except Exception as error:
+        logger.critical("exiting after a failure: %s", error, exc_info=True)
+        return 1
+    logger.info("stopped")
+    return 0

@@ -1,0 +1,49 @@
+"""Per-process configuration. Cluster-wide tunables are in `coordinator.records.ClusterSettings`."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal
+
+CoordinatorKind = Literal["embedded", "etcd"]
+
+
+@dataclass(frozen=True)
+class TlsConfig:
+    """PEM files: this process's certificate and key, and the CA that signs its peers' certificates."""
+
+    certificate_file: Path
+    key_file: Path
+    ca_file: Path
+
+
+@dataclass(frozen=True)
+class CoordinatorConfig:
+    kind: CoordinatorKind
+    endpoints: tuple[str, ...]  # One "host:port" for embedded; the client URL of every member for etcd.
+    tls: TlsConfig | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class ProcessConfig:
+    host_id: str
+    coordinator: CoordinatorConfig
+    secret: str = field(repr=False)
+    listen_host: str = "127.0.0.1"
+    tls: TlsConfig | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class NodeConfig(ProcessConfig):
+    node_id: str
+    data_directory: Path
+    port: int = 0
+    advertise_host: str = "127.0.0.1"
+
+
+@dataclass(frozen=True, kw_only=True)
+class GatewayConfig(ProcessConfig):
+    gateway_id: str
+    cache_directory: Path  # Shared by the gateways of one host.
+    http_port: int
+    postgres_port: int
+    admin_token: str = field(repr=False)

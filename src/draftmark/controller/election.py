@@ -1,0 +1,115 @@
+"""Controller election over compare-and-swap, without leases and without comparing clocks.
+
+A term is the revision of CONTROLLER_KEY, and every write of the controller is conditional on it, so a deposed
+controller can change nothing however long it was paused. Timeouts only decide when to attempt a takeover.
+"""
+
+import asyncio
+import heapq
+import itertools
+import logging
+import random
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+
+from draftmark.coordinator.base import Coordinator
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import CONTROLLER_KEY, ControllerRecord, encode_record
+from draftmark.coordinator.topology import Topology
+from draftmark.errors import DraftmarkError
+
+logger = logging.getLogger(__name__)
+
+HEARTBEAT_KEY = "controller_heartbeat"
+CANDIDATE_COUNT = 5
+_POLLS_PER_TIMEOUT = 6
+_STANDBY_POLLS_PER_S = 25  # Over all nodes that are not candidates.
+
+
+@dataclass(frozen=True)
+class Term:
+    coordinator: Coordinator
+    revision: int
+
+    async def commit_transaction(self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
+        """Like `Coordinator.commit_transaction`, but also returns None once another term has begun."""
+        return await self.coordinator.commit_transaction({**expected, CONTROLLER_KEY: self.revision}, writes)
+
+
+async def run_controller_election(context: ProcessContext, run: Callable[[Term], Awaitable[object]]) -> None:
+    """Campaign until cancelled. `run(term)` runs while this node is the controller, and is cancelled on loss."""
+    while True:
+        term = await _win_election(context)
+        logger.info("became the controller in term %d", term.revision)
+        tasks = [asyncio.ensure_future(run(term)), asyncio.create_task(_send_heartbeats(context, term))]
+        try:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                if not task.cancelled() and task.exception():
+                    logger.error("the controller failed in term %d", term.revision, exc_info=task.exception())
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+            with suppress(DraftmarkError, TimeoutError):
+                async with asyncio.timeout(0.5):
+                    await term.commit_transaction({}, {CONTROLLER_KEY: None, HEARTBEAT_KEY: None})
+        logger.info("term %d ended", term.revision)
+        await asyncio.sleep(context.topology.settings.controller_timeout_s / 3)
+
+
+def select_candidates(topology: Topology) -> set[str]:
+    """Return the few nodes that poll the heartbeat frequently, on as many hosts as possible."""
+    host_counters: dict[str, itertools.count[int]] = {}
+    ranked_nodes = [
+        (node.is_draining, next(host_counters.setdefault(node.host_id, itertools.count())), node_id)
+        for node_id, node in sorted(topology.nodes.items())
+    ]
+    return {node_id for *_, node_id in heapq.nsmallest(CANDIDATE_COUNT, ranked_nodes)}
+
+
+async def _win_election(context: ProcessContext) -> Term:
+    """Poll the heartbeat, and take over once it is absent or has been unchanged for the timeout.
+
+    Only the sleeps between successful polls count as elapsed time, so neither a coordinator outage nor a pause of
+    this process deposes a healthy controller. Other nodes poll rarely, in case all candidates are down.
+    """
+    topology, node_id = context.topology, context.node_config.node_id
+    observed_revision, unchanged_s = -1, 0.0
+    while True:
+        timeout_s = topology.settings.controller_timeout_s
+        if node_id in select_candidates(topology):
+            interval_s = timeout_s / _POLLS_PER_TIMEOUT
+        else:
+            interval_s = random.uniform(1, 2) * max(timeout_s, len(topology.nodes) / _STANDBY_POLLS_PER_S)
+            interval_s = interval_s if observed_revision >= 0 else timeout_s
+        try:
+            heartbeat = await context.coordinator.read_entry(HEARTBEAT_KEY)
+            revision = heartbeat.revision if heartbeat else 0
+            if revision != observed_revision:
+                observed_revision, unchanged_s = revision, 0.0
+            # A heartbeat with this node's id is from before a restart, or from a takeover with an unknown outcome.
+            if heartbeat is None or heartbeat.value == node_id.encode() or unchanged_s >= timeout_s * 0.99:
+                record = encode_record(ControllerRecord(node_id, context.address))
+                term_revision = await context.coordinator.commit_transaction(
+                    {HEARTBEAT_KEY: revision}, {CONTROLLER_KEY: record, HEARTBEAT_KEY: node_id.encode()}
+                )
+                if term_revision is not None:
+                    return Term(context.coordinator, term_revision)
+        except DraftmarkError as error:
+            logger.debug("election poll failed: %s", error)
+            observed_revision = -1
+        await asyncio.sleep(interval_s)
+        unchanged_s += interval_s
+
+
+async def _send_heartbeats(context: ProcessContext, term: Term) -> None:
+    """Return once another term has begun. While the coordinator is unreachable, the term's writes fail anyway."""
+    while True:
+        await asyncio.sleep(context.topology.settings.controller_timeout_s / _POLLS_PER_TIMEOUT)
+        try:
+            if await term.commit_transaction({}, {HEARTBEAT_KEY: context.node_config.node_id.encode()}) is None:
+                return
+        except DraftmarkError as error:
+            logger.warning("controller heartbeat failed: %s", error)

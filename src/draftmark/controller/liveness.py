@@ -1,0 +1,39 @@
+"""The controller's failure detector."""
+
+import asyncio
+
+from draftmark.coordinator.context import ProcessContext, ping_node
+
+_PINGS_PER_S = 200
+
+
+class LivenessMonitor:
+    """Pings all nodes in rounds, and accumulates how long each has been unreachable.
+
+    Time only accumulates in rounds in which most nodes answer. Otherwise the likely cause is this node's own network,
+    or an outage that moving replicas would make worse.
+    """
+
+    def __init__(self, context: ProcessContext) -> None:
+        self.reachable_node_ids: set[str] = set()
+        self.has_majority = False
+        self._context = context
+        self._unreachable_s: dict[str, float] = {}
+
+    def list_failed_nodes(self) -> set[str]:
+        delay_s = self._context.topology.settings.replica_replacement_delay_s
+        return {node_id for node_id, duration_s in self._unreachable_s.items() if duration_s >= delay_s}
+
+    async def run(self) -> None:
+        while True:
+            nodes = list(self._context.topology.nodes.values())
+            interval_s = max(0.5, len(nodes) / _PINGS_PER_S)
+            results = await asyncio.gather(*(ping_node(self._context.rpc_client, node, 2.0) for node in nodes))
+            self.reachable_node_ids = {node.node_id for node, result in zip(nodes, results, strict=True) if result}
+            self.has_majority = 2 * len(self.reachable_node_ids) > len(nodes)
+            self._unreachable_s = {
+                node.node_id: self._unreachable_s.get(node.node_id, -interval_s) + interval_s
+                for node in nodes
+                if self.has_majority and node.node_id not in self.reachable_node_ids
+            }
+            await asyncio.sleep(interval_s)

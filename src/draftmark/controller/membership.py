@@ -1,0 +1,145 @@
+"""Creates shards as nodes join, and moves replicas off failed, draining and overloaded nodes.
+
+The controller only writes targets (`ShardRecord.replicas`). Each shard's primary carries a move out and publishes the
+result in `EpochRecord.members`, so a new controller sees the moves in progress and needs no state of its own.
+"""
+
+import asyncio
+import itertools
+import logging
+
+import msgspec
+
+from draftmark.controller.election import Term
+from draftmark.controller.liveness import LivenessMonitor
+from draftmark.controller.replica_placement import ReplicaPlanner
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import TICK_KEY, ShardRecord, decode_record, encode_record, get_shard_key
+from draftmark.coordinator.topology import Topology
+from draftmark.errors import DraftmarkError
+
+logger = logging.getLogger(__name__)
+
+_INTERVAL_S = 0.25
+_MAX_SHARDS_PER_TRANSACTION = 100
+_JOIN_QUIET_ROUND_COUNT = 8  # Nodes that join together are placed together.
+
+
+async def run_membership(context: ProcessContext, term: Term) -> None:
+    liveness = LivenessMonitor(context)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(liveness.run())
+        tasks.create_task(_Membership(context, term, liveness).run())
+
+
+def is_move_in_progress(topology: Topology, shard: ShardRecord) -> bool:
+    epoch = topology.epochs.get(shard.shard_id)
+    return epoch is None or set(epoch.members) != set(shard.replicas)
+
+
+class _Membership:
+    def __init__(self, context: ProcessContext, term: Term, liveness: LivenessMonitor) -> None:
+        self._context = context
+        self._topology = context.topology
+        self._term = term
+        self._liveness = liveness
+        self._has_changes = True
+        self._topology.add_listener(self._record_change)
+
+    async def run(self) -> None:
+        available: set[str] = set()
+        evicted: set[str] = set()
+        quiet_round_count = 0
+        try:
+            while True:
+                await asyncio.sleep(_INTERVAL_S)
+                previous = (available, evicted)
+                draining = {node.node_id for node in self._topology.nodes.values() if node.is_draining}
+                available = (self._liveness.reachable_node_ids & self._topology.nodes.keys()) - draining
+                evicted = draining | self._liveness.list_failed_nodes()
+                quiet_round_count = 0 if available - previous[0] else quiet_round_count + 1
+                self._has_changes |= (available, evicted) != previous
+                is_complete = not self._topology.shards and len(available) == self._topology.settings.initial_node_count
+                is_quiet = is_complete or quiet_round_count >= _JOIN_QUIET_ROUND_COUNT
+                if self._has_changes and self._liveness.has_majority and available and is_quiet:
+                    self._has_changes = False
+                    try:
+                        await self._update_shards(available, evicted)
+                    except DraftmarkError as error:
+                        logger.warning("updating the shards failed: %s", error)
+                        self._has_changes = True
+        finally:
+            self._topology.remove_listener(self._record_change)
+
+    def _record_change(self) -> None:
+        self._has_changes = True
+
+    async def _update_shards(self, available: set[str], evicted: set[str]) -> None:
+        topology = self._topology
+        await topology.refresh()
+        if not topology.shards and len(topology.nodes) < topology.settings.initial_node_count:
+            return
+        replicas = {shard_id: shard.replicas for shard_id, shard in topology.shards.items()}
+        removed = {node_id for members in replicas.values() for node_id in members} - topology.nodes.keys()
+        planner = ReplicaPlanner(dict(topology.nodes), replicas, available, evicted | removed)
+        if len(available) > len(replicas):
+            # The first placement waits for nodes that have registered and not yet answered, to stay balanced.
+            if replicas or len(available | evicted) >= topology.settings.initial_node_count:
+                await self._create_shards(planner, len(available) - len(replicas))
+        else:
+            await self._move_replicas(planner, evicted | removed)
+
+    async def _create_shards(self, planner: ReplicaPlanner, shard_count: int) -> None:
+        first_id = max(planner.replicas, default=-1) + 1
+        shard_ids = range(first_id, first_id + shard_count)
+        await asyncio.to_thread(planner.add_shards, shard_ids)
+        while shard_ids:
+            batch = shard_ids[:_MAX_SHARDS_PER_TRANSACTION]
+            # Rewriting the tick makes the next tick's compare-and-swap fail, so no later tick omits these shards.
+            entry = await self._context.coordinator.read_entry(TICK_KEY)
+            tick = decode_record(entry.value, int) if entry else 0
+            writes = {get_shard_key(key): encode_record(ShardRecord(key, planner.replicas[key], tick)) for key in batch}
+            expected = {**dict.fromkeys(writes, 0), TICK_KEY: entry.revision if entry else 0}
+            if await self._term.commit_transaction(expected, {**writes, TICK_KEY: encode_record(tick)}) is not None:
+                logger.info("created shards %d to %d at tick %d", batch[0], batch[-1], tick)
+                shard_ids = shard_ids[len(batch) :]
+                continue
+            await self._topology.refresh()
+            if batch[0] in self._topology.shards:
+                return
+            await asyncio.sleep(0.05)
+
+    async def _move_replicas(self, planner: ReplicaPlanner, evicted: set[str]) -> None:
+        topology, reachable = self._topology, self._liveness.reachable_node_ids
+        shards = dict(topology.shards)
+        revisions = {shard_id: topology.get_revision(get_shard_key(shard_id)) for shard_id in shards}
+        idle_ids, stalled_ids, active_move_count = [], [], 0
+        for shard_id, shard in sorted(shards.items()):
+            epoch = topology.epochs.get(shard_id)
+            voters = epoch.members if epoch and epoch.members else shard.replicas
+            if 2 * len(reachable.intersection(voters)) <= len(voters) and epoch and epoch.members:
+                continue  # Without a quorum the shard cannot change its membership.
+            if not is_move_in_progress(topology, shard):
+                idle_ids.append(shard_id)
+            elif evicted.intersection(shard.replicas) - set(epoch.members if epoch else ()):
+                stalled_ids.append(shard_id)  # The destination of its move is gone.
+            else:
+                active_move_count += 1
+        move_count = max(0, topology.settings.max_concurrent_replica_moves - active_move_count)
+
+        def plan_changes() -> list[int]:
+            moves = itertools.chain(planner.plan_repairs(stalled_ids + idle_ids), planner.plan_rebalancing(idle_ids))
+            shard_ids = list(itertools.islice(moves, min(move_count, _MAX_SHARDS_PER_TRANSACTION)))
+            return shard_ids or list(itertools.islice(planner.plan_primaries(idle_ids), _MAX_SHARDS_PER_TRANSACTION))
+
+        changed_ids = await asyncio.to_thread(plan_changes)
+        if not changed_ids:
+            return
+        expected = {get_shard_key(key): revisions[key] for key in changed_ids}
+        writes = {
+            get_shard_key(key): encode_record(msgspec.structs.replace(shards[key], replicas=planner.replicas[key]))
+            for key in changed_ids
+        }
+        if await self._term.commit_transaction(expected, writes) is not None:
+            for key in changed_ids:
+                logger.info("moving shard %d from %s to %s", key, shards[key].replicas, planner.replicas[key])

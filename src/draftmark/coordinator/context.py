@@ -1,0 +1,97 @@
+"""The connections and cached state that every node and gateway needs."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+from dataclasses import dataclass
+
+from draftmark.config import CoordinatorConfig, GatewayConfig, NodeConfig, ProcessConfig
+from draftmark.coordinator.base import Coordinator
+from draftmark.coordinator.embedded import EmbeddedCoordinator
+from draftmark.coordinator.etcd import EtcdCoordinator
+from draftmark.coordinator.records import NodeRecord, encode_record, get_node_key
+from draftmark.coordinator.topology import Topology
+from draftmark.errors import DraftmarkError
+from draftmark.rpc import Empty, Method, RpcClient, RpcServer, format_address
+
+logger = logging.getLogger(__name__)
+
+# Answers with the node id once the node has registered.
+PING_NODE = Method("ping_node", Empty, str)
+
+
+@dataclass
+class ProcessContext:
+    config: ProcessConfig
+    coordinator: Coordinator
+    topology: Topology
+    rpc_client: RpcClient
+    rpc_server: RpcServer
+    address: str = ""  # Where `rpc_server` listens; empty on a gateway.
+
+    @property
+    def node_config(self) -> NodeConfig:
+        assert isinstance(self.config, NodeConfig)
+        return self.config
+
+    @property
+    def gateway_config(self) -> GatewayConfig:
+        assert isinstance(self.config, GatewayConfig)
+        return self.config
+
+
+def connect_coordinator(config: CoordinatorConfig, secret: str) -> Coordinator:
+    """Return a client that connects on first use. Call it on the event loop."""
+    return EtcdCoordinator(config) if config.kind == "etcd" else EmbeddedCoordinator(config, secret)
+
+
+@asynccontextmanager
+async def open_context(config: ProcessConfig, coordinator: Coordinator | None = None) -> AsyncIterator[ProcessContext]:
+    """Load the topology and, for a node, start its RPC server. Tests may pass their own `coordinator`."""
+    async with AsyncExitStack() as stack:
+        if coordinator is None:
+            coordinator = connect_coordinator(config.coordinator, config.secret)
+            stack.push_async_callback(coordinator.close)
+        rpc_client, rpc_server = RpcClient(config.secret, config.tls), RpcServer(config.secret, config.tls)
+        context = ProcessContext(config, coordinator, Topology(coordinator), rpc_client, rpc_server)
+        for resource in (context.topology, rpc_client, rpc_server):
+            stack.push_async_callback(resource.close)
+        await context.topology.start()
+        if isinstance(config, NodeConfig):
+            port = await rpc_server.start(config.listen_host, config.port)
+            context.address = format_address(config.advertise_host, port)
+        yield context
+
+
+async def register_node(context: ProcessContext) -> None:
+    """Write this node's NodeRecord, keeping `is_draining`, then answer PING_NODE. Retries while unavailable."""
+    config, topology = context.node_config, context.topology
+    key = get_node_key(config.node_id)
+    while True:
+        existing = topology.nodes.get(config.node_id)
+        record = NodeRecord(config.node_id, config.host_id, context.address, bool(existing and existing.is_draining))
+        if record == existing:
+            break
+        try:
+            await context.coordinator.commit_transaction(
+                {key: topology.get_revision(key)}, {key: encode_record(record)}
+            )
+            await topology.refresh()
+        except DraftmarkError as error:
+            if not error.retryable:
+                raise
+            logger.warning("retrying the registration of %s: %s", config.node_id, error)
+            await asyncio.sleep(0.5)
+
+    async def answer_ping(_: Empty) -> str:
+        return config.node_id
+
+    context.rpc_server.register(PING_NODE, answer_ping)
+
+
+async def ping_node(rpc_client: RpcClient, node: NodeRecord, timeout_s: float) -> bool:
+    try:
+        return await rpc_client.call(node.address, PING_NODE, Empty(), timeout_s) == node.node_id
+    except DraftmarkError:
+        return False

@@ -1,0 +1,247 @@
+"""The coordinator on etcd 3.4 to 3.6, through its JSON gateway: range, txn, watch and member list."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import AsyncGenerator, AsyncIterator, Mapping
+from contextlib import aclosing
+from functools import partial
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from draftmark.config import CoordinatorConfig
+from draftmark.coordinator.base import Entry, Snapshot, require_revision, throttle_watch, validate_transaction
+from draftmark.coordinator.etcd_members import Member, MemberPool
+from draftmark.errors import DraftmarkError, ErrorCode
+
+logger = logging.getLogger(__name__)
+
+ResponseT = TypeVar("ResponseT")
+
+NAMESPACE = b"/draftmark/"
+_RANGE_PATH = "/v3/kv/range"
+_READ_TIMEOUT_S = 5.0
+_READ_HEDGE_AFTER_S = 0.15
+_MAJORITY_TIMEOUT_S = 2.0
+_MAJORITY_HEDGE_AFTER_S = 0.01
+_LEADER_CONTACT_MAX_AGE_S = 0.1
+_WATCH_PROBE_INTERVAL_S = 2.0
+_WATCH_PROBE_TIMEOUT_S = 1.0
+
+
+# The gateway omits zero values and encodes bytes as base64, as msgspec does.
+class _Header(msgspec.Struct):
+    revision: int = 0
+
+
+class _KeyValue(msgspec.Struct):
+    key: bytes
+    mod_revision: int
+    value: bytes = b""
+
+
+class _RangeResponse(msgspec.Struct):
+    header: _Header
+    kvs: list[_KeyValue] = []
+    count: int = 0  # The number of keys in the range, regardless of `min_mod_revision`.
+
+    def get_first_entry(self) -> Entry | None:
+        return Entry(self.kvs[0].value, self.kvs[0].mod_revision) if self.kvs else None
+
+
+class _TransactionResponse(msgspec.Struct):
+    header: _Header
+    succeeded: bool = False
+
+
+class _MemberInfo(msgspec.Struct):
+    isLearner: bool = False
+
+
+class _MemberListResponse(msgspec.Struct):
+    members: list[_MemberInfo]
+
+
+class _Event(msgspec.Struct):
+    kv: _KeyValue
+    type: str = "PUT"
+
+
+class _WatchResult(msgspec.Struct):
+    events: list[_Event] = []
+    canceled: bool = False
+
+
+class _WatchMessage(msgspec.Struct):
+    result: _WatchResult | None = None  # Absent in an error message.
+
+
+class EtcdCoordinator:
+    def __init__(self, config: CoordinatorConfig) -> None:
+        self._pool = MemberPool(config, random.randrange(len(config.endpoints)))
+        self._is_member_count_verified = False
+
+    async def read_entry(self, key: str) -> Entry | None:
+        return (await self._read_range({"key": _encode_key(key)}))[1].get_first_entry()
+
+    async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
+        previous = Snapshot() if previous is None else previous
+        _, response = await self._read_range({**_encode_range(prefix), "min_mod_revision": previous.revision + 1})
+        changes = {_decode_key(kv.key): Entry(kv.value, kv.mod_revision) for kv in response.kvs}
+        snapshot = previous.apply_changes(changes, response.header.revision)
+        has_deleted_keys = len(snapshot) > response.count
+        return await self.read_prefix(prefix) if has_deleted_keys and previous.revision else snapshot
+
+    async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
+        if not self._is_member_count_verified:
+            await self._verify_member_count()
+        body = msgspec.json.encode({"key": _encode_key(key), "serializable": True})
+        deadline = time.monotonic() + _MAJORITY_TIMEOUT_S
+
+        async def read_copy(member: Member) -> Entry | None:
+            delay_s = 0.001
+            while True:
+                content = await self._pool.post_request(member, _RANGE_PATH, body, needs_leader=False)
+                entry = _decode_response(content, _RangeResponse).get_first_entry()
+                if (entry.revision if entry else 0) >= min_revision or time.monotonic() > deadline:
+                    return require_revision(key, entry, min_revision)
+                await asyncio.sleep(delay_s)
+                delay_s = min(2 * delay_s, 0.05)
+
+        try:
+            copies = await self._pool.run_hedged(read_copy, len(self._pool.members) // 2 + 1, _MAJORITY_HEDGE_AFTER_S)
+        finally:
+            deadline = 0.0  # Stops the polling of a member that was overtaken.
+        return list(copies.values())
+
+    async def commit_transaction(self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
+        validate_transaction(expected, writes)
+        request = {
+            "compare": [
+                {"key": _encode_key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+                for key, revision in expected.items()
+            ],
+            "success": [
+                {"request_delete_range": {"key": _encode_key(key)}}
+                if value is None
+                else {"request_put": {"key": _encode_key(key), "value": value}}
+                for key, value in writes.items()
+            ],
+        }
+        # A transaction cannot be hedged or retried, so a hedged read first finds a member that reaches the leader.
+        member = self._pool.rank_members()[0]
+        if time.monotonic() - member.leader_contact_time > _LEADER_CONTACT_MAX_AGE_S:
+            member, _ = await self._read_range({"key": NAMESPACE})
+        content = await self._pool.post_request(member, "/v3/kv/txn", msgspec.json.encode(request), needs_leader=True)
+        response = _decode_response(content, _TransactionResponse)
+        return response.header.revision if response.succeeded else None
+
+    async def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncIterator[Snapshot]:
+        snapshot = previous
+        while True:
+            try:
+                # The read covers whatever was missed during an outage, even if that history is compacted.
+                snapshot = await self.read_prefix(prefix, snapshot)
+                yield snapshot
+                member = self._pool.rank_members()[0]
+                try:
+                    async with aclosing(self._stream_snapshots(member, prefix, snapshot)) as snapshots:
+                        async for snapshot in snapshots:
+                            yield snapshot
+                            await throttle_watch(snapshot)
+                except (aiohttp.ClientError, OSError) as error:
+                    member.demotion_time = time.monotonic()
+                    logger.info("watch of %s on %s failed: %r", prefix, member.url, error)
+            except DraftmarkError as error:
+                logger.info("watch of %s failed: %s", prefix, error)
+            await asyncio.sleep(random.uniform(0.05, 0.25))
+
+    async def close(self) -> None:
+        await self._pool.close()
+
+    async def _read_range(self, request: dict[str, object]) -> tuple[Member, _RangeResponse]:
+        """Read linearizably, retrying through a leader election."""
+        read = partial(self._pool.post_request, path=_RANGE_PATH, body=msgspec.json.encode(request), needs_leader=True)
+        reason = f"no member reached a leader within {_READ_TIMEOUT_S} s"
+        try:
+            async with asyncio.timeout(_READ_TIMEOUT_S):
+                while True:
+                    try:
+                        member, content = (await self._pool.run_hedged(read, 1, _READ_HEDGE_AFTER_S)).popitem()
+                        return member, _decode_response(content, _RangeResponse)
+                    except DraftmarkError as error:
+                        reason = error.message
+                        await asyncio.sleep(random.uniform(0.1, 0.3))
+        except TimeoutError:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the coordinator is unavailable: {reason}") from None
+
+    async def _verify_member_count(self) -> None:
+        """A majority of the endpoints is a majority of the cluster only if every voting member is listed."""
+        read = partial(self._pool.post_request, path="/v3/cluster/member/list", body=b"{}", needs_leader=False)
+        responses = await self._pool.run_hedged(read, 1, _MAJORITY_HEDGE_AFTER_S)
+        members = _decode_response(responses.popitem()[1], _MemberListResponse).members
+        voter_count = sum(not member.isLearner for member in members)
+        endpoint_count = len({member.url for member in self._pool.members})
+        if not voter_count == endpoint_count == len(self._pool.members):
+            raise DraftmarkError(
+                ErrorCode.UNAVAILABLE,
+                f"etcd has {voter_count} voting members but {endpoint_count} distinct endpoints are configured; "
+                "list each member exactly once",
+            )
+        self._is_member_count_verified = True
+
+    async def _stream_snapshots(
+        self, member: Member, prefix: str, snapshot: Snapshot
+    ) -> AsyncGenerator[Snapshot, None]:
+        """Follow one watch stream until it fails or is cancelled by compaction or a lost leader."""
+        request = {"create_request": {**_encode_range(prefix), "start_revision": snapshot.revision + 1}}
+        async with self._pool.open_stream(member, "/v3/watch", request) as stream:
+            buffer = b""
+            while chunk := await self._read_stream(member, stream):
+                *lines, buffer = (buffer + chunk).split(b"\n")
+                changes: dict[str, Entry | None] = {}
+                revision = 0
+                for line in lines:
+                    result = _decode_response(line, _WatchMessage).result
+                    if result is None or result.canceled:
+                        raise aiohttp.ClientError(f"the watch was cancelled: {line[:200]!r}")
+                    for event in result.events:
+                        revision = event.kv.mod_revision
+                        entry = Entry(event.kv.value, revision) if event.type == "PUT" else None
+                        changes[_decode_key(event.kv.key)] = entry
+                if changes:
+                    snapshot = snapshot.apply_changes(changes, revision)
+                    yield snapshot
+
+    async def _read_stream(self, member: Member, stream: aiohttp.StreamReader) -> bytes:
+        """Wait for data. The stream of a paused member is only silent, so probe the member meanwhile."""
+        probe = msgspec.json.encode({"key": NAMESPACE, "serializable": True})
+        while True:
+            try:
+                async with asyncio.timeout(_WATCH_PROBE_INTERVAL_S):
+                    return await stream.readany()
+            except TimeoutError:
+                async with asyncio.timeout(_WATCH_PROBE_TIMEOUT_S):
+                    await self._pool.post_request(member, _RANGE_PATH, probe, needs_leader=False)
+
+
+def _encode_key(key: str) -> bytes:
+    return NAMESPACE + key.encode()
+
+
+def _decode_key(key: bytes) -> str:
+    return key.removeprefix(NAMESPACE).decode()
+
+
+def _encode_range(prefix: str) -> dict[str, object]:
+    return {"key": _encode_key(prefix), "range_end": _encode_key(prefix) + b"\xff"}  # UTF-8 never contains 0xff.
+
+
+def _decode_response(content: bytes, response_type: type[ResponseT]) -> ResponseT:
+    try:
+        return msgspec.json.decode(content, type=response_type, strict=False)  # 64-bit integers arrive as strings.
+    except msgspec.DecodeError as error:
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"etcd sent a malformed response: {error}") from None

@@ -1,0 +1,132 @@
+"""HTTP requests to the members of an etcd cluster, hedged so that no single member can stall a call."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from draftmark.config import CoordinatorConfig
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.tls import create_client_context
+
+ResultT = TypeVar("ResultT")
+
+REQUEST_TIMEOUT_S = 3.0
+_MAX_ACTIVE_REQUEST_COUNT = 256  # Per member.
+# With this header, a member that has no leader fails requests and cancels watches instead of blocking them.
+_REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-Hasleader": "true"}
+
+
+@dataclass(eq=False)
+class Member:
+    url: URL
+    demotion_time: float = 0.0  # When it last failed or was overtaken by a hedged request (monotonic).
+    leader_contact_time: float = 0.0  # When it last completed a request that needs the leader (monotonic).
+    active_request_count: int = 0
+
+
+class MemberPool:
+    def __init__(self, config: CoordinatorConfig, first_index: int) -> None:
+        """`first_index` selects the initially preferred member, which spreads processes over the members."""
+        members = [Member(URL(endpoint)) for endpoint in config.endpoints]
+        self.members = members[first_index:] + members[:first_index]
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, ssl=create_client_context(config.tls) or True),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
+            timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S),
+        )
+        self._tasks: set[asyncio.Task[Any]] = set()
+
+    def rank_members(self) -> list[Member]:
+        return sorted(self.members, key=lambda member: member.demotion_time)
+
+    async def post_request(self, member: Member, path: str, body: bytes, needs_leader: bool) -> bytes:
+        """Return the response body, or raise UNAVAILABLE."""
+        member.active_request_count += 1
+        try:
+            if member.active_request_count > _MAX_ACTIVE_REQUEST_COUNT:
+                raise aiohttp.ClientError(f"more than {_MAX_ACTIVE_REQUEST_COUNT} requests are active")
+            headers = _REQUIRE_LEADER_HEADERS if needs_leader else None
+            async with self._session.post(member.url.with_path(path), data=body, headers=headers) as response:
+                content = await response.read()
+            if response.status != 200:
+                raise aiohttp.ClientError(f"HTTP {response.status} {content[:200].decode(errors='replace')}")
+        except (aiohttp.ClientError, OSError) as error:
+            member.demotion_time = time.monotonic()
+            reason = str(error) or f"no response within {REQUEST_TIMEOUT_S} s"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"etcd member {member.url}: {reason}") from None
+        finally:
+            member.active_request_count -= 1
+        if needs_leader:
+            member.leader_contact_time = time.monotonic()
+        return content
+
+    async def run_hedged(
+        self, read: Callable[[Member], Coroutine[None, None, ResultT]], response_count: int, hedge_after_s: float
+    ) -> dict[Member, ResultT]:
+        """Run `read` on `response_count` members, and on one more after each failure or `hedge_after_s`."""
+        unused_members = self.rank_members()
+        pending: dict[asyncio.Task[ResultT], Member] = {}
+        responses: dict[Member, ResultT] = {}
+        error: BaseException = DraftmarkError(ErrorCode.UNAVAILABLE, "the etcd client was closed")
+        hedge_count = 0
+        while len(responses) < response_count:
+            if len(responses) + len(pending) + len(unused_members) < response_count:
+                raise error
+            while unused_members and len(responses) + len(pending) < response_count + hedge_count:
+                member = unused_members.pop(0)
+                task = asyncio.create_task(read(member))
+                task.add_done_callback(self._release_task)
+                self._tasks.add(task)
+                pending[task] = member
+            timeout_s = hedge_after_s if unused_members else None
+            done, _ = await asyncio.wait(pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+            if not done:
+                hedge_count += 1
+                for member in pending.values():
+                    member.demotion_time = time.monotonic()
+            for task in done:
+                member = pending.pop(task)
+                if task.cancelled():
+                    raise error
+                if (failure := task.exception()) is not None:
+                    error = failure
+                else:
+                    responses[member] = task.result()
+        # Overtaken requests finish in the background: cancelling one would close its connection.
+        for member in pending.values():
+            member.demotion_time = time.monotonic()
+        return responses
+
+    @asynccontextmanager
+    async def open_stream(self, member: Member, path: str, request: object) -> AsyncIterator[aiohttp.StreamReader]:
+        async with asyncio.timeout(REQUEST_TIMEOUT_S):
+            response = await self._session.post(
+                member.url.with_path(path),
+                data=msgspec.json.encode(request),
+                headers=_REQUIRE_LEADER_HEADERS,
+                timeout=aiohttp.ClientTimeout(),
+                raise_for_status=True,
+            )
+        try:
+            yield response.content
+        finally:
+            response.close()
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._session.close()
+
+    def _release_task(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled():
+            task.exception()  # Marks the failure of an overtaken request as retrieved.

@@ -1,0 +1,92 @@
+"""Key names and JSON records in the coordinator.
+
+Every process mirrors the keys under TOPOLOGY_PREFIX with one watch, so keys that change every tick stay outside it.
+"""
+
+from typing import TypeVar
+
+import msgspec
+
+from draftmark.errors import DraftmarkError, ErrorCode
+
+RecordT = TypeVar("RecordT")
+
+FORMAT_VERSION = 1
+TOPOLOGY_PREFIX = "topology/"
+NODES_PREFIX = TOPOLOGY_PREFIX + "nodes/"
+SHARDS_PREFIX = TOPOLOGY_PREFIX + "shards/"
+EPOCHS_PREFIX = TOPOLOGY_PREFIX + "epochs/"
+TABLES_PREFIX = TOPOLOGY_PREFIX + "tables/"  # TableSchema, by table name.
+CONTROLLER_KEY = TOPOLOGY_PREFIX + "controller"
+SETTINGS_KEY = TOPOLOGY_PREFIX + "settings"
+TICK_KEY = "tick"  # The last issued tick, an int; absent before the first.
+
+
+class ClusterSettings(msgspec.Struct, frozen=True):
+    """Cluster-wide tunables. `draftmark cluster settings` changes them while the cluster runs."""
+
+    format_version: int = FORMAT_VERSION
+    initial_node_count: int = 1  # No shard is created before this many nodes have registered.
+    controller_timeout_s: float = 3.0  # The controller is replaced after this long without a heartbeat.
+    replica_replacement_delay_s: float = 300.0  # The replicas of a node unreachable for this long are replaced.
+    max_concurrent_replica_moves: int = 16
+    audit_cores_per_shard: float = 0.005  # The scan time that each gateway may spend on audits; 0 disables them.
+
+
+class NodeRecord(msgspec.Struct, frozen=True):
+    node_id: str
+    host_id: str
+    address: str
+    is_draining: bool = False
+
+
+class ShardRecord(msgspec.Struct, frozen=True):
+    """Written by the controller. The shard's primary moves the actual membership toward `replicas`."""
+
+    shard_id: int
+    replicas: tuple[str, ...]  # Target node ids. The first is the preferred primary.
+    created_tick: int = 0
+    is_accepting_rows: bool = True
+
+
+class EpochRecord(msgspec.Struct, frozen=True):
+    """Written by the replicas of a shard, by compare-and-swap."""
+
+    shard_id: int
+    epoch: int = 0
+    primary: str = ""  # The owner of `epoch`; it may still be recovering.
+    members: tuple[str, ...] = ()  # The voters. Empty in a new shard, which commits nothing until they are set.
+    version: int = 0  # Incremented by every write.
+    generation: int = 0  # The epoch of the last operator override, which discards the other replicas' data.
+
+
+class ControllerRecord(msgspec.Struct, frozen=True):
+    node_id: str
+    address: str
+
+
+def get_node_key(node_id: str) -> str:
+    return NODES_PREFIX + node_id
+
+
+def get_shard_key(shard_id: int) -> str:
+    return f"{SHARDS_PREFIX}{shard_id}"
+
+
+def get_epoch_key(shard_id: int) -> str:
+    return f"{EPOCHS_PREFIX}{shard_id}"
+
+
+def get_table_key(table_name: str) -> str:
+    return TABLES_PREFIX + table_name
+
+
+def encode_record(record: object) -> bytes:
+    return msgspec.json.encode(record)
+
+
+def decode_record(value: bytes, record_type: type[RecordT]) -> RecordT:
+    try:
+        return msgspec.json.decode(value, type=record_type)
+    except msgspec.DecodeError as error:
+        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"coordinator holds an invalid {record_type}: {error}") from None

@@ -1,0 +1,126 @@
+"""A process's cached copy of the nodes, shards, epochs, tables, controller and settings."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from typing import Any
+
+from draftmark.coordinator import records
+from draftmark.coordinator.base import Coordinator, Entry, Snapshot
+from draftmark.coordinator.records import ClusterSettings, ControllerRecord, EpochRecord, NodeRecord, ShardRecord
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.schema import TableSchema
+
+logger = logging.getLogger(__name__)
+
+
+class Topology:
+    """Always holds the records of one coordinator revision, which never decreases.
+
+    The dictionaries are updated in place, so copy one before iterating over it across an `await`.
+    """
+
+    def __init__(self, coordinator: Coordinator) -> None:
+        self.nodes: dict[str, NodeRecord] = {}
+        self.shards: dict[int, ShardRecord] = {}
+        self.epochs: dict[int, EpochRecord] = {}
+        self.tables: dict[str, TableSchema] = {}
+        self.controller: ControllerRecord | None = None
+        self.settings = ClusterSettings()
+        self._coordinator = coordinator
+        self._snapshot = Snapshot()
+        self._listeners: list[Callable[[], object]] = []
+        self._watch_task: asyncio.Task[None] | None = None
+        self._refresh_lock = asyncio.Lock()
+        self._started_refresh_count = 0
+        self._last_refresh: tuple[int, DraftmarkError | None] = (0, None)
+        self._collections: list[tuple[str, dict[Any, Any], Callable[[str], object], type]] = [
+            (records.NODES_PREFIX, self.nodes, str, NodeRecord),
+            (records.SHARDS_PREFIX, self.shards, int, ShardRecord),
+            (records.EPOCHS_PREFIX, self.epochs, int, EpochRecord),
+            (records.TABLES_PREFIX, self.tables, str, TableSchema),
+        ]
+
+    async def start(self) -> None:
+        """Load the records, waiting for the coordinator if it is unavailable, then follow changes."""
+        while True:
+            try:
+                await self.refresh()
+                break
+            except DraftmarkError as error:
+                if not error.retryable:
+                    raise
+                logger.warning("waiting for the coordinator: %s", error)
+                await asyncio.sleep(0.5)
+        if self.settings.format_version != records.FORMAT_VERSION:
+            raise DraftmarkError(
+                ErrorCode.UNSUPPORTED,
+                f"the cluster has format version {self.settings.format_version}, expected {records.FORMAT_VERSION}",
+            )
+        self._watch_task = asyncio.create_task(self._follow_changes())
+
+    async def close(self) -> None:
+        if self._watch_task is not None:
+            self._watch_task.cancel()
+            await asyncio.gather(self._watch_task, return_exceptions=True)
+
+    async def refresh(self) -> None:
+        """Include every write committed before this call. Concurrent callers share one incremental read."""
+        required_number = self._started_refresh_count + 1
+        async with self._refresh_lock:
+            if self._last_refresh[0] < required_number:
+                self._started_refresh_count += 1
+                try:
+                    self._apply_snapshot(await self._coordinator.read_prefix(records.TOPOLOGY_PREFIX, self._snapshot))
+                    self._last_refresh = (self._started_refresh_count, None)
+                except DraftmarkError as error:
+                    self._last_refresh = (self._started_refresh_count, error)
+            if (failure := self._last_refresh[1]) is not None:
+                raise DraftmarkError(failure.code, failure.message)
+
+    def add_listener(self, callback: Callable[[], object]) -> None:
+        """Call `callback()` on the event loop after every change."""
+        self._listeners.append(callback)
+
+    def remove_listener(self, callback: Callable[[], object]) -> None:
+        self._listeners.remove(callback)
+
+    def get_revision(self, key: str) -> int:
+        """Return the revision of the cached record at `key` (0 if absent), for a compare-and-swap."""
+        entry = self._snapshot.get(key)
+        return entry.revision if entry else 0
+
+    async def _follow_changes(self) -> None:
+        async for snapshot in self._coordinator.watch_prefix(records.TOPOLOGY_PREFIX, self._snapshot):
+            self._apply_snapshot(snapshot)
+
+    def _apply_snapshot(self, snapshot: Snapshot) -> None:
+        previous = self._snapshot
+        if snapshot.revision <= previous.revision:
+            return
+        self._snapshot = snapshot
+        changed_keys = [key for key, entry in snapshot.items() if previous.get(key) != entry]
+        changed_keys += previous.keys() - snapshot.keys()
+        for key in changed_keys:
+            try:
+                self._apply_entry(key, snapshot.get(key))
+            except DraftmarkError as error:
+                logger.error("ignoring key %s: %s", key, error)
+        for callback in self._listeners if changed_keys else ():
+            try:
+                callback()
+            except Exception:
+                logger.exception("topology listener failed")
+
+    def _apply_entry(self, key: str, entry: Entry | None) -> None:
+        if key == records.CONTROLLER_KEY:
+            self.controller = records.decode_record(entry.value, ControllerRecord) if entry else None
+        elif key == records.SETTINGS_KEY:
+            self.settings = records.decode_record(entry.value, ClusterSettings) if entry else ClusterSettings()
+        for prefix, collection, parse_id, record_type in self._collections:
+            if key.startswith(prefix):
+                record_id = parse_id(key.removeprefix(prefix))
+                if entry is None:
+                    collection.pop(record_id, None)
+                else:
+                    collection[record_id] = records.decode_record(entry.value, record_type)

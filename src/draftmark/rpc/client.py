@@ -1,0 +1,152 @@
+"""The calling side: one lazily opened connection per peer."""
+
+import asyncio
+import hmac
+import itertools
+import ssl
+
+import msgspec
+
+from draftmark.config import TlsConfig
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.rpc.connection import MAX_QUEUED_BYTES, Connection, ErrorBody, encode_body
+from draftmark.rpc.frames import FrameKind, Message, ProtocolError
+from draftmark.rpc.method import Method, RequestT, ResponseT, parse_address
+from draftmark.tls import create_client_context
+
+MAX_ONE_WAY_QUEUED_BYTES = 128 << 20
+# Liveness thresholds, in check intervals.
+_CONNECT_CHECK_COUNT = 4
+_PING_CHECK_COUNT = 4
+_FAILURE_CHECK_COUNT = 12
+_IDLE_CHECK_COUNT = 60
+
+
+class _ClientConnection(Connection):
+    def __init__(self, secret: str, address: str, ssl_context: ssl.SSLContext | None) -> None:
+        super().__init__(secret)
+        self.pending_calls: dict[int, asyncio.Future[Message]] = {}
+        self.idle_check_count = 0
+        self._address = address
+        self._server_nonce: bytes | None = None
+        self._connect_task = asyncio.create_task(self._connect(*parse_address(address), ssl_context))
+
+    async def _connect(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> None:
+        try:
+            await asyncio.get_running_loop().create_connection(lambda: self, host, port, ssl=ssl_context)
+        except OSError as error:
+            self.close(f"connection failed: {error}")
+
+    def handle_handshake(self, body: bytes) -> None:
+        if self._server_nonce is None:
+            self._server_nonce = body
+            self.write_control(FrameKind.HANDSHAKE, self._nonce + self.compute_proof(b"client", body, self._nonce))
+        elif hmac.compare_digest(body, self.compute_proof(b"server", self._server_nonce, self._nonce)):
+            self.complete_handshake()
+        else:
+            raise ProtocolError("authentication failed: the peer has a different cluster secret")
+
+    def handle_message(self, message: Message) -> None:
+        future = self.pending_calls.get(message.message_id)
+        if future is not None and not future.done():
+            future.set_result(message)
+
+    def handle_close(self, reason: str) -> None:
+        self._connect_task.cancel()
+        for future in self.pending_calls.values():
+            if not future.done():
+                future.set_exception(DraftmarkError(ErrorCode.UNAVAILABLE, f"peer {self._address}: {reason}"))
+
+    def check_liveness(self) -> None:
+        self.silent_check_count += 1
+        self.idle_check_count = 0 if self.pending_calls or self.queue.size_bytes else self.idle_check_count + 1
+        if not self.is_authenticated:
+            if self.silent_check_count > _CONNECT_CHECK_COUNT:
+                self.close("connection attempt timed out")
+        elif self.silent_check_count > _FAILURE_CHECK_COUNT:
+            self.close("no response to a ping")
+        elif self.idle_check_count > _IDLE_CHECK_COUNT:
+            self.close("connection is idle")
+        elif self.silent_check_count == _PING_CHECK_COUNT:
+            self.write_control(FrameKind.PING)
+
+
+class RpcClient:
+    """Calls peers by address. A paused peer or a half-open connection is detected in 13 check intervals."""
+
+    def __init__(self, secret: str, tls: TlsConfig | None = None, check_interval_s: float = 1.0) -> None:
+        self._secret = secret
+        self._ssl_context = create_client_context(tls)
+        self._check_interval_s = check_interval_s
+        self._connections: dict[str, _ClientConnection] = {}
+        self._message_ids = itertools.count(1)
+        self._check_timer: asyncio.TimerHandle | None = None
+
+    async def call(
+        self, address: str, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float
+    ) -> ResponseT:
+        """Return the response or raise the handler's error. After UNAVAILABLE or TIMEOUT the handler may have run."""
+        connection = self._get_connection(address)
+        if connection.queue.size_bytes > MAX_QUEUED_BYTES:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"peer {address}: over {MAX_QUEUED_BYTES} bytes are queued")
+        message_id = next(self._message_ids)
+        connection.write_message(Message(FrameKind.REQUEST, method.method_id, message_id, encode_body(request)))
+        loop = asyncio.get_running_loop()
+        future = connection.pending_calls[message_id] = loop.create_future()
+        timer = loop.call_later(timeout_s, _expire_call, future, address, method.name, timeout_s)
+        try:
+            response = await future
+        except BaseException:
+            connection.queue.discard_request(message_id)
+            raise
+        finally:
+            timer.cancel()
+            del connection.pending_calls[message_id]
+        try:
+            if response.kind == FrameKind.RESPONSE:
+                return method.response_decoder.decode(response.body)
+            error = msgspec.msgpack.decode(response.body, type=ErrorBody)
+        except ValueError as cause:
+            raise DraftmarkError(ErrorCode.INTERNAL, f"malformed {method.name} response: {cause}") from None
+        raise DraftmarkError(error.code, error.message)
+
+    def send(self, address: str, method: Method[RequestT, ResponseT], request: RequestT) -> None:
+        """Send without a response. Messages of one method arrive in order, or are dropped at a full queue."""
+        connection = self._get_connection(address)
+        if connection.queue.size_bytes <= MAX_ONE_WAY_QUEUED_BYTES:
+            message_id = next(self._message_ids)
+            connection.write_message(Message(FrameKind.ONE_WAY, method.method_id, message_id, encode_body(request)))
+
+    async def close(self) -> None:
+        if self._check_timer is not None:
+            self._check_timer.cancel()
+            self._check_timer = None
+        for connection in self._connections.values():
+            connection.close("the client was closed")
+        self._connections.clear()
+        await asyncio.sleep(0)  # Transports release their sockets in the next loop iteration.
+
+    def _get_connection(self, address: str) -> _ClientConnection:
+        connection = self._connections.get(address)
+        if connection is None or connection.is_closed:
+            connection = self._connections[address] = _ClientConnection(self._secret, address, self._ssl_context)
+            if self._check_timer is None:
+                self._schedule_check()
+        connection.idle_check_count = 0
+        return connection
+
+    def _schedule_check(self) -> None:
+        self._check_timer = asyncio.get_running_loop().call_later(self._check_interval_s, self._check_connections)
+
+    def _check_connections(self) -> None:
+        for address, connection in list(self._connections.items()):
+            connection.check_liveness()
+            if connection.is_closed:
+                del self._connections[address]
+        self._schedule_check()
+
+
+def _expire_call(future: asyncio.Future[Message], address: str, method_name: str, timeout_s: float) -> None:
+    if not future.done():
+        message = f"peer {address} did not answer {method_name} within {timeout_s:.3g} s"
+        future.set_exception(DraftmarkError(ErrorCode.TIMEOUT, message))

@@ -1,0 +1,123 @@
+import asyncio
+import dataclasses
+import signal
+import ssl
+from contextlib import aclosing
+
+import httpx
+import pytest
+
+from draftmark.coordinator.base import Entry
+from draftmark.coordinator.embedded_server import EmbeddedServer
+from draftmark.coordinator.etcd import EtcdCoordinator
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.tls import create_client_context
+from tests.coordinator.servers import run_coordinator_servers
+from tests.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def etcd(tmp_path_factory):
+    with run_coordinator_servers(tmp_path_factory.mktemp("etcd"), "etcd") as servers:
+        yield servers
+
+
+async def write_with_retries(coordinator, key, value):
+    async with asyncio.timeout(60):
+        while True:
+            try:
+                return await coordinator.commit_transaction({}, {key: value})
+            except DraftmarkError as error:
+                assert error.code == ErrorCode.UNAVAILABLE
+                await asyncio.sleep(0.1)
+
+
+async def wait_for_key(snapshots, key):
+    async with asyncio.timeout(60):
+        while key not in (snapshot := await anext(snapshots)):
+            pass
+    return snapshot
+
+
+@pytest.mark.parametrize("kind", ["embedded", "etcd"])
+def test_writes_and_watches_survive_killing_every_member(kind, tmp_path):
+    async def run_test(servers):
+        async with servers.connect() as coordinator, aclosing(coordinator.watch_prefix("kill/")) as snapshots:
+            await coordinator.commit_transaction({}, {"kill/deleted": b"1"})
+            await wait_for_key(snapshots, "kill/deleted")
+            revision = await coordinator.commit_transaction({}, {"kill/kept": b"2", "kill/deleted": None})
+            for name in servers.names:
+                servers.send_signal(name, signal.SIGKILL)
+            await wait_until(lambda: not any(map(servers.directory.is_running, servers.names)))
+            with pytest.raises(DraftmarkError) as caught:
+                await coordinator.read_majority("kill/kept")
+            assert caught.value.code == ErrorCode.UNAVAILABLE
+            await asyncio.to_thread(servers.start_stopped)
+            new_revision = await write_with_retries(coordinator, "kill/new", b"3")
+            assert new_revision > revision
+            expected = {"kill/kept": Entry(b"2", revision), "kill/new": Entry(b"3", new_revision)}
+            assert await wait_for_key(snapshots, "kill/new") == expected
+
+    with run_coordinator_servers(tmp_path, kind) as servers:
+        asyncio.run(run_test(servers))
+
+
+def test_embedded_database_has_one_owner(tmp_path):
+    with run_coordinator_servers(tmp_path, "embedded"), pytest.raises(DraftmarkError, match="locked"):
+        EmbeddedServer(tmp_path / "coordinator-0" / "coordinator.sqlite")
+
+
+def test_every_call_succeeds_while_each_member_in_turn_is_paused(etcd):
+    async def run_test():
+        async with etcd.connect() as coordinator, aclosing(coordinator.watch_prefix("pause/")) as snapshots:
+            for name in etcd.names:
+                revision = await write_with_retries(coordinator, "pause/floor", name.encode())
+                await write_with_retries(coordinator, f"pause/before-{name}", b"")
+                await wait_for_key(snapshots, f"pause/before-{name}")
+                etcd.send_signal(name, signal.SIGSTOP)
+                try:
+                    for _ in range(50):
+                        copies = await coordinator.read_majority("pause/floor", revision)
+                        assert copies == [Entry(name.encode(), revision)] * 2
+                    await write_with_retries(coordinator, f"pause/{name}", b"")
+                    assert await coordinator.read_entry(f"pause/{name}")
+                    await wait_for_key(snapshots, f"pause/{name}")
+                finally:
+                    etcd.send_signal(name, signal.SIGCONT)
+
+    asyncio.run(run_test())
+
+
+def test_watch_survives_compaction_of_its_start_revision(etcd):
+    async def run_test():
+        async with etcd.connect() as coordinator, aclosing(coordinator.watch_prefix("compact/")) as snapshots:
+            await write_with_retries(coordinator, "compact/deleted", b"")
+            await wait_for_key(snapshots, "compact/deleted")
+            for key, value in (("compact/deleted", None), ("compact/new", b""), ("other", b"1"), ("other", b"2")):
+                revision = await write_with_retries(coordinator, key, value)
+            config = etcd.config.coordinator
+            async with httpx.AsyncClient(verify=create_client_context(config.tls), trust_env=False, timeout=30) as http:
+                request = {"revision": revision, "physical": True}
+                (await http.post(f"{config.endpoints[0]}/v3/kv/compaction", json=request)).raise_for_status()
+            assert list(await wait_for_key(snapshots, "compact/new")) == ["compact/new"]
+
+    asyncio.run(run_test())
+
+
+def test_etcd_refuses_a_client_without_a_certificate(etcd):
+    context = ssl.create_default_context(cafile=etcd.config.coordinator.tls.ca_file)
+    for port in etcd.layout.coordinators[etcd.names[0]]:
+        with pytest.raises(httpx.TransportError):
+            httpx.get(f"https://127.0.0.1:{port}/version", verify=context, trust_env=False)
+
+
+def test_majority_read_requires_every_member_to_be_listed(etcd):
+    async def run_test():
+        config = etcd.config.coordinator
+        async with aclosing(
+            EtcdCoordinator(dataclasses.replace(config, endpoints=config.endpoints[:1]))
+        ) as coordinator:
+            with pytest.raises(DraftmarkError, match="3 voting members but 1 distinct endpoints"):
+                await coordinator.read_majority("floor")
+
+    asyncio.run(run_test())
