@@ -1,0 +1,112 @@
+"""Checks that each published file has enough copies, repairs it if not, and tells nodes which files to keep."""
+
+import asyncio
+import itertools
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Callable, Collection
+
+import msgspec
+
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError
+from draftmark.storage.model_files import FileReference
+from draftmark.storage.model_transfer import (
+    MIN_COPY_COUNT,
+    RETAIN_MODEL_FILES,
+    TARGET_COPY_COUNT,
+    FileDistributor,
+    RetainRequest,
+    get_node_address,
+)
+from draftmark.tasks import cancel_tasks, gather_or_cancel
+
+logger = logging.getLogger(__name__)
+
+AUDIT_INTERVAL_S = 3.0
+ABSENCE_TIMEOUT_S = 30.0  # The copies on a node that is unreachable for this long no longer count.
+_ROUNDS_PER_FULL_AUDIT = 20
+_MAX_REPAIR_COUNT = 4
+
+
+class FileAuditor:
+    def __init__(self, context: ProcessContext, distributor: FileDistributor) -> None:
+        self._context = context
+        self._distributor = distributor
+        self._unreachable_since_s: dict[str, float] = {}
+        self._repairs: dict[str, asyncio.Task[None]] = {}
+        self._changes: dict[str, FileReference] = {}
+
+    def take_changes(self) -> dict[str, FileReference]:
+        """Return, by digest, the references whose holders changed since the last call."""
+        changes, self._changes = self._changes, {}
+        return changes
+
+    async def run_audits(self, list_files: Callable[[], list[FileReference]]) -> None:
+        try:
+            for round_index in itertools.count():
+                files = list_files()
+                await self._audit_files(files, includes_all_nodes=round_index % _ROUNDS_PER_FULL_AUDIT == 0)
+                await asyncio.sleep(AUDIT_INTERVAL_S)
+        finally:
+            await cancel_tasks(self._repairs.values())
+
+    async def has_copy(self, file: FileReference) -> bool:
+        return bool((await self._find_copies([file], includes_all_nodes=False, is_exhaustive=False))[file.digest])
+
+    async def _find_copies(
+        self, files: Collection[FileReference], includes_all_nodes: bool, is_exhaustive: bool
+    ) -> dict[str, list[str]]:
+        """Return by digest the nodes that have each file, or that had it before a short absence."""
+        nodes = self._context.topology.nodes
+        expected: dict[str, set[str]] = defaultdict(set, {node_id: set() for node_id in nodes if includes_all_nodes})
+        for file in files:
+            for node_id in file.holders or nodes:
+                expected[node_id].add(file.digest)
+        inventories = await gather_or_cancel(
+            [self._read_inventory(*entry, is_exhaustive) for entry in expected.items()]
+        )
+        copies = defaultdict(list)
+        for node_id, digests in zip(expected, inventories, strict=True):
+            for digest in digests:
+                copies[digest].append(node_id)
+        return copies
+
+    async def _read_inventory(self, node_id: str, expected_digests: set[str], is_exhaustive: bool) -> Collection[str]:
+        try:
+            address = get_node_address(self._context, node_id)
+            request = RetainRequest(frozenset(expected_digests), is_exhaustive)
+            digests = await self._context.rpc_client.call(address, RETAIN_MODEL_FILES, request, AUDIT_INTERVAL_S)
+        except DraftmarkError:
+            absence_s = time.monotonic() - self._unreachable_since_s.setdefault(node_id, time.monotonic())
+            return expected_digests if absence_s < ABSENCE_TIMEOUT_S and node_id in self._context.topology.nodes else ()
+        self._unreachable_since_s.pop(node_id, None)
+        return digests
+
+    async def _audit_files(self, files: list[FileReference], includes_all_nodes: bool) -> None:
+        copies = await self._find_copies(files, includes_all_nodes, is_exhaustive=True)
+        active_ids = {node.node_id for node in self._context.topology.nodes.values() if not node.is_draining}
+        required_count = min(MIN_COPY_COUNT, len(active_ids - self._unreachable_since_s.keys()))
+        for file in files:
+            holders = [
+                node_id for node_id in copies[file.digest] if file.holders or node_id not in self._unreachable_since_s
+            ]
+            found = msgspec.structs.replace(file, holders=tuple(holders[:TARGET_COPY_COUNT]))
+            if not holders:
+                if file.holders:
+                    logger.error("every copy of model file %s is lost; rebuilding it from rows", file.digest)
+                    self._changes[file.digest] = found
+            elif len(active_ids.intersection(holders)) < required_count:
+                if file.digest not in self._repairs and len(self._repairs) < _MAX_REPAIR_COUNT:
+                    self._repairs[file.digest] = asyncio.create_task(self._repair_file(found))
+            elif len(set(holders).intersection(file.holders)) < required_count:
+                self._changes[file.digest] = found
+
+    async def _repair_file(self, file: FileReference) -> None:
+        try:
+            self._changes[file.digest] = await self._distributor.repair_file(file)
+        except DraftmarkError as error:
+            logger.warning("repairing model file %s failed: %s", file.digest, error)
+        finally:
+            del self._repairs[file.digest]

@@ -1,0 +1,70 @@
+"""The calls that build models, and the call with which gateways follow the controller."""
+
+import msgspec
+
+from draftmark.controller.view import ModelKind, RowRange
+from draftmark.rpc import Empty, Method
+from draftmark.schema import TableSchema
+from draftmark.storage.model_files import FileReference
+
+
+class ShardRows(msgspec.Struct, frozen=True):
+    shard_id: int
+    schema: TableSchema
+    after_tick: int
+    through_tick: int
+
+
+class ShardResult(msgspec.Struct, frozen=True):
+    row_count: int
+    content: bytes  # Empty if there are no rows.
+
+
+class DeltaRequest(msgspec.Struct, frozen=True):
+    rows: ShardRows
+    sample_rate: float
+
+
+class TrainShardRequest(msgspec.Struct, frozen=True):
+    task_id: str
+    rows: ShardRows
+    is_urgent: bool  # Urgent and other tasks have separate slots, so a large merge never delays first-level training.
+    layout: bytes | None  # None asks for the sketch; a layout asks for the piece.
+
+
+class BuildModelRequest(msgspec.Struct, frozen=True):
+    task_id: str
+    schema: TableSchema
+    rows: RowRange
+    kind: ModelKind
+    shard_ids: tuple[int, ...]
+    is_urgent: bool
+    delta_files: tuple[FileReference, ...]  # If given, the model is their concatenation and no rows are read.
+
+
+class TaskHeartbeat(msgspec.Struct, frozen=True):
+    task_id: str
+    is_cancelled: bool = False
+
+
+class GatewayReport(msgspec.Struct, frozen=True):
+    gateway_id: str
+    staged_digest: str  # The last staged manifest that the gateway was told of.
+    ready_digests: frozenset[str]  # The manifests and upcoming models that it has loaded.
+    awaited_tick: int  # A query waits for this watermark.
+    written_tick: int  # Rows with this tick have been acknowledged.
+    optimize_ticks: dict[str, int]  # OPTIMIZE TABLE statements in progress, by table id.
+
+
+class ControllerReport(msgspec.Struct, frozen=True):
+    staged_manifest: FileReference | None
+    optimize_errors: dict[str, str]
+
+
+BUILD_DELTA = Method("build_delta", DeltaRequest, ShardResult)
+TRAIN_SHARD = Method("train_shard", TrainShardRequest, ShardResult)
+BUILD_MODEL = Method("build_model", BuildModelRequest, FileReference)
+RENEW_TASK = Method("renew_task", TaskHeartbeat, Empty)
+# A long poll: it returns when another manifest is staged, or after POLL_INTERVAL_S.
+POLL_CONTROLLER = Method("poll_controller", GatewayReport, ControllerReport)
+POLL_INTERVAL_S = 1.0

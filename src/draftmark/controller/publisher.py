@@ -1,0 +1,242 @@
+"""The controller's main loop: issue a tick, model its rows, let gateways prefetch, publish the watermark."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Iterator
+
+import msgspec
+
+from draftmark.controller.cadence import Cadence, GatewayTracker, choose_tick
+from draftmark.controller.deltas import DeltaCollector, count_table_rows
+from draftmark.controller.election import Term
+from draftmark.controller.file_audit import FileAuditor
+from draftmark.controller.model_messages import POLL_CONTROLLER, POLL_INTERVAL_S, ControllerReport, GatewayReport
+from draftmark.controller.retention import RowReclaimer, read_deletable_ticks
+from draftmark.controller.training import Trainer
+from draftmark.controller.view import (
+    VIEW_KEY,
+    Cut,
+    Manifest,
+    ModelKind,
+    ModelRecord,
+    RowRange,
+    TableView,
+    ViewRecord,
+    decode_view,
+    encode_view,
+)
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.replication.client import ShardClient
+from draftmark.schema import TableSchema
+from draftmark.storage.model_files import FileReference
+from draftmark.storage.model_transfer import FileDistributor, FileDownload
+from draftmark.tasks import Signal, gather_or_cancel
+
+logger = logging.getLogger(__name__)
+
+PREFETCH_TIMEOUT_S = 2.0
+_RETRY_DELAY_S = 0.25
+
+
+async def run_publisher(context: ProcessContext, term: Term, distributor: FileDistributor) -> None:
+    """Publish views until cancelled."""
+    await Publisher(context, term, distributor).run()
+
+
+class Publisher:
+    """`_manifest` always covers exactly the rows through `_tick`, whether or not that pair has been published yet."""
+
+    def __init__(self, context: ProcessContext, term: Term, distributor: FileDistributor) -> None:
+        self._context = context
+        self._term = term
+        self._distributor = distributor
+        shard_client = ShardClient(context)
+        self._cadence = Cadence()
+        self._gateways = GatewayTracker()
+        self._collector = DeltaCollector(context, distributor, shard_client)
+        self._reclaimer = RowReclaimer(context, term, shard_client)
+        self._auditor = FileAuditor(context, distributor)
+        self._trainer = Trainer(context, self._is_prefetched, self._expedite_tick)
+        self._demand_changed = Signal()
+        self._staging_changed = Signal()
+        self._tick = 0
+        self._manifest = Manifest()
+        self._staged: tuple[Manifest, FileReference] | None = None
+        self._published: tuple[Manifest, FileReference] | None = None
+        self._published_tick = 0
+        self._revisions: dict[str, int] = {}
+        self._issued_tick = 0
+        self._issued_at_s = time.monotonic()
+
+    async def run(self) -> None:
+        self._context.rpc_server.register(POLL_CONTROLLER, self._answer_gateway)
+        try:
+            while True:
+                with _log_retryable_errors():
+                    await self._load_view()
+                    break
+                await asyncio.sleep(_RETRY_DELAY_S)
+            await gather_or_cancel(
+                [
+                    self._publish_ticks(),
+                    self._auditor.run_audits(self._list_files),
+                    self._reclaimer.run(
+                        lambda: (self._published_tick, self._published[0] if self._published else Manifest())
+                    ),
+                ]
+            )
+        finally:
+            self._context.rpc_server.register(POLL_CONTROLLER, _refuse_gateway)
+            await self._trainer.close()
+            await self._collector.close()
+
+    async def _publish_ticks(self) -> None:
+        topology = self._context.topology
+        while True:
+            while (delay_s := self._cadence.compute_delay_s(len(topology.shards), time.monotonic())) > 0:
+                await self._demand_changed.wait(delay_s)
+            if topology.shards:
+                with _log_retryable_errors():
+                    await self._advance_manifest()
+                    await self._publish_manifest()
+                    continue
+            await asyncio.sleep(_RETRY_DELAY_S)
+
+    async def _load_view(self) -> None:
+        entry = await self._context.coordinator.read_entry(VIEW_KEY)
+        if entry is None:
+            return
+        record = decode_view(entry.value, ViewRecord)
+        self._revisions[VIEW_KEY] = entry.revision
+        try:
+            content = await FileDownload(self._context, record.manifest).fetch_content()
+        except DraftmarkError:
+            if await self._auditor.has_copy(record.manifest):
+                raise
+            logger.error("every copy of the manifest is lost; rebuilding all models from rows")
+            await self._recover_manifest()
+            return
+        self._tick, self._manifest = record.tick, decode_view(content, Manifest)
+        self._staged = self._published = (self._manifest, record.manifest)
+        self._published_tick = record.tick
+
+    async def _recover_manifest(self) -> None:
+        """List each table's retained rows as one model without a file, which the trainer then rebuilds."""
+        deletable_ticks = await read_deletable_ticks(self._context)
+        tick, shard_ids = await self._issue_tick()
+        tables = {}
+        for after_tick in {0, *deletable_ticks.values()}:
+            row_counts = await self._collector.close_tick(Cut(after_tick), tick, shard_ids)
+            if len(row_counts) < len(shard_ids):
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, "rebuilding the manifest needs every shard")
+            for table_id in set(deletable_ticks).union(*row_counts.values()):
+                if deletable_ticks.get(table_id, 0) == after_tick:
+                    rows = RowRange(Cut(after_tick), Cut(tick), count_table_rows(row_counts, table_id))
+                    models = (ModelRecord(rows, ModelKind.WINDOW, None),) if rows.row_count else ()
+                    tables[table_id] = TableView(models, retained_tick=after_tick)
+        self._tick, self._manifest = tick, Manifest(tables, shard_ids)
+
+    async def _issue_tick(self) -> tuple[int, tuple[int, ...]]:
+        """Return a new tick and every shard that can hold rows stamped with it."""
+        if TICK_KEY not in self._revisions:
+            entry = await self._context.coordinator.read_entry(TICK_KEY)
+            self._issued_tick = decode_record(entry.value, int) if entry else 0
+            self._revisions[TICK_KEY] = entry.revision if entry else 0
+        now_s = time.monotonic()
+        tick = choose_tick(self._issued_tick, time.time_ns() // 1000, int(1e6 * (now_s - self._issued_at_s)))
+        self._cadence.record_issue(tick, now_s)
+        await self._write_key(TICK_KEY, encode_record(tick))
+        self._issued_tick, self._issued_at_s = tick, now_s
+        # A shard is created atomically with a read of the issued tick, so none with an earlier tick can appear now.
+        await self._context.topology.refresh()
+        shards = self._context.topology.shards.values()
+        return tick, tuple(sorted(shard.shard_id for shard in shards if shard.created_tick < tick))
+
+    async def _advance_manifest(self) -> None:
+        tick, shard_ids = await self._issue_tick()
+        cut, deltas = await self._collector.collect_deltas(self._manifest.get_cut(self._tick), tick, shard_ids)
+        self._cadence.record_rows(sum(delta.rows.row_count for delta in deltas.values()), time.monotonic())
+        if cut.lagging_ticks.keys() != self._manifest.lagging_shards.keys():
+            logger.warning("shards lagging at tick %d: %s", tick, sorted(cut.lagging_ticks))
+        schemas = {schema.table_id: schema for schema in self._context.topology.tables.values()}
+        moved_files = self._auditor.take_changes()
+        if self._staged and self._staged[1].digest in moved_files:
+            self._staged = None
+        tables = {}
+        for table_id in schemas.keys() & (self._manifest.tables.keys() | deltas.keys()):
+            table = self._manifest.tables.get(table_id, TableView()).replace_files(moved_files)
+            tables[table_id] = self._update_table(schemas[table_id], table, deltas.get(table_id), cut)
+        self._tick = tick
+        self._manifest = Manifest(tables, shard_ids, {key: value or None for key, value in cut.lagging_ticks.items()})
+        self._trainer.schedule_jobs(schemas, self._manifest, cut)
+
+    def _update_table(self, schema: TableSchema, table: TableView, delta: ModelRecord | None, cut: Cut) -> TableView:
+        if delta is not None:
+            table = msgspec.structs.replace(table, models=(*table.models, delta))
+        if schema.retention_us is not None:
+            table = table.drop_models(cut.tick - schema.retention_us)
+        return self._trainer.apply_results(schema, table, cut)
+
+    async def _publish_manifest(self) -> None:
+        if self._staged is None or self._staged[0] != self._manifest:
+            self._staged = (self._manifest, await self._distributor.store_file(encode_view(self._manifest)))
+            self._staging_changed.notify()
+            deadline_s = time.monotonic() + PREFETCH_TIMEOUT_S
+            while not self._is_prefetched(self._staged[1].digest) and time.monotonic() < deadline_s:
+                await self._demand_changed.wait(0.1)
+        if VIEW_KEY not in self._revisions:
+            entry = await self._context.coordinator.read_entry(VIEW_KEY)
+            self._revisions[VIEW_KEY] = entry.revision if entry else 0
+        await self._write_key(VIEW_KEY, encode_view(ViewRecord(self._tick, self._staged[1])))
+        self._published, self._published_tick = self._staged, self._tick
+
+    async def _write_key(self, key: str, value: bytes) -> None:
+        """Compare and swap, so that a write whose outcome was unknown cannot overwrite a later one."""
+        revision = await self._term.commit_transaction({key: self._revisions.pop(key)}, {key: value})
+        if revision is None:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"key {key!r} changed, or this node lost the election")
+        self._revisions[key] = revision
+
+    def _list_files(self) -> list[FileReference]:
+        files = list(self._manifest.iterate_files())
+        for manifest, manifest_file in filter(None, (self._published, self._staged)):
+            files += [*manifest.iterate_files(), manifest_file]
+        return list({file.digest: file for file in reversed(files)}.values())
+
+    def _is_prefetched(self, digest: str) -> bool:
+        return self._gateways.is_prefetched(digest, time.monotonic())
+
+    def _expedite_tick(self) -> None:
+        self._cadence.expedite_tick()
+        self._demand_changed.notify()
+
+    async def _answer_gateway(self, report: GatewayReport) -> ControllerReport:
+        self._gateways.record_report(report.gateway_id, report.ready_digests, time.monotonic())
+        self._cadence.record_demand(report.awaited_tick, report.written_tick)
+        self._demand_changed.notify()
+        errors = {
+            table_id: error
+            for table_id, tick in report.optimize_ticks.items()
+            if (error := self._trainer.request_optimize(table_id, tick))
+        }
+        if self._staged is None or self._staged[1].digest == report.staged_digest:
+            await self._staging_changed.wait(POLL_INTERVAL_S)
+        return ControllerReport(self._staged[1] if self._staged else None, errors)
+
+
+async def _refuse_gateway(_: GatewayReport) -> ControllerReport:
+    raise DraftmarkError(ErrorCode.UNAVAILABLE, "this node is no longer the controller")
+
+
+@contextlib.contextmanager
+def _log_retryable_errors() -> Iterator[None]:
+    try:
+        yield
+    except DraftmarkError as error:
+        if not error.retryable:
+            raise
+        logger.warning("publishing will be retried: %s", error)

@@ -1,0 +1,61 @@
+"""Calls that may run for hours. Heartbeats let each side notice within seconds that the other is paused or gone."""
+
+import asyncio
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+from draftmark.controller.model_messages import RENEW_TASK, TaskHeartbeat
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.rpc import Empty, Method, RpcClient
+from draftmark.tasks import cancel_tasks
+
+RequestT = TypeVar("RequestT")
+ResponseT = TypeVar("ResponseT")
+
+_HEARTBEAT_INTERVAL_S = 1.0
+_HEARTBEAT_TIMEOUT_S = 4.0
+_MAX_MISSED_HEARTBEAT_COUNT = 10
+_MAX_DURATION_S = 86_400.0
+
+
+async def run_remote_task(
+    client: RpcClient, address: str, method: Method[RequestT, ResponseT], request: RequestT, task_id: str
+) -> ResponseT:
+    call = asyncio.create_task(client.call(address, method, request, _MAX_DURATION_S))
+    try:
+        while not (await asyncio.wait([call], timeout=_HEARTBEAT_INTERVAL_S))[0]:
+            await client.call(address, RENEW_TASK, TaskHeartbeat(task_id), _HEARTBEAT_TIMEOUT_S)
+        return call.result()
+    finally:
+        if not call.done():
+            client.send(address, RENEW_TASK, TaskHeartbeat(task_id, is_cancelled=True))
+        await cancel_tasks([call])
+
+
+class TaskRegistry:
+    """The serving side of `run_remote_task`."""
+
+    def __init__(self) -> None:
+        self._tasks: dict[str, asyncio.Task[Any]] = {}
+        self._missed_counts: dict[str, int] = {}
+
+    async def run_task(self, task_id: str, coroutine: Coroutine[Any, Any, ResponseT]) -> ResponseT:
+        task = self._tasks[task_id] = asyncio.create_task(coroutine)
+        self._missed_counts[task_id] = 0
+        try:
+            while not task.done() and self._missed_counts[task_id] < _MAX_MISSED_HEARTBEAT_COUNT:
+                await asyncio.wait([task], timeout=_HEARTBEAT_INTERVAL_S)
+                self._missed_counts[task_id] += 1
+            if not task.done() or task.cancelled():
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, f"task {task_id} was abandoned by its caller")
+            return task.result()
+        finally:
+            del self._tasks[task_id], self._missed_counts[task_id]
+            await cancel_tasks([task])
+
+    async def renew_task(self, heartbeat: TaskHeartbeat) -> Empty:
+        if (task := self._tasks.get(heartbeat.task_id)) is not None:
+            self._missed_counts[heartbeat.task_id] = 0
+            if heartbeat.is_cancelled:
+                task.cancel()
+        return Empty()

@@ -1,0 +1,93 @@
+"""Deletes the rows that no view covers any more: expired rows, and the rows of dropped tables."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterable
+
+from draftmark.controller.election import Term
+from draftmark.controller.view import RETENTION_PREFIX, Manifest
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import decode_record, encode_record
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.messages import CLOSE_TICK, DROP_ROWS, CloseTickRequest, DropRowsRequest
+from draftmark.ingest.routing_maps import delete_routing_maps
+from draftmark.replication.client import ShardClient
+from draftmark.rpc import Method
+from draftmark.rpc.method import RequestT, ResponseT
+from draftmark.tasks import gather_or_cancel
+
+logger = logging.getLogger(__name__)
+
+GRACE_PERIOD_S = 60.0
+_CALL_TIMEOUT_S = 10.0
+
+
+async def read_deletable_ticks(context: ProcessContext) -> dict[str, int]:
+    """Return by table id the tick through which rows may have been deleted. It survives the loss of the manifest."""
+    entries = await context.coordinator.read_prefix(RETENTION_PREFIX)
+    return {key.removeprefix(RETENTION_PREFIX): decode_record(entry.value, int) for key, entry in entries.items()}
+
+
+class RowReclaimer:
+    def __init__(self, context: ProcessContext, term: Term, shard_client: ShardClient) -> None:
+        self._context = context
+        self._term = term
+        self._shard_client = shard_client
+        self._deleted_ticks: dict[str, int] = {}
+
+    async def run(self, get_published: Callable[[], tuple[int, Manifest]]) -> None:
+        """Act on each view only after a grace period, so that queries on the views before it can finish."""
+        while True:
+            tick, manifest = get_published()
+            await asyncio.sleep(GRACE_PERIOD_S)
+            try:
+                await self._delete_expired_rows(manifest)
+                await self._delete_dropped_tables(tick, manifest)
+            except DraftmarkError as error:
+                logger.warning("deleting rows will be retried: %s", error)
+
+    async def _delete_expired_rows(self, manifest: Manifest) -> None:
+        for table_id, table in manifest.tables.items():
+            tick = table.retained_tick
+            if tick > self._deleted_ticks.get(table_id, 0):
+                await self._write_deletable_tick(table_id, encode_record(tick))
+                shard_ids = [
+                    shard.shard_id for shard in self._context.topology.shards.values() if shard.created_tick < tick
+                ]
+                if await self._drop_rows(shard_ids, table_id, tick):
+                    self._deleted_ticks[table_id] = tick
+
+    async def _delete_dropped_tables(self, tick: int, manifest: Manifest) -> None:
+        """Ask the shards which tables they hold, so that a table dropped under another controller is found too."""
+        responses = await gather_or_cancel(
+            self._call_shard(shard_id, CLOSE_TICK, CloseTickRequest(shard_id, tick, 0))
+            for shard_id in manifest.shard_ids
+        )
+        deletable_ticks = await read_deletable_ticks(self._context)
+        table_ids = set(deletable_ticks).union(*(response.row_counts for response in responses if response))
+        await self._context.topology.refresh()  # A table is created before its first row, so absent means dropped.
+        for table_id in table_ids - {schema.table_id for schema in self._context.topology.tables.values()}:
+            await delete_routing_maps(self._context.coordinator, table_id)
+            await self._drop_rows(list(self._context.topology.shards), table_id, None)
+            await self._write_deletable_tick(table_id, None)
+            self._deleted_ticks.pop(table_id, None)
+
+    async def _write_deletable_tick(self, table_id: str, value: bytes | None) -> None:
+        if await self._term.commit_transaction({}, {RETENTION_PREFIX + table_id: value}) is None:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "this node lost the election")
+
+    async def _drop_rows(self, shard_ids: Iterable[int], table_id: str, through_tick: int | None) -> bool:
+        responses = await gather_or_cancel(
+            self._call_shard(shard_id, DROP_ROWS, DropRowsRequest(shard_id, table_id, through_tick))
+            for shard_id in shard_ids
+        )
+        return None not in responses
+
+    async def _call_shard(
+        self, shard_id: int, method: Method[RequestT, ResponseT], request: RequestT
+    ) -> ResponseT | None:
+        try:
+            return await self._shard_client.call_primary(shard_id, method, request, _CALL_TIMEOUT_S)
+        except DraftmarkError as error:
+            logger.warning("%s failed on shard %d: %s", method.name, shard_id, error)
+            return None

@@ -1,0 +1,141 @@
+"""The published view: which model files answer for which rows.
+
+The coordinator holds one small ViewRecord. It names a manifest file, which lists the models of every table.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from enum import IntEnum
+from typing import TypeVar
+
+import msgspec
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.storage.model_files import Buffer, FileReference
+
+VIEW_KEY = "view"
+RETENTION_PREFIX = "retention/"  # Followed by a table id. The value is the tick through which nodes may delete rows.
+FORMAT_VERSION = 1
+
+
+class Cut(msgspec.Struct, frozen=True, array_like=True):
+    """A position in every shard's log: `tick`, except on the shards that have an earlier tick in `lagging_ticks`."""
+
+    tick: int
+    lagging_ticks: dict[int, int] = {}
+
+    def get_tick(self, shard_id: int) -> int:
+        return self.lagging_ticks.get(shard_id, self.tick)
+
+    @property
+    def min_tick(self) -> int:
+        return min(self.lagging_ticks.values(), default=self.tick)
+
+
+class RowRange(msgspec.Struct, frozen=True, array_like=True):
+    """The `row_count` rows of one table that are after `start` and not after `end`."""
+
+    start: Cut
+    end: Cut
+    row_count: int
+
+    def spans_shard(self, shard_id: int) -> bool:
+        return self.start.get_tick(shard_id) < self.end.get_tick(shard_id)
+
+    def contains_range(self, other: "RowRange") -> bool:
+        return self.start.tick <= other.start.tick and other.end.tick <= self.end.tick
+
+    def overlaps_range(self, other: "RowRange") -> bool:
+        return self.start.tick < other.end.tick and other.start.tick < self.end.tick
+
+
+class ModelKind(IntEnum):
+    DELTA = 0
+    WINDOW = 1
+    SETTLED = 2
+
+
+class ModelRecord(msgspec.Struct, frozen=True, array_like=True):
+    """`file` is None if the model could not be built, and has no holders if every copy is lost."""
+
+    rows: RowRange
+    kind: ModelKind
+    file: FileReference | None
+
+    @property
+    def needs_rebuild(self) -> bool:
+        return self.file is None or not self.file.holders
+
+
+class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
+    models: tuple[ModelRecord, ...] = ()  # In tick order. Each row after `retained_tick` is in exactly one.
+    upcoming_models: tuple[ModelRecord, ...] = ()  # Gateways prefetch these before they replace a run of `models`.
+    retained_tick: int = 0
+    optimized_tick: int = 0  # OPTIMIZE TABLE has finished for the rows through this tick.
+
+    def replace_models(self, replacement: ModelRecord) -> "TableView":
+        """Substitute `replacement` for the run of models with the same rows. Change nothing if there is no such run."""
+        run = [model for model in self.models if replacement.rows.contains_range(model.rows)]
+        if not run or join_ranges(run) != replacement.rows:
+            return self
+        index = self.models.index(run[0])
+        return msgspec.structs.replace(
+            self, models=(*self.models[:index], replacement, *self.models[index + len(run) :])
+        )
+
+    def replace_files(self, files: Mapping[str, FileReference]) -> "TableView":
+        """Update the holders of the files whose digests are in `files`."""
+
+        def update(models: tuple[ModelRecord, ...]) -> tuple[ModelRecord, ...]:
+            return tuple(
+                ModelRecord(model.rows, model.kind, model.file and files.get(model.file.digest, model.file))
+                for model in models
+            )
+
+        return msgspec.structs.replace(self, models=update(self.models), upcoming_models=update(self.upcoming_models))
+
+    def drop_models(self, expiry_tick: int) -> "TableView":
+        """Drop the models through the last one that ends at or before `expiry_tick`, at the same tick on all shards."""
+        for index in reversed(range(len(self.models))):
+            end = self.models[index].rows.end
+            if end.tick <= expiry_tick and not end.lagging_ticks:
+                return msgspec.structs.replace(self, models=self.models[index + 1 :], retained_tick=end.tick)
+        return self
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """It omits the watermark, so a tick without new rows reuses the previous manifest file."""
+
+    tables: dict[str, TableView] = {}  # By table id. A table that is absent has no rows.
+    shard_ids: tuple[int, ...] = ()
+    lagging_shards: dict[int, int | None] = {}  # None: no row of that shard is covered.
+
+    def iterate_files(self) -> Iterator[FileReference]:
+        for table in self.tables.values():
+            yield from (model.file for model in table.models + table.upcoming_models if model.file)
+
+    def get_cut(self, tick: int) -> Cut:
+        return Cut(tick, {shard_id: covered or 0 for shard_id, covered in self.lagging_shards.items()})
+
+
+class ViewRecord(msgspec.Struct, frozen=True):
+    tick: int  # The watermark. It increases with every publication.
+    manifest: FileReference
+
+
+def join_ranges(models: Sequence[ModelRecord]) -> RowRange:
+    return RowRange(models[0].rows.start, models[-1].rows.end, sum(model.rows.row_count for model in models))
+
+
+ViewT = TypeVar("ViewT", Manifest, ViewRecord)
+
+
+def encode_view(value: Manifest | ViewRecord) -> bytes:
+    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(value)
+
+
+def decode_view(content: Buffer, value_type: type[ViewT]) -> ViewT:
+    if content[0] != FORMAT_VERSION:
+        raise DraftmarkError(
+            ErrorCode.UNSUPPORTED, f"{value_type.__name__} has format version {content[0]}, expected {FORMAT_VERSION}"
+        )
+    return msgspec.msgpack.decode(content[1:], type=value_type)

@@ -1,0 +1,273 @@
+"""Follows the published view, and gives each query one that is monotonic and truthfully labelled."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Literal
+
+from draftmark.controller.model_messages import ControllerReport, GatewayReport
+from draftmark.controller.view import VIEW_KEY, ModelKind, ViewRecord, decode_view
+from draftmark.coordinator.base import Entry
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import TICK_KEY, decode_record
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.controller_link import ControllerLink
+from draftmark.gateway.floor_reader import FloorReader
+from draftmark.gateway.model_cache import ModelCache
+from draftmark.gateway.served_view import LoadedManifest, ServedView
+from draftmark.gateway.watermark import ClockReading, FreshnessTracker
+from draftmark.schema import TableSchema
+from draftmark.storage.model_files import FileReference
+from draftmark.tasks import Signal, cancel_tasks
+from draftmark.ticks import format_watermark
+
+logger = logging.getLogger(__name__)
+
+START_TIMEOUT_S = 10.0
+_MIN_FLOOR_TIMEOUT_S = 1.0
+_TICK_READ_INTERVAL_S = 1.0
+_CLEANUP_INTERVAL_S = 5.0
+_RETRY_DELAY_S = 0.2
+_MONOTONIC_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)  # CLOCK_BOOTTIME includes suspension.
+
+
+def read_clocks() -> ClockReading:
+    return ClockReading(time.clock_gettime(_MONOTONIC_CLOCK), time.time())
+
+
+@dataclass(eq=False)
+class _Demand:
+    tick: int
+    optimized_table_id: str | None = None
+    error: str | None = None
+
+
+class ViewCache:
+    def __init__(self, context: ProcessContext) -> None:
+        self._context = context
+        self._models = ModelCache(context)
+        self._floor = FloorReader(context.coordinator, self._observe_entry)
+        self._freshness = FreshnessTracker()
+        self._link = ControllerLink(context, self._create_report, self._handle_response)
+        self._published: tuple[ViewRecord, int] | None = None  # The newest record seen, and its revision.
+        self._staged: FileReference | None = None
+        self._attempted_digest = ""  # Prefetching a staged manifest is attempted once.
+        self._prefetched: LoadedManifest | None = None
+        self._loaded: LoadedManifest | None = None  # With `_tick`, the newest view that a majority shows.
+        self._tick = 0
+        self._written_tick = 0
+        self._demands: set[_Demand] = set()
+        self._has_work = asyncio.Event()
+        self._view_changed = Signal()
+        self._tasks: list[asyncio.Task[None]] = []
+
+    async def start(self) -> None:
+        """Return once a complete view is loaded; a partial or stale one suffices after START_TIMEOUT_S."""
+        self._context.topology.add_listener(self._has_work.set)
+        loops = (self._watch_view(), self._load_views(), self._read_issued_ticks())
+        self._tasks = [asyncio.create_task(loop) for loop in loops]
+        while self._loaded is None:
+            await self._view_changed.wait()
+        self._tasks += [asyncio.create_task(loop) for loop in (self._link.run(), self._delete_unused_files())]
+        with contextlib.suppress(DraftmarkError):
+            tick = await self.read_acknowledged_tick()
+            with self._register_demand(_Demand(tick)):
+                await self._wait_until(lambda: self._tick >= tick and self._is_complete(), START_TIMEOUT_S)
+
+    async def close(self) -> None:
+        await cancel_tasks(self._tasks)
+        await self._floor.close()
+        await self._models.close()
+
+    async def acquire_view(self, min_tick: int, timeout_s: float) -> ServedView:
+        """Return a view at or after `min_tick` and every watermark that any gateway has served before this call."""
+        started_at_s = time.monotonic()
+        floor_timeout_s = max(timeout_s, _MIN_FLOOR_TIMEOUT_S)
+        try:
+            async with asyncio.timeout(floor_timeout_s):
+                floor_tick = await self._floor.read_floor()
+                while self._loaded is None or not self._floor.tracker.is_servable(self._tick, floor_tick):
+                    await self._view_changed.wait()
+        except TimeoutError:
+            message = f"this gateway could not load the published watermark within {floor_timeout_s:.3g} s"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message) from None
+        if self._tick < min_tick:
+            with self._register_demand(_Demand(min_tick)):
+                if not await self._wait_until(
+                    lambda: self._tick >= min_tick, started_at_s + timeout_s - time.monotonic()
+                ):
+                    raise DraftmarkError(
+                        ErrorCode.TIMEOUT,
+                        f"the watermark is {format_watermark(self._tick)} after {timeout_s:.3g} s, "
+                        f"before the required {format_watermark(min_tick)}",
+                    )
+        return self.latest_view
+
+    @property
+    def latest_view(self) -> ServedView:
+        """The newest loaded view. Another gateway may have served a later one, so answers use `acquire_view`."""
+        if self._loaded is None:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "this gateway has not loaded a view yet")
+        status: Literal["complete", "stale", "partial"] = "complete" if self.is_fresh(self._tick) else "stale"
+        return ServedView(self._tick, "partial" if self._loaded.manifest.lagging_shards else status, self._loaded)
+
+    def is_fresh(self, tick: int) -> bool:
+        """Return whether `tick` is known to cover every row acknowledged more than 30 s ago."""
+        return self._freshness.is_fresh(tick, read_clocks())
+
+    def get_lag_s(self) -> float:
+        """Return an upper bound on the age of the acknowledged rows that the watermark omits; infinity if unknown."""
+        return self._freshness.compute_lag_s(self._tick, read_clocks())
+
+    async def read_acknowledged_tick(self) -> int:
+        """Return a tick that covers every row acknowledged before this call."""
+        sent_at = read_clocks()
+        entry = await self._context.coordinator.read_entry(TICK_KEY)
+        issued_tick = decode_record(entry.value, int) if entry else 0
+        self._freshness.record_read(issued_tick, sent_at)
+        return issued_tick + 1
+
+    def notify_write(self, tick: int) -> None:
+        """Tell the controller that rows with `tick` were acknowledged, so that it may publish them early."""
+        if tick > self._written_tick:
+            self._written_tick = tick
+            self._link.send_report()
+
+    async def optimize_table(self, schema: TableSchema, timeout_s: float) -> None:
+        """Return once every gateway would answer from settled models of all rows acknowledged before this call."""
+        demand = _Demand(await self.read_acknowledged_tick(), schema.table_id)
+        with self._register_demand(demand):
+            is_finished = await self._wait_until(
+                lambda: demand.error is not None or self.latest_view.is_optimized(schema, demand.tick), timeout_s
+            )
+        if demand.error is not None:
+            raise DraftmarkError(ErrorCode.INTERNAL, f'training table "{schema.name}" failed: {demand.error}')
+        if not is_finished:
+            message = f'OPTIMIZE TABLE "{schema.name}" did not finish within {timeout_s:.3g} s; training continues'
+            raise DraftmarkError(ErrorCode.TIMEOUT, message)
+
+    def get_status(self) -> dict[str, float]:
+        tables = self._loaded.manifest.tables.values() if self._loaded else ()
+        models = [model for table in tables for model in table.models]
+        delta_count = sum(model.kind is ModelKind.DELTA for model in models)
+        return {
+            "model_bytes_fetched": self._models.fetched_bytes,
+            "model_wire_bytes_fetched": self._models.fetched_wire_bytes,
+            "window_count": len(models) - delta_count,
+            "delta_count": delta_count,
+            "rebuilding_model_count": sum(model.needs_rebuild for model in models),
+            "floor_read_count": self._floor.read_count,
+        }
+
+    def _is_complete(self) -> bool:
+        return self._loaded is not None and self._loaded.has_all_tables and self.latest_view.status == "complete"
+
+    async def _wait_until(self, condition: Callable[[], bool], timeout_s: float) -> bool:
+        deadline_s = time.monotonic() + timeout_s
+        while not condition():
+            if time.monotonic() >= deadline_s:
+                return False
+            await self._view_changed.wait(deadline_s - time.monotonic())
+        return True
+
+    @contextlib.contextmanager
+    def _register_demand(self, demand: _Demand) -> Iterator[None]:
+        if demand.optimized_table_id or all(other.tick < demand.tick for other in self._demands):
+            self._link.send_report()
+        self._demands.add(demand)
+        try:
+            yield
+        finally:
+            self._demands.remove(demand)
+
+    def _create_report(self) -> GatewayReport:
+        manifests = self._list_manifests()
+        upcoming_digests = (
+            model.file.digest
+            for loaded in manifests
+            for table in loaded.manifest.tables.values()
+            for model in table.upcoming_models
+            if model.file and self._models.has_model(model.file.digest)
+        )
+        demands = sorted(self._demands, key=lambda demand: demand.tick)
+        return GatewayReport(
+            gateway_id=self._context.gateway_config.gateway_id,
+            staged_digest=self._staged.digest if self._staged else "",
+            ready_digests=frozenset((*(loaded.digest for loaded in manifests), *upcoming_digests)),
+            awaited_tick=max(demands[-1].tick if demands else 0, 0 if self.is_fresh(self._tick) else self._tick + 1),
+            written_tick=self._written_tick,
+            optimize_ticks={demand.optimized_table_id: demand.tick for demand in demands if demand.optimized_table_id},
+        )
+
+    def _handle_response(self, report: GatewayReport, response: ControllerReport) -> None:
+        if response.staged_manifest is not None:
+            self._staged = response.staged_manifest
+            self._has_work.set()
+        for table_id, error in response.optimize_errors.items():
+            for demand in self._demands:
+                if demand.optimized_table_id == table_id and demand.tick <= report.optimize_ticks[table_id]:
+                    demand.error = error
+                    self._view_changed.notify()
+
+    def _observe_entry(self, entry: Entry) -> None:
+        if self._published is None or entry.revision > self._published[1]:
+            self._published = (decode_view(entry.value, ViewRecord), entry.revision)
+            self._has_work.set()
+
+    def _list_manifests(self) -> list[LoadedManifest]:
+        return [loaded for loaded in (self._prefetched, self._loaded) if loaded is not None]
+
+    async def _watch_view(self) -> None:
+        async for snapshot in self._context.coordinator.watch_prefix(VIEW_KEY):
+            if (entry := snapshot.get(VIEW_KEY)) is not None:
+                self._observe_entry(entry)
+
+    async def _load_views(self) -> None:
+        while True:
+            await self._has_work.wait()
+            self._has_work.clear()
+            try:
+                await self._load_next_view()
+            except DraftmarkError as error:
+                logger.warning("loading the view will be retried: %s", error)
+                await asyncio.sleep(_RETRY_DELAY_S)
+                self._has_work.set()
+
+    async def _load_next_view(self) -> None:
+        if self._published is not None and self._published[0].tick > self._tick:
+            record, revision = self._published
+            loaded = await self._load_manifest(record.manifest)
+            await self._floor.confirm_view(record.tick, revision)
+            self._tick, self._loaded = record.tick, loaded
+            self._models.release_models(self._list_manifests())
+            self._view_changed.notify()
+            self._has_work.set()
+            if self._demands:
+                self._link.send_report()
+        elif self._staged is not None and self._staged.digest != self._attempted_digest:
+            self._attempted_digest = self._staged.digest
+            await self._load_manifest(self._staged)
+        elif self._loaded is not None:
+            await self._models.build_model_sets(self._loaded, None)  # A column may have been added.
+
+    async def _load_manifest(self, reference: FileReference) -> LoadedManifest:
+        for loaded in self._list_manifests():
+            if loaded.digest == reference.digest and loaded.has_all_tables:
+                return loaded
+        self._prefetched = await self._models.load_manifest(reference, self._prefetched or self._loaded)
+        self._link.send_report()
+        return self._prefetched
+
+    async def _read_issued_ticks(self) -> None:
+        while True:
+            with contextlib.suppress(DraftmarkError):
+                await self.read_acknowledged_tick()
+            await asyncio.sleep(_TICK_READ_INTERVAL_S)
+
+    async def _delete_unused_files(self) -> None:
+        while True:
+            await self._models.delete_unused_files(self._list_manifests())
+            await asyncio.sleep(_CLEANUP_INTERVAL_S)

@@ -1,0 +1,132 @@
+"""Builds one model file for the controller, from the shards' statistics or from delta files."""
+
+import asyncio
+import logging
+import uuid
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from draftmark.controller.deltas import fetch_delta, merge_verified_deltas, verify_row_count
+from draftmark.controller.model_messages import (
+    TRAIN_SHARD,
+    BuildModelRequest,
+    DeltaRequest,
+    ShardResult,
+    ShardRows,
+    TrainShardRequest,
+)
+from draftmark.controller.remote_tasks import run_remote_task
+from draftmark.controller.view import ModelKind
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.delta import choose_sample_rate
+from draftmark.model.merger import WindowMerger
+from draftmark.node.shard_trainer import create_training_executor
+from draftmark.replication.client import ShardClient
+from draftmark.storage.model_files import FileReference
+from draftmark.storage.model_transfer import FileDistributor, FileDownload, get_node_address
+from draftmark.tasks import gather_or_cancel
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
+_MAX_PARALLEL_SHARD_COUNT = 128  # Bounds the layouts and pieces that one job holds in memory.
+_MAX_PARALLEL_FILE_COUNT = 4
+_THREAD_COUNT = 4
+_DELTA_TIMEOUT_S = 20.0
+_REPLICA_ROUND_COUNT = 3
+
+
+class ModelBuilder:
+    def __init__(self, context: ProcessContext, distributor: FileDistributor) -> None:
+        self._context = context
+        self._distributor = distributor
+        self._shard_client = ShardClient(context)
+        self._executors = {is_urgent: create_training_executor(_THREAD_COUNT) for is_urgent in (False, True)}
+
+    async def build_model(self, request: BuildModelRequest) -> FileReference:
+        if request.delta_files or choose_sample_rate(request.rows.row_count) == 1:
+            deltas = await (self._download_deltas(request) if request.delta_files else self._fetch_all_rows(request))
+            model = await self._compute(request, merge_verified_deltas, request.schema, deltas, request.rows.row_count)
+        else:
+            model = await self._train_window(request)
+        return await self._distributor.store_file(model)
+
+    async def _download_deltas(self, request: BuildModelRequest) -> list[bytes]:
+        slots = asyncio.Semaphore(_MAX_PARALLEL_FILE_COUNT)
+
+        async def download(file: FileReference) -> bytes:
+            async with slots:
+                return bytes(await FileDownload(self._context, file).fetch_content())
+
+        return await gather_or_cancel(map(download, request.delta_files))
+
+    async def _fetch_all_rows(self, request: BuildModelRequest) -> list[bytes]:
+        results = await gather_or_cancel(
+            fetch_delta(
+                self._shard_client, DeltaRequest(_get_shard_rows(request, shard_id), 1.0), _DELTA_TIMEOUT_S, 1.0
+            )
+            for shard_id in request.shard_ids
+        )
+        return [result.content for result in results if result.row_count]
+
+    async def _train_window(self, request: BuildModelRequest) -> bytes:
+        merger = WindowMerger(request.schema, request.kind is ModelKind.SETTLED)
+        slots = asyncio.Semaphore(_MAX_PARALLEL_SHARD_COUNT)
+
+        async def add_sketch(shard_id: int) -> int:
+            async with slots:
+                sketch = await self._train_shard(request, shard_id, None)
+                if sketch.row_count:
+                    await self._compute(request, merger.add_sketch, shard_id, sketch.content)
+                return sketch.row_count
+
+        async def add_piece(shard_id: int) -> None:
+            async with slots:
+                layout = await self._compute(request, merger.get_layout, shard_id)
+                piece = await self._train_shard(request, shard_id, layout)
+                await self._compute(request, merger.add_piece, shard_id, piece.content)
+
+        row_counts = await gather_or_cancel(map(add_sketch, request.shard_ids))
+        await self._compute(request, merger.plan_layout)
+        await gather_or_cancel(
+            add_piece(shard_id) for shard_id, row_count in zip(request.shard_ids, row_counts, strict=True) if row_count
+        )
+        model = await self._compute(request, merger.build_model)
+        await self._compute(request, verify_row_count, model, request.rows.row_count)
+        return model
+
+    async def _train_shard(self, request: BuildModelRequest, shard_id: int, layout: bytes | None) -> ShardResult:
+        """Run on the first replica that is alive and caught up."""
+        rows, suspects = _get_shard_rows(request, shard_id), self._distributor.suspects
+        cause = "it has no replicas"
+        for round_index in range(_REPLICA_ROUND_COUNT):
+            await asyncio.sleep(round_index)
+            for node_id in sorted(self._list_replicas(shard_id), key=suspects.__contains__):
+                task = TrainShardRequest(uuid.uuid4().hex, rows, request.is_urgent, layout)
+                try:
+                    address = get_node_address(self._context, node_id)
+                    return await run_remote_task(self._context.rpc_client, address, TRAIN_SHARD, task, task.task_id)
+                except DraftmarkError as error:
+                    if not error.retryable and error.code is not ErrorCode.CORRUPT_DATA:
+                        raise
+                    logger.warning("training shard %d on %s failed: %s", shard_id, node_id, error)
+                    suspects.add(node_id)
+                    cause = error.message
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no replica trained shard {shard_id}: {cause}")
+
+    def _list_replicas(self, shard_id: int) -> list[str]:
+        """Target replicas come first: each node is the first of one shard, which spreads the load."""
+        shard, epoch = self._context.topology.shards.get(shard_id), self._context.topology.epochs.get(shard_id)
+        return list(dict.fromkeys((shard.replicas if shard else ()) + (epoch.members if epoch else ())))
+
+    async def _compute(self, request: BuildModelRequest, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
+        return await asyncio.get_running_loop().run_in_executor(
+            self._executors[request.is_urgent], function, *arguments
+        )
+
+
+def _get_shard_rows(request: BuildModelRequest, shard_id: int) -> ShardRows:
+    rows = request.rows
+    return ShardRows(shard_id, request.schema, rows.start.get_tick(shard_id), rows.end.get_tick(shard_id))

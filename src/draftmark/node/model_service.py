@@ -1,0 +1,70 @@
+"""A node's part in refreshing models: it models its replicas' rows, merges windows, and holds model files."""
+
+import asyncio
+import math
+
+from draftmark.controller.model_messages import BUILD_DELTA, BUILD_MODEL, RENEW_TASK, TRAIN_SHARD
+from draftmark.controller.remote_tasks import TaskRegistry
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node.model_builder import ModelBuilder
+from draftmark.node.replica_host import ReplicaHost
+from draftmark.node.shard_trainer import ShardTrainer
+from draftmark.rpc import Empty
+from draftmark.storage.model_files import FileReference, ModelFileStore
+from draftmark.storage.model_transfer import (
+    COPY_MODEL_FILE,
+    READ_MODEL_CHUNK,
+    RETAIN_MODEL_FILES,
+    ChunkRequest,
+    FileDistributor,
+    FileDownload,
+    RetainRequest,
+    compress_chunk,
+)
+
+FILE_GRACE_PERIOD_S = 60.0
+
+
+def register_model_service(context: ProcessContext, host: ReplicaHost) -> FileDistributor:
+    """Return the distributor through which this node stores the files that it builds."""
+    distributor = FileDistributor(context)
+    files = _FileService(context, distributor)
+    tasks = TaskRegistry()
+    trainer = ShardTrainer(context.node_config, host)
+    builder = ModelBuilder(context, distributor)
+    server = context.rpc_server
+    server.register(READ_MODEL_CHUNK, files.read_chunk)
+    server.register(COPY_MODEL_FILE, files.copy_file)
+    server.register(RETAIN_MODEL_FILES, files.retain_files)
+    server.register(BUILD_DELTA, trainer.build_delta)
+    server.register(TRAIN_SHARD, lambda request: tasks.run_task(request.task_id, trainer.train_shard(request)))
+    server.register(BUILD_MODEL, lambda request: tasks.run_task(request.task_id, builder.build_model(request)))
+    server.register(RENEW_TASK, tasks.renew_task)
+    return distributor
+
+
+class _FileService:
+    def __init__(self, context: ProcessContext, distributor: FileDistributor) -> None:
+        self._context = context
+        self._distributor = distributor
+        self._store = ModelFileStore(context.node_config.data_directory / "models", is_durable=True)
+
+    async def read_chunk(self, request: ChunkRequest) -> bytes:
+        content = self._distributor.get_offered_content(request.digest)
+        if content is None:
+            content = await asyncio.to_thread(self._store.map_file, request.digest, verify_checksum=request.offset == 0)
+        if content is None:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"this node has no valid copy of model file {request.digest}")
+        return await asyncio.to_thread(compress_chunk, content, request.offset)
+
+    async def copy_file(self, source: FileReference) -> Empty:
+        content = self._distributor.get_offered_content(source.digest)
+        if content is None:
+            content = await FileDownload(self._context, source).fetch_content()
+        await asyncio.to_thread(self._store.write_file, source.digest, content)
+        return Empty()
+
+    async def retain_files(self, request: RetainRequest) -> frozenset[str]:
+        grace_s = FILE_GRACE_PERIOD_S if request.is_exhaustive else math.inf
+        return frozenset(await asyncio.to_thread(self._store.retain_files, request.digests, grace_s))

@@ -1,0 +1,59 @@
+"""A counting semaphore shared by the processes of one host, built from lock files.
+
+It limits resource use and guarantees no mutual exclusion: the slot of a paused process stops counting once its
+heartbeat, the modification time of the lock file, is older than the timeout.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import itertools
+import os
+import random
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+_MAX_POLL_INTERVAL_S = 0.1
+
+
+@contextlib.asynccontextmanager
+async def hold_slot(path_prefix: Path, slot_count: int, heartbeat_timeout_s: float) -> AsyncIterator[None]:
+    poll_interval_s = 0.005
+    while (slot := _try_lock_slot(path_prefix, slot_count, heartbeat_timeout_s)) is None:
+        await asyncio.sleep(poll_interval_s * random.uniform(0.5, 1.0))
+        poll_interval_s = min(1.5 * poll_interval_s, _MAX_POLL_INTERVAL_S)
+    path, descriptor = slot
+    heartbeat = asyncio.create_task(_send_heartbeats(descriptor, heartbeat_timeout_s / 5))
+    try:
+        yield
+    finally:
+        heartbeat.cancel()
+        path.unlink(missing_ok=True)
+        os.close(descriptor)
+
+
+def _try_lock_slot(path_prefix: Path, slot_count: int, heartbeat_timeout_s: float) -> tuple[Path, int] | None:
+    live_count = 0
+    for index in itertools.count():
+        if live_count >= slot_count:
+            break
+        path = Path(f"{path_prefix}-{index}.lock")
+        descriptor = os.open(path, os.O_CREAT | os.O_RDWR | os.O_NOFOLLOW, 0o600)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            live_count += abs(time.time() - os.fstat(descriptor).st_mtime) < heartbeat_timeout_s
+        else:
+            if os.fstat(descriptor).st_nlink:
+                os.utime(descriptor)
+                return path, descriptor
+            live_count += 1  # The previous owner unlinked the file after it was opened here.
+        os.close(descriptor)
+    return None
+
+
+async def _send_heartbeats(descriptor: int, interval_s: float) -> None:
+    while True:
+        await asyncio.sleep(interval_s)
+        os.utime(descriptor)

@@ -1,0 +1,216 @@
+"""Copying model files between processes. The receiver always pulls, in compressed chunks, and verifies the digest."""
+
+import asyncio
+import logging
+import mmap
+import time
+from collections.abc import Collection, Sequence
+
+import msgspec
+import xxhash
+import zstandard
+
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import NodeRecord
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.rpc import Empty, Method
+from draftmark.storage.model_files import FileReference, compute_digest
+from draftmark.tasks import cancel_tasks, gather_or_cancel
+
+logger = logging.getLogger(__name__)
+
+CHUNK_BYTES = 2 << 20
+TARGET_COPY_COUNT = 3
+MIN_COPY_COUNT = 2
+_PARALLEL_CHUNK_COUNT = 3
+_MAX_CANDIDATE_COUNT = 8
+_MIN_BYTES_PER_S = 5_000_000
+_SUSPICION_S = 20.0
+
+
+class ChunkRequest(msgspec.Struct, frozen=True):
+    digest: str
+    offset: int
+
+
+class RetainRequest(msgspec.Struct, frozen=True):
+    digests: frozenset[str]
+    is_exhaustive: bool  # Whether the node may delete its other files, after a grace period.
+
+
+READ_MODEL_CHUNK = Method("read_model_chunk", ChunkRequest, bytes)
+# The node copies the file from the reference's holders to its disk.
+COPY_MODEL_FILE = Method("copy_model_file", FileReference, Empty)
+# The response has the digests of all files on the node.
+RETAIN_MODEL_FILES = Method("retain_model_files", RetainRequest, frozenset[str])
+
+
+def get_node_address(context: ProcessContext, node_id: str) -> str:
+    node = context.topology.nodes.get(node_id)
+    if node is None:
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"node {node_id} is not a member of the cluster")
+    return node.address
+
+
+class SuspectNodes:
+    """Nodes that recently failed a call from this process."""
+
+    def __init__(self) -> None:
+        self._failed_at_s: dict[str, float] = {}
+
+    def add(self, node_id: str) -> None:
+        self._failed_at_s[node_id] = time.monotonic()
+
+    def __contains__(self, node_id: str) -> bool:
+        return time.monotonic() - self._failed_at_s.get(node_id, -_SUSPICION_S) < _SUSPICION_S
+
+
+class FileDownload:
+    """One download from the first holder that answers. `wire_bytes` counts the compressed bytes received."""
+
+    def __init__(self, context: ProcessContext, reference: FileReference) -> None:
+        self.wire_bytes = 0
+        self._context = context
+        self._reference = reference
+
+    async def fetch_content(self) -> memoryview:
+        holders = list(self._reference.holders)
+        while True:
+            holder, first_chunk = await self._fetch_first_chunk(holders)
+            try:
+                return await self._fetch_remainder(holder, first_chunk)
+            except DraftmarkError as error:
+                logger.warning("fetching model file %s from %s failed: %s", self._reference.digest, holder, error)
+                holders.remove(holder)
+
+    async def _fetch_first_chunk(self, holders: Sequence[str]) -> tuple[str, bytes]:
+        # A holder verifies the whole file before it sends the first chunk.
+        verify_s = self._reference.size_bytes / 100_000_000
+        untried = list(holders)
+        calls: dict[asyncio.Task[bytes], str] = {}
+        failures = []
+        try:
+            while untried or calls:
+                if untried:
+                    holder = untried.pop(0)
+                    calls[asyncio.create_task(self._fetch_chunk(holder, 0, 3 + verify_s))] = holder
+                hedge_after_s = 0.2 + verify_s if untried else None
+                done, _ = await asyncio.wait(calls, timeout=hedge_after_s, return_when=asyncio.FIRST_COMPLETED)
+                for call in done:
+                    holder = calls.pop(call)
+                    if call.exception() is None:
+                        return holder, call.result()
+                    failures.append(f"{holder}: {call.exception()}")
+        finally:
+            await cancel_tasks(calls)
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no holder serves model file {self._reference.digest}: {failures}")
+
+    async def _fetch_remainder(self, holder: str, first_chunk: bytes) -> memoryview:
+        content = memoryview(mmap.mmap(-1, self._reference.size_bytes, flags=mmap.MAP_PRIVATE))
+        offsets = iter(range(0, len(content), CHUNK_BYTES))
+
+        async def fetch_chunks() -> None:
+            for offset in offsets:
+                chunk = await self._fetch_chunk(holder, offset, 10) if offset else first_chunk
+                await asyncio.to_thread(_decompress_chunk, chunk, content[offset : offset + CHUNK_BYTES])
+
+        await gather_or_cancel([fetch_chunks() for _ in range(_PARALLEL_CHUNK_COUNT)])
+        if await asyncio.to_thread(compute_digest, content) != self._reference.digest:
+            raise DraftmarkError(ErrorCode.CORRUPT_DATA, "the content does not match the digest")
+        return content.toreadonly()
+
+    async def _fetch_chunk(self, holder: str, offset: int, timeout_s: float) -> bytes:
+        address = get_node_address(self._context, holder)
+        request = ChunkRequest(self._reference.digest, offset)
+        chunk = await self._context.rpc_client.call(address, READ_MODEL_CHUNK, request, timeout_s)
+        self.wire_bytes += len(chunk)
+        return chunk
+
+
+def compress_chunk(content: memoryview, offset: int) -> bytes:
+    return zstandard.ZstdCompressor(level=1).compress(content[offset : offset + CHUNK_BYTES])
+
+
+def _decompress_chunk(chunk: bytes, destination: memoryview) -> None:
+    try:
+        zstandard.ZstdDecompressor().stream_reader(chunk).readinto(destination)
+    except zstandard.ZstdError as error:
+        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"a chunk does not decompress: {error}") from None
+
+
+def order_holders(nodes: Collection[NodeRecord], origin: str, used_host_ids: Collection[str] = ()) -> list[str]:
+    """Order `nodes` so that each prefix spans the most hosts, starting with `origin` if it is among them.
+
+    The order is stable for one origin, so that its files, and their readers' connections, stay on few nodes.
+    """
+    shuffled = sorted(
+        nodes, key=lambda node: (node.node_id != origin, xxhash.xxh3_64_intdigest((origin + node.node_id).encode()))
+    )
+    host_counts = dict.fromkeys(used_host_ids, 1)
+    ranks = {}
+    for node in shuffled:
+        ranks[node.node_id] = host_counts[node.host_id] = host_counts.get(node.host_id, 0) + 1
+    return sorted(ranks, key=ranks.__getitem__)
+
+
+class FileDistributor:
+    """Stores files on several nodes. New content is served from memory meanwhile, so a slow local disk is harmless."""
+
+    def __init__(self, context: ProcessContext) -> None:
+        self.suspects = SuspectNodes()
+        self._context = context
+        self._offers: dict[asyncio.Task[bool], tuple[str, memoryview | None]] = {}
+
+    def get_offered_content(self, digest: str) -> memoryview | None:
+        return next((content for key, content in self._offers.values() if key == digest and content is not None), None)
+
+    async def store_file(self, content: bytes) -> FileReference:
+        digest = await asyncio.to_thread(compute_digest, content)
+        source = FileReference(digest, len(content), (self._context.node_config.node_id,))
+        return await self._create_copies(source, [], memoryview(content))
+
+    async def repair_file(self, reference: FileReference) -> FileReference:
+        """Add copies of a file that every node in `reference.holders` has."""
+        nodes = self._context.topology.nodes
+        kept = [holder for holder in reference.holders if holder in nodes and not nodes[holder].is_draining]
+        return await self._create_copies(reference, kept, None)
+
+    async def _create_copies(
+        self, source: FileReference, holders: list[str], content: memoryview | None
+    ) -> FileReference:
+        candidates = self._choose_candidates(holders)
+        copies: dict[asyncio.Task[bool], str] = {}
+        while len(holders) < MIN_COPY_COUNT and (candidates or copies):
+            while candidates and len(holders) + len(copies) < TARGET_COPY_COUNT:
+                node_id = candidates.pop(0)
+                task = asyncio.create_task(self._copy_file(node_id, source))
+                copies[task] = node_id
+                self._offers[task] = (source.digest, content)
+                task.add_done_callback(self._offers.pop)
+            done, _ = await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                node_id = copies.pop(task)
+                if task.result():
+                    holders.append(node_id)
+        if not holders:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no node stored model file {source.digest}")
+        # A copy that is still in progress is listed last; the audit notices if it never completes.
+        return FileReference(source.digest, source.size_bytes, (*holders, *copies.values()))
+
+    def _choose_candidates(self, holders: list[str]) -> list[str]:
+        nodes = self._context.topology.nodes
+        eligible = [node for node in nodes.values() if not node.is_draining and node.node_id not in holders]
+        healthy = [node for node in eligible if node.node_id not in self.suspects]
+        host_ids = [nodes[holder].host_id for holder in holders]
+        return order_holders(healthy or eligible, self._context.node_config.node_id, host_ids)[:_MAX_CANDIDATE_COUNT]
+
+    async def _copy_file(self, node_id: str, source: FileReference) -> bool:
+        try:
+            address = get_node_address(self._context, node_id)
+            timeout_s = 4 + source.size_bytes / _MIN_BYTES_PER_S
+            await self._context.rpc_client.call(address, COPY_MODEL_FILE, source, timeout_s)
+        except DraftmarkError as error:
+            logger.warning("storing model file %s on %s failed: %s", source.digest, node_id, error)
+            self.suspects.add(node_id)
+            return False
+        return True
