@@ -10,18 +10,18 @@ from dataclasses import dataclass
 from typing import Any
 
 from draftmark.coordinator.context import ProcessContext
-from draftmark.coordinator.records import EpochRecord, encode_record, get_epoch_key
+from draftmark.coordinator.records import EpochRecord, encode_record, get_epoch_key, get_shard_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.data_directory import ReplicaMarker
 from draftmark.node.replica_storage import ReplicaStorage
 from draftmark.node.snapshots import download_snapshot
+from draftmark.replication.membership import can_replace_record
 from draftmark.replication.messages import Append, Entry, FenceReply, Message, Position
-from draftmark.replication.methods import DELIVER_MESSAGE, Envelope, ReplicaStatus, SnapshotRequest
+from draftmark.replication.methods import DELIVER_ENTRIES, DELIVER_MESSAGE, Envelope, ReplicaStatus, SnapshotRequest
 from draftmark.replication.primary import Primary
 from draftmark.replication.replica import Replica
 from draftmark.replication.state import ReplicaState
 from draftmark.replication.state_machine import StateMachine
-from draftmark.rpc import RpcClient
 from draftmark.storage.wal import WriteAheadLog
 from draftmark.storage.wal_segment import WalRecord
 
@@ -39,7 +39,6 @@ class NodeResources:
     """What the replicas of one node share."""
 
     context: ProcessContext
-    entry_client: RpcClient  # Separate connections, so that heartbeats and acknowledgements never wait for entries.
     wal: WriteAheadLog
     max_wal_bytes: int
     failure: asyncio.Future[None]  # Its exception stops the node.
@@ -79,6 +78,7 @@ class HostedReplica:
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._store_lock = asyncio.Lock()
         self._is_apply_scheduled = False
+        self._failed_transfer_count = 0
         self._checkpoint_scale = random.uniform(1.0, 1.3)  # So that the replicas of a shard do not flush together.
         self._checkpoint_at_s = time.monotonic()
         self._wal_bytes_at_checkpoint = node.wal.appended_bytes
@@ -144,9 +144,9 @@ class HostedReplica:
     def send_message(self, peer: str, message: Message) -> None:
         context, state = self._node.context, self.state
         if (node := context.topology.nodes.get(peer)) is not None:
-            client = self._node.entry_client if isinstance(message, Append | FenceReply) else context.rpc_client
+            method = DELIVER_ENTRIES if isinstance(message, Append | FenceReply) else DELIVER_MESSAGE
             envelope = Envelope(self.shard_id, state.record.generation, state.node_id, message)
-            client.send(node.address, DELIVER_MESSAGE, envelope)
+            context.rpc_client.send(node.address, method, envelope)
 
     def write_entry(self, previous: Position, entry: Entry) -> WalRecord:
         record = WalRecord(self.shard_id, entry.epoch, previous, len(entry.payload), entry.payload)
@@ -226,19 +226,28 @@ class HostedReplica:
         context, key = self._node.context, get_epoch_key(self.shard_id)
         topology = context.topology
         try:
-            if topology.epochs.get(self.shard_id, EpochRecord(self.shard_id)).version == record.version - 1:
-                expected = {key: topology.get_revision(key)}
+            current = topology.epochs.get(self.shard_id, EpochRecord(self.shard_id))
+            if can_replace_record(current, record, topology.shards[self.shard_id].replicas):
+                expected = {
+                    read_key: topology.get_revision(read_key) for read_key in (key, get_shard_key(self.shard_id))
+                }
                 await context.coordinator.commit_transaction(expected, {key: encode_record(record)})
             await topology.refresh()
         except DraftmarkError as error:
             logger.warning("shard %d: could not write epoch %d: %s", self.shard_id, record.epoch, error)
 
-    async def _transfer_snapshot(self, peer: str) -> None:
-        address = self._node.context.topology.nodes[peer].address
+    async def _transfer_snapshot(self, primary: str) -> None:
+        """Any voter's checkpoint will do, so a damaged file on the primary does not block the repair."""
+        context = self._node.context
+        others = [voter for voter in self.state.record.members if voter not in (primary, self.state.node_id)]
+        peer = [primary, *others][self._failed_transfer_count % (1 + len(others))]
+        if (node := context.topology.nodes.get(peer)) is None:
+            self._failed_transfer_count += 1
+            return
         request = SnapshotRequest(self.shard_id, self.state.node_id)
         logger.info("shard %d: fetching a snapshot from %s", self.shard_id, peer)
         try:
-            manifest = await download_snapshot(self._node.entry_client, address, request, self.directory.staging_path)
+            manifest = await download_snapshot(context.rpc_client, node.address, request, self.directory.staging_path)
             snapshot = Position.unpack(manifest.position)
             async with self._store_lock:
                 is_current = manifest.generation == self.state.record.generation
@@ -246,7 +255,9 @@ class HostedReplica:
                     await self.store.install_snapshot(self.directory.staging_path)
                     self.dispatch(self.replica.finish_installation, snapshot)
                     logger.info("shard %d: installed a snapshot through index %d", self.shard_id, snapshot.log_index)
+            self._failed_transfer_count = 0
         except DraftmarkError as error:
+            self._failed_transfer_count += 1
             self.replica.abort_installation()
             logger.warning("shard %d: the snapshot transfer from %s failed: %s", self.shard_id, peer, error)
             await asyncio.sleep(_SNAPSHOT_RETRY_DELAY_S)

@@ -6,7 +6,7 @@ import logging
 import shutil
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import EpochRecord
@@ -19,7 +19,7 @@ from draftmark.replication import methods, settings
 from draftmark.replication.methods import Envelope, ReplicaStatus
 from draftmark.replication.override import is_override_source
 from draftmark.replication.state import ReplicaState
-from draftmark.rpc import Empty, RpcClient
+from draftmark.rpc import Empty
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal import WriteAheadLog
 from draftmark.storage.wal_segment import WalRecord, recover_segments
@@ -71,7 +71,7 @@ class ReplicaHost:
             yield
         finally:
             if not self._node.failure.done():
-                await self._hand_over_primaries()
+                await _hand_over_primaries(self._replicas.values())
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, *(hosted.stop() for hosted in self._replicas.values()), return_exceptions=True)
@@ -83,6 +83,7 @@ class ReplicaHost:
     def _register_handlers(self) -> None:
         server = self._node.context.rpc_server
         server.register(methods.DELIVER_MESSAGE, self._deliver_message)
+        server.register(methods.DELIVER_ENTRIES, self._deliver_message)
         server.register(methods.LIST_REPLICAS, self._list_replicas)
         server.register(methods.OPEN_SNAPSHOT, self._snapshots.open_snapshot)
         server.register(methods.READ_CHUNK, self._snapshots.read_chunk)
@@ -165,6 +166,7 @@ class ReplicaHost:
                 elif await self._has_left_shard(shard_id):
                     await self._remove_replica(shard_id, "it moved to another node", hosted.directory.delete)
                 elif hosted.needs_rebuild:
+                    await _hand_over_primaries([hosted])
                     await self._remove_replica(shard_id, str(hosted.store.damage), hosted.directory.discard_store)
             for shard_id in list(self._topology.shards):
                 if shard_id not in self._replicas and self._is_assigned(shard_id):
@@ -209,13 +211,14 @@ class ReplicaHost:
             base_indices = {shard_id: hosted.state.log.base.log_index for shard_id, hosted in self._replicas.items()}
             await self._node.wal.delete_segments(base_indices)
 
-    async def _hand_over_primaries(self) -> None:
-        """Spare clients the election timeout at an orderly stop."""
-        replicas = [hosted.replica for hosted in self._replicas.values()]
-        leaving = [replica for replica in replicas if replica.primary is not None and replica.primary.hand_over()]
-        deadline_s = time.monotonic() + _HANDOVER_TIMEOUT_S
-        while time.monotonic() < deadline_s and not all(replica.follows_primary for replica in leaving):
-            await asyncio.sleep(0.01)
+
+async def _hand_over_primaries(hosted_replicas: Iterable[HostedReplica]) -> None:
+    """Spare clients the election timeout before these replicas stop."""
+    replicas = [hosted.replica for hosted in hosted_replicas]
+    leaving = [replica for replica in replicas if replica.primary is not None and replica.primary.hand_over()]
+    deadline_s = time.monotonic() + _HANDOVER_TIMEOUT_S
+    while time.monotonic() < deadline_s and not all(replica.follows_primary for replica in leaving):
+        await asyncio.sleep(0.01)
 
 
 @contextlib.asynccontextmanager
@@ -233,10 +236,8 @@ async def open_replica_host(context: ProcessContext, directory: DataDirectory) -
     async with contextlib.AsyncExitStack() as stack:
         wal = await asyncio.to_thread(WriteAheadLog, directory.wal_path, segments)
         stack.callback(wal.close)
-        entry_client = RpcClient(context.config.secret, context.config.tls)
-        stack.push_async_callback(entry_client.close)
         max_wal_bytes = min(MAX_WAL_BYTES, shutil.disk_usage(directory.path).total // 10)
-        node = NodeResources(context, entry_client, wal, max_wal_bytes, asyncio.get_running_loop().create_future())
+        node = NodeResources(context, wal, max_wal_bytes, asyncio.get_running_loop().create_future())
         host = ReplicaHost(node, directory)
         await stack.enter_async_context(host.run_replicas(wal_records))
         yield host

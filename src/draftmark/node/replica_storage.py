@@ -55,6 +55,8 @@ def open_replica_storage(
     if not log.finish_replay(Position.unpack(store.durable_index)):
         logger.error("the log of shard %d does not reach back to its checkpoint", record.shard_id)
         directory.mark_damaged()
+    if not log.last_index:
+        directory.mark_damaged()
     if is_source:
         directory.write_marker(ReplicaMarker(record.generation, is_intact=True))
     is_intact = directory.read_marker() == ReplicaMarker(record.generation, is_intact=True)

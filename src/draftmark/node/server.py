@@ -2,8 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Coroutine
-from typing import Any
 
 from draftmark.config import NodeConfig
 from draftmark.controller.election import Term, run_controller_election
@@ -17,6 +15,7 @@ from draftmark.node.model_service import register_model_service
 from draftmark.node.replica_host import open_replica_host
 from draftmark.node.scan_service import register_scan_service
 from draftmark.node.write_service import register_write_service
+from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -28,18 +27,20 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
         async with open_context(config, coordinator) as context, open_replica_host(context, directory) as host:
             register_write_service(context, host)
             register_scan_service(context, host)
-            register_model_service(context, host)
+            distributor = register_model_service(context, host)
+
+            async def run_controller(term: Term) -> None:
+                await gather_or_cancel([run_membership(context, term), run_publisher(context, term, distributor)])
+
             await register_node(context)
             logger.info("%s is serving at %s", config.node_id, context.address)
-            await _run_until_first_error(
-                host.wait_for_failure(),
-                _watch_registration(context),
-                run_controller_election(context, lambda term: _run_controller(context, term)),
+            await gather_or_cancel(
+                [
+                    host.wait_for_failure(),
+                    _watch_registration(context),
+                    run_controller_election(context, run_controller),
+                ]
             )
-
-
-async def _run_controller(context: ProcessContext, term: Term) -> None:
-    await _run_until_first_error(run_membership(context, term), run_publisher(context, term))
 
 
 async def _watch_registration(context: ProcessContext) -> None:
@@ -51,16 +52,3 @@ async def _watch_registration(context: ProcessContext) -> None:
         await changed.wait()
         changed.clear()
     raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f"another process at {record.address} has registered as {node_id}")
-
-
-async def _run_until_first_error(*coroutines: Coroutine[Any, Any, object]) -> None:
-    """Like a TaskGroup, but raises the error itself and not a group."""
-    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
-    try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
-        for task in done:
-            task.result()
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)

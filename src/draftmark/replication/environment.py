@@ -27,7 +27,7 @@ class Environment(Protocol):
         ...
 
     def write_epoch_record(self, record: EpochRecord) -> None:
-        """Try to replace the record of version `record.version - 1`. Report any record read to `observe_record`."""
+        """Write `record` if `membership.can_replace_record` holds. Report any record read to `observe_record`."""
         ...
 
     def fetch_snapshot(self, peer: str) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
+from draftmark.coordinator.records import EpochRecord
 from draftmark.replication import settings
 from draftmark.replication.quorum import find_quorum_index, has_write_quorum
 from draftmark.replication.state import ReplicaState
@@ -28,6 +29,11 @@ def choose_next_voters(state: ReplicaState, caught_up: Collection[str]) -> tuple
             return None
         next_voters = (*(node for node in voters if node not in leaving), *joining)
     return next_voters if state.node_id in next_voters and has_write_quorum(next_voters, caught_up) else None
+
+
+def can_replace_record(current: EpochRecord, record: EpochRecord, target: Collection[str]) -> bool:
+    """The condition of the compare-and-swap. A learner that has left `target` may have deleted its data."""
+    return record.version == current.version + 1 and set(record.members) <= {*current.members, *target}
 
 
 class VoterChange:

@@ -43,12 +43,14 @@ def encode_segment_header(salt: int) -> bytes:
     return _add_checksum(_SEGMENT_FIELDS.pack(_MAGIC, FORMAT_VERSION, salt), 0)
 
 
-def encode_record_header(header: RecordHeader, salt: int) -> bytes:
-    return _add_checksum(_RECORD_FIELDS.pack(*header), salt)
+def encode_record_header(header: RecordHeader, salt: int, offset: int) -> bytes:
+    """The checksum depends on `offset`, so a record is invalid anywhere else."""
+    return _add_checksum(_RECORD_FIELDS.pack(*header), salt ^ offset)
 
 
 def encode_sync_marker(salt: int) -> bytes:
-    return encode_record_header(_SYNC_MARKER, salt)
+    """The same bytes at every offset, so that a search finds it past an invalid record."""
+    return encode_record_header(_SYNC_MARKER, salt, 0)
 
 
 def parse_segment(data: bytes | mmap.mmap) -> SegmentContents:
@@ -60,19 +62,23 @@ def parse_segment(data: bytes | mmap.mmap) -> SegmentContents:
         raise DraftmarkError(
             ErrorCode.UNSUPPORTED, f"the write-ahead log has format version {version}; expected {FORMAT_VERSION}"
         )
+    marker = encode_sync_marker(salt)
     records = []
     offset = SEGMENT_HEADER_BYTES
     with memoryview(data) as view:
-        while (fields := _read_fields(data, offset, _RECORD_FIELDS, salt)) is not None:
+        while True:
+            if data[offset : offset + RECORD_HEADER_BYTES] == marker:
+                offset += RECORD_HEADER_BYTES
+            if (fields := _read_fields(data, offset, _RECORD_FIELDS, salt ^ offset)) is None:
+                break
             header = RecordHeader(*fields)
             start = offset + RECORD_HEADER_BYTES
             end = start + header.size_bytes
-            if header != _SYNC_MARKER:
-                if end > len(data) or compute_checksum(view[start:end]) != header.payload_checksum:
-                    break
-                records.append((header, start))
+            if end > len(data) or compute_checksum(view[start:end]) != header.payload_checksum:
+                break
+            records.append((header, start))
             offset = end
-    return SegmentContents(records, offset, is_corrupt=data.find(encode_sync_marker(salt), offset) >= 0)
+    return SegmentContents(records, offset, is_corrupt=data.find(marker, offset) >= 0)
 
 
 def _add_checksum(fields: bytes, salt: int) -> bytes:

@@ -83,12 +83,12 @@ class SegmentWriter:
         for record in records:
             assert record.payload is not None
             record.checksum = compute_checksum(record.payload)
-            record.offset = offset + wal_format.RECORD_HEADER_BYTES
-            offset = record.offset + record.size_bytes
             header = RecordHeader(
                 record.shard_id, record.epoch, record.previous.pack(), record.size_bytes, record.checksum
             )
-            buffers += [wal_format.encode_record_header(header, self._salt), record.payload]
+            buffers += [wal_format.encode_record_header(header, self._salt, offset), record.payload]
+            record.offset = offset + wal_format.RECORD_HEADER_BYTES
+            offset = record.offset + record.size_bytes
         try:
             self._write_buffers(buffers)
             self.sync()

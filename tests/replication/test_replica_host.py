@@ -1,0 +1,204 @@
+"""Replica hosts on real disks: restarts, damaged directories, snapshots, disk errors and the operator override."""
+
+import asyncio
+import errno
+import logging
+import shutil
+from pathlib import Path
+
+import pytest
+
+from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node import hosted_replica, replica_host, snapshots
+from draftmark.replication import settings
+from draftmark.replication.override import force_recovery
+from draftmark.storage import wal
+from draftmark.storage.wal_segment import SegmentWriter
+from tests.replication.local_cluster import wait_until, with_cluster
+
+
+@pytest.fixture(autouse=True)
+def use_small_limits(monkeypatch, caplog):
+    caplog.set_level(logging.INFO)
+    monkeypatch.setattr(wal, "MAX_SEGMENT_BYTES", 20_000)
+    monkeypatch.setattr(hosted_replica, "CHECKPOINT_BYTES", 50_000)
+    monkeypatch.setattr(replica_host, "_CLEANUP_INTERVAL_S", 0.1)
+    monkeypatch.setattr(snapshots, "CHUNK_BYTES", 10_000)
+    monkeypatch.setattr(settings, "REMOVAL_DELAY_S", 0.2)
+
+
+async def write_batches(cluster, batch_count: int) -> None:
+    for _ in range(batch_count):
+        await cluster.write_rows()
+
+
+def list_segments(directory: Path) -> list[Path]:
+    return sorted((directory / "wal").glob("*.wal"))
+
+
+def list_store_files(directory: Path) -> list[Path]:
+    return sorted((directory / "shards/0/store").glob("*.parquet"))
+
+
+def flip_byte(path: Path, offset: int) -> None:
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 0xFF
+    path.write_bytes(data)
+
+
+async def fill_and_compact(cluster) -> None:
+    await write_batches(cluster, 20)
+    for node_id in cluster.hosts:
+        await wait_until(lambda node_id=node_id: int(list_segments(cluster.directory / node_id)[0].stem) > 3)
+
+
+DAMAGES = {
+    "none": lambda directory, backup: None,
+    "empty": lambda directory, backup: shutil.rmtree(directory),
+    "old": lambda directory, backup: (shutil.rmtree(directory), shutil.copytree(backup, directory)),
+    "corrupt log": lambda directory, backup: [flip_byte(path, 10) for path in list_segments(directory)],
+    "missing log": lambda directory, backup: shutil.rmtree(directory / "wal"),
+    "corrupt store": lambda directory, backup: flip_byte(list_store_files(directory)[0], 100),
+    "missing store": lambda directory, backup: shutil.rmtree(directory / "shards/0/store"),
+}
+
+
+@pytest.mark.parametrize("damage_name", DAMAGES)
+@with_cluster
+async def test_restart_of_all_nodes_repairs_one_damaged_directory(cluster, damage_name):
+    await cluster.create_shard("abc")
+    await cluster.write_rows()
+    backup = shutil.copytree(cluster.directory / "a", cluster.directory / "backup")
+    await fill_and_compact(cluster)
+    await cluster.stop_nodes(*"abc")
+    DAMAGES[damage_name](cluster.directory / "a", backup)
+    await cluster.start_nodes(*"abc")
+    await cluster.write_rows()
+    await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_dead_follower_does_not_retain_the_log(cluster, monkeypatch, caplog):
+    monkeypatch.setattr(replica_host, "MAX_WAL_BYTES", 200_000)
+    await cluster.create_shard("abc")
+    await cluster.stop_nodes("c")
+    assert await cluster.client.list_under_replicated_shards() == [0]
+    await write_batches(cluster, 60)
+    await wait_until(lambda: len(list_segments(cluster.directory / "a")) <= 10)
+    await cluster.start_nodes("c")
+    await cluster.verify_replicas()
+    assert "installed a snapshot" in caplog.text
+
+
+@with_cluster
+async def test_replica_moves_under_load_and_the_old_copy_is_deleted(cluster):
+    await cluster.create_shard("abc")
+    await fill_and_compact(cluster)
+    await cluster.start_nodes("d")
+    await cluster.set_target("dbc")
+    while (cluster.directory / "a/shards/0").exists():
+        await cluster.write_rows(100)
+        await asyncio.sleep(0.02)
+    await cluster.verify_replicas()
+    assert set(cluster.record.members) == set("bcd")
+    assert not cluster.hosts["a"].stores
+
+
+@with_cluster
+async def test_damaged_file_on_the_primary_is_repaired_and_blocks_no_other_repair(cluster):
+    await cluster.create_shard("abc")
+    await fill_and_compact(cluster)
+    primary = cluster.record.primary
+    follower = next(node_id for node_id in "cb" if node_id != primary)
+    for path in list_store_files(cluster.directory / primary):
+        flip_byte(path, 100)
+    await cluster.stop_nodes(follower)
+    shutil.rmtree(cluster.directory / follower)
+    await cluster.start_nodes(follower)
+    await cluster.wait_for_replication()
+    cluster.hosts[primary].get_store(0)._buffers.clear()
+    with pytest.raises(DraftmarkError, match=r"\.parquet"):
+        cluster.read_values(primary, await cluster.close_tick())
+    assert await cluster.client.count_under_replicated_shards() == 1
+    await cluster.verify_replicas()
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EIO])
+@with_cluster
+async def test_disk_error_stops_the_node_and_loses_nothing(cluster, monkeypatch, error_number):
+    await cluster.create_shard("abc")
+    await write_batches(cluster, 3)
+    primary = cluster.record.primary
+    sync, failed_syncs = SegmentWriter.sync, []
+
+    def fail_on_primary(writer: SegmentWriter) -> None:
+        if writer.segment.path.is_relative_to(cluster.directory / primary):
+            failed_syncs.append(writer)
+            raise OSError(error_number, "injected")
+        sync(writer)
+
+    monkeypatch.setattr(SegmentWriter, "sync", fail_on_primary)
+    await write_batches(cluster, 3)
+    with pytest.raises(OSError, match="injected"):
+        await cluster.tasks.pop(primary)
+    assert len(failed_syncs) == 1
+    monkeypatch.setattr(SegmentWriter, "sync", sync)
+    await cluster.start_nodes(primary)
+    await cluster.verify_replicas()
+
+
+@pytest.mark.parametrize("is_source_running", [True, False])
+@with_cluster
+async def test_override_keeps_one_copy_and_discards_the_others(cluster, is_source_running):
+    await cluster.create_shard("abc")
+    await write_batches(cluster, 2)
+    await cluster.verify_replicas()
+    await cluster.stop_nodes("c")
+    await write_batches(cluster, 10)
+    del cluster.acknowledged_values[-10:]
+    await cluster.stop_nodes("a", "b")
+    if is_source_running:
+        await cluster.start_nodes("c")
+    await force_recovery(cluster.coordinator, 0, "c")
+    if not is_source_running:
+        await cluster.start_nodes("c")
+    await cluster.write_rows()
+    await cluster.start_nodes("a", "b")
+    await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_only_replica_with_a_corrupt_log_waits_for_the_override(cluster):
+    await cluster.create_shard("a")
+    await cluster.write_rows(10)
+    offset = list_segments(cluster.directory / "a")[-1].stat().st_size
+    await cluster.write_rows(10)
+    cluster.acknowledged_values.pop()
+    await cluster.stop_nodes("a")
+    flip_byte(list_segments(cluster.directory / "a")[-1], offset + 50)
+    for _ in range(2):  # The second start finds a repaired log, and must still know of the loss.
+        await cluster.stop_nodes(*cluster.tasks)
+        await cluster.start_nodes("a")
+        with pytest.raises(DraftmarkError, match="did not answer"):
+            await cluster.write_rows(timeout_s=0.8)
+    with pytest.raises(DraftmarkError, match="not among"):
+        await force_recovery(cluster.coordinator, 0, "b")
+    await force_recovery(cluster.coordinator, 0, "a")
+    await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_directory_is_refused_to_a_second_process_another_node_and_another_cluster(cluster):
+    await cluster.create_shard("a")
+    with pytest.raises(DraftmarkError, match="in use by another process"):
+        await cluster.run_node("a", cluster.directory / "a")
+    with pytest.raises(DraftmarkError) as refusal:
+        await cluster.hosts["a"].propose(0, b"")
+    assert refusal.value.code == ErrorCode.LIMIT_EXCEEDED
+    await cluster.stop_nodes("a")
+    with pytest.raises(DraftmarkError, match=r"belongs to .*node_id='a'"):
+        await cluster.run_node("b", cluster.directory / "a")
+    cluster.coordinator = MemoryCoordinator()
+    with pytest.raises(DraftmarkError, match="belongs to"):
+        await cluster.run_node("a", cluster.directory / "a")

@@ -1,0 +1,1 @@
+"""A seeded simulator of one shard that runs the production replication, stamping and watermark logic."""
