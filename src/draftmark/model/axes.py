@@ -1,0 +1,173 @@
+"""Cells: the part of a group's identity that comes from columns other than the group columns."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.base_model import Model
+from draftmark.model.columns import NULL_VALUE, ColumnSummary
+from draftmark.model.regions import ALL_VALUES, LOWEST_NUMBER, Box, RangeSet, ValueSet
+from draftmark.schema import ColumnType
+from draftmark.sql.aggregation import BucketKey, ColumnKey, GroupKey, NumericBucketKey, TimeBucketKey
+from draftmark.sql.buckets import compute_bucket_edges
+
+
+@dataclass(frozen=True)
+class Axis:
+    """The division of one column by its group keys. Text is divided by its dictionary, and has no `edges`."""
+
+    size: int
+    labels: dict[GroupKey, pa.Array]  # The value of each group key at each position of the axis.
+    edges: np.ndarray | None = None
+    positions: np.ndarray | None = None  # The position of [edges[i], edges[i + 1]).
+
+
+class Region(NamedTuple):
+    """A box in the form that kernels take. Dimension 0 is time, and the others are in column order.
+
+    Dimension d has the sorted ranges starts[d] to starts[d + 1]. A row's cell is the sum of its ranges' `cells`.
+    """
+
+    columns: np.ndarray
+    starts: np.ndarray
+    lows: np.ndarray
+    highs: np.ndarray
+    cells: np.ndarray
+
+
+def _get_bucket_key(key: GroupKey, summary: ColumnSummary) -> BucketKey:
+    if not isinstance(key, ColumnKey):
+        return key
+    if summary.type is ColumnType.DOUBLE:
+        raise DraftmarkError(
+            ErrorCode.NEEDS_EXACT,
+            f"grouping by the values of DOUBLE PRECISION column \"{key.column}\" needs mode 'exact'",
+        )
+    return (
+        NumericBucketKey(key.column, 1) if summary.type is ColumnType.BIGINT else TimeBucketKey(key.column, "fixed", 1)
+    )
+
+
+def build_numeric_axis(keys: Sequence[GroupKey], summary: ColumnSummary, value_sets: Sequence[ValueSet]) -> Axis:
+    """Divide the part of a column that `value_sets` can match. The last position is NULL."""
+    numbers = RangeSet([(summary.minimum, np.nextafter(summary.maximum, np.inf))])
+    ranges = [pair for values in value_sets if isinstance(values, RangeSet) for pair in (values & numbers).ranges]
+    low, high = min((pair[0] for pair in ranges), default=0.0), max((pair[1] for pair in ranges), default=0.0)
+    high = max(low, min(high, summary.maximum))
+    bounds = (low, high) if summary.type is ColumnType.DOUBLE else (int(low), min(int(high), 2**63 - 2))
+    divisions = [compute_bucket_edges(_get_bucket_key(key, summary), *bounds) for key in keys]
+    if len(divisions) == 1:
+        edges = divisions[0][0]
+        distinct, positions = np.unique(divisions[0][1], return_inverse=True)
+        distinct = distinct[None]
+    else:
+        edges = np.unique(np.concatenate([key_edges for key_edges, _ in divisions]))
+        labels = [labels[np.searchsorted(key_edges[1:-1], edges[:-1], "right")] for key_edges, labels in divisions]
+        distinct, positions = np.unique(np.array(labels), axis=1, return_inverse=True)
+    size = distinct.shape[1] + 1
+    label_arrays = {}
+    for key, values in zip(keys, distinct, strict=True):
+        is_timestamp = isinstance(key, ColumnKey) and summary.type is ColumnType.TIMESTAMP
+        value_type = pa.timestamp("us") if is_timestamp else pa.int64()
+        label_arrays[key] = pa.array(np.append(values, 0), value_type, mask=np.arange(size) == size - 1)
+    all_edges = np.concatenate([[NULL_VALUE, LOWEST_NUMBER], edges[1:-1], [np.inf]])
+    return Axis(size, label_arrays, all_edges, np.append(size - 1, positions))
+
+
+_Ranges = tuple[Sequence[float] | np.ndarray, Sequence[float] | np.ndarray, Sequence[int] | np.ndarray]
+
+
+def _divide_ranges(values: RangeSet, axis: Axis | None, stride: int) -> _Ranges:
+    if axis is None:
+        return [low for low, _ in values.ranges], [high for _, high in values.ranges], [0] * len(values.ranges)
+    assert axis.edges is not None and axis.positions is not None
+    lows, highs, cells = [], [], []
+    for low, high in values.ranges:
+        first, last = axis.edges.searchsorted(low, "right") - 1, axis.edges.searchsorted(high)
+        lows.append(np.maximum(axis.edges[first:last], low))
+        highs.append(np.minimum(axis.edges[first + 1 : last + 1], high))
+        cells.append(axis.positions[first:last] * stride)
+    return np.concatenate(lows), np.concatenate(highs), np.concatenate(cells)
+
+
+def _list_text_ranges(positions: Sequence[int], mask: np.ndarray | None, stride: int) -> _Ranges:
+    """`positions` holds the dictionary position of NULL, then of each of a model's codes."""
+    lows: list[float] = []
+    highs: list[float] = []
+    cells: list[int] = []
+    for code, position in enumerate(positions, -1):
+        if mask is None or mask[position]:
+            if code > 0 and highs and highs[-1] == code and cells[-1] == position * stride:
+                highs[-1] += 1
+            else:
+                lows.append(code if code >= 0 else NULL_VALUE)
+                highs.append(code + 1 if code >= 0 else LOWEST_NUMBER)
+                cells.append(position * stride)
+    return lows, highs, cells
+
+
+class CellSpace:
+    """The product of a query's axes. `text_positions` gives the dictionary position of each listed text value."""
+
+    def __init__(
+        self, axes: dict[str, Axis], column_names: list[str], time_column: str | None, text_positions: dict[str, dict]
+    ) -> None:
+        self._axes = axes
+        self._column_names = column_names
+        self._time_column = time_column or ""
+        self._text_positions = text_positions
+        self._strides = {}
+        self.cell_count = 1
+        for column, axis in axes.items():
+            self._strides[column] = self.cell_count
+            self.cell_count *= axis.size
+
+    def get_labels(self, key: GroupKey, cells: np.ndarray) -> pa.Array:
+        axis = self._axes[key.column]
+        return axis.labels[key].take(cells // self._strides[key.column] % axis.size)
+
+    def build_regions(self, box: Box, models: Sequence[Model]) -> list[Region | None]:
+        """Return `box`, which has no group column, in each model's terms; None where it matches no row."""
+        names = (box.keys() | self._axes.keys()) - {self._time_column}
+        columns = sorted(self._column_names.index(name) for name in names)
+        regions: dict[tuple, Region | None] = {}
+        signatures = [tuple(model.text_orders[index : index + 1] for index in columns) for model in models]
+        for model, signature in zip(models, signatures, strict=True):
+            if signature not in regions:
+                regions[signature] = self._build_region(box, columns, model)
+        return [regions[signature] for signature in signatures]
+
+    def _list_ranges(self, box: Box, name: str, text_order: tuple[str, ...]) -> _Ranges:
+        values, stride = box.get(name), self._strides.get(name, 0)
+        if name in self._text_positions:
+            assert not isinstance(values, RangeSet)
+            positions = self._text_positions[name]
+            return _list_text_ranges([positions[text] for text in (None, *text_order)], values, stride)
+        assert not isinstance(values, np.ndarray)
+        return _divide_ranges(values or ALL_VALUES, self._axes.get(name), stride)
+
+    def _build_region(self, box: Box, columns: list[int], model: Model) -> Region | None:
+        dimensions = [self._list_ranges(box, self._time_column, ())]
+        kept_columns = [self._column_names.index(self._time_column) if self._time_column else -1]
+        null_cell = 0
+        for index in columns:
+            is_stored = index < len(model.summaries)
+            ranges = self._list_ranges(box, self._column_names[index], model.text_orders[index] if is_stored else ())
+            if len(ranges[0]) == 0 or (not is_stored and ranges[0][0] != NULL_VALUE):
+                return None
+            if is_stored:
+                dimensions.append(ranges)
+                kept_columns.append(index)
+            else:  # The column was added later, so every row is NULL in it.
+                null_cell += ranges[2][0]
+        lows, highs, cells = (
+            np.concatenate([ranges[part] for ranges in dimensions], dtype=dtype)
+            for part, dtype in enumerate((np.float64, np.float64, np.int64))
+        )
+        starts = np.cumsum([0] + [len(ranges[0]) for ranges in dimensions])
+        cells[: starts[1]] += null_cell
+        return Region(np.array(kept_columns), starts, lows, highs, cells)

@@ -1,0 +1,76 @@
+"""The versioned byte format of model files and of the messages that build them.
+
+Layout: magic, format version, index length, a MessagePack index (header, then name, dtype and shape of each array),
+and the arrays, each aligned to 64 bytes so that a mapped file is used without copying.
+"""
+
+import math
+import struct
+from collections.abc import Mapping
+from typing import Annotated, Any, Generic, Literal, TypeVar
+
+import msgspec
+import numpy as np
+import zstandard
+
+from draftmark.errors import DraftmarkError, ErrorCode
+
+FORMAT_VERSION = 1
+_MAGIC = b"DMMF"
+_PREFIX = struct.Struct("<4sIQ")
+_ALIGNMENT = 64
+
+Header = TypeVar("Header")
+Arrays = dict[str, np.ndarray]
+
+
+class _ArrayEntry(msgspec.Struct, array_like=True):
+    name: str
+    dtype: Literal["|u1", "<u2", "<i4", "<i8", "<f4", "<f8"]
+    shape: tuple[Annotated[int, msgspec.Meta(ge=0)], ...]
+
+
+class _Index(msgspec.Struct, Generic[Header]):
+    header: Header
+    arrays: list[_ArrayEntry]
+
+
+def pack_arrays(header: msgspec.Struct, arrays: Mapping[str, np.ndarray]) -> bytes:
+    entries = [(name, array.dtype.str, array.shape) for name, array in arrays.items()]
+    index = msgspec.msgpack.encode({"header": header, "arrays": entries})
+    parts: list[Any] = [_PREFIX.pack(_MAGIC, FORMAT_VERSION, len(index)), index]
+    size_bytes = _PREFIX.size + len(index)
+    for array in arrays.values():
+        padding = -size_bytes % _ALIGNMENT
+        parts += [bytes(padding), np.ascontiguousarray(array).reshape(-1).view(np.uint8)]
+        size_bytes += padding + array.nbytes
+    return b"".join(parts)
+
+
+def unpack_arrays(buffer: Any, header_type: Any) -> tuple[Any, Arrays]:
+    """Return the header and read-only views of the arrays in `buffer`."""
+    data = memoryview(buffer).toreadonly()
+    try:
+        magic, version, index_bytes = _PREFIX.unpack_from(data)
+        if magic != _MAGIC or version != FORMAT_VERSION:
+            raise ValueError(f"magic {magic!r} and format version {version}, expected version {FORMAT_VERSION}")
+        offset = _PREFIX.size + index_bytes
+        index = msgspec.msgpack.decode(data[_PREFIX.size : offset], type=_Index[header_type])
+        arrays = {}
+        for entry in index.arrays:
+            offset += -offset % _ALIGNMENT
+            arrays[entry.name] = np.frombuffer(data, entry.dtype, math.prod(entry.shape), offset).reshape(entry.shape)
+            offset += arrays[entry.name].nbytes
+    except (ValueError, OverflowError, struct.error, msgspec.DecodeError) as error:
+        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"model data is damaged: {error}") from error
+    return index.header, arrays
+
+
+def compress_message(header: msgspec.Struct, arrays: Mapping[str, np.ndarray]) -> bytes:
+    return zstandard.compress(pack_arrays(header, arrays), 1)
+
+
+def decompress_message(message: bytes, header_type: Any) -> tuple[Any, Arrays]:
+    """Unpack a compressed message, or an uncompressed model file."""
+    is_compressed = bytes(message[: len(_MAGIC)]) != _MAGIC
+    return unpack_arrays(zstandard.decompress(message) if is_compressed else message, header_type)

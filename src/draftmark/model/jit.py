@@ -1,0 +1,36 @@
+"""Compilation settings and intrinsics shared by the model kernels."""
+
+from typing import Any
+
+from llvmlite import ir
+from numba import njit, types
+from numba.extending import intrinsic
+
+LANE_COUNT = 16
+
+compile_kernel: Any = njit(cache=True, nogil=True, error_model="numpy")
+
+# For kernels that allocate no array: without reference counting, passing and slicing arrays costs nothing.
+# The fast-math flags allow vectorized sums but keep infinities, which encode NULL.
+compile_hot_kernel: Any = njit(
+    cache=True, nogil=True, error_model="numpy", fastmath={"reassoc", "contract", "nsz"}, _nrt=False
+)
+
+# Without reference counting a kernel cannot return a slice, so functions that do are inlined into their callers.
+inline_kernel: Any = njit(inline="always")
+
+
+@intrinsic
+def add_lanes(typing_context: Any, target: Any, target_index: Any, source: Any, source_index: Any) -> Any:
+    """Add LANE_COUNT float32 values of `source` to `target` as one vector, without bounds checks."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointers = []
+        for position in (0, 2):
+            array = context.make_array(signature.args[position])(context, builder, arguments[position])
+            element = builder.gep(array.data, [arguments[position + 1]])
+            pointers.append(builder.bitcast(element, ir.VectorType(ir.FloatType(), LANE_COUNT).as_pointer()))
+        total = builder.fadd(builder.load(pointers[0], align=4), builder.load(pointers[1], align=4))
+        builder.store(total, pointers[0], align=4)
+
+    return types.void(target, types.int64, source, types.int64), generate_code

@@ -1,0 +1,73 @@
+"""A trained model: one record per key."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.accumulate import PROFILE_ROWS
+from draftmark.model.base_model import Model, ModelHeader
+from draftmark.model.container import Arrays
+from draftmark.model.sketch import compute_starts
+from draftmark.model.tiers import COLUMN, FIRST_SHAPED_TIER, TOTALS_TIER, build_tiers
+from draftmark.model.time_grid import build_time_levels
+from draftmark.model.weights import ZERO_WEIGHT
+
+
+class LeafHeader(ModelHeader, tag="leaves"):
+    time_step_us: int
+
+
+class KeyTable(NamedTuple):
+    tiers: np.ndarray
+    record_starts: np.ndarray
+    row_counts: np.ndarray
+    spans: np.ndarray  # [(first, last), key]: the finest time buckets that hold the key's rows
+    sources: np.ndarray  # The key itself if it has a shape, else its nearest ancestor with one.
+
+
+class Timeline(NamedTuple):
+    starts: np.ndarray  # [finest bucket]
+    profile: np.ndarray  # [(PROFILE_ROWS, PROFILE_FIRST, PROFILE_LAST), finest bucket]
+    cumulative_rows: np.ndarray  # [finest bucket + 1]
+    step_us: float
+
+
+class LeafModel(Model):
+    def __init__(self, header: LeafHeader, arrays: Arrays, size_bytes: int) -> None:
+        super().__init__(header, arrays, size_bytes)
+        splits, key_tiers, profile = arrays["time_splits"], arrays["key_tiers"], arrays["time_profile"]
+        self.levels = build_time_levels(splits)
+        self.timeline = Timeline(
+            np.sort(splits), profile, compute_starts(profile[PROFILE_ROWS]), float(header.time_step_us)
+        )
+        self.tiers = build_tiers(self.schema, self.summaries, len(self.weights), len(splits).bit_length() - 1)
+        self.records = arrays["records"]
+        record_starts = compute_starts(self.tiers.offsets["record_bytes"].take(key_tiers, mode="clip"))
+        if record_starts[-1] != len(self.records) or len(key_tiers) != self.keys.key_count:
+            raise DraftmarkError(
+                ErrorCode.CORRUPT_DATA, f"model has {len(self.records)} record bytes, expected {record_starts[-1]}"
+            )
+        sources = np.where(key_tiers >= FIRST_SHAPED_TIER, np.arange(len(key_tiers), dtype=np.int32), 0)
+        if self.keys.combinations.size:
+            own = sources[self.keys.first_combination :]
+            own[:] = np.where(own > 0, own, sources[self.keys.combinations[0] + 1])
+        self.key_table = KeyTable(key_tiers, record_starts, arrays["row_counts"], arrays["key_spans"], sources)
+        self.feature_of_column = np.zeros(len(self.summaries) + 1, np.int64)
+        self.feature_of_column[self.tiers.features[:, COLUMN]] = np.arange(len(self.tiers.features))
+        self._totals: dict[int, np.ndarray] = {}
+
+    def get_total_limits(self, weight: int) -> np.ndarray:
+        """Return an upper limit on each key's total of a stored weight."""
+        if weight not in self._totals:
+            table = self.key_table
+            limits = table.row_counts * (self.weights.maxima[weight] if weight != ZERO_WEIGHT else 0.0)
+            keys = np.flatnonzero((table.tiers >= TOTALS_TIER) & (weight != ZERO_WEIGHT))
+            positions = (table.record_starts[keys] + self.tiers.offsets["totals"][table.tiers[keys]]) // 8 + weight
+            limits[keys] = self.records.view(np.float64)[positions]
+            self._totals[weight] = limits
+        return self._totals[weight]
+
+    def describe_contents(self) -> str:
+        shaped_count = np.count_nonzero(self.key_table.tiers >= FIRST_SHAPED_TIER)
+        return f"{shaped_count:,} fitted leaves, and totals of {self.keys.key_count - shaped_count:,} smaller keys"

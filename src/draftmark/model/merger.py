@@ -1,0 +1,155 @@
+"""The merger's part in training a window: agree on a layout, add the shards' pieces and write the model."""
+
+import threading
+
+import numpy as np
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.accumulate import PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS, Pieces
+from draftmark.model.budget import assign_tiers, compute_budget_bytes
+from draftmark.model.columns import get_time_index
+from draftmark.model.container import decompress_message, pack_arrays
+from draftmark.model.grid import fit_grids
+from draftmark.model.jit import compile_kernel
+from draftmark.model.layout import Layout, PieceHeader, encode_layout
+from draftmark.model.leaf_model import LeafHeader
+from draftmark.model.quantize import write_records
+from draftmark.model.shard_fit import allocate_time_profile
+from draftmark.model.sketch import Sketch, compute_starts, decode_sketch, get_numeric_indices, merge_sketches
+from draftmark.model.tiers import COLUMN, build_tiers
+from draftmark.model.time_grid import build_time_levels, fit_time_grid
+from draftmark.model.weights import WeightSet
+from draftmark.schema import TableSchema
+
+
+@compile_kernel
+def _gather_sections(source: np.ndarray, starts: np.ndarray, keys: np.ndarray) -> np.ndarray:
+    target = np.empty((starts[keys + 1] - starts[keys]).sum(), source.dtype)
+    position = 0
+    for key in keys:
+        size = starts[key + 1] - starts[key]
+        target[position : position + size] = source[starts[key] : starts[key + 1]]
+        position += size
+    return target
+
+
+@compile_kernel
+def _add_sections(target: np.ndarray, starts: np.ndarray, keys: np.ndarray, source: np.ndarray) -> None:
+    position = 0
+    for key in keys:
+        section, addend = target[starts[key] : starts[key + 1]], source[position:]
+        for index in range(len(section)):
+            section[index] += addend[index]
+        position += len(section)
+
+
+class WindowMerger:
+    """Call add_sketch for each shard, plan_layout, get_layout and add_piece for each shard, then build_model."""
+
+    def __init__(self, schema: TableSchema, is_settled: bool) -> None:
+        self._schema = schema
+        self._is_settled = is_settled
+        self._sketches: dict[int, Sketch] = {}
+        self._lock = threading.Lock()
+
+    def add_sketch(self, shard_id: int, sketch: bytes) -> None:
+        self._sketches[shard_id] = decode_sketch(self._schema, sketch)
+
+    def plan_layout(self) -> None:
+        schema = self._schema
+        shard_ids = sorted(self._sketches)
+        sketch, key_maps = merge_sketches(schema, [self._sketches[shard_id] for shard_id in shard_ids])
+        self._key_maps = dict(zip(shard_ids, key_maps, strict=True))
+        self._pending_shards = set(shard_ids)
+        self._row_counts = sketch.row_counts
+        row_count = int(sketch.row_counts[0])
+        numeric_indices = get_numeric_indices(schema)
+
+        times, time_ranges = np.zeros(1), np.zeros((2, sketch.keys.key_count))
+        if schema.time_column and row_count:
+            column = numeric_indices.index(get_time_index(schema))
+            time_ranges = sketch.extremes[:, :, column].T * [[1], [-1]]
+            times = np.sort(np.append(sketch.quantiles[: sketch.quantile_starts[1], column], time_ranges[:, 0]))
+        time_splits = fit_time_grid(times, row_count) if times[0] < times[-1] else times[:1]
+        self._key_spans = (np.searchsorted(np.sort(time_splits), time_ranges, "right") - 1).astype(np.uint16)
+
+        weight_count = len(WeightSet(sketch.summaries))
+        tiers = build_tiers(schema, sketch.summaries, weight_count, len(time_splits).bit_length() - 1)
+        piece_counts = np.bincount(np.concatenate([np.zeros(1, np.int32), *key_maps]))
+        budget_bytes = compute_budget_bytes(row_count * schema.raw_row_bytes, self._is_settled)
+        key_tiers = assign_tiers(
+            tiers, sketch.row_counts, piece_counts, sketch.keys.first_combination, schema.raw_row_bytes, budget_bytes
+        )
+        grid_starts = compute_starts(tiers.offsets["grid_bytes"][key_tiers])
+        grids = np.zeros(grid_starts[-1], np.uint8)
+        sketch_columns = np.searchsorted(numeric_indices, tiers.features[:, COLUMN])
+        fit_grids(
+            tiers,
+            key_tiers,
+            sketch_columns,
+            sketch.extremes,
+            sketch.quantile_starts,
+            sketch.quantiles,
+            grid_starts,
+            grids,
+        )
+        self._layout = layout = Layout(schema, sketch.summaries, sketch.keys, time_splits, key_tiers, grids)
+
+        total_starts, table_starts = map(layout.compute_key_starts, ("piece_total_count", "piece_table_count"))
+        totals, tables = np.zeros(total_starts[-1]), np.zeros(table_starts[-1], np.float32)
+        self._sums = Pieces(key_tiers, grid_starts, grids, total_starts, totals, table_starts, tables)
+        self._time_profile = allocate_time_profile(len(time_splits))
+        self._time_step_us = 0
+
+    def get_layout(self, shard_id: int) -> bytes:
+        """Return the layout of only the keys that the shard holds, in the order of its sketch."""
+        layout, key_map = self._layout, self._key_maps[shard_id]
+        grids = _gather_sections(layout.grids, self._sums.grid_starts, key_map)
+        keys = self._sketches[shard_id].keys
+        return encode_layout(
+            Layout(self._schema, layout.summaries, keys, layout.time_splits, layout.key_tiers[key_map], grids)
+        )
+
+    def add_piece(self, shard_id: int, piece: bytes) -> None:
+        header, arrays = decompress_message(piece, PieceHeader)
+        sums, key_map, profile = self._sums, self._key_maps[shard_id], self._time_profile
+        sections = (
+            (sums.totals, sums.total_starts, arrays["totals"]),
+            (sums.tables, sums.table_starts, arrays["tables"]),
+        )
+        sketched_rows = self._sketches[shard_id].row_counts[0]
+        is_misshapen = any((starts[key_map + 1] - starts[key_map]).sum() != len(part) for _, starts, part in sections)
+        with self._lock:
+            if shard_id not in self._pending_shards or header.row_count != sketched_rows or is_misshapen:
+                raise DraftmarkError(
+                    ErrorCode.INTERNAL,
+                    f"the piece of shard {shard_id} ({header.row_count} rows) is a duplicate "
+                    f"or does not match its sketch ({sketched_rows} rows)",
+                )
+            self._pending_shards.remove(shard_id)
+            for target, starts, part in sections:
+                _add_sections(target, starts, key_map, part)
+            for row, combine in ((PROFILE_ROWS, np.add), (PROFILE_FIRST, np.minimum), (PROFILE_LAST, np.maximum)):
+                profile[row] = combine(profile[row], arrays["time_profile"][row])
+            self._time_step_us = int(np.gcd(self._time_step_us, header.time_step_us))
+
+    def build_model(self) -> bytes:
+        if self._pending_shards:
+            raise DraftmarkError(ErrorCode.INTERNAL, f"the pieces of shards {sorted(self._pending_shards)} are missing")
+        layout = self._layout
+        record_starts = layout.compute_key_starts("record_bytes")
+        records = np.zeros(record_starts[-1], np.uint8)
+        cumulative_rows = compute_starts(self._time_profile[PROFILE_ROWS])
+        write_records(
+            layout.tiers, build_time_levels(layout.time_splits), cumulative_rows, self._sums, record_starts, records
+        )
+        arrays = {
+            "time_splits": layout.time_splits,
+            "time_profile": self._time_profile,
+            "key_tiers": layout.key_tiers,
+            "key_spans": self._key_spans,
+            "row_counts": self._row_counts,
+            "records": records,
+        }
+        header = LeafHeader(self._schema, layout.summaries, int(self._row_counts[0]), max(self._time_step_us, 1))
+        return pack_arrays(header, layout.keys.to_arrays() | arrays)

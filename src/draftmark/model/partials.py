@@ -1,0 +1,73 @@
+"""Partial results: what integrating one model adds to a group. Merging is addition, in any order.
+
+Noise is independent, so variances add. Misfit can be shared by every leaf, so its bounds add linearly.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from draftmark.model.jit import compile_hot_kernel
+from draftmark.sql.aggregation import MAX_GROUP_COUNT
+
+# MISFIT_* bound the model's error in each direction. LIMIT_* hold with certainty. GRAIN is the largest single
+# unresolved contribution, which governs the interval when few rows or points decide it; it merges by maximum.
+ESTIMATE, VARIANCE, MISFIT_DOWN, MISFIT_UP, LIMIT_LOW, LIMIT_HIGH, GRAIN = range(7)
+FIELD_COUNT = 7
+
+
+class Slots(NamedTuple):
+    """Assigns consecutive slots to the groups that occur, out of key_group * cell_count + cell."""
+
+    slot_of_group: np.ndarray  # The slot plus one, or 0.
+    group_of_slot: np.ndarray  # The last slot absorbs the groups past the capacity.
+    slot_count: np.ndarray  # [1]
+    cell_count: int
+
+
+def allocate_slots(key_group_count: int, cell_count: int) -> Slots:
+    group_count = key_group_count * cell_count
+    capacity = min(group_count, MAX_GROUP_COUNT) + 1
+    return Slots(np.zeros(group_count, np.int32), np.empty(capacity, np.int64), np.zeros(1, np.int64), cell_count)
+
+
+def allocate_partials(slots: Slots, weight_count: int) -> np.ndarray:
+    return np.zeros((len(slots.group_of_slot), weight_count, FIELD_COUNT))
+
+
+@compile_hot_kernel
+def find_slot(slots: Slots, key_group: int, cell: int) -> int:
+    group = key_group * slots.cell_count + cell
+    if slots.slot_of_group[group] == 0:
+        slots.slot_count[0] = min(slots.slot_count[0] + 1, len(slots.group_of_slot))
+        slots.slot_of_group[group] = slots.slot_count[0]
+        slots.group_of_slot[slots.slot_count[0] - 1] = group
+    return slots.slot_of_group[group] - 1
+
+
+@compile_hot_kernel
+def add_partial(
+    partial: np.ndarray, estimate: float, variance: float, down: float, up: float, low: float, high: float, grain: float
+) -> None:
+    """Add one contribution, replacing its error terms by its hard limits where those are tighter."""
+    estimate = min(max(estimate, low), high)
+    span = high - low
+    if not (variance < span * span / 4 and grain < span):
+        variance, grain, down, up = 0.0, 0.0, span, span
+    partial[ESTIMATE] += estimate
+    partial[VARIANCE] += variance
+    partial[MISFIT_DOWN] += down if down < estimate - low else estimate - low
+    partial[MISFIT_UP] += up if up < high - estimate else high - estimate
+    partial[LIMIT_LOW] += low
+    partial[LIMIT_HIGH] += high
+    partial[GRAIN] = max(partial[GRAIN], grain)
+
+
+@compile_hot_kernel
+def bound_cut_error(cut: float, roughness: float) -> float:
+    """Bound the error of splitting a unit mass at the share f, where cut = f * (1 - f).
+
+    `roughness` is the relative variation of the density. A smooth density errs in proportion to `cut`; a rough one
+    can concentrate its mass on the short side, hence the square root.
+    """
+    return roughness * (cut + 0.5 * min(roughness, 1.0) * np.sqrt(cut))

@@ -1,0 +1,116 @@
+"""Decomposition of a predicate into disjoint boxes, each a set of values per column."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.columns import NULL_VALUE
+from draftmark.scan.predicates import match_values
+from draftmark.sql.aggregation import And, Or, Predicate, RangeCondition
+
+MAX_BOX_COUNT = 256
+LOWEST_NUMBER = float(np.finfo(np.float64).min)
+
+
+@dataclass(frozen=True, slots=True)
+class RangeSet:
+    """Sorted, disjoint, half-open ranges of matrix values. NULL is the range [NULL_VALUE, LOWEST_NUMBER)."""
+
+    ranges: list[tuple[float, float]]
+
+    def __and__(self, other: "RangeSet") -> "RangeSet":
+        ranges, index, other_index = [], 0, 0
+        while index < len(self.ranges) and other_index < len(other.ranges):
+            (low, high), (other_low, other_high) = self.ranges[index], other.ranges[other_index]
+            if max(low, other_low) < min(high, other_high):
+                ranges.append((max(low, other_low), min(high, other_high)))
+            index, other_index = (index + 1, other_index) if high < other_high else (index, other_index + 1)
+        return RangeSet(ranges)
+
+    def __invert__(self) -> "RangeSet":
+        edges = [NULL_VALUE, *(edge for pair in self.ranges for edge in pair), np.inf]
+        return RangeSet([(low, high) for low, high in zip(edges[::2], edges[1::2], strict=True) if low < high])
+
+    def any(self) -> bool:
+        return bool(self.ranges)
+
+
+ALL_VALUES = RangeSet([(NULL_VALUE, np.inf)])
+
+# A column with a dictionary (text, or a group column) has a boolean mask over it. Both kinds support &, ~ and any().
+ValueSet = RangeSet | np.ndarray
+Box = dict[str, ValueSet]
+
+
+def _intersect_boxes(first: Box, second: Box) -> Box | None:
+    box = dict(first)
+    for column, values in second.items():
+        box[column] = box[column] & values if column in box else values  # type: ignore[operator]
+        if not box[column].any():
+            return None
+    return box
+
+
+def _subtract_box(box: Box, removed: Box) -> list[Box]:
+    if _intersect_boxes(box, removed) is None:
+        return [box]
+    pieces, remainder = [], box
+    for column, values in removed.items():
+        if (outside := _intersect_boxes(remainder, {column: ~values})) is not None:
+            pieces.append(outside)
+        remainder = _intersect_boxes(remainder, {column: values}) or {}
+    return pieces
+
+
+def _check_box_count(boxes: list[Box]) -> list[Box]:
+    if len(boxes) > MAX_BOX_COUNT:
+        raise DraftmarkError(
+            ErrorCode.NEEDS_EXACT,
+            f"the filter splits into more than {MAX_BOX_COUNT} disjoint regions; use mode 'exact' or fewer OR terms",
+        )
+    return boxes
+
+
+def _unite_boxes(boxes: list[Box]) -> list[Box]:
+    by_column: Box = {}
+    for box in boxes:
+        if len(box) == 1:
+            ((column, values),) = box.items()
+            by_column[column] = ~(~by_column[column] & ~values) if column in by_column else values  # type: ignore[operator]
+    united: list[Box] = []
+    for box in [{column: values} for column, values in by_column.items()] + [box for box in boxes if len(box) != 1]:
+        pieces = [box]
+        for earlier in united:
+            pieces = _check_box_count([piece for part in pieces for piece in _subtract_box(part, earlier)])
+        united = _check_box_count(united + pieces)
+    return united
+
+
+def _convert_ranges(condition: RangeCondition) -> RangeSet:
+    ranges = [(NULL_VALUE, LOWEST_NUMBER)] * condition.matches_null
+    for low, high in condition.ranges:
+        ranges.append((LOWEST_NUMBER if low is None else float(low), np.inf if high is None else float(high)))
+    return RangeSet(ranges)
+
+
+def split_predicate(predicate: Predicate, get_dictionary: Callable[[str], pa.Array | None]) -> list[Box]:
+    """Return disjoint boxes whose union is `predicate`. `get_dictionary` returns None for a column of numbers."""
+    if isinstance(predicate, And):
+        boxes: list[Box] = [{}]
+        for operand in predicate.operands:
+            factors = split_predicate(operand, get_dictionary)
+            products = (_intersect_boxes(box, factor) for box in boxes for factor in factors)
+            boxes = _check_box_count([box for box in products if box is not None])
+        return boxes
+    if isinstance(predicate, Or):
+        return _unite_boxes([box for operand in predicate.operands for box in split_predicate(operand, get_dictionary)])
+    dictionary = get_dictionary(predicate.column)
+    if dictionary is None:
+        assert isinstance(predicate, RangeCondition)
+        values: ValueSet = _convert_ranges(predicate)
+    else:
+        values = match_values(predicate, dictionary)
+    return [{predicate.column: values}] if values.any() else []

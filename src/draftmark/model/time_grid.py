@@ -1,0 +1,83 @@
+"""The nested event-time buckets that all keys of a window share.
+
+The grid is a sequence of splits; level L consists of the first 2**L buckets. Each split divides the heaviest bucket
+at its roundest timestamp, so buckets align with days, hours and minutes, and late events cost few buckets.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from draftmark.model.jit import compile_hot_kernel, compile_kernel
+
+MAX_LEVEL = 12
+_ROWS_PER_BUCKET = 32
+_UNITS_US = np.array([86_400e6, 3_600e6, 1_800e6, 900e6, 300e6, 60e6, 30e6, 10e6, 5e6, 1e6, 1e5, 1e4, 1e3, 1.0])
+
+
+class TimeLevels(NamedTuple):
+    bucket_of_fine: np.ndarray  # [level, finest bucket]: the bucket that contains it
+    first_fine: np.ndarray  # [level, bucket + 1]: the first finest bucket of a bucket
+
+
+@compile_kernel
+def _find_split(low: float, high: float, median: float) -> float:
+    """Return the multiple of the largest unit that lies inside (low, high) and is nearest to `median`, else `low`."""
+    for unit in _UNITS_US:
+        first, last = (np.floor(low / unit) + 1) * unit, (np.ceil(high / unit) - 1) * unit
+        if low < first <= last < high:
+            return min(max(np.rint(median / unit) * unit, first), last)
+    return low
+
+
+@compile_kernel
+def _split_buckets(times: np.ndarray, bucket_limit: int) -> np.ndarray:
+    """Return bucket starts in order of creation. `times` are sorted quantiles, the extremes included."""
+    lows, highs, masses = np.full(bucket_limit, times[0]), np.full(bucket_limit, times[-1] + 1), np.zeros(bucket_limit)
+    masses[0] = len(times)
+    count = 1
+    while count < bucket_limit and masses[:count].max() > 0:
+        bucket = np.argmax(masses[:count])
+        low, high = lows[bucket], highs[bucket]
+        first, last = np.searchsorted(times, low), np.searchsorted(times, high)
+        median = times[(first + last) // 2] if last - first > 3 else (low + high) / 2
+        split = _find_split(low, high, median)
+        if split == low or (last - first > 3 and times[first] == times[last - 1]):
+            masses[bucket] = 0
+            continue
+        # With few quantiles in the bucket, the prior of a uniform density decides.
+        left_share = (np.searchsorted(times, split) - first + 2 * (split - low) / (high - low)) / (last - first + 2)
+        lows[count], highs[count], masses[count] = split, high, masses[bucket] * (1 - left_share)
+        highs[bucket], masses[bucket] = split, masses[bucket] * left_share
+        count += 1
+    return lows[:count]
+
+
+def fit_time_grid(times: np.ndarray, row_count: int) -> np.ndarray:
+    """Return a power-of-two number of bucket starts in order of creation; infinite starts pad with empty buckets."""
+    level = int(np.clip(np.log2(max(row_count, 1) / _ROWS_PER_BUCKET), 3, MAX_LEVEL))
+    splits = _split_buckets(times, 1 << level)
+    return np.pad(splits, (0, (1 << (len(splits) - 1).bit_length()) - len(splits)), constant_values=np.inf)
+
+
+def build_time_levels(splits: np.ndarray) -> TimeLevels:
+    ranks = np.argsort(splits, kind="stable")
+    level_count = len(splits).bit_length()
+    bucket_of_fine = np.empty((level_count, len(splits) + 1), np.int16)
+    first_fine = np.full((level_count, len(splits) + 1), len(splits), np.int16)
+    for level in range(level_count):
+        is_start = ranks < (1 << level)
+        bucket_of_fine[level] = np.append(np.cumsum(is_start) - 1, 1 << level)
+        first_fine[level, : 1 << level] = np.flatnonzero(is_start)
+    return TimeLevels(bucket_of_fine, first_fine)
+
+
+@compile_hot_kernel
+def count_not_above(edges: np.ndarray, value: float) -> int:
+    """Return how many of the sorted `edges` are at most `value`, by a branch-free binary search."""
+    base, length = 0, len(edges)
+    while length > 1:
+        half = length >> 1
+        base += half * (edges[np.uint64(base + half - 1)] <= value)
+        length -= half
+    return base + (length > 0 and edges[np.uint64(base)] <= value)

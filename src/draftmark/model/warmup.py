@@ -1,0 +1,36 @@
+"""Compilation of every model kernel ahead of the first request."""
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.model.delta import build_delta, merge_deltas
+from draftmark.model.merger import WindowMerger
+from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.shard_fit import fit_piece, sketch_rows
+from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition
+
+
+def compile_kernels() -> None:
+    """Compile each kernel, or load it from numba's cache, by fitting and querying a small table."""
+    column_types = {
+        "time": ColumnType.TIMESTAMP,
+        "a": ColumnType.BIGINT,
+        "b": ColumnType.BIGINT,
+        "x": ColumnType.DOUBLE,
+    }
+    columns = tuple(Column(name, column_type) for name, column_type in column_types.items())
+    schema = TableSchema("warmup", columns, time_column="time", group_columns=("a", "b"))
+    numbers = np.arange(256)
+    chunks = [
+        pa.table([numbers, numbers % 2, numbers % 3, numbers / 7], names=list(column_types)).cast(schema.to_arrow())
+    ]
+    merger = WindowMerger(schema, is_settled=True)
+    merger.add_sketch(0, sketch_rows(schema, chunks))
+    merger.plan_layout()
+    merger.add_piece(0, fit_piece(schema, merger.get_layout(0), chunks))
+    deltas = [merge_deltas(schema, [build_delta(schema, chunks, sample_rate, 0)]) for sample_rate in (0.5, 1.0)]
+    model_set = ModelSet(schema, [open_model(model) for model in (merger.build_model(), *deltas)])
+    measures = (Measure("sum", "x"), Measure("avg", "x"))
+    for group_keys in ((), (ColumnKey("a"),), (ColumnKey("a"), ColumnKey("b"))):
+        model_set.estimate_groups(Aggregation(RangeCondition("x", ((1.0, None),)), group_keys, measures), 0.95)
