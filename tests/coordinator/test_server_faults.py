@@ -114,10 +114,9 @@ def test_etcd_refuses_a_client_without_a_certificate(etcd):
 def test_majority_read_requires_every_member_to_be_listed(etcd):
     async def run_test():
         config = etcd.config.coordinator
-        async with aclosing(
-            EtcdCoordinator(dataclasses.replace(config, endpoints=config.endpoints[:1]))
-        ) as coordinator:
-            with pytest.raises(DraftmarkError, match="3 voting members but 1 distinct endpoints"):
-                await coordinator.read_majority("floor")
+        coordinator = EtcdCoordinator(dataclasses.replace(config, endpoints=config.endpoints[:1]))
+        with pytest.raises(DraftmarkError, match="3 voting members but 1 distinct endpoints"):
+            await coordinator.read_majority("floor")
+        await coordinator.close()
 
     asyncio.run(run_test())

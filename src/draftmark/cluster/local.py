@@ -64,8 +64,7 @@ def stop_cluster(directory: Path | str) -> None:
     cluster.read_layout()
     with cluster.lock():
         layout = cluster.read_layout()
-        for names in (layout.gateways, layout.nodes, layout.coordinators):
-            stop_processes(cluster, names)
+        _stop_in_order(cluster, layout, layout.processes)
 
 
 def restart_node(directory: Path | str, node_id: str) -> ClusterFile:
@@ -211,7 +210,7 @@ class _Startup:
     async def wait_for_cluster(self, context: ProcessContext, is_new: bool) -> None:
         await self.wait_for_processes(context, self._layout.nodes)
         self._awaited_condition = "the controller to create the shards"
-        while len(context.topology.shards) < (len(self._layout.nodes) if is_new else 1):
+        while len(context.topology.shards) < context.topology.settings.initial_node_count:
             await asyncio.sleep(0.05)
         await self.wait_for_processes(context, self._layout.gateways)
         self._awaited_condition = "all replicas to catch up"
@@ -247,5 +246,11 @@ def _open_startup(cluster: ClusterDirectory, layout: Layout) -> Iterator[_Startu
     try:
         yield startup
     except BaseException:
-        stop_processes(cluster, startup.started_names)
+        _stop_in_order(cluster, layout, startup.started_names)
         raise
+
+
+def _stop_in_order(cluster: ClusterDirectory, layout: Layout, names: Collection[str]) -> None:
+    # etcd members stop one at a time: a leader waits 7 s to hand over to a member that is also stopping.
+    for group in (layout.gateways, layout.nodes, *([name] for name in layout.coordinators)):
+        stop_processes(cluster, [name for name in group if name in names])

@@ -29,19 +29,27 @@ SHUTDOWN_TIMEOUT_S = 10
 # Libraries size their pools by the core count at import, which is too many for a host with many processes.
 THREAD_LIMITS = {"OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1", "OMP_NUM_THREADS": "4", "ARROW_IO_THREADS": "2"}
 _ENTRY_POINTS = {NodeConfig: "draftmark.node.server:run_node", GatewayConfig: "draftmark.protocols.server:run_gateway"}
-_KERNEL_COMPILERS = ("draftmark.model.warmup:compile_kernels", "draftmark.ingest.warmup:compile_ingest_kernels")
+_KERNEL_COMPILERS = (
+    "draftmark.model.warmup:compile_kernels",
+    "draftmark.ingest.warmup:compile_ingest_kernels",
+    "draftmark.protocols.http.json_rows:compile_json_kernel",
+)
 
 
 def get_process_name(config: ServerConfig) -> str:
     return config.node_id if isinstance(config, NodeConfig) else config.gateway_id
 
 
+def compile_all_kernels() -> None:
+    for name in _KERNEL_COMPILERS:
+        pkgutil.resolve_name(name)()
+
+
 def preload_modules(configs: Iterable[ServerConfig]) -> None:
     """Load the code and kernels that `configs` need, so that forked processes share those pages."""
     for config_type in {type(config) for config in configs}:
         pkgutil.resolve_name(_ENTRY_POINTS[config_type])
-    for name in _KERNEL_COMPILERS:
-        pkgutil.resolve_name(name)()
+    compile_all_kernels()
     pa.array([0])  # The first conversion imports pandas if it is installed.
     gc.collect()
     gc.freeze()  # A collection would otherwise write to every shared page that holds an object.

@@ -30,7 +30,8 @@ class LivenessMonitor:
             interval_s = max(0.5, len(nodes) / _PINGS_PER_S)
             results = await asyncio.gather(*(ping_node(self._context.rpc_client, node, 2.0) for node in nodes))
             self.reachable_node_ids = {node.node_id for node, result in zip(nodes, results, strict=True) if result}
-            self.has_majority = 2 * len(self.reachable_node_ids) > len(nodes)
+            active_node_ids = {node.node_id for node in nodes if not node.is_draining}
+            self.has_majority = 2 * len(active_node_ids & self.reachable_node_ids) > len(active_node_ids)
             self._unreachable_s = {
                 node.node_id: self._unreachable_s.get(node.node_id, -interval_s) + interval_s
                 for node in nodes

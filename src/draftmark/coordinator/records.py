@@ -3,13 +3,15 @@
 Every process mirrors the keys under TOPOLOGY_PREFIX with one watch, so keys that change every tick stay outside it.
 """
 
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 
 from draftmark.errors import DraftmarkError, ErrorCode
 
 RecordT = TypeVar("RecordT")
+PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
+Duration = Annotated[float, msgspec.Meta(ge=0.1, le=1e9)]
 
 FORMAT_VERSION = 1
 TOPOLOGY_PREFIX = "topology/"
@@ -26,10 +28,10 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     """Cluster-wide tunables. `draftmark cluster settings` changes them while the cluster runs."""
 
     format_version: int = FORMAT_VERSION
-    initial_node_count: int = 1  # No shard is created before this many nodes have registered.
-    controller_timeout_s: float = 3.0  # The controller is replaced after this long without a heartbeat.
-    replica_replacement_delay_s: float = 300.0  # The replicas of a node unreachable for this long are replaced.
-    max_concurrent_replica_moves: int = 16
+    initial_node_count: PositiveInt = 1  # No shard is created before this many nodes have registered.
+    controller_timeout_s: Duration = 3.0  # The controller is replaced after this long without a heartbeat.
+    replica_replacement_delay_s: Duration = 300.0  # The replicas of a node unreachable for this long are replaced.
+    max_concurrent_replica_moves: PositiveInt = 16
     audit_cores_per_shard: float = 0.005  # The scan time that each gateway may spend on audits; 0 disables them.
 
 

@@ -1,0 +1,202 @@
+"""The election and the membership loop, on real RPC and an in-memory coordinator."""
+
+import asyncio
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import pytest
+
+from draftmark.cluster import admin
+from draftmark.config import CoordinatorConfig, NodeConfig
+from draftmark.controller.election import CANDIDATE_COUNT, run_controller_election, select_candidates
+from draftmark.controller.membership import is_move_in_progress, run_membership
+from draftmark.coordinator import records
+from draftmark.coordinator.context import PING_NODE, open_context, register_node
+from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.coordinator.records import ClusterSettings, EpochRecord, encode_record
+from draftmark.errors import DraftmarkError, ErrorCode
+from tests.waiting import wait_until
+
+
+class FaultyLink:
+    """One node's view of the coordinator, which can be cut off."""
+
+    def __init__(self, coordinator):
+        self.is_cut_off = False
+        self.watch_prefix = coordinator.watch_prefix
+        self._coordinator = coordinator
+
+    def __getattr__(self, name):
+        if self.is_cut_off:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "cut off")
+        return getattr(self._coordinator, name)
+
+
+class Fleet(AsyncExitStack):
+    def __init__(self, **settings):
+        super().__init__()
+        self.coordinator = MemoryCoordinator()
+        self.settings = ClusterSettings(**{"controller_timeout_s": 0.3} | settings)
+        self.contexts = {}
+        self.elections = {}
+        self.terms = {}  # By node id, while its controller runs.
+
+    @property
+    def topology(self):
+        return self.contexts["node-0"].topology
+
+    async def add_nodes(self, node_count, run_controller=None):
+        await self.coordinator.commit_transaction(
+            {records.SETTINGS_KEY: 0}, {records.SETTINGS_KEY: encode_record(self.settings)}
+        )
+        for index in range(len(self.contexts), len(self.contexts) + node_count):
+            config = NodeConfig(
+                node_id=f"node-{index}",
+                host_id=f"host-{index}",
+                data_directory=Path(),
+                coordinator=CoordinatorConfig("embedded", ()),
+                secret="secret",
+            )
+            context = await self.enter_async_context(open_context(config, FaultyLink(self.coordinator)))
+            self.contexts[config.node_id] = context
+            await register_node(context)
+            self.start_election(context, run_controller)
+
+    def start_election(self, context, run_controller):
+        async def run(term):
+            self.terms[context.config.node_id] = term
+            try:
+                await (run_controller(context, term) if run_controller else asyncio.Future())
+            finally:
+                del self.terms[context.config.node_id]
+
+        task = self.elections[context.config.node_id] = asyncio.create_task(run_controller_election(context, run))
+        self.callback(task.cancel)
+
+    async def complete_moves(self):
+        """Do what the shards' primaries would."""
+        writes = {
+            records.get_epoch_key(key): encode_record(EpochRecord(key, 1, shard.replicas[0], shard.replicas))
+            for key, shard in self.topology.shards.items()
+        }
+        await self.coordinator.commit_transaction({}, writes)
+        await self.topology.refresh()
+
+    def count_moves(self):
+        return sum(is_move_in_progress(self.topology, shard) for shard in self.topology.shards.values())
+
+    async def start_with_shards(self, node_count):
+        await self.add_nodes(node_count, run_membership)
+        await wait_until(lambda: len(self.topology.shards) == node_count)
+        await self.complete_moves()
+
+
+def run_with_fleet(**settings):
+    def decorate(test):
+        async def run_in_fleet():
+            async with Fleet(**settings) as fleet:
+                await test(fleet)
+
+        return lambda: asyncio.run(run_in_fleet())
+
+    return decorate
+
+
+@run_with_fleet()
+async def test_cut_off_controller_is_replaced_and_fenced(fleet):
+    await fleet.add_nodes(3)
+    await wait_until(lambda: fleet.terms)
+    ((old_node_id, old_term),) = fleet.terms.items()
+    assert await old_term.commit_transaction({}, {"key": b"old"})
+    fleet.contexts[old_node_id].coordinator.is_cut_off = True
+    await wait_until(lambda: len(fleet.terms) == 2)
+    fleet.contexts[old_node_id].coordinator.is_cut_off = False
+    assert await old_term.commit_transaction({}, {"key": b"deposed"}) is None
+    await wait_until(lambda: old_node_id not in fleet.terms)
+    assert (await fleet.coordinator.read_entry("key")).value == b"old"
+
+
+@run_with_fleet(controller_timeout_s=1.0)
+async def test_coordinator_outage_does_not_change_the_controller(fleet):
+    await fleet.add_nodes(3)
+    await wait_until(lambda: fleet.terms)
+    terms = dict(fleet.terms)
+    for is_cut_off in (True, False):
+        for context in fleet.contexts.values():
+            context.coordinator.is_cut_off = is_cut_off
+        await asyncio.sleep(1.5)
+    assert fleet.terms == terms
+
+
+@run_with_fleet()
+async def test_another_node_takes_over_when_every_candidate_is_down(fleet):
+    await fleet.add_nodes(CANDIDATE_COUNT + 2)
+    await wait_until(lambda: fleet.terms and len(fleet.topology.nodes) == CANDIDATE_COUNT + 2)
+    candidates = select_candidates(fleet.topology)
+    assert len(candidates) == CANDIDATE_COUNT
+    for node_id in candidates:
+        fleet.contexts[node_id].coordinator.is_cut_off = True
+    await wait_until(lambda: fleet.terms.keys() - candidates)
+
+
+@run_with_fleet()
+async def test_failed_controller_starts_a_new_term(fleet):
+    revisions = []
+
+    async def fail(context, term):
+        revisions.append(term.revision)
+        raise RuntimeError("planted failure")
+
+    await fleet.add_nodes(1, fail)
+    await wait_until(lambda: len(revisions) >= 2)
+    assert revisions[0] < revisions[1]
+
+
+@run_with_fleet(initial_node_count=3)
+async def test_new_shard_starts_at_the_issued_tick_and_invalidates_it(fleet):
+    await fleet.add_nodes(2, run_membership)
+    await asyncio.sleep(2.5)
+    assert not fleet.topology.shards
+    tick_revision = await fleet.coordinator.commit_transaction({}, {records.TICK_KEY: b"77"})
+    await fleet.add_nodes(1, run_membership)
+    await wait_until(lambda: len(fleet.topology.shards) == 3)
+    assert {(shard.created_tick, len(shard.replicas)) for shard in fleet.topology.shards.values()} == {(77, 3)}
+    tick = await fleet.coordinator.read_entry(records.TICK_KEY)
+    assert tick.value == b"77" and tick.revision > tick_revision
+
+
+@run_with_fleet(initial_node_count=5, replica_replacement_delay_s=0.5, max_concurrent_replica_moves=1)
+async def test_replicas_of_a_failed_node_are_replaced_one_move_at_a_time(fleet):
+    await fleet.start_with_shards(5)
+    fleet.contexts["node-4"].rpc_server.unregister(PING_NODE)
+    for remaining_count in (2, 1, 0):
+        await wait_until(fleet.count_moves)
+        await asyncio.sleep(0.6)
+        assert fleet.count_moves() == 1
+        await fleet.complete_moves()
+        assert admin.count_replicas(fleet.topology)["node-4"] == remaining_count
+
+
+@run_with_fleet(initial_node_count=8, replica_replacement_delay_s=0.1, controller_timeout_s=60)
+async def test_controller_that_reaches_no_majority_moves_nothing(fleet):
+    await fleet.start_with_shards(8)
+    shards = dict(fleet.topology.shards)
+    for index in range(4, 8):
+        fleet.contexts[f"node-{index}"].rpc_server.unregister(PING_NODE)
+    await asyncio.sleep(3)
+    assert fleet.topology.shards == shards
+
+
+@run_with_fleet(initial_node_count=4)
+async def test_drain_empties_a_node_and_keeps_three_nodes(fleet):
+    await fleet.start_with_shards(4)
+    context, progress = fleet.contexts["node-0"], []
+    drain = asyncio.create_task(admin.drain_node(context, "node-3", progress.append))
+    await wait_until(fleet.count_moves)
+    with pytest.raises(DraftmarkError, match="still holds 3 replicas"):
+        await admin.unregister_node(context, "node-3")
+    await fleet.complete_moves()
+    await asyncio.wait_for(drain, 30)
+    assert (progress[0], progress[-1]) == (3, 0)
+    with pytest.raises(DraftmarkError, match="add a node first"):
+        await admin.set_draining(context, "node-2", True)
