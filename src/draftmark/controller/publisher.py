@@ -178,7 +178,7 @@ class Publisher:
         if delta is not None:
             table = msgspec.structs.replace(table, models=(*table.models, delta))
         if schema.retention_us is not None:
-            table = table.drop_models(cut.tick - schema.retention_us)
+            table = table.drop_models(cut.tick - schema.retention_us, cut)
         return self._trainer.apply_results(schema, table, cut)
 
     async def _publish_manifest(self) -> None:

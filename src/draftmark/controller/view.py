@@ -93,12 +93,15 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
 
         return msgspec.structs.replace(self, models=update(self.models), upcoming_models=update(self.upcoming_models))
 
-    def drop_models(self, expiry_tick: int) -> "TableView":
-        """Drop the models through the last one that ends at or before `expiry_tick`, at the same tick on all shards."""
+    def drop_models(self, expiry_tick: int, cut: Cut) -> "TableView":
+        """Drop the most models that together hold exactly the rows through some tick not after `expiry_tick`."""
+        next_start = cut
         for index in reversed(range(len(self.models))):
-            end = self.models[index].rows.end
-            if end.tick <= expiry_tick and not end.lagging_ticks:
-                return msgspec.structs.replace(self, models=self.models[index + 1 :], retained_tick=end.tick)
+            rows = self.models[index].rows
+            # A shard that lagged at `rows.end` may have earlier rows in a later model.
+            if rows.end.tick <= min(expiry_tick, max(rows.end.min_tick, next_start.min_tick)):
+                return msgspec.structs.replace(self, models=self.models[index + 1 :], retained_tick=rows.end.tick)
+            next_start = rows.start
         return self
 
 

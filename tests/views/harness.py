@@ -1,0 +1,124 @@
+"""Real nodes and view caches on one event loop, so that tests can shorten timeouts and inject failures."""
+
+import asyncio
+import contextlib
+import uuid
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from draftmark.config import CoordinatorConfig, GatewayConfig, NodeConfig
+from draftmark.controller.view import VIEW_KEY, Manifest, ViewRecord, decode_view
+from draftmark.coordinator.context import open_context
+from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.coordinator.records import SETTINGS_KEY, ClusterSettings, encode_record, get_table_key
+from draftmark.errors import DraftmarkError
+from draftmark.gateway.view_cache import ViewCache
+from draftmark.ingest.writer import BatchWriter
+from draftmark.node.server import run_node
+from draftmark.replication.client import ShardClient
+from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.sql.aggregation import Aggregation, And, Measure
+from draftmark.storage.model_transfer import FileDownload
+from draftmark.tasks import cancel_tasks
+
+TIMEOUT_S = 120.0
+COMMON_CONFIG = {"coordinator": CoordinatorConfig("embedded", ()), "secret": "test"}
+COUNT_ALL = Aggregation(predicate=And(), group_keys=(), measures=(Measure("count", None),))
+
+
+def count_modelled_rows(view, schema):
+    return view.get_model_set(schema).estimate_groups(COUNT_ALL, 0.95).measures[0].estimate[0].as_py()
+
+
+async def wait_until(condition):
+    """Poll the coroutine function `condition`, ignoring retryable errors, and return its first true result."""
+    async with asyncio.timeout(TIMEOUT_S):
+        while True:
+            try:
+                if result := await condition():
+                    return result
+            except DraftmarkError as error:
+                if not error.retryable:
+                    raise
+            await asyncio.sleep(0.02)
+
+
+class InProcessCluster:
+    def __init__(self, directory: Path, node_count: int = 3) -> None:
+        self.directory = directory
+        self.node_ids = [f"node-{index}" for index in range(node_count)]
+        self.coordinator = MemoryCoordinator()
+        self._nodes = {}
+        self._stack = contextlib.AsyncExitStack()
+        self._random = np.random.default_rng(7)
+
+    async def __aenter__(self):
+        settings = ClusterSettings(initial_node_count=len(self.node_ids), controller_timeout_s=1.5)
+        await self.coordinator.commit_transaction({}, {SETTINGS_KEY: encode_record(settings)})
+        for node_id in self.node_ids:
+            self.start_node(node_id)
+        self.context, self.views = await self.start_gateway("host-a")
+        self._writer = BatchWriter(self.context, ShardClient(self.context), lambda: self.views.latest_view.tick)
+        await self._writer.start()
+        self._stack.push_async_callback(self._writer.close)
+        return self
+
+    async def __aexit__(self, *_):
+        await self._stack.aclose()
+        await cancel_tasks(self._nodes.values())
+
+    def start_node(self, node_id):
+        config = NodeConfig(node_id=node_id, host_id=node_id, data_directory=self.directory / node_id, **COMMON_CONFIG)
+        self._nodes[node_id] = asyncio.create_task(run_node(config, self.coordinator))
+
+    async def stop_nodes(self, *node_ids):
+        await cancel_tasks([self._nodes.pop(node_id) for node_id in node_ids])
+
+    async def start_gateway(self, host_id):
+        config = GatewayConfig(
+            gateway_id=uuid.uuid4().hex,
+            host_id=host_id,
+            cache_directory=self.directory / host_id,
+            http_port=0,
+            postgres_port=0,
+            admin_token="",
+            **COMMON_CONFIG,
+        )
+        context = await self._stack.enter_async_context(open_context(config, self.coordinator))
+        views = ViewCache(context)
+        self._stack.push_async_callback(views.close)
+        await asyncio.wait_for(views.start(), TIMEOUT_S)
+        return context, views
+
+    async def create_table(self, name="events", **options):
+        columns = (Column("lane", ColumnType.TEXT), Column("cost", ColumnType.DOUBLE))
+        schema = TableSchema(name, columns, uuid.uuid4().hex, group_columns=("lane",), placement="key")
+        schema = msgspec.structs.replace(schema, **options)
+        await self.coordinator.commit_transaction({}, {get_table_key(name): encode_record(schema)})
+        return schema
+
+    async def drop_table(self, schema):
+        await self.coordinator.commit_transaction({}, {get_table_key(schema.name): None})
+
+    async def insert_rows(self, schema, row_count):
+        """Return the tick that covers the rows."""
+        lanes = pa.array(self._random.integers(0, 200, row_count)).cast(pa.string()).dictionary_encode()
+        rows = pa.table([lanes, self._random.lognormal(size=row_count)], schema=schema.to_arrow())
+        key = uuid.uuid4().hex
+        return (await wait_until(lambda: self._writer.write_batch(schema, rows, key)))[1]
+
+    async def acquire_view(self, min_tick=0):
+        return await wait_until(lambda: self.views.acquire_view(min_tick, TIMEOUT_S))
+
+    async def read_record(self):
+        return decode_view((await self.coordinator.read_entry(VIEW_KEY)).value, ViewRecord)
+
+    async def read_manifest(self):
+        record = await self.read_record()
+        return decode_view(await FileDownload(self.context, record.manifest).fetch_content(), Manifest)
+
+    def find_copies(self, digest):
+        return sorted(self.directory.glob(f"node-*/models/{digest}"))

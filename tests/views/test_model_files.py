@@ -1,0 +1,130 @@
+import asyncio
+import contextlib
+import os
+import random
+from collections import Counter
+
+import pytest
+
+from draftmark.config import NodeConfig
+from draftmark.controller import remote_tasks
+from draftmark.controller.model_messages import RENEW_TASK
+from draftmark.controller.remote_tasks import TaskRegistry, run_remote_task
+from draftmark.coordinator.context import open_context, register_node
+from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.coordinator.records import NodeRecord
+from draftmark.errors import DraftmarkError
+from draftmark.node.model_service import register_model_service
+from draftmark.rpc import Empty, Method
+from draftmark.storage.host_slots import hold_slot
+from draftmark.storage.model_files import ModelFileStore, compute_digest
+from draftmark.storage.model_transfer import (
+    CHUNK_BYTES,
+    COPY_MODEL_FILE,
+    READ_MODEL_CHUNK,
+    FileDownload,
+    order_holders,
+)
+from tests.views.harness import COMMON_CONFIG
+
+
+async def never_answer(_):
+    await asyncio.Event().wait()
+
+
+@contextlib.asynccontextmanager
+async def open_file_servers(directory, node_count):
+    coordinator, contexts, distributors = MemoryCoordinator(), {}, {}
+    async with contextlib.AsyncExitStack() as stack:
+        for node_id in map(str, range(node_count)):
+            config = NodeConfig(node_id=node_id, host_id=node_id, data_directory=directory / node_id, **COMMON_CONFIG)
+            contexts[node_id] = await stack.enter_async_context(open_context(config, coordinator))
+            distributors[node_id] = register_model_service(contexts[node_id], None)
+            await register_node(contexts[node_id])
+        for context in contexts.values():
+            await context.topology.refresh()
+        yield contexts, distributors
+
+
+def test_store_deletes_corrupt_files_and_unused_files_after_the_grace_period(tmp_path):
+    store = ModelFileStore(tmp_path, is_durable=True)
+    used, unused, recent, corrupt = digests = [compute_digest(bytes([index])) for index in range(4)]
+    for index, digest in enumerate(digests):
+        store.write_file(digest, bytes([index]))
+    store.get_path(corrupt).write_bytes(b"")
+    assert store.map_file(corrupt) is None and store.map_file(used) == b"\0"
+    for digest in (used, unused):
+        os.utime(store.get_path(digest), (0, 0))
+    assert store.retain_files({used}, grace_s=60) == {used, recent}
+    with pytest.raises(DraftmarkError, match="hexadecimal"):
+        store.map_file("model.bin")
+
+
+def test_copies_are_on_different_hosts():
+    nodes = [NodeRecord(f"{host}{index}", host, "") for host in "abcd" for index in range(10)]
+    for origin in nodes:
+        holders = order_holders(nodes, origin.node_id)[:3]
+        assert holders[0] == origin.node_id and len({holder[0] for holder in holders}) == 3
+    assert {holder[0] for holder in order_holders(nodes, "a0", ["a", "b"])[:2]} == {"c", "d"}
+
+
+def test_transfer_avoids_a_paused_node_and_a_corrupt_copy(tmp_path):
+    content = random.Random(1).randbytes(1000) * (3 * CHUNK_BYTES // 1000 + 1)
+
+    async def scenario():
+        async with open_file_servers(tmp_path, 3) as (contexts, distributors):
+            for method in (COPY_MODEL_FILE, READ_MODEL_CHUNK):
+                contexts["1"].rpc_server.register(method, never_answer)
+            reference = await distributors["0"].store_file(content)
+            assert set(reference.holders[:2]) == {"0", "2"}
+            (tmp_path / "2" / "models" / reference.digest).write_bytes(content[::-1])
+            download = FileDownload(contexts["2"], type(reference)(reference.digest, len(content), ("1", "2", "0")))
+            assert await download.fetch_content() == content
+            assert download.wire_bytes < len(content) / 10
+
+    asyncio.run(scenario())
+
+
+def test_remote_task_is_abandoned_when_the_node_is_paused(tmp_path, monkeypatch):
+    monkeypatch.setattr(remote_tasks, "_HEARTBEAT_INTERVAL_S", 0.02)
+    monkeypatch.setattr(remote_tasks, "_HEARTBEAT_TIMEOUT_S", 0.3)
+    method, registry, cancelled = Method("test_task", Empty, Empty), TaskRegistry(), asyncio.Event()
+
+    async def run_until_cancelled():
+        try:
+            await asyncio.Event().wait()
+        finally:
+            cancelled.set()
+
+    async def scenario():
+        async with open_file_servers(tmp_path, 1) as (contexts, _):
+            context = contexts["0"]
+            context.rpc_server.register(method, lambda _: registry.run_task("task", run_until_cancelled()))
+            context.rpc_server.register(RENEW_TASK, never_answer)
+            with pytest.raises(DraftmarkError) as failure:
+                await run_remote_task(context.rpc_client, context.address, method, Empty(), "task")
+            assert failure.value.retryable
+            await asyncio.wait_for(cancelled.wait(), 30)
+
+    asyncio.run(scenario())
+
+
+def test_slots_limit_concurrency_but_ignore_a_paused_holder(tmp_path):
+    counts = Counter()
+
+    async def use_slot():
+        async with hold_slot(tmp_path / "slot", 2, heartbeat_timeout_s=60):
+            counts["active"] += 1
+            counts["max_active"] = max(counts["max_active"], counts["active"])
+            await asyncio.sleep(0.01)
+            counts["active"] -= 1
+
+    async def scenario():
+        await asyncio.gather(*(use_slot() for _ in range(8)))
+        async with hold_slot(tmp_path / "slot", 1, heartbeat_timeout_s=600):
+            os.utime(tmp_path / "slot-0.lock", (0, 0))
+            async with asyncio.timeout(30), hold_slot(tmp_path / "slot", 1, heartbeat_timeout_s=600):
+                pass
+
+    asyncio.run(scenario())
+    assert counts["max_active"] == 2 and not list(tmp_path.iterdir())

@@ -1,0 +1,133 @@
+"""Drives the training policy and the view's edits with simulated ingest, lagging shards and failing jobs."""
+
+import random
+from collections import Counter
+
+import msgspec
+import pytest
+
+from draftmark.controller.training_policy import MAX_WINDOW_ROW_COUNT, JobKind, TrainingPolicy
+from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
+from draftmark.storage.model_files import FileReference
+
+FILE = FileReference("0" * 32, 1, ("node-0",))
+SHARD_IDS = range(3)
+TRAINED_ROWS_PER_S = 20_000_000
+
+
+class SimulatedTable:
+    def __init__(self, seed=0, retention_us=None):
+        self.random = random.Random(seed)
+        self.retention_us = retention_us
+        self.view = TableView()
+        self.cut = Cut(1)
+        self.cumulative_rows = {shard_id: {0: 0, 1: 0} for shard_id in SHARD_IDS}  # By closed tick.
+        self.jobs = []  # (job, tick at which it ends)
+        self.processed_rows = Counter()
+        self.max_window_count = self.max_delta_count = 0
+
+    @property
+    def policy(self):
+        return TrainingPolicy(self.view.models, self.cut, self.retention_us, 8192)
+
+    def count_rows(self, start, end):
+        return sum(
+            rows[end.get_tick(shard_id)] - rows[start.get_tick(shard_id)]
+            for shard_id, rows in self.cumulative_rows.items()
+        )
+
+    def advance_tick(self, rows_per_shard, interval_s=2.0, lagging_ids=(), failure_rate=0.0):
+        start, tick = self.cut, self.cut.tick + int(interval_s * 1e6)
+        for rows in self.cumulative_rows.values():
+            rows[tick] = rows[start.tick] + rows_per_shard
+        self.cut = Cut(tick, {shard_id: start.get_tick(shard_id) for shard_id in lagging_ids})
+        if row_count := self.count_rows(start, self.cut):
+            file = None if self.random.random() < failure_rate else FILE
+            delta = ModelRecord(RowRange(start, self.cut, row_count), ModelKind.DELTA, file)
+            self.view = msgspec.structs.replace(self.view, models=(*self.view.models, delta))
+        if self.retention_us:
+            self.view = self.view.drop_models(tick - self.retention_us, self.cut)
+        for job, end_tick in list(self.jobs):
+            if end_tick <= tick:
+                self.jobs.remove((job, end_tick))
+                if self.random.random() >= failure_rate:
+                    self.view = self.view.replace_models(ModelRecord(job.rows, job.output_kind, FILE))
+        for job in self.policy.plan_background([job.rows for job, _ in self.jobs]):
+            assert not any(job.rows.overlaps_range(other.rows) for other, _ in self.jobs)
+            assert job.kind is JobKind.COALESCE or not any(map(job.rows.spans_shard, lagging_ids))
+            self.jobs.append((job, tick + 1e6 * job.rows.row_count / TRAINED_ROWS_PER_S))
+            self.processed_rows[job.kind] += job.rows.row_count
+        delta_count = sum(model.kind is ModelKind.DELTA for model in self.view.models)
+        self.max_delta_count = max(self.max_delta_count, delta_count)
+        self.max_window_count = max(self.max_window_count, len(self.view.models) - delta_count)
+
+    def check_partition(self):
+        position = Cut(self.view.retained_tick)
+        for model in self.view.models:
+            assert model.rows.start.tick >= position.tick and self.count_rows(position, model.rows.start) == 0
+            assert model.rows.row_count == self.count_rows(model.rows.start, model.rows.end)
+            position = model.rows.end
+        assert self.count_rows(position, self.cut) == 0
+
+
+@pytest.mark.parametrize("retention_us", [None, 120_000_000])
+def test_models_partition_the_rows_under_failures_and_converge(retention_us):
+    for seed in range(40):
+        table = SimulatedTable(seed, retention_us)
+        for _ in range(12):
+            rows_per_shard = table.random.choice((0, 1, 3000, 1_500_000))
+            interval_s = table.random.choice((0.1, 2.0))
+            lagging_ids = table.random.sample(SHARD_IDS, table.random.choice((0, 0, 1, 2)))
+            for _ in range(table.random.randrange(30)):
+                table.advance_tick(rows_per_shard, interval_s, lagging_ids, failure_rate=0.1)
+                table.check_partition()
+        for _ in range(80):
+            table.advance_tick(0)
+        table.check_partition()
+        assert not table.jobs and not any(model.needs_rebuild for model in table.view.models), f"seed {seed}"
+        assert len(table.view.models) <= (0 if retention_us else 12), f"seed {seed}"
+
+
+def test_steady_ingest_keeps_few_models_and_retrains_each_row_a_few_times():
+    table = SimulatedTable()
+    for _ in range(900):
+        table.advance_tick(1_333_333)
+    total_row_count = table.count_rows(Cut(0), table.cut)
+    assert table.processed_rows[JobKind.COALESCE] == 0
+    assert 0.99 < table.processed_rows[JobKind.FIRST_LEVEL] / total_row_count <= 1
+    assert table.processed_rows[JobKind.MERGE] / total_row_count < 2.3
+    assert table.max_delta_count <= 8 and table.max_window_count <= 17
+
+
+def test_single_row_inserts_keep_few_models():
+    table = SimulatedTable()
+    for _ in range(2000):
+        table.advance_tick(1, interval_s=0.25)
+    assert len(table.view.models) <= 12 and table.max_delta_count <= 14
+
+
+def test_idle_table_settles_but_a_few_new_rows_do_not_retrain_it():
+    table = SimulatedTable()
+    for rows_per_shard in [1_000_000] * 50 + [0] * 40:
+        table.advance_tick(rows_per_shard)
+    assert [model.kind for model in table.view.models] == [ModelKind.SETTLED]
+    table.processed_rows.clear()
+    for rows_per_shard in ([10] + [0] * 20) * 100:
+        table.advance_tick(rows_per_shard)
+    assert table.processed_rows.total() < 20 * 3000
+    assert len(table.view.models) <= 13
+
+
+def test_optimize_plans_one_settled_window_per_size_limit():
+    table = SimulatedTable()
+    for _ in range(100):
+        table.advance_tick(30_000_000)
+    optimize_tick = table.cut.tick
+    table.advance_tick(5)
+    jobs = table.policy.plan_optimize(optimize_tick)
+    assert len(jobs) == 3 and all(job.rows.row_count <= MAX_WINDOW_ROW_COUNT for job in jobs)
+    assert sum(job.rows.row_count for job in jobs) == 9_000_000_000
+    for job in jobs:
+        table.view = table.view.replace_models(ModelRecord(job.rows, job.output_kind, FILE))
+    table.check_partition()
+    assert table.policy.plan_optimize(optimize_tick) == []
