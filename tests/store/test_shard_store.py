@@ -194,6 +194,21 @@ def test_no_flipped_bit_changes_the_rows_that_are_read(tmp_path):
         asyncio.run(store.checkpoint())
 
 
+@pytest.mark.parametrize("is_exported", [False, True])
+def test_checkpoints_find_damage_that_no_query_reads(tmp_path, is_exported):
+    store = open_store(tmp_path)
+    write_segment(store, generate_rows(0, 1000))
+    (path,) = tmp_path.glob("*.parquet")
+    path.write_bytes(path.read_bytes()[:50] + b"damage" + path.read_bytes()[56:])
+    if is_exported:
+        store.export_snapshot()
+    else:
+        for _ in range(30):
+            close_tick(store)
+    with pytest.raises(DraftmarkError, match="damaged"):
+        asyncio.run(store.checkpoint())
+
+
 def test_appended_columns_read_as_null(tmp_path):
     added_columns = (Column("note", ColumnType.TEXT), Column("tick", ColumnType.DOUBLE))
     wide_schema = msgspec.structs.replace(SCHEMA, columns=SCHEMA.columns + added_columns)

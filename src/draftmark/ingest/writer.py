@@ -124,6 +124,9 @@ class BatchWriter:
         maps = self._get_routing_maps(batch.schema)
         routing = await self._propose_routing(batch, maps)
         batch_key, home_shard_id = self._locate_home(batch, maps)
+        if not self._dispatcher.get_outbox(home_shard_id).is_writable:
+            message = f"shard-{home_shard_id}, which holds the batch's deduplication record, is not answering"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
         is_retry = False
         while True:
             result = await self._dispatcher.submit_command(home_shard_id, OpenBatch(batch_key, batch.digest, routing))

@@ -115,12 +115,13 @@ def write_checkpoint(
     for table_id, schema in schemas.items():
         dropped_tick = state.dropped_ticks.get(table_id, 0)
         retained = [segment for segment in previous.segments.get(table_id, []) if segment.last_tick > dropped_tick]
-        for blocks in split_blocks(new_rows[table_id][1] if table_id in new_rows else []):
+        new_blocks = new_rows[table_id][1] if table_id in new_rows else []
+        for blocks in split_blocks([block for block in new_blocks if block.tick > dropped_tick]):
             rows = decode_blocks(schema, blocks, [column.name for column in schema.columns])
             ticks = np.repeat([block.tick for block in blocks], [block.row_count for block in blocks])
             retained.append(write_segment(directory, schema, rows, ticks))
         while merged := _select_merge(retained, lambda segment: segment.info.decoded_bytes, FULL_SEGMENT_BYTES):
-            retained[-len(merged) :] = [_merge_segments(directory, schema, merged)]
+            retained[-len(merged) :] = [_merge_segments(directory, schema, merged, dropped_tick)]
             intermediate_files += [segment.file for segment in merged]
         if retained:
             segments[table_id] = retained
@@ -191,6 +192,9 @@ def _select_merge(files: list[FileT], get_size: Callable[[FileT], int], full_siz
     return files[len(files) - selected_count :]
 
 
-def _merge_segments(directory: Path, schema: TableSchema, segments: Sequence[Segment]) -> Segment:
-    tables, ticks = zip(*(segment.read_all(schema) for segment in segments), strict=True)
-    return write_segment(directory, schema, pa.concat_tables(tables), np.concatenate(ticks))
+def _merge_segments(directory: Path, schema: TableSchema, segments: Sequence[Segment], dropped_tick: int) -> Segment:
+    tables, tick_arrays = zip(*(segment.read_all(schema) for segment in segments), strict=True)
+    rows, ticks = pa.concat_tables(tables), np.concatenate(tick_arrays)
+    if segments[0].first_tick <= dropped_tick:
+        rows, ticks = rows.filter(ticks > dropped_tick), ticks[ticks > dropped_tick]
+    return write_segment(directory, schema, rows, ticks)

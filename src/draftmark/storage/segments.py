@@ -124,7 +124,8 @@ def _encode_parquet(schema: TableSchema, rows: pa.Table, ticks: np.ndarray) -> m
     batch = pa.RecordBatch.from_arrays(
         [*map(combine_column, rows.columns), pa.array(ticks)], [*names.values(), _TICK_COLUMN]
     )
-    row_order = _sort_by_key(batch[names[schema.group_columns[0]]]) if schema.group_columns else np.arange(len(batch))
+    if schema.group_columns:
+        batch = batch.take(_sort_by_key(batch[names[schema.group_columns[0]]]))
     file_schema = pa.schema(
         field.with_type(pa.string())
         if field.name in text_names and len(batch[field.name].dictionary) > _MAX_SHARED_DICTIONARY_SIZE
@@ -146,7 +147,7 @@ def _encode_parquet(schema: TableSchema, rows: pa.Table, ticks: np.ndarray) -> m
         store_schema=False,
     ) as writer:
         for start in range(0, len(batch), ROW_GROUP_ROW_COUNT):
-            writer.write_batch(batch.take(row_order[start : start + ROW_GROUP_ROW_COUNT]).cast(file_schema))
+            writer.write_batch(batch.slice(start, ROW_GROUP_ROW_COUNT).cast(file_schema))
     return memoryview(sink.getvalue())
 
 

@@ -23,6 +23,7 @@ from draftmark.storage.commands import AppendRows, CloseTick, DropRows, decode_e
 from draftmark.storage.data_files import create_file_name
 from draftmark.storage.manifest import encode_manifest
 from draftmark.storage.row_blocks import decode_blocks
+from draftmark.storage.scrubber import Scrubber
 from draftmark.storage.segments import Segment
 from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock
 
@@ -69,6 +70,7 @@ class ShardStore:
         self._checkpoint = checkpoint
         self._state = checkpoint.state.copy_state()
         self._buffers: dict[str, _TableBuffer] = {}
+        self._scrubber = Scrubber(checkpoint.state.age_us)
 
     @property
     def durable_index(self) -> int:
@@ -162,10 +164,15 @@ class ShardStore:
             for table_id, buffer in self._buffers.items()
             if buffer.unflushed
         }
+        scrubbed_files = self._scrubber.select_files(previous.list_files(), state.age_us)
+
+        def verify_and_write() -> Checkpoint:
+            for file in scrubbed_files:
+                file.read_contents()
+            return write_checkpoint(self._directory, previous, index, state, new_rows)
+
         try:
-            self._checkpoint = await _run_to_completion(
-                lambda: write_checkpoint(self._directory, previous, index, state, new_rows)
-            )
+            self._checkpoint = await _run_to_completion(verify_and_write)
         except DraftmarkError as error:
             self._record_damage(error)
             raise
@@ -183,6 +190,7 @@ class ShardStore:
         manifest_path = self._directory / create_file_name(SNAPSHOT_MANIFEST_SUFFIX)
         manifest_path.write_bytes(encode_manifest(self._checkpoint.to_manifest()))
         self._exported[manifest_path] = self._checkpoint
+        self._scrubber.prioritize_files(self._checkpoint.list_files())
         return self.durable_index, [manifest_path, *(file.path for file in self._checkpoint.list_files())]
 
     def release_snapshot(self, paths: list[Path]) -> None:
