@@ -94,9 +94,12 @@ class Auditor:
             except Exception:
                 logger.exception("audit failed")
             self._next_answer = None
-            topology = self._context.topology
-            budget_rate = topology.settings.audit_cores_per_shard * max(len(topology.shards), 1)
-            await asyncio.sleep(max(MIN_INTERVAL_S, job.duration_s / max(budget_rate, 1e-6)))
+            await asyncio.sleep(self._compute_idle_s(job.duration_s))
+
+    def _compute_idle_s(self, scan_duration_s: float) -> float:
+        topology = self._context.topology
+        budget_rate = topology.settings.audit_cores_per_shard * len(topology.shards)
+        return max(MIN_INTERVAL_S, scan_duration_s / budget_rate if budget_rate > 0 else 0)
 
     async def _audit_answer(self, answer: ServedAnswer, job: ScanJob) -> None:
         query, estimates = answer.query, answer.estimates

@@ -27,6 +27,7 @@ CONTENDED_TIMEOUT_S = 0.04
 MAX_UTILIZATION = 0.7
 
 _BURST_S = 2.0
+_MIN_HEDGE_AFTER_S = 0.01
 _FEW_GROUP_COUNT = 200
 _MAX_CONCURRENT_COUNT = 8
 _MAX_PARALLELISM = 4
@@ -100,7 +101,7 @@ class Refiner:
         self, query: ModelQuery, plan: ScanPlan, job: ScanJob, deadline: float
     ) -> GroupEstimates | None:
         timeout_s = deadline - time.monotonic()
-        job.hedge_after_s = min(0.005 + 2 * plan.cost_s, timeout_s / 2)
+        job.hedge_after_s = min(_MIN_HEDGE_AFTER_S + 2 * plan.cost_s, timeout_s / 2)
         if not job.is_background:
             self._budget_s -= plan.cost_s
         self._active_count += 1

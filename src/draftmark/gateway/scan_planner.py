@@ -2,7 +2,6 @@
 
 import time
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 import pyarrow as pa
@@ -10,7 +9,6 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
-from draftmark.gateway.served_view import ServedView
 from draftmark.ingest.writer import BatchWriter
 from draftmark.model.model_set import ModelSet
 from draftmark.scan.predicates import collect_columns
@@ -29,7 +27,7 @@ from draftmark.sql.aggregation import (
 # The prior cost model. Measured scans correct it per table.
 _ROW_COST_S = 40e-9
 _SHARD_COST_S = 1e-3
-_KEY_READ_SHARE = 0.002  # Row groups hold other keys too, so a key costs about this share of the table extra.
+_KEY_READ_SHARE = 0.05  # A key costs a whole row group of every segment: about this share of a shard's rows.
 _CORRECTION_HALF_LIFE_S = 30.0
 _MAX_KEY_COUNT = 1000
 
@@ -41,11 +39,6 @@ class ModelQuery:
     aggregation: Aggregation
     model_set: ModelSet
     scope: RowScope
-    view: ServedView
-
-    @cached_property
-    def table_row_count(self) -> int:
-        return self.view.get_table_statistics(self.scope.schema).row_count
 
 
 @dataclass(frozen=True)
@@ -84,7 +77,7 @@ class ScanPlanner:
             correction = self._get_correction(schema.table_id, placement_keys is not None)
             return ScanPlan(aggregation, prior_cost_s, prior_cost_s * correction, placement_keys)
 
-        if (plan := create_plan(query.table_row_count)).cost_s <= max_cost_s:
+        if (plan := create_plan(query.scope.row_count)).cost_s <= max_cost_s:
             return plan
         if not is_thorough and placement_keys is None:
             return None
@@ -116,7 +109,7 @@ class ScanPlanner:
         """Plan a scan of the smallest of `keys`, which are also the ones with the widest intervals."""
         group_key = aggregation.group_keys[key_index]
         correction = self._get_correction(query.scope.schema.table_id, True)
-        key_cost_s = _SHARD_COST_S / 8 + _ROW_COST_S * _KEY_READ_SHARE * query.table_row_count
+        key_cost_s = _SHARD_COST_S / 8 + _ROW_COST_S * _estimate_key_overhead_rows(query.scope)
         if key_cost_s * correction > max_cost_s:
             return None
         counts, row_counts = _estimate_read_rows(query, _create_key_condition(group_key.column, keys), (group_key,))
@@ -134,7 +127,7 @@ class ScanPlanner:
     def _compute_prior_cost_s(self, query: ModelQuery, row_count: float, keys: list[str | int | None] | None) -> float:
         shard_count = len(query.scope.shard_ids)
         if keys is not None:
-            row_count = min(row_count + len(keys) * _KEY_READ_SHARE * query.table_row_count, query.table_row_count)
+            row_count = min(row_count + len(keys) * _estimate_key_overhead_rows(query.scope), query.scope.row_count)
             if query.scope.schema.placement == "key":
                 shard_count = min(shard_count, len(keys))
         return _ROW_COST_S * row_count + _SHARD_COST_S * max(shard_count, 1)
@@ -145,6 +138,11 @@ class ScanPlanner:
         if log_ratio > 0:
             log_ratio *= 0.5 ** ((time.monotonic() - update_time) / _CORRECTION_HALF_LIFE_S)
         return float(np.exp(log_ratio))
+
+
+def _estimate_key_overhead_rows(scope: RowScope) -> float:
+    shard_share = 1 / max(len(scope.shard_ids), 1) if scope.schema.placement == "key" else 1
+    return _KEY_READ_SHARE * shard_share * scope.row_count
 
 
 def _estimate_read_rows(

@@ -25,24 +25,30 @@ from draftmark.scan.aggregate import merge_partials
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates
 
-_BACKGROUND_HEDGE_AFTER_S = 1.0
+# By default a scan is hedged only when it is far slower than expected, since a hedge doubles its cost.
+_MIN_HEDGE_AFTER_S = 0.25
+_HEDGE_AFTER_S_PER_ROW = 500e-9
 _MAX_INLINE_MERGE_BYTES = 64 << 10
 _PREVIEW_FAN_OUT = 8
 
 
 @dataclass(frozen=True)
 class RowScope:
-    """The rows that an answer covers: those stamped in (after_tick, tick], but on a lagging shard up to its own tick."""
+    """The rows of an answer: those stamped in (after_tick, tick], or up to its own tick on a lagging shard."""
 
     schema: TableSchema
     shard_ids: tuple[int, ...]
     after_tick: int
     tick: int
     lagging_shards: Mapping[int, int | None]
+    row_count: int  # In the view from which the scope was derived; for cost estimates only.
 
     @staticmethod
     def from_view(view: ServedView, schema: TableSchema) -> "RowScope":
-        return RowScope(schema, tuple(view.shard_ids), view.get_retained_tick(schema), view.tick, view.lagging_shards)
+        row_count = view.get_table_statistics(schema).row_count
+        return RowScope(
+            schema, view.shard_ids, view.get_retained_tick(schema), view.tick, view.lagging_shards, row_count
+        )
 
     def get_through_tick(self, shard_id: int) -> int:
         """Return the last covered tick of a shard, which is `after_tick` if none of its rows is covered."""
@@ -55,7 +61,7 @@ class ScanJob:
 
     deadline: float  # By time.monotonic().
     is_background: bool = True
-    hedge_after_s: float = _BACKGROUND_HEDGE_AFTER_S
+    hedge_after_s: float | None = None
     max_concurrent_shards: int = 256
     row_count: int = 0
     duration_s: float = 0.0  # Summed over shards.
@@ -148,12 +154,12 @@ class ShardScanner:
             aggregation=operation if isinstance(operation, Aggregation) else None,
             preview=operation if isinstance(operation, Preview) else None,
         )
+        shard_row_count = scope.row_count / len(scope.shard_ids)
+        hedge_after_s = job.hedge_after_s or _MIN_HEDGE_AFTER_S + _HEDGE_AFTER_S_PER_ROW * shard_row_count
         has_other_scans = True
         try:
-            response = await self._shard_client.call_replica(
-                shard_id, SCAN_SHARD, request, timeout_s, job.hedge_after_s
-            )
-            has_other_scans = time.monotonic() - start_time >= job.hedge_after_s
+            response = await self._shard_client.call_replica(shard_id, SCAN_SHARD, request, timeout_s, hedge_after_s)
+            has_other_scans = time.monotonic() - start_time >= hedge_after_s
             return response
         finally:
             if has_other_scans:

@@ -54,7 +54,7 @@ class ModelSource(ExactSource):
             schema.table_id, model_set, aggregation, self.confidence, widening
         )
         self.backlog_entry.release()
-        query = ModelQuery(aggregation, model_set, self.scope, self.view)
+        query = ModelQuery(aggregation, model_set, self.scope)
         if self.request.mode == "auto":
             estimates = await engines.refiner.refine_groups(
                 query, estimates, select_groups, self.request.max_error, self.job

@@ -10,6 +10,7 @@ from draftmark.config import GatewayConfig
 from draftmark.coordinator.context import open_context
 from draftmark.gateway.service import GatewayService
 from draftmark.protocols.http.server import HttpServer
+from draftmark.protocols.postgres.server import start_postgres_server
 from draftmark.tls import create_server_context
 
 # How long a busy thread can keep the GIL from the event loop each time the loop needs it. The default is 5 ms.
@@ -29,6 +30,9 @@ async def run_gateway(config: GatewayConfig) -> None:
         await stack.enter_async_context(gateway.serve())
         gc.freeze()
         ssl_context = create_server_context(config.tls)
+        # Readiness is probed over HTTP, so that listener opens last.
+        postgres_server = await start_postgres_server(gateway, config.listen_host, config.postgres_port, ssl_context)
+        stack.push_async_callback(postgres_server.close)
         http_server = HttpServer(gateway, gateway.metrics.registry)
         http_port = await http_server.start(config.listen_host, config.http_port, ssl_context)
         stack.push_async_callback(http_server.close)

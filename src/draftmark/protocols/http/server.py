@@ -11,7 +11,9 @@ from prometheus_client import CollectorRegistry
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import Gateway, User
+from draftmark.protocols.http.console import create_console_routes
 from draftmark.protocols.http.handlers import USER_KEY, Handlers, create_json_response
+from draftmark.protocols.http.json_rows import compile_json_kernel
 
 MAX_CONNECTION_COUNT = 8192
 
@@ -37,7 +39,8 @@ class HttpServer:
     def __init__(self, gateway: Gateway, registry: CollectorRegistry) -> None:
         self._gateway = gateway
         self._handlers = Handlers(gateway, registry)
-        self._public_paths = {"/ready"}
+        console_routes = create_console_routes()
+        self._public_paths = {"/ready", *(route.path for route in console_routes)}
         application = web.Application(middlewares=[self._handle_request])
         application.add_routes(
             [
@@ -48,6 +51,7 @@ class HttpServer:
                 web.get("/v1/status", self._handlers.get_status),
                 web.get("/metrics", self._handlers.get_metrics),
                 web.get("/ready", self._handlers.get_readiness),
+                *console_routes,
             ]
         )
         self._runner = web.AppRunner(
@@ -62,6 +66,7 @@ class HttpServer:
 
     async def start(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> int:
         """Listen on `host` and `port` (0 for any free port), and return the bound port."""
+        await asyncio.to_thread(compile_json_kernel)
         await self._runner.setup()
         self._listener = await asyncio.get_running_loop().create_server(
             self._create_protocol, host, port, ssl=ssl_context, backlog=1024

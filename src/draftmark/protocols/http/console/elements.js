@@ -1,0 +1,32 @@
+// DOM construction. Values become text nodes only; nothing in the console parses a string as HTML.
+
+export function createElement(tag, attributes = {}, ...children) {
+  return populateElement(document.createElement(tag), attributes, children);
+}
+
+export function createSvgElement(tag, attributes = {}, ...children) {
+  return populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+function populateElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+// A cell is a value or an array of nodes. `isNumeric` holds one boolean per column.
+export function createTable(headers, rows, isNumeric) {
+  const createRow = (tag, cells) =>
+    createElement("tr", {}, ...cells.map((cell, index) =>
+      createElement(tag, { class: isNumeric[index] ? "number" : "" }, ...(Array.isArray(cell) ? cell : [formatValue(cell)]))));
+  return createElement("table", {},
+    createElement("thead", {}, createRow("th", headers)),
+    createElement("tbody", {}, ...rows.map((row) => createRow("td", row))));
+}
+
+export function formatValue(value) {
+  if (value === null) return "NULL";
+  if (typeof value === "bigint" || Number.isInteger(value)) return value.toLocaleString("en-US");
+  if (typeof value !== "number") return String(value);
+  return value.toLocaleString("en-US", Math.abs(value) < 100 ? { maximumSignificantDigits: 5 } : { maximumFractionDigits: 2 });
+}

@@ -1,0 +1,67 @@
+import asyncio
+import time
+from contextlib import ExitStack
+
+import pyarrow as pa
+import pytest
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway import result_cache
+from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT, CapacityLimit, QueryAdmission, SlotQueue
+from draftmark.gateway.api import QueryResult
+
+
+def test_capacity_limit_refuses_retryably_and_recovers():
+    limit = CapacityLimit(10, "bytes")
+    with limit.reserve(6), limit.reserve(4) as reservation, pytest.raises(DraftmarkError) as error:
+        reservation.grow_to(5)
+    assert error.value.code is ErrorCode.OVERLOADED and error.value.retryable
+    with limit.reserve(25):
+        assert limit.used == 25
+    assert limit.used == 0
+
+
+def test_backlog_is_bounded_but_waiting_queries_leave_it():
+    admission = QueryAdmission()
+    with ExitStack() as stack:
+        entries = [stack.enter_context(admission.admit_query()) for _ in range(MIN_PENDING_QUERY_COUNT)]
+        with pytest.raises(DraftmarkError, match="pending queries"):
+            stack.enter_context(admission.admit_query())
+        entries[0].release()
+        stack.enter_context(admission.admit_query())
+        assert admission.is_contended()
+
+
+def test_sequential_queries_are_not_contention():
+    admission = QueryAdmission()
+    for _ in range(1000):
+        with admission.admit_query():
+            assert not admission.is_contended()
+
+
+def test_slot_queue_bounds_length_and_wait():
+    async def run():
+        queue = SlotQueue(1, 1, "scans")
+
+        async def enter_queue():
+            async with queue.hold_slot(time.monotonic() + 0.05):
+                pass
+
+        async with queue.hold_slot(time.monotonic() + 1):
+            errors = await asyncio.gather(enter_queue(), enter_queue(), return_exceptions=True)
+        assert "timeout expired" in str(errors[0]) and "limit of 2 scans" in str(errors[1])
+        await enter_queue()
+
+    asyncio.run(run())
+
+
+def test_result_cache_evicts_by_size_and_age(monkeypatch):
+    monkeypatch.setattr(result_cache, "MAX_SIZE_BYTES", 100_000)
+    monkeypatch.setattr(result_cache, "MAX_AGE_S", 1000)
+    cache, result = result_cache.ResultCache(), QueryResult(pa.table({"x": range(500)}), "", 0.95)
+    for key in range(100):
+        cache.put_result(key, result, 0)
+    assert cache.get_result(0) is None and cache.get_result(99) is result
+    now = time.monotonic()
+    monkeypatch.setattr(time, "monotonic", lambda: now + 1001)
+    assert cache.get_result(99) is None

@@ -1,0 +1,75 @@
+import asyncio
+
+import pytest
+
+from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.catalog import Catalog
+from draftmark.gateway.ddl import change_catalog
+from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.sql.statements import AddColumn, CreateTable, CreateUser, DropTable, DropUser
+
+CREATE_TABLE = CreateTable(TableSchema("t", (Column("x", ColumnType.BIGINT),)))
+
+
+def create_catalogs(coordinator):
+    """Neither catalog renews in the background, as on a gateway that is paused between requests."""
+    return Catalog(coordinator, "token"), Catalog(coordinator, "token")
+
+
+def test_recreated_table_is_never_confused_with_the_dropped_one():
+    async def run():
+        first, second = create_catalogs(MemoryCoordinator())
+        await change_catalog(first, CREATE_TABLE, 5)
+        dropped = await second.get_table("t", 5)
+        await change_catalog(first, DropTable("t"), 5)
+        await change_catalog(first, CREATE_TABLE, 5)
+        assert (await second.get_table("t", 5)).table_id != dropped.table_id
+
+    asyncio.run(run())
+
+
+def test_concurrent_changes_are_serialized():
+    async def run():
+        catalogs = create_catalogs(MemoryCoordinator())
+        results = await asyncio.gather(*(change_catalog(c, CREATE_TABLE, 5) for c in catalogs), return_exceptions=True)
+        assert [error.code for error in results if error] == [ErrorCode.ALREADY_EXISTS]
+        columns = [Column(f"c{index}", ColumnType.TEXT) for index in range(6)]
+        await asyncio.gather(*(change_catalog(catalogs[i % 2], AddColumn("t", c), 5) for i, c in enumerate(columns)))
+        assert set((await catalogs[0].get_table("t", 5)).columns[1:]) == set(columns)
+
+    asyncio.run(run())
+
+
+def test_expired_lease_refuses_retryably(monkeypatch):
+    async def fail_read(key):
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, "no quorum")
+
+    async def run():
+        coordinator = MemoryCoordinator()
+        first, second = create_catalogs(coordinator)
+        await change_catalog(first, CREATE_TABLE, 5)
+        await second.get_table("t", 5)
+        await change_catalog(first, DropTable("t"), 5)
+        monkeypatch.setattr(coordinator, "read_majority", fail_read)
+        with pytest.raises(DraftmarkError) as error:
+            await second.get_table("t", 0.1)
+        assert error.value.code is ErrorCode.UNAVAILABLE
+
+    asyncio.run(run())
+
+
+def test_password_is_not_stored_and_is_revoked_with_its_user():
+    async def run():
+        coordinator = MemoryCoordinator()
+        first, second = create_catalogs(coordinator)
+        await change_catalog(first, CreateUser("ann", "correct horse"), 5)
+        await second.ensure_lease(5)
+        assert all(b"correct horse" not in entry.value for entry in (await coordinator.read_prefix("")).values())
+        assert second.find_user_by_token("ann:correct horse").role == "reader"
+        assert second.find_user_by_token("ann:wrong") is second.find_user_by_token("ann:\x00\udcff") is None
+        await change_catalog(first, DropUser("ann"), 5)
+        await second.ensure_lease(5)
+        assert second.find_user_by_token("ann:correct horse") is None
+
+    asyncio.run(run())

@@ -1,0 +1,42 @@
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from draftmark.gateway.coverage import ClassCoverage
+from draftmark.gateway.estimates import count_covered_cells, find_wide_groups, replace_groups
+from draftmark.sql.aggregation import GroupEstimates, Interval
+
+
+def create_estimates(keys, estimate, low=None, high=None):
+    interval = Interval(pa.array(estimate), pa.array(low or estimate), pa.array(high or estimate))
+    return GroupEstimates((pa.array(keys, pa.string()),), (interval,), len(keys))
+
+
+def test_wide_groups_are_found_among_the_selected():
+    estimates = create_estimates(list("abcde"), [100, 100, 0, 0, 100], [99, 90, 0, 0, 0], [101, 110, 0, 3, 200])
+    assert find_wide_groups(estimates, np.arange(4), 0.02).tolist() == [1, 3]
+
+
+def test_exact_groups_replace_their_keys_and_empty_ones_vanish():
+    estimates = create_estimates(["a", "empty", None], [1, 2, 3], [0, 0, 0], [9, 9, 9])
+    exact = create_estimates([None], [Decimal(2**70)])
+    refined = replace_groups(estimates, 0, pa.array(["empty", None]), exact)
+    assert refined.keys[0].to_pylist() == ["a", None]
+    assert refined.measures[0].high.to_pylist() == [9, 2**70]
+
+
+def test_absent_group_counts_as_zero_except_for_averages():
+    served = create_estimates(list("abcd"), [5, 5, 5, 5], [4, 4, 0, 4], [6, 6, 6, 6])
+    exact = create_estimates(["b", "a"], [7, 6])
+    assert count_covered_cells(served, exact, ["count"]) == (4, 2)
+    assert count_covered_cells(served, exact, ["avg"]) == (2, 1)
+
+
+@pytest.mark.parametrize(("miss_rate", "min_alarm_count", "max_alarm_count"), [(0.05, 0, 2), (0.3, 200, 20_000)])
+def test_alarms_need_significant_undercoverage(miss_rate, min_alarm_count, max_alarm_count):
+    # All cells of an audit miss together, which is the worst correlation for false alarms.
+    misses = np.random.default_rng(0).random(20_000) < miss_rate
+    coverage = ClassCoverage()
+    assert min_alarm_count <= sum(coverage.detect_undercoverage(float(m), 0.95) for m in misses) <= max_alarm_count

@@ -1,0 +1,74 @@
+"""Limits and TLS of the HTTP server, on a gateway in the test's process whose limits are lowered."""
+
+import asyncio
+import ssl
+
+import httpx
+
+from draftmark.cluster.credentials import issue_certificate
+from draftmark.protocols.http import handlers, server
+from draftmark.protocols.http.server import HttpServer
+from draftmark.tls import create_server_context
+from tests.gateway.session import assert_error
+
+
+def run_with_server(open_gateway, token, check, server_context=None, client_context=True):
+    async def run():
+        async with open_gateway() as gateway:
+            http_server = HttpServer(gateway, gateway.metrics.registry)
+            port = await http_server.start("127.0.0.1", 0, server_context)
+            url = f"{'https' if server_context else 'http'}://127.0.0.1:{port}"
+            options = {"headers": {"Authorization": f"Bearer {token}"}, "timeout": 60, "trust_env": False}
+            async with httpx.AsyncClient(base_url=url, verify=client_context, **options) as client:
+                await check(client)
+            await http_server.close()
+
+    asyncio.run(run())
+
+
+def test_ingest_past_the_in_flight_limit_gets_429(cluster, session, open_gateway, monkeypatch):
+    monkeypatch.setattr(handlers, "MAX_IN_FLIGHT_INGEST_BYTES", 1)
+    path, headers = f"/v1/tables/{session.create_table('x BIGINT')}/rows", {"Content-Type": "text/csv"}
+    is_reading, read_body = asyncio.Event(), handlers._read_body
+    monkeypatch.setattr(handlers, "_read_body", lambda *arguments: is_reading.set() or read_body(*arguments))
+
+    async def check(client):
+        may_finish = asyncio.Event()
+
+        async def stream_body():
+            yield b"x\n"
+            await may_finish.wait()
+            yield b"1\n"
+
+        upload = asyncio.create_task(client.post(path, content=stream_body(), headers=headers))
+        await is_reading.wait()
+        response = await client.post(path, content="x\n2\n", headers=headers)
+        assert_error(response, 429, "overloaded", "in flight")
+        assert int(response.headers["Retry-After"]) >= 1
+        may_finish.set()
+        assert (await upload).json()["row_count"] == 1
+        assert (await client.post(path, content="x\n2\n", headers=headers)).status_code == 200
+
+    run_with_server(open_gateway, cluster.token, check)
+
+
+def test_connection_past_the_limit_gets_429(cluster, open_gateway, monkeypatch):
+    monkeypatch.setattr(server, "MAX_CONNECTION_COUNT", 1)
+
+    async def check(client):
+        assert (await client.get("/ready")).status_code == 200
+        async with httpx.AsyncClient(base_url=client.base_url, trust_env=False) as second_client:
+            assert_error(await second_client.get("/ready"), 429, "overloaded", "connections")
+        assert (await client.get("/ready")).status_code == 200
+
+    run_with_server(open_gateway, cluster.token, check)
+
+
+def test_tls_serves_clients_that_trust_the_ca(cluster, open_gateway, tmp_path):
+    tls = issue_certificate(tmp_path / "ca", tmp_path / "tls", ["127.0.0.1"])
+
+    async def check(client):
+        assert (await client.post("/v1/query", json={"sql": "SELECT 1"})).json()["rows"] == [[1]]
+
+    client_context = ssl.create_default_context(cafile=tls.ca_file)
+    run_with_server(open_gateway, cluster.token, check, create_server_context(tls), client_context)

@@ -1,0 +1,56 @@
+import json
+from datetime import UTC, datetime
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from draftmark.protocols.http.json_rows import encode_rows
+
+
+def decode_rows(table):
+    return json.loads(b"".join([b"[", *encode_rows(table), b"]"]))
+
+
+def test_floats_parse_back_to_the_same_bits():
+    random = np.random.default_rng(0)
+    boundaries = np.concatenate([[float(f"1e{exponent}") for exponent in range(-8, 19)], 2.0 ** np.arange(-25, 60)])
+    values = np.concatenate(
+        [
+            10 ** random.uniform(-7, 17, 300_000),
+            np.round(random.uniform(0, 1e4, 50_000), 2),
+            np.nextafter(random.integers(1, 10**6, 10_000).astype(float), 0),
+            np.nextafter(boundaries, 0),
+            boundaries,
+            np.nextafter(boundaries, np.inf),
+            [0.0, 5e-324, 1.7e308],
+        ]
+    )
+    decoded = decode_rows(pa.table({"positive": values, "negative": -values}))
+    assert all(type(value) is float for row in decoded for value in row)
+    assert np.array(decoded).tobytes() == np.column_stack([values, -values]).tobytes()
+
+
+def test_short_decimals_stay_short():
+    assert b"".join(encode_rows(pa.table({"x": [0.1, 1234.5, 7.0, 0.00025] * 1000}))).startswith(
+        b"[0.1],[1234.5],[7.0],[0.00025],"
+    )
+
+
+@pytest.mark.parametrize("repeat_count", [0, 1, 20_000])
+def test_all_types_and_nulls_are_lossless(repeat_count):
+    integers = [-(2**63), 2**63 - 1, 0, -10, None]
+    decimals = [10**37 + 1, -(2**70), 0, None, 1]
+    texts = ['line\nbreak "quoted" \\', "", None, "日本", "\x00"]
+    table = pa.table(
+        {
+            "integer": pa.array(integers),
+            "decimal": pa.array([None if value is None else Decimal(value) for value in decimals], pa.decimal128(38)),
+            "text": pa.array(texts),
+            "float": pa.array([1.5, None, float("inf"), float("nan"), -2.0]),
+            "time": pa.array([datetime(2027, 1, 5, 6, tzinfo=UTC)] * 5),
+        }
+    ).take(np.tile(np.arange(5), repeat_count))
+    columns = (integers, decimals, texts, [1.5, None, None, None, -2.0], ["2027-01-05T06:00:00Z"] * 5)
+    assert decode_rows(table) == [list(row) for row in zip(*columns, strict=True)] * repeat_count

@@ -1,0 +1,88 @@
+import asyncio
+
+import pytest
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway import scan_planner
+from draftmark.gateway.admission import QueryAdmission
+from draftmark.gateway.api import QueryRequest, User
+from draftmark.gateway.scanner import ShardScanner
+
+ADMIN = User("draftmark", "admin")
+FILTER = "weight BETWEEN 90 AND 310 AND t >= TIMESTAMP '2027-01-05 07:13'"
+
+
+def test_drill_down_into_a_rare_lane_becomes_exact(session, shipments_table):
+    sql = f"SELECT COUNT(*), AVG(cost) FROM {shipments_table} WHERE lane = 'lane-250' AND {FILTER}"
+    assert not session.run_query(sql, mode="model")["max_error_met"]
+    answer = session.run_query(sql)
+    exact = session.run_query(sql, mode="exact", as_of=answer["watermark"])
+    assert answer["max_error_met"] and answer["rows"][0] == pytest.approx(exact["rows"][0])
+    assert 0 < answer["rows_scanned"] < 300_000
+
+
+def test_answer_within_max_error_reads_no_rows(session, shipments_table):
+    answer = session.run_query(f"SELECT COUNT(*) FROM {shipments_table} WHERE {FILTER}", max_error=0.5)
+    assert answer["max_error_met"] and answer["rows_scanned"] == 0
+
+
+def test_long_timeout_tightens_any_answer_and_a_short_one_keeps_the_model(session, shipments_table):
+    sql = f"SELECT date_trunc('hour', t), SUM(cost) FROM {shipments_table} WHERE {FILTER} GROUP BY 1"
+    hurried = session.run_query(sql, max_error=1e-6, timeout_ms=0.01)
+    assert not hurried["max_error_met"] and hurried["rows_scanned"] == 0
+    assert session.run_query(sql, max_error=1e-6)["max_error_met"]
+
+
+def test_only_the_wide_groups_are_replaced(open_gateway, shipments_table, monkeypatch):
+    # With these costs, a scan of the whole table does not fit in the timeout, but scans of the small lanes do.
+    monkeypatch.setattr(scan_planner, "_ROW_COST_S", 1e-3)
+    monkeypatch.setattr(scan_planner, "_KEY_READ_SHARE", 0)
+    monkeypatch.setattr(scan_planner.ScanPlanner, "record_cost", lambda *arguments: None)
+    sql = f"SELECT lane, COUNT(*) AS n FROM {shipments_table} WHERE {FILTER} GROUP BY lane ORDER BY lane"
+
+    async def run():
+        async with open_gateway() as gateway:
+            requests = [
+                QueryRequest(sql, mode, max_error=0.1, timeout_ms=200_000) for mode in ("model", "auto", "exact")
+            ]
+            return [(await gateway.execute_statement(request, ADMIN)).table.to_pylist() for request in requests]
+
+    modelled, refined, exact = asyncio.run(run())
+    is_wide = [row["n_high"] - row["n_low"] > 0.2 * row["n"] for row in modelled]
+    assert any(is_wide) and modelled != refined != exact
+    assert refined == [pair[wide] for wide, *pair in zip(is_wide, modelled, exact, strict=True)]
+
+
+@pytest.mark.parametrize("fault", ["late_shard", "failed_shard", "overloaded_gateway"])
+def test_model_answer_is_kept_when_refinement_cannot_finish(open_gateway, shipments_table, monkeypatch, fault):
+    scan_count = 0
+
+    async def scan_shard(*arguments):
+        nonlocal scan_count
+        scan_count += 1
+        if fault == "failed_shard":
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "injected")
+        await asyncio.Future()
+
+    monkeypatch.setattr(ShardScanner, "_scan_shard", scan_shard)
+    monkeypatch.setattr("draftmark.gateway.auditor.Auditor.offer_answer", lambda *arguments: None)
+    if fault == "overloaded_gateway":
+        monkeypatch.setattr(QueryAdmission, "is_contended", lambda self: True)
+        monkeypatch.setattr("draftmark.gateway.refinement.MAX_UTILIZATION", -1)
+    sql = f"SELECT AVG(cost) FROM {shipments_table} WHERE lane = 'lane-251' AND {FILTER}"
+    timeout_ms = None if fault == "overloaded_gateway" else 3000
+
+    async def run():
+        async with open_gateway() as gateway:
+            requests = [QueryRequest(sql, mode, timeout_ms=timeout_ms) for mode in ("model", "auto")]
+            return [await gateway.execute_statement(request, ADMIN) for request in requests]
+
+    modelled, answer = asyncio.run(run())
+    assert answer.table == modelled.table and answer.status == "complete" and not answer.max_error_met
+    assert (scan_count == 0) == (fault == "overloaded_gateway")
+
+
+def test_explain_names_models_and_the_query_class(session, shipments_table):
+    answer = session.run_query(f"EXPLAIN SELECT lane, SUM(cost) FROM {shipments_table} WHERE {FILTER} GROUP BY lane")
+    text = "\n".join(row[0] for row in answer["rows"])
+    assert "by_lane/1_filters" in text and "600,000 rows" in text and "misfit" in text
