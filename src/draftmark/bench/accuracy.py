@@ -61,7 +61,7 @@ class AccuracyResult:
 
 
 @dataclass(frozen=True)
-class _AggregateSource:
+class AggregateSource:
     estimate_groups: Callable[[Aggregation], GroupEstimates]
 
     async def aggregate(self, aggregation: Aggregation, select_groups: object) -> GroupEstimates:
@@ -79,7 +79,7 @@ def answer_from_models(schema: TableSchema, model_set: ModelSet, sql: str, confi
 
     async def measure_query() -> tuple[pa.Table, float]:
         start_s = time.thread_time()
-        source = _AggregateSource(lambda aggregation: model_set.estimate_groups(aggregation, confidence))
+        source = AggregateSource(lambda aggregation: model_set.estimate_groups(aggregation, confidence))
         return await execute_query(schema, sql, source), 1000 * (time.thread_time() - start_s)
 
     with asyncio.Runner() as runner:

@@ -35,7 +35,7 @@ class Query(msgspec.Struct, frozen=True):
             f"{aggregate.function.upper()}({aggregate.column or '*'}) AS value_{index}"
             for index, aggregate in enumerate(self.aggregates)
         ]
-        return self._format_select(values) + (
+        return self.format_select(values) + (
             f" ORDER BY value_0 DESC NULLS LAST LIMIT {self.limit}" if self.limit else ""
         )
 
@@ -50,13 +50,13 @@ class Query(msgspec.Struct, frozen=True):
                     values[f"sum_{column}"] = f"SUM({column})"
                     if aggregate.is_signed:
                         values[f"negative_sum_{column}"] = f"SUM({column}) FILTER (WHERE {column} < 0)"
-        return self._format_select([f"{expression} AS {name}" for name, expression in values.items()])
+        return self.format_select([f"{expression} AS {name}" for name, expression in values.items()])
 
     @property
     def key_names(self) -> list[str]:
         return [f"key_{index}" for index in range(len(self.group_by))]
 
-    def _format_select(self, values: list[str]) -> str:
+    def format_select(self, values: list[str]) -> str:
         keys = [f"{expression} AS {name}" for expression, name in zip(self.group_by, self.key_names, strict=True)]
         sql = f"SELECT {', '.join(keys + values)} FROM {self.table}"
         if self.conditions:

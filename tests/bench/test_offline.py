@@ -1,0 +1,69 @@
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pyarrow as pa
+import pytest
+
+from draftmark.bench import truth
+from draftmark.bench.accuracy import score_models
+from draftmark.bench.datasets import create_generator
+from draftmark.bench.offline_models import ModelState, build_models
+from draftmark.bench.placement import ShardedRows
+from draftmark.bench.query_mix import generate_queries
+from draftmark.bench.verify import count_inexact_cells
+
+
+def test_standard_mix_has_the_stated_shares_and_no_repeats():
+    queries = generate_queries(create_generator("freight", 1, 100_000), "standard", 4000, 1)
+    classes = Counter(query.query_class for query in queries)
+    assert [classes[name] for name in ("lane", "top_lanes", "carrier", "hour", "total")] == [400, 800, 1000, 1000, 400]
+    filter_counts = Counter(query.filter_count for query in queries)
+    assert [filter_counts[count] / 4000 for count in range(4)] == pytest.approx([0.25, 0.4, 0.25, 0.1], abs=0.025)
+    assert len({query.conditions for query in queries}) == 4000
+
+
+@pytest.mark.parametrize("name", ["freight", "payments"])
+def test_chunked_truth_equals_duckdb_on_the_whole_table(name, monkeypatch):
+    generator = create_generator(name, 2, 30_000)
+    queries = [query for mix in ("standard", "stress") for query in generate_queries(generator, mix, 32, 2)]
+    monkeypatch.setattr(truth, "_CHUNK_RAW_BYTES", 11_000 * generator.schema.raw_row_bytes)
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.from_arrow(generator.generate_batch(0, 30_000)).create(generator.schema.name)
+        for query, expected in zip(queries, truth.compute_truths(generator, queries, 2), strict=True):
+            answer = database.sql(query.sql).to_arrow_table()
+            for column in answer.column_names[len(query.group_by) :]:
+                answer = answer.append_column(f"{column}_low", answer[column])
+                answer = answer.append_column(f"{column}_high", answer[column])
+            assert count_inexact_cells(query, answer, expected) == 0, query.sql
+
+
+def test_truth_cache_is_reused_only_for_the_same_rows(tmp_path, monkeypatch):
+    generator = create_generator("payments", 1, 5000)
+    queries = generate_queries(generator, "standard", 5, 1)
+    expected = truth.load_truths(generator, queries, 1, tmp_path)
+    assert truth.load_truths(create_generator("payments", 2, 5000), queries, 1, tmp_path) != expected
+    monkeypatch.delattr(truth, "compute_truths")
+    assert truth.load_truths(generator, queries, 1, tmp_path) == expected
+
+
+@pytest.mark.parametrize("placement", ["key", "arrival"])
+def test_shards_partition_the_rows_evenly(placement):
+    generator = create_generator("freight", 3, 100_000, placement)
+    with ThreadPoolExecutor(2) as pool:
+        shards = ShardedRows(generator, range(20_000, 80_000), 20, pool)
+    rows = pa.concat_tables(chunk for shard_id in shards.shard_ids for chunk in shards.read_shard(shard_id))
+    assert rows["event_time"].sort() == generator.generate_batch(20_000, 60_000)["event_time"].sort()
+    assert shards.row_counts.max() < 2 * shards.row_counts.mean()
+
+
+@pytest.mark.parametrize("state", [ModelState("settled", 3), ModelState("streaming", 3, window_count=2, tick_count=2)])
+def test_offline_models_cover_every_row_and_answer_every_class(state):
+    generator = create_generator("payments", 4, 60_000)
+    queries = [query for mix in ("standard", "stress") for query in generate_queries(generator, mix, 16, 4)]
+    model_set = build_models(generator, state, 2).open_model_set()
+    result = score_models(generator.schema, model_set, queries, truth.compute_truths(generator, queries, 2))
+    (summary,) = result.build_report("CPU")["all cells"]
+    assert sum(model.row_count for model in model_set.models) == 60_000
+    assert (result.refusals, summary["missing"]) == ([], 0)
+    assert summary["cover_95"] >= 95
