@@ -3,10 +3,11 @@
 A run stores int64 values as a base (8 bytes), a width (8 bytes: 0, 1, 2, 4 or 8), and `value - base` in that many
 bytes each, padded to a multiple of 8. All numbers are little-endian.
 
-A column is its row count (8 bytes), a run of validity flags, and a run of values: integers, microseconds, the bits
-of doubles, or dictionary indices. A text column continues with its dictionary: the entry count (8 bytes), a run of
-lengths, and the UTF-8 bytes, padded to a multiple of 8. A column of only NULLs has the negated row count and nothing
-else, for any type.
+A column is its row count and its scale (8 bytes each), a run of validity flags, and a run of values: integers,
+microseconds, dictionary indices, or doubles. Doubles are multiplied by the scale if that is lossless, as it is for
+prices and measurements with few decimals; otherwise the scale is 0 and the run has their bits. A text column continues
+with its dictionary: the entry count (8 bytes), a run of lengths, and the UTF-8 bytes, padded to a multiple of 8. A
+column of only NULLs has the negated row count and nothing else, for any type.
 """
 
 import numpy as np
@@ -14,6 +15,8 @@ from numba import njit
 
 RUN_HEADER_BYTES = 16
 COLUMN_OVERHEAD_BYTES = 128  # An upper bound on the headers and padding of one column.
+DECIMAL_SCALES = (1, 10, 100, 1000, 10_000)
+_SCALE_SAMPLE_COUNT = 16
 
 
 @njit(cache=True, nogil=True, inline="always")
@@ -87,8 +90,36 @@ def _read_run(data: np.ndarray, position: int, values: np.ndarray) -> int:
     return position + _align_size(size)
 
 
+@njit(cache=True, nogil=True, error_model="numpy")
+def _is_scale_lossless(bits: np.ndarray, scale: int) -> bool:
+    doubles = bits.view(np.float64)
+    mismatch_count = 0
+    for index in range(len(doubles)):
+        scaled = np.rint(doubles[index] * scale)
+        is_negative_zero = (bits[index] < 0) & (scaled == 0)
+        mismatch_count += (scaled / scale != doubles[index]) | (abs(scaled) > 2.0**53) | is_negative_zero
+    return mismatch_count == 0
+
+
 @njit(cache=True, nogil=True)
-def _write_values(output: np.ndarray, position: int, values: np.ndarray, flags: np.ndarray) -> int:
+def _scale_doubles(bits: np.ndarray) -> int:
+    """Replace the bits of doubles by their products with the smallest lossless scale, and return it, or return 0."""
+    for scale in DECIMAL_SCALES:
+        if _is_scale_lossless(bits[:_SCALE_SAMPLE_COUNT], scale) and _is_scale_lossless(bits, scale):
+            for index in range(len(bits)):
+                bits[index] = np.int64(np.rint(np.int64(bits[index]).view(np.float64) * scale))
+            return scale
+    return 0
+
+
+@njit(cache=True, nogil=True, error_model="numpy")
+def _unscale_doubles(values: np.ndarray, scale: int) -> None:
+    for index in range(len(values)):
+        values[index] = np.float64(values[index] / scale).view(np.int64)
+
+
+@njit(cache=True, nogil=True)
+def _write_values(output: np.ndarray, position: int, values: np.ndarray, flags: np.ndarray, is_double: bool) -> int:
     """Write a column up to its dictionary. Values under NULL are replaced, so that they do not widen the run."""
     first_valid = 0
     while first_valid < len(flags) and not flags[first_valid]:
@@ -99,6 +130,7 @@ def _write_values(output: np.ndarray, position: int, values: np.ndarray, flags: 
     for index in range(len(values)):
         values[index] = values[index] if flags[index] else filler
     position = _write_integer(output, position, len(values))
+    position = _write_integer(output, position, _scale_doubles(values) if is_double else 0)
     return _write_run(output, _write_run(output, position, flags), values)
 
 
@@ -113,7 +145,7 @@ def _gather_flags(is_valid: np.ndarray, rows: np.ndarray, flags: np.ndarray) -> 
 
 @njit(cache=True, nogil=True)
 def encode_numbers(
-    values: np.ndarray, is_valid: np.ndarray, row_order: np.ndarray, bounds: np.ndarray
+    values: np.ndarray, is_valid: np.ndarray, is_double: bool, row_order: np.ndarray, bounds: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
     """Encode one column for each block; block i has the rows row_order[bounds[i]:bounds[i + 1]].
 
@@ -128,7 +160,7 @@ def encode_numbers(
         _gather_flags(is_valid, rows, flags)
         for index in range(len(rows)):
             block_values[index] = values[rows[index]]
-        offsets[block + 1] = _write_values(output, offsets[block], block_values, flags)
+        offsets[block + 1] = _write_values(output, offsets[block], block_values, flags, is_double)
     return output, offsets
 
 
@@ -169,7 +201,7 @@ def encode_text(
     lengths = np.empty(np.diff(entry_bounds).max(), np.int64)
     for block in range(block_count):
         start, stop = bounds[block], bounds[block + 1]
-        position = _write_values(output, offsets[block], local_indices[start:stop], flags[start:stop])
+        position = _write_values(output, offsets[block], local_indices[start:stop], flags[start:stop], False)
         entries = used_entries[entry_bounds[block] : entry_bounds[block + 1]]
         if len(entries):
             for index, entry in enumerate(entries):
@@ -210,7 +242,10 @@ def decode_column(
             start = stop
             continue
         block_values = values[start:stop]
-        position = _read_run(data, _read_run(data, position, flags[start:stop]), block_values)
+        scale = _read_integer(data, position)
+        position = _read_run(data, _read_run(data, position + 8, flags[start:stop]), block_values)
+        if scale:
+            _unscale_doubles(block_values, scale)
         if is_text:
             added_count = _read_integer(data, position)
             low = high = 0

@@ -23,7 +23,7 @@ def encode_blocks(rows: pa.Table, row_order: np.ndarray, bounds: np.ndarray) -> 
     for column in rows.columns:
         values, is_valid, text_offsets, text_bytes = view_column(combine_column(column))
         if text_offsets is None or text_bytes is None:
-            output, offsets = encode_numbers(values, is_valid, row_order, bounds)
+            output, offsets = encode_numbers(values, is_valid, column.type == pa.float64(), row_order, bounds)
         else:
             output, offsets = encode_text(values, is_valid, text_offsets, text_bytes, row_order, bounds)
         output_view = output.data
