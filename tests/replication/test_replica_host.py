@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.coordinator.records import get_epoch_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node import hosted_replica, replica_host, snapshots
 from draftmark.replication import settings
@@ -186,6 +187,15 @@ async def test_only_replica_with_a_corrupt_log_waits_for_the_override(cluster):
         await force_recovery(cluster.coordinator, 0, "b")
     await force_recovery(cluster.coordinator, 0, "a")
     await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_coordinator_with_an_earlier_epoch_is_refused(cluster):
+    await cluster.create_shard("a")
+    await cluster.stop_nodes("a")
+    await cluster.coordinator.commit_transaction({}, {get_epoch_key(0): None})
+    with pytest.raises(DraftmarkError, match="coordinator is at epoch 0"):
+        await cluster.run_node("a", cluster.directory / "a")
 
 
 @with_cluster

@@ -27,6 +27,7 @@ class FaultInjector:
             self._drop_appends,
             self._block_link,
             self._stall_disk,
+            self._stall_store,
             self._stop_coordinator,
             self._cut_off_coordinator,
             self._change_target,
@@ -104,6 +105,9 @@ class FaultInjector:
 
     def _stall_disk(self, node: Node, duration_s: float) -> None:
         node.disk_stalled_until_s = self._cluster.scheduler.now_s + duration_s
+
+    def _stall_store(self, node: Node, duration_s: float) -> None:
+        node.store_stalled_until_s = self._cluster.scheduler.now_s + duration_s
 
     def _stop_coordinator(self, _: Node, duration_s: float) -> None:
         self._cluster.is_coordinator_up = False

@@ -27,6 +27,7 @@ class Node:
         self.is_running = False
         self.paused_until_s = 0.0
         self.disk_stalled_until_s = 0.0
+        self.store_stalled_until_s = 0.0
         self.reaches_coordinator = True
         self._cluster = cluster
         self._random = cluster.random
@@ -141,7 +142,8 @@ class Node:
                 self._committing_epoch = replica.state.epoch
                 self._cluster.handle_transition()
             self._checked_index = replica.state.commit_index
-        while (entry := replica.take_committed_entry()) is not None:
+        is_stalled = self.store_stalled_until_s > self._cluster.scheduler.now_s
+        while not is_stalled and (entry := replica.take_committed_entry()) is not None:
             result = self.store.apply(*entry, history)
             if (handle_result := self._proposals.pop(entry[0].log_index, None)) is not None:
                 handle_result(result)

@@ -96,6 +96,14 @@ def test_primary_with_a_stalled_disk_hands_over_while_writes_continue(monkeypatc
     scenario.heal_and_verify()
 
 
+def test_primary_with_a_stalled_store_hands_over_until_it_recovers():
+    scenario = Scenario()
+    scenario.nodes["a"].store_stalled_until_s = scenario.scheduler.now_s + 30
+    assert scenario.measure_write_outage_s() < 4
+    assert measure_longest_outage_s(scenario, 20) < 0.2
+    scenario.heal_and_verify()
+
+
 def test_slow_follower_delays_no_write():
     scenario = Scenario()
     scenario.nodes["b"].disk_stalled_until_s = scenario.scheduler.now_s + 30

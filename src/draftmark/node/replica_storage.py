@@ -55,6 +55,12 @@ def open_replica_storage(
     if not log.finish_replay(Position.unpack(store.durable_index)):
         logger.error("the log of shard %d does not reach back to its checkpoint", record.shard_id)
         directory.mark_damaged()
+    if log.last.epoch > record.epoch:
+        raise DraftmarkError(
+            ErrorCode.CORRUPT_DATA,
+            f"shard {record.shard_id} has entries of epoch {log.last.epoch}, but the coordinator is at epoch "
+            f"{record.epoch}; its data was restored from an earlier state",
+        )
     if not log.last_index:
         directory.mark_damaged()
     if is_source:

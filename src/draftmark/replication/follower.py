@@ -43,6 +43,8 @@ class Follower:
     def handle_append(self, sender: str, append: Append) -> None:
         state, previous = self._state, append.previous
         self.primary_id = sender
+        if state.log.count_bytes(state.applied_index, state.commit_index) > settings.MAX_UNAPPLIED_BYTES:
+            return
         if previous.log_index > state.commit_index and not state.log.contains(previous):
             hint_index = state.log.find_agreement_bound(Position(previous.epoch, previous.log_index - 1))
             hint = state.log.get_position(max(hint_index, state.commit_index))
@@ -69,10 +71,11 @@ class Follower:
         durable_index = self.get_durable_index()
         if self._catch_up_index is not None and durable_index >= self._catch_up_index:
             state.become_trusted()
-        state.environment.send_message(
-            self.primary_id,
-            Acknowledgement(state.epoch, state.incarnation, state.is_trusted, self.received_index, durable_index),
+        is_store_stalled = state.store_stall_s > settings.MAX_LAG_S
+        acknowledgement = Acknowledgement(
+            state.epoch, state.incarnation, state.is_trusted, is_store_stalled, self.received_index, durable_index
         )
+        state.environment.send_message(self.primary_id, acknowledgement)
 
     def poll_if_due(self) -> None:
         state = self._state

@@ -132,7 +132,7 @@ class Primary:
             successors[0] == state.target[0]
             and self._followers[successors[0]].caught_up_for_s >= settings.REBALANCE_DELAY_S
         )
-        is_disk_stalled = self._own_lag.lag_s >= settings.DISK_STALL_TIMEOUT_S
+        is_disk_stalled = max(self._own_lag.lag_s, state.store_stall_s) >= settings.DISK_STALL_TIMEOUT_S
         if is_preferred_ready or is_disk_stalled or state.node_id not in state.target:
             self.hand_over()
 

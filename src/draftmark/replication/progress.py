@@ -31,7 +31,7 @@ class FollowerProgress:
         self._peer = peer
         self._incarnation = 0
         self._catch_up_index = 0
-        self._is_trusted = False
+        self._is_usable = False
         self._is_probing = False
         self._sent_index = self._stream_start_index = sent_index
         self._received_index = 0
@@ -47,9 +47,7 @@ class FollowerProgress:
 
     @property
     def is_caught_up(self) -> bool:
-        return (
-            self._is_trusted and self.is_responsive and self._lag.lag_s <= settings.MAX_LAG_S and not self._is_probing
-        )
+        return self._is_usable and self.is_responsive and self._lag.lag_s <= settings.MAX_LAG_S and not self._is_probing
 
     @property
     def caught_up_for_s(self) -> float:
@@ -108,7 +106,7 @@ class FollowerProgress:
             self.send_heartbeat(has_quorum)
             if acknowledgement.received_index < self._sent_index:
                 self._send_probe()
-        self._is_trusted = acknowledgement.is_trusted
+        self._is_usable = acknowledgement.is_trusted and not acknowledgement.is_store_stalled
         self._received_index = max(self._received_index, acknowledgement.received_index)
         self.durable_index = max(self.durable_index, acknowledgement.durable_index)
         self._lag.record_progress(self.durable_index)

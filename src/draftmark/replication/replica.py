@@ -50,6 +50,7 @@ class Replica:
         state = self.state
         while state.applied_index < state.commit_index and not self._is_installing:
             state.applied_index += 1
+            state.store_stall_s = 0.0
             stored = state.log.get_payload(state.applied_index)
             payload = stored.read()
             stored.evict()
@@ -60,12 +61,17 @@ class Replica:
     def compact_log(self, checkpoint: Position, keep_for_peers: bool) -> None:
         """Drop the entries that `checkpoint` covers, except, if `keep_for_peers`, those that a peer lacks."""
         index = checkpoint.log_index
+        if keep_for_peers:
+            index = min(index, max(self.state.replicated_index, index - settings.MAX_RETAINED_ENTRY_COUNT))
         if not self._is_installing:
-            self.state.log.compact(min(index, self.state.replicated_index) if keep_for_peers else index)
+            self.state.log.compact(index)
 
     def handle_timer(self) -> None:
         """Call every TIMER_INTERVAL_S."""
-        self.state.now_s += settings.TIMER_INTERVAL_S
+        state = self.state
+        state.now_s += settings.TIMER_INTERVAL_S
+        is_store_behind = state.applied_index < state.commit_index
+        state.store_stall_s = state.store_stall_s + settings.TIMER_INTERVAL_S if is_store_behind else 0.0
         if isinstance(self.role, Primary):
             self.role.handle_timer()
         elif isinstance(self.role, Follower):

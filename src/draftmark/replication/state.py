@@ -23,6 +23,7 @@ class ReplicaState:
     is_trusted: bool = False  # Whether the log provably holds all that any incarnation of this replica acknowledged.
     replicated_index: int = 0
     now_s: float = 0.0
+    store_stall_s: float = 0.0  # For how long the store has taken none of the waiting committed entries.
 
     @property
     def electorate(self) -> tuple[str, ...]:
