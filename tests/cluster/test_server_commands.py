@@ -40,7 +40,7 @@ from tests.coordinator.servers import run_coordinator_servers
 def test_bad_arguments_are_refused_with_the_cause(arguments, cause, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr("signal.signal", lambda *_: None)
-    monkeypatch.setattr("draftmark.cli.serve._run_with_thread_limits", lambda *_: pytest.fail("the server started"))
+    monkeypatch.setattr("draftmark.cli.serve._run_in_server_environment", lambda *_: pytest.fail("the server started"))
     (tmp_path / "short").write_text("short")
     (tmp_path / "secret").write_text("s" * 32)
     result = CliRunner().invoke(main, arguments.split())

@@ -187,6 +187,16 @@ async def test_controller_that_reaches_no_majority_moves_nothing(fleet):
     assert fleet.topology.shards == shards
 
 
+@run_with_fleet(initial_node_count=3, controller_timeout_s=6)
+async def test_controller_that_reaches_only_the_coordinator_resigns(fleet):
+    await fleet.start_with_shards(3)
+    for node_id in fleet.contexts.keys() - fleet.terms.keys():
+        fleet.contexts[node_id].rpc_server.unregister(PING_NODE)
+    (isolated_node_id,) = fleet.terms
+    await wait_until(lambda: fleet.terms.keys() - {isolated_node_id})
+    assert isolated_node_id not in fleet.terms
+
+
 @run_with_fleet(initial_node_count=4)
 async def test_drain_empties_a_node_and_keeps_three_nodes(fleet):
     await fleet.start_with_shards(4)

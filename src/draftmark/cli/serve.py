@@ -14,7 +14,7 @@ import click
 from draftmark.cli.options import DIRECTORY, EXISTING_FILE, Command, add_connection_options
 from draftmark.cluster.credentials import read_secret_file
 from draftmark.cluster.local import MAX_GATEWAY_COUNT, MAX_NODE_COUNT
-from draftmark.cluster.runtime import THREAD_LIMITS, ServerConfig
+from draftmark.cluster.runtime import SERVER_ENVIRONMENT, ServerConfig
 from draftmark.cluster.supervisor import run_servers
 from draftmark.config import GatewayConfig, NodeConfig, ProcessConfig
 
@@ -64,7 +64,7 @@ def node(
         NodeConfig(**fields, node_id=node_id, data_directory=data_directory / node_id, port=port + index)
         for index, node_id in node_ids.items()
     ]
-    _run_with_thread_limits(configs, log_directory)
+    _run_in_server_environment(configs, log_directory)
 
 
 @click.command()
@@ -73,9 +73,9 @@ def node(
     "--token-file", type=EXISTING_FILE, required=True, envvar="DRAFTMARK_TOKEN_FILE", help="File with the admin token."
 )
 @click.option("--count", type=click.IntRange(1, MAX_GATEWAY_COUNT), default=1, help="Number of gateway processes.")
-@click.option("--http-port", type=_PORT, default=7000, show_default=True, help="First of --count consecutive ports.")
+@click.option("--http-port", type=_PORT, default=8080, show_default=True, help="First of --count consecutive ports.")
 @click.option(
-    "--postgres-port", type=_PORT, default=6400, show_default=True, help="First of --count consecutive ports."
+    "--postgres-port", type=_PORT, default=5433, show_default=True, help="First of --count consecutive ports."
 )
 @_add_server_options
 def gateway(
@@ -103,7 +103,7 @@ def gateway(
         )
         for index in range(count)
     ]
-    _run_with_thread_limits(configs, log_directory)
+    _run_in_server_environment(configs, log_directory)
 
 
 def _build_common_fields(
@@ -125,8 +125,8 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def _run_with_thread_limits(configs: Sequence[ServerConfig], log_directory: Path | None) -> None:
-    # NumPy and Arrow read the limits when they are imported, which has already happened.
-    if not THREAD_LIMITS.keys() <= os.environ.keys():
-        os.execve(sys.executable, sys.orig_argv, THREAD_LIMITS | os.environ)
+def _run_in_server_environment(configs: Sequence[ServerConfig], log_directory: Path | None) -> None:
+    # The libraries read these variables when they are loaded, which has already happened.
+    if not SERVER_ENVIRONMENT.keys() <= os.environ.keys():
+        os.execve(sys.executable, sys.orig_argv, SERVER_ENVIRONMENT | os.environ)
     run_servers(configs, log_directory)

@@ -14,7 +14,7 @@ from pathlib import Path
 import psutil
 
 from draftmark.cluster.directory import LOOPBACK_HOST, ClusterDirectory, Layout
-from draftmark.cluster.runtime import SHUTDOWN_TIMEOUT_S, THREAD_LIMITS
+from draftmark.cluster.runtime import SERVER_ENVIRONMENT, SHUTDOWN_TIMEOUT_S
 from draftmark.errors import DraftmarkError, ErrorCode
 
 # Below the ephemeral range, so that no outgoing connection takes the port of a process that is restarting.
@@ -42,7 +42,7 @@ def start_processes(directory: ClusterDirectory, layout: Layout, names: Collecti
     launcher = subprocess.run(
         [sys.executable, "-P", "-m", "draftmark.cluster.launcher", str(directory.path)],
         input="\n".join(names),
-        env=THREAD_LIMITS | os.environ,
+        env=SERVER_ENVIRONMENT | os.environ,
         capture_output=True,
         text=True,
     )

@@ -26,8 +26,16 @@ logger = logging.getLogger(__name__)
 ServerConfig = NodeConfig | GatewayConfig
 
 SHUTDOWN_TIMEOUT_S = 10
-# Libraries size their pools by the core count at import, which is too many for a host with many processes.
-THREAD_LIMITS = {"OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1", "OMP_NUM_THREADS": "4", "ARROW_IO_THREADS": "2"}
+SERVER_ENVIRONMENT = {
+    # These libraries size their thread pools by the core count, which is too many for a host with many processes.
+    "OPENBLAS_NUM_THREADS": "1",
+    "MKL_NUM_THREADS": "1",
+    "OMP_NUM_THREADS": "4",
+    "ARROW_IO_THREADS": "2",
+    # glibc keeps freed message buffers instead of faulting them in again; see journal/rpc.md.
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
+}
 _ENTRY_POINTS = {NodeConfig: "draftmark.node.server:run_node", GatewayConfig: "draftmark.protocols.server:run_gateway"}
 _KERNEL_COMPILERS = (
     "draftmark.model.warmup:compile_kernels",

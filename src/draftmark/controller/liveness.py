@@ -1,10 +1,15 @@
 """The controller's failure detector."""
 
 import asyncio
+import time
 
 from draftmark.coordinator.context import ProcessContext, ping_node
+from draftmark.errors import DraftmarkError, ErrorCode
 
 _PINGS_PER_S = 200
+_ISOLATION_TIMEOUT_S = 1.0
+# For a term that has never reached a majority. The other nodes may all be down, and then resigning gains nothing.
+_INITIAL_ISOLATION_TIMEOUT_S = 60.0
 
 
 class LivenessMonitor:
@@ -25,6 +30,8 @@ class LivenessMonitor:
         return {node_id for node_id, duration_s in self._unreachable_s.items() if duration_s >= delay_s}
 
     async def run(self) -> None:
+        """Raise UNAVAILABLE, which ends the term, if this node reaches the coordinator but no other node."""
+        isolation_timeout_s, isolated_since_s = _INITIAL_ISOLATION_TIMEOUT_S, None
         while True:
             nodes = list(self._context.topology.nodes.values())
             interval_s = max(0.5, len(nodes) / _PINGS_PER_S)
@@ -37,4 +44,12 @@ class LivenessMonitor:
                 for node in nodes
                 if self.has_majority and node.node_id not in self.reachable_node_ids
             }
+            if self.has_majority:
+                isolation_timeout_s = _ISOLATION_TIMEOUT_S
+            if len(nodes) < 3 or self.reachable_node_ids - {self._context.node_config.node_id}:
+                isolated_since_s = None
+            elif isolated_since_s is None:
+                isolated_since_s = time.monotonic()
+            elif time.monotonic() - isolated_since_s > isolation_timeout_s:
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the controller reaches none of {len(nodes) - 1} peers")
             await asyncio.sleep(interval_s)
