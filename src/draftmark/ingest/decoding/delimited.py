@@ -4,7 +4,7 @@ import codecs
 import csv
 import io
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -23,7 +23,7 @@ _SAMPLE_LINE_COUNT = 50
 _DELIMITERS = ",;\t|"
 
 StreamOpener = Callable[[], pa.NativeFile]
-NumberedRows = tuple[pa.Table, np.ndarray]
+NumberedRows = tuple[pa.Table, Sequence[int] | np.ndarray]
 
 
 @dataclass(frozen=True)

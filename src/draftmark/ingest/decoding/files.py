@@ -3,7 +3,6 @@
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-import numpy as np
 import pyarrow as pa
 
 from draftmark.ingest.decoding.body import translate_read_errors
@@ -63,7 +62,7 @@ class InputFile:
                 row_count = 0
                 with pa.OSFile(str(self.path)) as source:
                     for rows in read_parquet_file(source):
-                        yield rows, np.arange(row_count + 1, row_count + rows.num_rows + 1)
+                        yield rows, range(row_count + 1, row_count + rows.num_rows + 1)
                         row_count += rows.num_rows
 
     def validate_rows(self, schema: TableSchema, report_progress: Callable[[int], None]) -> int:

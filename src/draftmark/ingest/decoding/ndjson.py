@@ -5,7 +5,6 @@ import json
 from collections.abc import Iterator
 from typing import Any
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.json
 
@@ -32,7 +31,7 @@ def read_ndjson(open_stream: StreamOpener, schema: TableSchema | None) -> Iterat
         rows = _parse_uniform_block(block, schema) if schema is not None else None
         if rows is None:
             rows = _parse_lines(block, schema, row_count)
-        yield rows, np.arange(row_count + 1, row_count + rows.num_rows + 1)
+        yield rows, range(row_count + 1, row_count + rows.num_rows + 1)
         row_count += rows.num_rows
 
 

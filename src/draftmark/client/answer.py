@@ -1,0 +1,54 @@
+"""The result of one statement."""
+
+import json
+from dataclasses import dataclass, field
+from typing import Any
+
+import pyarrow as pa
+
+
+@dataclass(frozen=True)
+class Answer:
+    """Each aggregate column `A` comes with `A_low` and `A_high`, whose indices are `bound_indices`."""
+
+    table: pa.Table = field(repr=False)
+    command: str
+    watermark: str
+    status: str
+    confidence: float
+    lagging_shards: dict[str, str | None]
+    max_error_met: bool
+    rows_scanned: int
+    retained_since: str | None
+    bound_indices: tuple[int, ...]
+
+    @property
+    def columns(self) -> list[str]:
+        return self.table.column_names
+
+    @property
+    def rows(self) -> list[tuple[Any, ...]]:
+        return list(zip(*(column.to_pylist() for column in self.table.columns), strict=True))
+
+    def to_arrow(self) -> pa.Table:
+        return self.table
+
+    def to_pandas(self) -> Any:
+        return self.table.to_pandas()
+
+
+def decode_answer(body: bytes) -> Answer:
+    table = pa.ipc.open_stream(body).read_all()
+    fields = {name.decode(): value.decode() for name, value in table.schema.metadata.items()}
+    return Answer(
+        table=table,
+        command=fields["command"],
+        watermark=fields["watermark"],
+        status=fields["status"],
+        confidence=float(fields["confidence"]),
+        lagging_shards=json.loads(fields["lagging_shards"]),
+        max_error_met=json.loads(fields["max_error_met"]),
+        rows_scanned=int(fields["rows_scanned"]),
+        retained_since=fields.get("retained_since"),
+        bound_indices=tuple(json.loads(fields["bound_indices"])),
+    )

@@ -1,0 +1,1 @@
+"""Catalog and table-less queries, evaluated by DuckDB over tables shaped like those of PostgreSQL."""

@@ -1,0 +1,79 @@
+"""What a gateway and its catalog process exchange: length-prefixed MessagePack."""
+
+import uuid
+import zlib
+from collections.abc import Sequence
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
+from typing import Any, Literal
+
+import msgspec
+
+from draftmark.protocols.postgres.errors import SqlState
+from draftmark.protocols.postgres.types import ELEMENT_OIDS, Oid, ResultColumn, get_column_oid
+from draftmark.schema import TableSchema
+
+QUERY_TIMEOUT_S = 5
+
+_FIRST_USER_OID = 16_384
+# MessagePack carries these types as strings.
+_PYTHON_TYPES: dict[int, type] = {
+    Oid.DATE: date,
+    Oid.TIME: time,
+    Oid.TIMESTAMP: datetime,
+    Oid.INTERVAL: timedelta,
+    Oid.NUMERIC: Decimal,
+    Oid.UUID: uuid.UUID,
+}
+
+
+class CatalogRequest(msgspec.Struct):
+    sql: str
+    variables: dict[str, str]  # JSON, by the names that catalog.sql reads with getvariable.
+    time_zone: str
+    is_description: bool
+
+
+class CatalogResponse(msgspec.Struct):
+    columns: list[ResultColumn] = []
+    rows: list[Any] = []
+    changed_settings: list[tuple[str, str | None, bool]] = []
+    signals: dict[int, Literal["cancel", "terminate"]] = {}
+    error: tuple[SqlState, str] | None = None
+
+    def decode_rows(self) -> list[list[Any]]:
+        return [
+            [_decode_value(value, column.oid) for value, column in zip(row, self.columns, strict=True)]
+            for row in self.rows
+        ]
+
+
+def _decode_value(value: Any, oid: int) -> Any:
+    if isinstance(value, list):
+        return [_decode_value(element, ELEMENT_OIDS[oid]) for element in value]
+    return msgspec.convert(value, _PYTHON_TYPES[oid]) if value is not None and oid in _PYTHON_TYPES else value
+
+
+def encode_frame(message: CatalogRequest | CatalogResponse) -> bytes:
+    body = msgspec.msgpack.encode(message)
+    return len(body).to_bytes(4) + body
+
+
+def describe_tables(tables: Sequence[TableSchema]) -> list[dict[str, Any]]:
+    """A table's OID derives from its id, so that it is the same on every gateway and after other tables are dropped."""
+    relations: dict[int, dict[str, Any]] = {}
+    for table in sorted(tables, key=lambda table: table.name):
+        oid = _FIRST_USER_OID + zlib.crc32(f"{table.name}/{table.table_id}".encode()) % 2**30
+        while oid in relations:
+            oid += 1
+        columns = [
+            {
+                "name": column.name,
+                "number": number,
+                "type": get_column_oid(column),
+                "not_null": column.name == table.time_column,
+            }
+            for number, column in enumerate(table.columns, 1)
+        ]
+        relations[oid] = {"oid": oid, "name": table.name, "columns": columns}
+    return list(relations.values())

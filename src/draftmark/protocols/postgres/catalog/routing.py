@@ -1,0 +1,75 @@
+"""Decides whether a query reads a user table."""
+
+import re
+
+import sqlglot
+from sqlglot import exp
+
+from draftmark.protocols.postgres.errors import PostgresError, SqlState
+from draftmark.protocols.postgres.statements import Statement
+
+CATALOG_SCHEMAS = ("pg_catalog", "information_schema")
+MAX_CATALOG_SQL_LENGTH = 100_000
+
+# FROM, a name that is not called, and then a clause: not the FROM of EXTRACT or IS DISTINCT FROM.
+_TABLE_REFERENCE = re.compile(
+    r'(?<!distinct )\bfrom\s+[a-z_"][\w."]*+(?:\s+(?:as\s+)?[\w"]+)??\s*(?:$|(?:where|group|order|limit|join)\b)'
+)
+
+
+def is_plain_table_query(statement: Statement) -> bool:
+    """Recognize most queries of user tables without parsing them. False means only that parsing must decide."""
+    text = " ".join(statement.fragments).lower()
+    if "pg_" in text or "information_schema" in text or statement.keyword == "with":
+        return False
+    return _TABLE_REFERENCE.search(" ".join(text.split("'")[::2])) is not None
+
+
+def parse_query(sql: str) -> exp.Expr:
+    try:
+        return sqlglot.parse_one(sql, dialect="postgres")
+    except sqlglot.errors.SqlglotError as error:
+        raise PostgresError(SqlState.SYNTAX_ERROR, f"syntax error: {str(error).splitlines()[0]}") from None
+
+
+def parse_template(statement: Statement) -> exp.Expr:
+    """Parse a statement with its placeholders, under the same limits as any other."""
+    sql = statement.bind_parameters([f"${number}" for number in range(1, statement.parameter_count + 1)])
+    if len(sql) > MAX_CATALOG_SQL_LENGTH:
+        raise PostgresError(
+            SqlState.PROGRAM_LIMIT_EXCEEDED, f"the statement exceeds {MAX_CATALOG_SQL_LENGTH} characters"
+        )
+    return parse_query(sql)
+
+
+def list_relations(tree: exp.Expr) -> list[exp.Table]:
+    """Return the references to stored tables: not those to functions or common table expressions."""
+    return [
+        table for table in tree.find_all(exp.Table) if isinstance(table.this, exp.Identifier) and not _is_cte(table)
+    ]
+
+
+def _is_cte(table: exp.Table) -> bool:
+    """A common table expression is visible in its query, in later ones of its WITH, and in itself if recursive."""
+    node: exp.Expr = table
+    while not table.db and (parent := node.parent) is not None:
+        if isinstance(parent, exp.With):
+            visible = parent.expressions if parent.recursive else parent.expressions[: node.index]
+        else:
+            visible = parent.ctes if isinstance(parent, exp.Query) and not isinstance(node, exp.With) else []
+        if any(cte.alias.lower() == table.name.lower() for cte in visible):
+            return True
+        node = parent
+    return False
+
+
+def reads_only_catalog(statement: Statement) -> bool:
+    """As in PostgreSQL, pg_catalog precedes public: a user table named pg_* must be qualified."""
+    try:
+        tree = parse_template(statement)
+    except PostgresError:
+        return False  # The gateway reports the syntax error or the exceeded limit.
+    return all(
+        table.db.lower() in CATALOG_SCHEMAS if table.db else table.name.lower().startswith("pg_")
+        for table in list_relations(tree)
+    )

@@ -1,0 +1,103 @@
+"""Parsing of the statements that concern only the session: SET, SHOW, transaction control and the like."""
+
+import re
+from dataclasses import dataclass
+
+from draftmark.protocols.postgres.errors import PostgresError, SqlState
+
+
+@dataclass(frozen=True)
+class SetValues:
+    tag: str
+    values: dict[str, str | None]
+    is_local: bool = False
+
+
+@dataclass(frozen=True)
+class Show:
+    name: str
+
+
+@dataclass(frozen=True)
+class ControlTransaction:
+    tag: str
+    is_open: bool | None  # None leaves the state unchanged, as a savepoint does.
+
+
+@dataclass(frozen=True)
+class Deallocate:
+    name: str | None
+
+
+@dataclass(frozen=True)
+class ResetAll:
+    tag: str
+
+
+Command = SetValues | Show | ControlTransaction | Deallocate | ResetAll
+COMMAND_KEYWORDS = frozenset({"set", "show", "reset", "deallocate", "discard"}).union(
+    {"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release"}
+)
+
+_MAX_COMMAND_LENGTH = 200_000
+_NAME = r'(?:[\w.]++|"[^"]++")'
+_VALUE = re.compile(r"""'((?:[^']++|'')*+)'|"([^"]*+)"|([-+\w.$/]++)""")
+_VALUES = rf"(?:{_VALUE.pattern})(?: ?, ?(?:{_VALUE.pattern}))*"
+_MODES = (
+    r"(?:(?:,? |,)(?:isolation level (?P<level>serializable|repeatable read|read (?:un)?committed)"
+    r"|read only|read write|(?:not )?deferrable))*"
+)
+_ALIASES = {
+    "time zone": "timezone",
+    "transaction isolation level": "transaction_isolation",
+    "names": "client_encoding",
+    "schema": "search_path",
+}
+_QUOTED_OR_SPACE = re.compile(r"""('[^']*'|"[^"]*")|\s+""")
+
+
+def parse_command(sql: str) -> Command:
+    """Parse a statement that starts with one of COMMAND_KEYWORDS."""
+    text = _QUOTED_OR_SPACE.sub(lambda match: match[1] or " ", sql) if len(sql) <= _MAX_COMMAND_LENGTH else ""
+
+    def match_text(pattern: str) -> re.Match[str] | None:
+        return re.fullmatch(pattern, text, re.IGNORECASE)
+
+    if match := match_text(rf"(?P<tag>begin|start transaction)(?: work| transaction)?{_MODES}"):
+        return ControlTransaction(match["tag"].upper(), is_open=True)
+    if match := match_text(r"(?:(commit|end)|rollback|abort)(?: work| transaction)?"):
+        return ControlTransaction("COMMIT" if match[1] else "ROLLBACK", is_open=False)
+    if match := match_text(rf"(savepoint|release|rollback(?= to ))(?: to)?(?: savepoint)? {_NAME}"):
+        return ControlTransaction(match[1].upper(), is_open=None)
+    if match := match_text(rf"set (?P<session>session characteristics as )?transaction{_MODES}"):
+        names = ["transaction_isolation", "default_transaction_isolation"][: 2 if match["session"] else 1]
+        return SetValues("SET", dict.fromkeys(names if match["level"] else [], match["level"]), not match["session"])
+    if match := match_text(
+        rf"set (?:session |(?P<local>local) )?"
+        rf"(?:(?P<name>{_NAME})(?: to | ?= ?)|(?P<alias>time zone|names|schema|role) )(?P<values>{_VALUES})"
+    ):
+        name = _resolve_name(match["name"] or match["alias"])
+        is_default = match["values"].lower() == "default" or (name, match["values"].lower()) == ("timezone", "local")
+        return SetValues(
+            "SET", {name: None if is_default else _join_values(name, match["values"])}, bool(match["local"])
+        )
+    if match := match_text(r"(reset|discard) all"):
+        return ResetAll("RESET" if match[1].lower() == "reset" else "DISCARD ALL")
+    if match := match_text(rf"(show|reset) (time zone|transaction isolation level|{_NAME})"):
+        name = _resolve_name(match[2])
+        return Show(name) if match[1].lower() == "show" else SetValues("RESET", {name: None})
+    if match := match_text(rf"deallocate (?:prepare )?(?:all|({_NAME}))"):
+        return Deallocate(match[1] and (match[1].strip('"') if match[1].startswith('"') else match[1].lower()))
+    raise PostgresError(SqlState.SYNTAX_ERROR, f"invalid or unsupported session command: {sql[:200]}")
+
+
+def _resolve_name(text: str) -> str:
+    name = text.strip('"').lower()
+    return _ALIASES.get(name, name)
+
+
+def _join_values(name: str, text: str) -> str:
+    value = ", ".join(match[match.lastindex or 0].replace("''", "'") for match in _VALUE.finditer(text))
+    if name == "timezone" and re.fullmatch(r"[-+]?\d{1,2}", value):
+        return f"UTC{-int(value):+}"  # A bare number counts hours east of Greenwich; a POSIX zone counts them west.
+    return value

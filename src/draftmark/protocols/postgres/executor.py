@@ -1,0 +1,109 @@
+"""Sends each statement to the gateway, or to the catalog engine if it reads no user table."""
+
+import asyncio
+from collections.abc import Sequence
+
+import msgspec
+
+from draftmark.gateway.api import Gateway
+from draftmark.protocols.postgres.backends import Backend, BackendRegistry
+from draftmark.protocols.postgres.catalog.engine import CatalogEngine
+from draftmark.protocols.postgres.catalog.messages import CatalogRequest, CatalogResponse, describe_tables
+from draftmark.protocols.postgres.catalog.routing import is_plain_table_query, parse_template, reads_only_catalog
+from draftmark.protocols.postgres.data_rows import describe_field
+from draftmark.protocols.postgres.parameter_types import infer_parameter_oids
+from draftmark.protocols.postgres.parameters import UNSPECIFIED_OIDS
+from draftmark.protocols.postgres.results import Result, convert_answer, describe_answer
+from draftmark.protocols.postgres.settings import Settings
+from draftmark.protocols.postgres.statements import Statement
+from draftmark.protocols.postgres.types import ELEMENT_OIDS, TYPES, ResultColumn
+
+QUERY_KEYWORDS = ("select", "with", "values")
+
+
+class Executor:
+    def __init__(
+        self, gateway: Gateway, engine: CatalogEngine, registry: BackendRegistry, backend: Backend, settings: Settings
+    ) -> None:
+        self._gateway = gateway
+        self._engine = engine
+        self._registry = registry
+        self._backend = backend
+        self._settings = settings
+
+    async def execute_statement(self, statement: Statement, literals: Sequence[str], oids: Sequence[int]) -> Result:
+        sql = statement.bind_parameters(literals)
+        if await self._is_catalog_query(statement):
+            response = await self._query_catalog(statement.bind_parameters(_add_casts(literals, oids)), False)
+            self._apply_effects(response)
+            return Result("SELECT", response.columns, response.decode_rows())
+        request = msgspec.structs.replace(self._settings.request, sql=sql)
+        answer = await self._gateway.execute_statement(request, self._backend.user)
+        if statement.keyword in QUERY_KEYWORDS:
+            return convert_answer(answer, self._settings.has_answer_columns)
+        return Result(answer.command, [describe_field(field) for field in answer.table.schema], answer.table)
+
+    async def describe_statement(self, statement: Statement, oids: list[int]) -> tuple[list[int], list[ResultColumn]]:
+        """Return the parameter types and the result columns."""
+        if any(oid in UNSPECIFIED_OIDS for oid in oids):
+            tree = await asyncio.to_thread(parse_template, statement)
+            oids = infer_parameter_oids(tree, await self._gateway.list_tables(), oids)
+        literals = ["NULL"] * len(oids)
+        if await self._is_catalog_query(statement):
+            return oids, (
+                await self._query_catalog(statement.bind_parameters(_add_casts(literals, oids)), True)
+            ).columns
+        sql = statement.bind_parameters(literals)
+        schema, bound_indices = await self._gateway.describe_statement(sql, self._settings.request.time_zone)
+        if statement.keyword in QUERY_KEYWORDS:
+            return oids, describe_answer(schema, bound_indices, self._settings.has_answer_columns)
+        return oids, [describe_field(field) for field in schema]
+
+    async def _is_catalog_query(self, statement: Statement) -> bool:
+        if statement.keyword not in QUERY_KEYWORDS or is_plain_table_query(statement):
+            return False
+        return await asyncio.to_thread(reads_only_catalog, statement)
+
+    async def _query_catalog(self, sql: str, is_description: bool) -> CatalogResponse:
+        backend = self._backend
+        is_activity_needed = "pg_stat_activity" in sql.lower() or "_backend" in sql.lower()
+        backends = self._registry.list_backends(backend.user) if is_activity_needed else []
+        variables = {
+            "relations": describe_tables(await self._gateway.list_tables()),
+            "settings": [{"name": name, "setting": value} for name, value in self._settings.values.items()],
+            "session": {
+                "pid": backend.process_id,
+                "usename": backend.user.name,
+                "datname": backend.database,
+                "role": backend.user.role,
+            },
+            "sessions": [
+                {"pid": item.process_id, "usename": item.user.name, "datname": item.database, "active": item.is_active}
+                for item in backends
+            ],
+        }
+        encoded = {name: msgspec.json.encode(value).decode() for name, value in variables.items()}
+        return await self._engine.run_query(
+            CatalogRequest(sql, encoded, self._settings.request.time_zone, is_description)
+        )
+
+    def _apply_effects(self, response: CatalogResponse) -> None:
+        for name, value, is_local in response.changed_settings:
+            self._settings.set_value(name, value, is_local)
+        for backend in self._registry.list_backends(self._backend.user) if response.signals else ():
+            if response.signals.get(backend.process_id) == "terminate":
+                backend.terminate_session()
+            elif backend.process_id in response.signals:
+                backend.cancel_statement()
+
+
+def _add_casts(literals: Sequence[str], oids: Sequence[int]) -> list[str]:
+    """In `SELECT $1`, the result type is the parameter's type and not that of its value."""
+    type_names = {oid: definition.sql_name for oid, definition in TYPES.items() if definition.category != "S"}
+    type_names |= {oid: f"{TYPES[element].sql_name}[]" for oid, element in ELEMENT_OIDS.items()}
+    return [
+        f"CAST({literal} AS {type_names.get(oid, 'text')})"
+        if oid in type_names or (literal == "NULL" and oid in TYPES)
+        else literal
+        for literal, oid in zip(literals, oids, strict=True)
+    ]

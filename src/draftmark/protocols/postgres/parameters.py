@@ -1,0 +1,125 @@
+"""Conversion of Bind parameters to SQL literals. A value is a checked number or a quoted string, never raw text."""
+
+import re
+import struct
+import uuid
+from collections.abc import Sequence
+from datetime import timedelta
+from decimal import Decimal
+
+from draftmark.protocols.postgres.errors import PostgresError, SqlState
+from draftmark.protocols.postgres.frontend import FieldReader, decode_text
+from draftmark.protocols.postgres.types import ELEMENT_OIDS, NUMBER_FORMATS, TYPES, Oid
+from draftmark.protocols.postgres.values import POSTGRES_EPOCH
+
+_INTEGER = re.compile(r"[-+]?[0-9]+")
+_NUMBER = re.compile(r"[-+]?([0-9]++\.?[0-9]*|\.[0-9]+)([eE][-+]?[0-9]{1,4})?")
+_NON_FINITE = re.compile(r"nan|[-+]?inf(inity)?", re.IGNORECASE)
+_ARRAY_ELEMENT = re.compile(r'\s*+(?:"((?:[^"\\]++|\\.)*+)"\s*|([^,"{}\\]++))(?:,|$)', re.DOTALL)
+_NON_FINITE_NUMERICS = {0xC000: "NaN", 0xD000: "Infinity", 0xF000: "-Infinity"}
+_MAX_NUMERIC_WEIGHT = 100  # In base 10,000: beyond the range of DOUBLE PRECISION.
+_CAST_OIDS = (Oid.DATE, Oid.TIME, Oid.TIMESTAMP, Oid.TIMESTAMPTZ, Oid.INTERVAL)
+UNSPECIFIED_OIDS = (0, 705)
+BOOLEAN_SPELLINGS = dict.fromkeys(["t", "true", "on", "y", "yes", "1"], True) | dict.fromkeys(
+    ["f", "false", "off", "n", "no", "0"], False
+)
+
+
+def format_parameters(parameters: Sequence[bytes | None], oids: Sequence[int], formats: Sequence[int]) -> list[str]:
+    return [_format_parameter(data, oid, code == 1) for data, oid, code in zip(parameters, oids, formats, strict=True)]
+
+
+def _format_parameter(data: bytes | None, oid: int, is_binary: bool) -> str:
+    if data is None:
+        return "NULL"
+    if oid in ELEMENT_OIDS:
+        elements = _split_binary_array(data) if is_binary else split_text_array(decode_text(data))
+        return f"ARRAY[{', '.join(_format_parameter(item, ELEMENT_OIDS[oid], is_binary) for item in elements)}]"
+    if oid not in TYPES and oid not in UNSPECIFIED_OIDS:
+        raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, f"parameters of the type with OID {oid} are not supported")
+    try:
+        text = _convert_binary_to_text(data, oid) if is_binary else decode_text(data)
+    except (struct.error, ValueError, OverflowError):
+        message = f"invalid or out-of-range binary parameter of type {TYPES[oid].sql_name}"
+        raise PostgresError(SqlState.INVALID_BINARY_REPRESENTATION, message) from None
+    return _format_literal(text, oid)
+
+
+def _quote_string(text: str) -> str:
+    return "'" + text.replace("'", "''") + "'"
+
+
+def _format_literal(text: str, oid: int) -> str:
+    if oid in _CAST_OIDS:
+        return f"CAST({_quote_string(text)} AS {Oid(oid).name})"
+    if oid == Oid.BOOL:
+        if text.strip().lower() in BOOLEAN_SPELLINGS:
+            return str(BOOLEAN_SPELLINGS[text.strip().lower()]).upper()
+    elif oid in (Oid.FLOAT4, Oid.FLOAT8, Oid.NUMERIC):
+        if _NON_FINITE.fullmatch(text.strip()) or (oid != Oid.NUMERIC and _NUMBER.fullmatch(text.strip())):
+            return f"CAST({_quote_string(text.strip())} AS DOUBLE PRECISION)"
+        if _NUMBER.fullmatch(text.strip()):
+            return _format_number(text)
+    elif oid not in NUMBER_FORMATS:
+        return _quote_string(text)
+    elif _INTEGER.fullmatch(text.strip()):
+        return _format_number(text)
+    message = f"invalid input syntax for type {TYPES[oid].sql_name}: {text[:80]!r}"
+    raise PostgresError(SqlState.INVALID_TEXT_REPRESENTATION, message)
+
+
+def _format_number(text: str) -> str:
+    text = text.strip().removeprefix("+")
+    return f"({text})" if text.startswith("-") else text
+
+
+def _convert_binary_to_text(data: bytes, oid: int) -> str:
+    if oid in NUMBER_FORMATS:
+        return repr(struct.unpack(NUMBER_FORMATS[oid], data)[0])
+    match oid:
+        case Oid.BOOL:
+            return str(struct.unpack("?", data)[0])
+        case Oid.DATE:
+            return str(POSTGRES_EPOCH.date() + timedelta(days=struct.unpack(">i", data)[0]))
+        case Oid.TIME | Oid.TIMESTAMP | Oid.TIMESTAMPTZ:
+            value = POSTGRES_EPOCH + timedelta(microseconds=struct.unpack(">q", data)[0])
+            return str(value.time()) if oid == Oid.TIME else f"{value}{'+00' if oid == Oid.TIMESTAMPTZ else ''}"
+        case Oid.INTERVAL:
+            microseconds, days, months = struct.unpack(">qii", data)
+            return f"{months} months {days} days {microseconds} microseconds"
+        case Oid.NUMERIC:
+            digit_count, weight, sign, _ = struct.unpack_from(">HhHH", data)
+            if abs(weight) > _MAX_NUMERIC_WEIGHT:
+                raise OverflowError
+            digits = "".join(f"{digit:04}" for digit in struct.unpack(f">{digit_count}H", data[8:]))
+            number = Decimal(f"{'-' if sign else ''}0{digits}e{4 * (weight + 1 - digit_count)}")
+            return _NON_FINITE_NUMERICS.get(sign) or format(number, "f")
+        case Oid.UUID:
+            return str(uuid.UUID(bytes=data))
+        case Oid.BYTEA:
+            return "\\x" + data.hex()
+    return decode_text(data)
+
+
+def _split_binary_array(data: bytes) -> list[bytes | None]:
+    reader = FieldReader(data)
+    dimension_count = reader.read_int32()
+    reader.read_bytes(8)
+    if dimension_count not in (0, 1):
+        raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, "an array parameter must have one dimension")
+    element_count = int.from_bytes(reader.read_bytes(8)[:4]) if dimension_count else 0
+    elements = [reader.read_value() for _ in range(element_count)]
+    reader.check_end()
+    return elements
+
+
+def split_text_array(text: str) -> list[bytes | None]:
+    elements: list[bytes | None] = []
+    offset, end = 1, len(text) - 1
+    while match := _ARRAY_ELEMENT.match(text, offset, end):
+        element = re.sub(r"(?s)\\(.)", r"\1", match[1]) if match[2] is None else match[2].rstrip()
+        elements.append(None if match[2] is not None and element.upper() == "NULL" else element.encode())
+        offset = match.end()
+    if offset != end or not text.startswith("{") or not text.endswith("}"):
+        raise PostgresError(SqlState.INVALID_TEXT_REPRESENTATION, f"malformed array literal: {text[:80]!r}")
+    return elements

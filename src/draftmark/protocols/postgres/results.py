@@ -1,0 +1,80 @@
+"""Statement results, and how an answer's intervals, watermark and status reach a PostgreSQL client."""
+
+import json
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import pyarrow as pa
+
+from draftmark.gateway.api import QueryResult
+from draftmark.protocols.postgres.backend import encode_report
+from draftmark.protocols.postgres.data_rows import describe_field
+from draftmark.protocols.postgres.errors import PostgresError, SqlState
+from draftmark.protocols.postgres.types import Oid, ResultColumn
+
+_ANSWER_COLUMNS = [
+    ResultColumn("confidence", Oid.FLOAT8),
+    ResultColumn("watermark", Oid.TEXT),
+    ResultColumn("status", Oid.TEXT),
+]
+_MAX_NOTICE_ROW_COUNT = 20
+
+
+@dataclass
+class Result:
+    """`rows` lacks the last `len(constants)` columns. A statement that returns no rows has no columns."""
+
+    tag: str
+    columns: Sequence[ResultColumn] = ()
+    rows: pa.Table | Sequence[Sequence[Any]] = ()
+    constants: Sequence[Any] = ()
+    notices: list[bytes] = field(default_factory=list)
+
+
+def describe_answer(schema: pa.Schema, bound_indices: Sequence[int], has_answer_columns: bool) -> list[ResultColumn]:
+    columns = [describe_field(field) for field in schema]
+    if has_answer_columns:
+        return columns + _ANSWER_COLUMNS
+    return [column for index, column in enumerate(columns) if index not in bound_indices]
+
+
+def convert_answer(answer: QueryResult, has_answer_columns: bool) -> Result:
+    table = answer.table
+    if has_answer_columns:
+        columns = describe_answer(table.schema, (), True)
+        result = Result("SELECT", columns, table, (answer.confidence, answer.watermark, answer.status))
+        # Without a row, the columns cannot state the watermark or the status.
+        if table.num_rows == 0 or answer.status != "complete" or answer.retained_since:
+            result.notices.append(_encode_notice(answer))
+        return result
+    if answer.status != "complete":
+        raise PostgresError(
+            SqlState.NOT_IN_PREREQUISITE_STATE,
+            f"the answer is {answer.status} at watermark {answer.watermark}, and draftmark.answer_columns is off; "
+            "retry later, or turn it on to receive the answer with its status",
+        )
+    values = table.select([index for index in range(table.num_columns) if index not in answer.bound_indices])
+    notice = _encode_notice(answer, _describe_intervals(answer))
+    return Result("SELECT", describe_answer(values.schema, (), False), values, notices=[notice])
+
+
+def _encode_notice(answer: QueryResult, detail: str = "") -> bytes:
+    message = f"confidence {answer.confidence}, watermark {answer.watermark}, status {answer.status}"
+    if answer.lagging_shards:
+        message += f", lagging_shards {json.dumps(answer.lagging_shards)}"
+    if answer.retained_since:
+        message += f", retained_since {answer.retained_since}"
+    if not answer.max_error_met:
+        message += ", max_error not met"
+    if answer.status == "complete":
+        return encode_report("NOTICE", SqlState.SUCCESS, message, detail)
+    return encode_report("WARNING", SqlState.WARNING, message, detail)
+
+
+def _describe_intervals(answer: QueryResult) -> str:
+    bounds = answer.table.slice(0, _MAX_NOTICE_ROW_COUNT).select(answer.bound_indices)
+    lines = [f"{name}: {column.to_pylist()}" for name, column in zip(bounds.column_names, bounds.columns, strict=True)]
+    if lines and answer.table.num_rows > _MAX_NOTICE_ROW_COUNT:
+        lines.append(f"These are the bounds of the first {_MAX_NOTICE_ROW_COUNT} of {answer.table.num_rows} rows.")
+    return "\n".join(lines)

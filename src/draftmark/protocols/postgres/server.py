@@ -1,0 +1,83 @@
+"""The PostgreSQL listener."""
+
+import asyncio
+import logging
+import ssl
+
+from draftmark.gateway.api import Gateway
+from draftmark.protocols.postgres.backend import encode_report
+from draftmark.protocols.postgres.backends import BackendRegistry
+from draftmark.protocols.postgres.catalog.engine import CatalogEngine
+from draftmark.protocols.postgres.connection import Connection
+from draftmark.protocols.postgres.errors import PostgresError, SqlState
+from draftmark.protocols.postgres.executor import Executor
+from draftmark.protocols.postgres.frontend import CancelRequest
+from draftmark.protocols.postgres.session import Session
+from draftmark.protocols.postgres.settings import Settings
+from draftmark.protocols.postgres.startup import authenticate_user, collect_settings, read_startup
+
+MAX_CONNECTION_COUNT = 4096
+AUTHENTICATION_TIMEOUT_S = 30.0
+
+logger = logging.getLogger(__name__)
+
+
+class PostgresServer:
+    def __init__(self, gateway: Gateway, ssl_context: ssl.SSLContext | None) -> None:
+        self._gateway = gateway
+        self._ssl_context = ssl_context
+        self._registry = BackendRegistry()
+        self._catalog_engine = CatalogEngine()
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def start(self, host: str, port: int) -> None:
+        self._listener = await asyncio.start_server(self._accept_client, host, port, backlog=1024)
+        self.port: int = self._listener.sockets[0].getsockname()[1]
+
+    async def close(self) -> None:
+        self._listener.close()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._catalog_engine.close()
+
+    def _accept_client(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        connection = Connection(reader, writer)
+        if len(self._tasks) >= MAX_CONNECTION_COUNT:
+            message = f"the gateway has reached its limit of {MAX_CONNECTION_COUNT} PostgreSQL connections"
+            connection.write(encode_report("FATAL", SqlState.TOO_MANY_CONNECTIONS, message))
+            connection.close()
+            return
+        task = asyncio.create_task(self._serve_client(connection))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _serve_client(self, connection: Connection) -> None:
+        try:
+            async with asyncio.timeout(AUTHENTICATION_TIMEOUT_S):
+                startup = await read_startup(connection, self._ssl_context)
+                if isinstance(startup, CancelRequest):
+                    self._registry.cancel_statement(startup.process_id, startup.secret_key)
+                    return
+                user = await authenticate_user(connection, startup, self._gateway)
+            settings = Settings(collect_settings(startup, user))
+            with self._registry.register_backend(user, startup.parameters.get("database") or user.name) as backend:
+                executor = Executor(self._gateway, self._catalog_engine, self._registry, backend, settings)
+                await Session(connection, executor, backend, settings).run()
+        except PostgresError as error:
+            connection.write(encode_report("FATAL", error.state, error.message))
+        except OSError as error:
+            logger.debug("PostgreSQL connection ended: %r", error)
+        except Exception:
+            logger.exception("PostgreSQL session failed")
+        finally:
+            connection.close()
+
+
+async def start_postgres_server(
+    gateway: Gateway, host: str, port: int, ssl_context: ssl.SSLContext | None
+) -> PostgresServer:
+    """Listen on `host` and `port` (0 for any free port). With `ssl_context`, clients must use TLS."""
+    server = PostgresServer(gateway, ssl_context)
+    await server.start(host, port)
+    return server

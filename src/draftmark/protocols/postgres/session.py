@@ -1,0 +1,299 @@
+"""The simple and extended query protocols, for one authenticated connection."""
+
+import logging
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import pyarrow as pa
+
+from draftmark.errors import DraftmarkError
+from draftmark.protocols.postgres import backend as messages
+from draftmark.protocols.postgres import commands, frontend
+from draftmark.protocols.postgres.backends import Backend
+from draftmark.protocols.postgres.connection import Connection
+from draftmark.protocols.postgres.data_rows import RowEncoder
+from draftmark.protocols.postgres.errors import PostgresError, SqlState, convert_error
+from draftmark.protocols.postgres.executor import QUERY_KEYWORDS, Executor
+from draftmark.protocols.postgres.parameters import format_parameters
+from draftmark.protocols.postgres.results import Result
+from draftmark.protocols.postgres.settings import Settings
+from draftmark.protocols.postgres.statements import Statement, split_statements
+from draftmark.protocols.postgres.types import Oid, ResultColumn
+from draftmark.sql.time_zones import load_time_zone
+
+MAX_PREPARED_STATEMENT_COUNT = 2_000
+MAX_PREPARED_BYTES = 16 << 20
+MAX_PORTAL_COUNT = 16
+
+_CHUNK_CELL_COUNT = 32_768  # A few milliseconds of encoding, after which other sessions get a turn.
+_DDL_KEYWORDS = ("create", "drop", "alter")
+_ROW_KEYWORDS = (*QUERY_KEYWORDS, "show", "explain")
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _PreparedStatement:
+    statement: Statement | None  # None is the empty query.
+    parameter_oids: list[int]
+    size_bytes: int = 0
+    described_columns: Sequence[ResultColumn] | None = None
+
+
+@dataclass
+class _Portal:
+    prepared: _PreparedStatement
+    literals: list[str]
+    result_formats: list[int]
+    result: Result | None = None
+    row_offset: int = 0
+
+
+class Session:
+    def __init__(self, connection: Connection, executor: Executor, backend: Backend, settings: Settings) -> None:
+        self._connection = connection
+        self._executor = executor
+        self._backend = backend
+        self._settings = settings
+        self._prepared_statements: dict[str, _PreparedStatement] = {}
+        self._portals: dict[str, _Portal] = {}
+        self._is_in_transaction = False
+        self._has_ddl_in_transaction = False
+
+    async def run(self) -> None:
+        self._connection.write(messages.encode_backend_key(self._backend.process_id, self._backend.secret_key))
+        self._send_ready()
+        is_skipping = False  # After an error, the extended protocol discards messages up to the next Sync.
+        while True:
+            message_type, body = await self._connection.read_frame(frontend.MAX_MESSAGE_BYTES)
+            if message_type == frontend.TERMINATE:
+                return
+            if message_type == frontend.SYNC:
+                is_skipping = False
+                self._send_ready()
+            elif message_type == frontend.FLUSH:
+                await self._connection.flush()
+            elif message_type not in frontend.REQUEST_TYPES:
+                raise PostgresError(SqlState.PROTOCOL_VIOLATION, f"unsupported message type {message_type!r}")
+            elif message_type == frontend.QUERY and not is_skipping:
+                await self._try_request(message_type, body)
+                self._send_ready()
+            elif not is_skipping:
+                is_skipping = not await self._try_request(message_type, body)
+
+    async def _try_request(self, message_type: bytes, body: bytes) -> bool:
+        """Handle one message, and return whether it succeeded."""
+        try:
+            await self._handle_request(frontend.decode_request(message_type, body))
+            return True
+        except PostgresError as error:
+            failure = error
+        except DraftmarkError as error:
+            failure = convert_error(error)
+        except ConnectionError:
+            raise
+        except Exception:
+            logger.exception("PostgreSQL request failed")
+            failure = PostgresError(SqlState.INTERNAL_ERROR, "internal error; see the gateway log")
+        self._connection.write(messages.encode_report("ERROR", failure.state, failure.message))
+        return False
+
+    async def _handle_request(self, request: frontend.Request) -> None:
+        match request:
+            case frontend.Query(sql):
+                self._prepared_statements.pop("", None)
+                for statement in split_statements(sql) or (None,):
+                    portal = _Portal(_PreparedStatement(statement, []), [], [])
+                    await self._execute_portal(portal, max_row_count=0, is_simple=True)
+            case frontend.Parse():
+                self._prepare_statement(request)
+            case frontend.Bind():
+                self._bind_portal(request)
+            case frontend.Describe(is_portal, name):
+                async with self._backend.run_cancelable(self._settings.statement_timeout_s):
+                    await (self._describe_portal(name) if is_portal else self._describe_statement(name))
+            case frontend.Execute(name, max_row_count):
+                await self._execute_portal(self._get_portal(name), max_row_count, is_simple=False)
+            case frontend.Close(is_portal, name):
+                (self._portals if is_portal else self._prepared_statements).pop(name, None)
+                self._connection.write(messages.CLOSE_COMPLETE)
+
+    def _send_ready(self) -> None:
+        if not self._is_in_transaction:
+            self._end_transaction()
+        for name, value in self._settings.take_changes().items():
+            self._connection.write(messages.encode_parameter_status(name, value))
+        self._connection.write(messages.encode_ready_for_query(self._is_in_transaction))
+
+    def _end_transaction(self) -> None:
+        self._is_in_transaction = self._has_ddl_in_transaction = False
+        self._portals.clear()
+        self._settings.end_transaction()
+
+    def _get_prepared_statement(self, name: str) -> _PreparedStatement:
+        if name not in self._prepared_statements:
+            raise PostgresError(SqlState.INVALID_STATEMENT_NAME, f'prepared statement "{name}" does not exist')
+        return self._prepared_statements[name]
+
+    def _get_portal(self, name: str) -> _Portal:
+        if name not in self._portals:
+            raise PostgresError(SqlState.INVALID_CURSOR_NAME, f'portal "{name}" does not exist')
+        return self._portals[name]
+
+    def _prepare_statement(self, request: frontend.Parse) -> None:
+        name = request.statement_name
+        if name and name in self._prepared_statements:
+            raise PostgresError(SqlState.DUPLICATE_PREPARED_STATEMENT, f'prepared statement "{name}" already exists')
+        self._prepared_statements.pop(name, None)
+        statement, *others = split_statements(request.sql) or (None,)
+        if others:
+            raise PostgresError(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement")
+        missing_count = statement.parameter_count - len(request.parameter_oids) if statement else 0
+        oids = request.parameter_oids + [0] * missing_count
+        size_bytes = len(name) + len(request.sql) + 8 * len(oids)
+        if name and (
+            len(self._prepared_statements) >= MAX_PREPARED_STATEMENT_COUNT
+            or size_bytes + sum(item.size_bytes for item in self._prepared_statements.values()) > MAX_PREPARED_BYTES
+        ):
+            raise PostgresError(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                f"a session may prepare {MAX_PREPARED_STATEMENT_COUNT} statements of {MAX_PREPARED_BYTES} bytes in all",
+            )
+        self._prepared_statements[name] = _PreparedStatement(statement, oids, size_bytes)
+        self._connection.write(messages.PARSE_COMPLETE)
+
+    def _bind_portal(self, request: frontend.Bind) -> None:
+        name, prepared = request.portal_name, self._get_prepared_statement(request.statement_name)
+        if name and name in self._portals:
+            raise PostgresError(SqlState.DUPLICATE_CURSOR, f'portal "{name}" already exists')
+        if name and len(self._portals) >= MAX_PORTAL_COUNT:
+            raise PostgresError(SqlState.PROGRAM_LIMIT_EXCEEDED, f"a session may keep {MAX_PORTAL_COUNT} portals open")
+        if len(request.parameters) != len(prepared.parameter_oids):
+            raise PostgresError(
+                SqlState.PROTOCOL_VIOLATION,
+                f"Bind message supplies {len(request.parameters)} parameters, "
+                f"but the statement requires {len(prepared.parameter_oids)}",
+            )
+        formats = frontend.expand_formats(request.parameter_formats, len(request.parameters))
+        literals = format_parameters(request.parameters, prepared.parameter_oids, formats)
+        self._portals[name] = _Portal(prepared, literals, request.result_formats)
+        self._connection.write(messages.BIND_COMPLETE)
+
+    async def _describe_statement(self, name: str) -> None:
+        prepared = self._get_prepared_statement(name)
+        statement = prepared.statement
+        columns: Sequence[ResultColumn] = ()
+        if statement is not None and statement.keyword == "show":
+            columns = self._run_command(statement.bind_parameters([])).columns
+        elif statement is not None and statement.keyword not in commands.COMMAND_KEYWORDS:
+            prepared.parameter_oids, columns = await self._executor.describe_statement(
+                statement, prepared.parameter_oids
+            )
+        prepared.described_columns = columns
+        self._connection.write(messages.encode_parameter_description(prepared.parameter_oids))
+        self._send_description(columns, [])
+
+    async def _describe_portal(self, name: str) -> None:
+        """A statement that returns rows has no effects, so it is executed now instead of being planned twice."""
+        portal = self._get_portal(name)
+        statement = portal.prepared.statement
+        if portal.result is None and statement is not None and statement.keyword in _ROW_KEYWORDS:
+            portal.result = await self._run_statement(statement, portal)
+        portal.prepared.described_columns = portal.result.columns if portal.result else ()
+        self._send_description(portal.prepared.described_columns, portal.result_formats)
+
+    def _send_description(self, columns: Sequence[ResultColumn], formats: list[int]) -> None:
+        if columns:
+            self._connection.write(
+                messages.encode_row_description(columns, frontend.expand_formats(formats, len(columns)))
+            )
+        else:
+            self._connection.write(messages.NO_DATA)
+
+    async def _execute_portal(self, portal: _Portal, max_row_count: int, is_simple: bool) -> None:
+        if portal.prepared.statement is None:
+            self._connection.write(messages.EMPTY_QUERY_RESPONSE)
+            return
+        async with self._backend.run_cancelable(self._settings.statement_timeout_s):
+            if portal.result is None:
+                portal.result = await self._run_statement(portal.prepared.statement, portal)
+                described = portal.prepared.described_columns
+                if described is not None and described != portal.result.columns and portal.result.columns:
+                    # The client would decode the rows by the description that it has cached.
+                    raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+            result = portal.result
+            self._connection.write(b"".join(result.notices))
+            result.notices = []
+            if not result.columns:
+                self._connection.write(messages.encode_command_complete(result.tag))
+                return
+            if is_simple:
+                self._send_description(result.columns, [])
+            await self._send_rows(portal, result, max_row_count)
+
+    async def _send_rows(self, portal: _Portal, result: Result, max_row_count: int) -> None:
+        formats = frontend.expand_formats(portal.result_formats, len(result.columns))
+        encoder = RowEncoder(
+            result.columns, formats, result.constants, load_time_zone(self._settings.request.time_zone)
+        )
+        first = portal.row_offset
+        end = min(len(result.rows), first + max_row_count) if max_row_count > 0 else len(result.rows)
+        while portal.row_offset < end:
+            start, portal.row_offset = (
+                portal.row_offset,
+                min(end, portal.row_offset + _CHUNK_CELL_COUNT // len(formats) + 1),
+            )
+            rows = result.rows[start : portal.row_offset]
+            self._connection.write(
+                encoder.encode_table(rows) if isinstance(rows, pa.Table) else encoder.encode_rows(rows)
+            )
+            await self._connection.apply_backpressure()
+        if end < len(result.rows):
+            self._connection.write(messages.PORTAL_SUSPENDED)
+            return
+        result.rows, portal.row_offset = (), 0
+        tag = f"SELECT {end - first}" if result.tag == "SELECT" else result.tag
+        self._connection.write(messages.encode_command_complete(tag))
+
+    async def _run_statement(self, statement: Statement, portal: _Portal) -> Result:
+        keyword = statement.keyword
+        if keyword in commands.COMMAND_KEYWORDS:
+            return self._run_command(statement.bind_parameters(portal.literals))
+        result = await self._executor.execute_statement(statement, portal.literals, portal.prepared.parameter_oids)
+        self._has_ddl_in_transaction |= self._is_in_transaction and keyword in _DDL_KEYWORDS
+        return result
+
+    def _run_command(self, sql: str) -> Result:
+        match commands.parse_command(sql):
+            case commands.SetValues(tag, values, is_local):
+                for name, value in values.items():
+                    self._settings.set_value(name, value, is_local)
+                return Result(tag)
+            case commands.Show("all"):
+                columns = [ResultColumn(name, Oid.TEXT) for name in ("name", "setting", "description")]
+                return Result("SHOW", columns, sorted(self._settings.values.items()), constants=[""])
+            case commands.Show(name):
+                name, value = self._settings.get_value(name)
+                return Result("SHOW", [ResultColumn(name, Oid.TEXT)], [(value,)])
+            case commands.ControlTransaction(tag, is_open):
+                result = Result(tag)
+                if tag == "ROLLBACK" and self._has_ddl_in_transaction:
+                    message = "Draftmark has no transactions: ROLLBACK does not undo CREATE, ALTER or DROP"
+                    result.notices.append(messages.encode_report("WARNING", SqlState.WARNING, message))
+                if is_open is False:
+                    self._end_transaction()
+                self._is_in_transaction |= bool(is_open)
+                return result
+            case commands.Deallocate(None):
+                self._prepared_statements.clear()
+                return Result("DEALLOCATE ALL")
+            case commands.Deallocate(str(name)):
+                self._get_prepared_statement(name)
+                del self._prepared_statements[name]
+                return Result("DEALLOCATE")
+            case commands.ResetAll(tag):
+                self._settings.reset_all()
+                if tag == "DISCARD ALL":
+                    self._prepared_statements.clear()
+                return Result(tag)
+        raise AssertionError(f"unhandled command {sql!r}")

@@ -1,0 +1,198 @@
+"""Run-time parameters: those that clients expect of PostgreSQL, and the request fields as draftmark.*."""
+
+import json
+import re
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from draftmark.errors import DraftmarkError
+from draftmark.gateway.api import QueryRequest
+from draftmark.protocols.postgres.errors import PostgresError, SqlState
+from draftmark.protocols.postgres.parameters import BOOLEAN_SPELLINGS
+from draftmark.sql.time_zones import normalize_time_zone
+from draftmark.ticks import parse_watermark
+
+SERVER_VERSION = "15.0"
+MAX_VALUE_LENGTH = 100_000
+
+_DURATION = re.compile(r"(\d{1,9})\s*(ms|s|min|h|d)?")
+_UNIT_MS = {"ms": 1, "s": 1_000, "min": 60_000, "h": 3_600_000, "d": 86_400_000}
+
+
+def _parse_duration_ms(text: str) -> int:
+    match = _DURATION.fullmatch(text.strip())
+    if match is None:
+        raise ValueError("expected a duration, such as 500ms or 30s")
+    return int(match[1]) * _UNIT_MS[match[2] or "ms"]
+
+
+def _normalize_duration(text: str) -> str:
+    _parse_duration_ms(text)
+    return text.strip()
+
+
+def _normalize_boolean(text: str) -> str:
+    if text.lower() not in BOOLEAN_SPELLINGS:
+        raise ValueError("expected on or off")
+    return "on" if BOOLEAN_SPELLINGS[text.lower()] else "off"
+
+
+def _check_watermark(text: str) -> str:
+    parse_watermark(text)
+    return text
+
+
+def _normalize_date_style(text: str) -> str:
+    if not set(text.upper().replace(",", " ").split()) <= {"ISO", "MDY", "DMY", "YMD"}:
+        raise ValueError("only the ISO style is supported")
+    return "ISO, MDY"
+
+
+def _normalize_encoding(text: str) -> str:
+    name = text.upper().replace("-", "").replace("UNICODE", "UTF8")
+    if name not in ("UTF8", "SQL_ASCII"):  # As in PostgreSQL, SQL_ASCII means no conversion.
+        raise ValueError("only UTF8 is supported")
+    return name
+
+
+def _allow_only(*values: str) -> Callable[[str], str]:
+    def normalize(text: str) -> str:
+        if text.lower() not in values:
+            raise ValueError(f"expected {' or '.join(values)}")
+        return text.lower()
+
+    return normalize
+
+
+@dataclass(frozen=True)
+class _Setting:
+    name: str
+    default: str
+    normalize: Callable[[str], str] | None = str  # None makes the setting read-only.
+    is_reported: bool = False
+
+
+_ISOLATION_LEVELS = ("read uncommitted", "read committed", "repeatable read", "serializable")
+_REQUEST_FIELDS: dict[str, Callable[[str], Any]] = {
+    "mode": str.lower,
+    "confidence": float,
+    "max_error": float,
+    "timeout_ms": float,
+    "min_watermark": _check_watermark,
+    "as_of": _check_watermark,
+    "lagging_shards": json.loads,
+}
+_DEFAULT_REQUEST = QueryRequest("")
+_SETTINGS = {
+    setting.name.lower(): setting
+    for setting in (
+        *(_Setting(f"draftmark.{name}", str(getattr(_DEFAULT_REQUEST, name) or "")) for name in _REQUEST_FIELDS),
+        _Setting("draftmark.answer_columns", "on", _normalize_boolean),
+        _Setting("TimeZone", "UTC", normalize_time_zone, is_reported=True),
+        _Setting("statement_timeout", "0", _normalize_duration),
+        _Setting("application_name", "", is_reported=True),
+        _Setting("client_encoding", "UTF8", _normalize_encoding, is_reported=True),
+        _Setting("client_min_messages", "notice"),
+        _Setting("DateStyle", "ISO, MDY", _normalize_date_style, is_reported=True),
+        _Setting("IntervalStyle", "postgres", _allow_only("postgres"), is_reported=True),
+        _Setting("standard_conforming_strings", "on", _allow_only("on"), is_reported=True),
+        _Setting("role", "none", _allow_only("none")),
+        _Setting("bytea_output", "hex", _allow_only("hex")),
+        # These have no effect: there is one schema, there are no locks or transactions, and floats lose no digit.
+        _Setting("search_path", '"$user", public'),
+        _Setting("extra_float_digits", "1"),
+        _Setting("lock_timeout", "0", _normalize_duration),
+        _Setting("idle_in_transaction_session_timeout", "0", _normalize_duration),
+        _Setting("jit", "off", _normalize_boolean),
+        _Setting("transaction_isolation", "read committed", _allow_only(*_ISOLATION_LEVELS)),
+        _Setting("default_transaction_isolation", "read committed", _allow_only(*_ISOLATION_LEVELS)),
+        _Setting("transaction_read_only", "off", _normalize_boolean),
+        _Setting("default_transaction_read_only", "off", _normalize_boolean, is_reported=True),
+        _Setting("server_version", SERVER_VERSION, None, is_reported=True),
+        _Setting("server_version_num", "150000", None),
+        _Setting("server_encoding", "UTF8", None, is_reported=True),
+        _Setting("integer_datetimes", "on", None, is_reported=True),
+        _Setting("in_hot_standby", "off", None, is_reported=True),
+        _Setting("default_table_access_method", "draftmark", None),
+        _Setting("lc_collate", "C", None),
+        _Setting("lc_ctype", "C", None),
+        _Setting("max_identifier_length", "63", None),
+        _Setting("max_index_keys", "32", None),
+    )
+}
+
+
+def _find_setting(name: str) -> _Setting:
+    if name.lower() not in _SETTINGS:
+        raise PostgresError(SqlState.UNDEFINED_OBJECT, f'unrecognized configuration parameter "{name[:80]}"')
+    return _SETTINGS[name.lower()]
+
+
+def _build_request(values: dict[str, str]) -> QueryRequest:
+    fields = {name: parse(text) for name, parse in _REQUEST_FIELDS.items() if (text := values[f"draftmark.{name}"])}
+    return msgspec.convert({"sql": "", "time_zone": values["TimeZone"], **fields}, QueryRequest)
+
+
+class Settings:
+    """The settings of one session. RESET returns to the values given at startup."""
+
+    def __init__(self, startup_values: dict[str, str]) -> None:
+        self._defaults = {setting.name: setting.default for setting in _SETTINGS.values()}
+        self._session_values = dict(self._defaults)
+        self._local_values: dict[str, str] = {}
+        self._reported_values: dict[str, str] = {}
+        self._apply_values()
+        for name, value in startup_values.items():
+            self.set_value(name, value)
+        self._defaults = dict(self._session_values)
+
+    def get_value(self, name: str) -> tuple[str, str]:
+        """Return the canonical name and the value."""
+        setting = _find_setting(name)
+        return setting.name, self.values[setting.name]
+
+    def set_value(self, name: str, value: str | None, is_local: bool = False) -> None:
+        """A `value` of None resets the setting. A local value lasts until the end of the transaction."""
+        setting = _find_setting(name)
+        if setting.normalize is None:
+            raise PostgresError(SqlState.CANNOT_CHANGE_PARAMETER, f'parameter "{setting.name}" cannot be changed')
+        try:
+            if len(value or "") > MAX_VALUE_LENGTH:
+                raise ValueError(f"it exceeds {MAX_VALUE_LENGTH} characters")
+            value = self._defaults[setting.name] if value is None else setting.normalize(value)
+            _build_request(self.values | {setting.name: value})
+        except (ValueError, RecursionError, msgspec.ValidationError, DraftmarkError) as error:
+            message = f'invalid value {(value or "")[:80]!r} for parameter "{setting.name}": {error}'
+            raise PostgresError(SqlState.INVALID_PARAMETER_VALUE, message) from None
+        self._local_values.pop(setting.name, None)
+        (self._local_values if is_local else self._session_values)[setting.name] = value
+        self._apply_values()
+
+    def reset_all(self) -> None:
+        self._session_values, self._local_values = dict(self._defaults), {}
+        self._apply_values()
+
+    def end_transaction(self) -> None:
+        if self._local_values:
+            self._local_values = {}
+            self._apply_values()
+
+    def take_changes(self) -> dict[str, str]:
+        """Return the values that need a ParameterStatus message."""
+        if self._reported_values is self.values:
+            return {}
+        previous, self._reported_values = self._reported_values, self.values
+        return {
+            name: value
+            for name, value in self.values.items()
+            if _find_setting(name).is_reported and previous.get(name) != value
+        }
+
+    def _apply_values(self) -> None:
+        self.values = self._session_values | self._local_values
+        self.request = _build_request(self.values)
+        self.has_answer_columns = self.values["draftmark.answer_columns"] == "on"
+        self.statement_timeout_s = _parse_duration_ms(self.values["statement_timeout"]) / 1000 or None

@@ -1,0 +1,111 @@
+"""The start of a connection: TLS negotiation, startup parameters and SCRAM-SHA-256 authentication."""
+
+import hmac
+import re
+import secrets
+import ssl
+
+from scramp import ScramException, ScramMechanism
+
+from draftmark.errors import DraftmarkError
+from draftmark.gateway.api import Gateway, ScramCredentials, User
+from draftmark.gateway.users import SCRAM_ITERATION_COUNT
+from draftmark.protocols.postgres import backend
+from draftmark.protocols.postgres.connection import Connection
+from draftmark.protocols.postgres.errors import PostgresError, SqlState
+from draftmark.protocols.postgres.frontend import (
+    MAX_STARTUP_BYTES,
+    PASSWORD,
+    CancelRequest,
+    EncryptionRequest,
+    FieldReader,
+    Startup,
+    decode_startup,
+    decode_text,
+)
+
+_MECHANISM = "SCRAM-SHA-256"
+_OPTION = re.compile(r"\s*(?:-c\s*|--)([\w.-]+)=((?:[^\s\\]|\\.)*+)\s*")
+_decoy_key = secrets.token_bytes()
+
+
+async def read_startup(connection: Connection, ssl_context: ssl.SSLContext | None) -> Startup | CancelRequest:
+    """With `ssl_context`, only a cancel request may arrive unencrypted, since older libpq sends it that way."""
+    is_encrypted = False
+    for _ in range(3):  # At most a GSS request and an SSL request precede the startup message.
+        message = decode_startup((await connection.read_frame(MAX_STARTUP_BYTES, has_type=False))[1])
+        if not isinstance(message, EncryptionRequest):
+            if isinstance(message, Startup) and ssl_context is not None and not is_encrypted:
+                raise PostgresError(
+                    SqlState.INVALID_AUTHORIZATION, "this gateway requires TLS; use sslmode=verify-full"
+                )
+            return message
+        if message.is_tls and ssl_context is not None and not is_encrypted:
+            await connection.start_tls(ssl_context)
+            is_encrypted = True
+        else:
+            connection.write(b"N")
+    raise PostgresError(SqlState.PROTOCOL_VIOLATION, "too many encryption requests")
+
+
+async def authenticate_user(connection: Connection, startup: Startup, gateway: Gateway) -> User:
+    extensions = [name for name in startup.parameters if name.startswith("_pq_.")]
+    if startup.minor_version or extensions:
+        connection.write(backend.encode_protocol_negotiation(extensions))
+    user_name = startup.parameters.get("user", "")
+    user, credentials = _find_credentials(gateway, user_name)
+    failure = PostgresError(SqlState.INVALID_PASSWORD, f'password authentication failed for user "{user_name}"')
+    server = ScramMechanism(_MECHANISM).make_server(lambda _: credentials)
+    connection.write(backend.encode_authentication(backend.AUTHENTICATION_SASL, _MECHANISM.encode() + b"\0\0"))
+    reader = FieldReader(await _read_password_message(connection))
+    if reader.read_string() != _MECHANISM:
+        raise PostgresError(SqlState.PROTOCOL_VIOLATION, f"the SASL mechanism must be {_MECHANISM}")
+    client_first = decode_text(reader.read_value() or b"")
+    try:
+        # libpq leaves the SCRAM user name empty, which scramp refuses. The proof covers the message as it was sent.
+        server.set_client_first(client_first.replace(",n=,", ",n=*,", 1))
+        server.client_first_bare = client_first.split(",", 2)[2]
+        challenge = server.get_server_first().encode()
+        connection.write(backend.encode_authentication(backend.AUTHENTICATION_SASL_CONTINUE, challenge))
+        server.set_client_final(decode_text(await _read_password_message(connection)))
+        signature = server.get_server_final().encode()
+    except ScramException:
+        raise failure from None
+    if user is None:
+        raise failure
+    connection.write(backend.encode_authentication(backend.AUTHENTICATION_SASL_FINAL, signature))
+    connection.write(backend.encode_authentication(backend.AUTHENTICATION_OK))
+    return user
+
+
+def _find_credentials(gateway: Gateway, user_name: str) -> tuple[User | None, ScramCredentials]:
+    try:
+        return gateway.get_scram_credentials(user_name)
+    except DraftmarkError:
+        # An unknown user goes through the same exchange as a wrong password.
+        salt = hmac.digest(_decoy_key, user_name.encode(), "sha256")
+        return None, (salt, secrets.token_bytes(32), secrets.token_bytes(32), SCRAM_ITERATION_COUNT)
+
+
+async def _read_password_message(connection: Connection) -> bytes:
+    message_type, body = await connection.read_frame(MAX_STARTUP_BYTES)
+    if message_type != PASSWORD:
+        raise PostgresError(SqlState.PROTOCOL_VIOLATION, f"expected a SASL response, got message type {message_type!r}")
+    return body
+
+
+def collect_settings(startup: Startup, user: User) -> dict[str, str]:
+    """Return the initial settings: the user's, then those of `options`, then the other startup parameters."""
+    settings = {"draftmark.answer_columns": "on" if user.answer_columns else "off"}
+    options, offset = startup.parameters.get("options", "").strip(), 0
+    while match := _OPTION.match(options, offset):
+        settings[match[1].replace("-", "_")] = re.sub(r"\\(.)", r"\1", match[2])
+        offset = match.end()
+    if offset != len(options):
+        raise PostgresError(
+            SqlState.SYNTAX_ERROR, f"invalid startup options {options[offset:]!r}; expected -c name=value"
+        )
+    for name, value in startup.parameters.items():
+        if name not in ("user", "database", "options") and not name.startswith("_pq_."):
+            settings[name] = value
+    return settings

@@ -1,0 +1,30 @@
+from datetime import datetime
+
+import pyarrow as pa
+
+from draftmark.schema import Column, ColumnType, TableSchema
+
+SCHEMA = TableSchema(
+    "shipments",
+    (
+        Column("event_time", ColumnType.TIMESTAMP),
+        Column("lane", ColumnType.TEXT),
+        Column("piece_count", ColumnType.BIGINT),
+        Column("weight_kg", ColumnType.DOUBLE),
+    ),
+    time_column="event_time",
+)
+HEADER = "event_time,lane,piece_count,weight_kg\n"
+CLEAN_CSV = HEADER + "2027-01-05T06:00:00,CHI-DAL,1200,1234.5\n2027-01-13T18:30:00,Köln,,-0.25\n"
+EXPECTED_ROWS = [
+    {"event_time": datetime(2027, 1, 5, 6), "lane": "CHI-DAL", "piece_count": 1200, "weight_kg": 1234.5},
+    {"event_time": datetime(2027, 1, 13, 18, 30), "lane": "Köln", "piece_count": None, "weight_kg": -0.25},
+]
+ARROW = "application/vnd.apache.arrow.stream"
+
+
+def encode_arrow(table, compression=None):
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, table.schema, options=pa.ipc.IpcWriteOptions(compression=compression)) as writer:
+        writer.write_table(table)
+    return sink.getvalue().to_pybytes()

@@ -1,0 +1,135 @@
+"""Arrow and Parquet input: conversions without loss, refusals and size limits."""
+
+import gzip
+import io
+import random
+from contextlib import suppress
+from datetime import date, datetime
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.decoding import decode_rows, limits
+from tests.loading.samples import ARROW, CLEAN_CSV, EXPECTED_ROWS, SCHEMA, encode_arrow
+
+PARQUET = "application/vnd.apache.parquet"
+
+
+def encode_parquet(table):
+    sink = io.BytesIO()
+    pyarrow.parquet.write_table(table, sink, row_group_size=max(1, table.num_rows // 2))
+    return sink.getvalue()
+
+
+def decode_column(name, values):
+    table = pa.table({"event_time": pa.array([0] * len(values), pa.timestamp("s")), name: values})
+    return decode_rows(SCHEMA, encode_arrow(table), ARROW)[name]
+
+
+def test_every_format_gives_identical_rows():
+    table = pa.Table.from_pylist(EXPECTED_ROWS)
+    expected = decode_rows(SCHEMA, CLEAN_CSV.encode(), "text/csv")
+    assert decode_rows(SCHEMA, encode_arrow(table, "zstd"), ARROW).equals(expected)
+    assert decode_rows(SCHEMA, encode_parquet(table), PARQUET).equals(expected)
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "expected"),
+    [
+        (
+            "event_time",
+            pa.array([1_999, -1], pa.timestamp("ns")),
+            [datetime(1970, 1, 1, 0, 0, 0, 1), datetime(1969, 12, 31, 23, 59, 59, 999_999)],
+        ),
+        ("event_time", pa.array([3_600], pa.timestamp("s", "Asia/Tokyo")), [datetime(1970, 1, 1, 1)]),
+        ("event_time", pa.array([date(9999, 12, 31)]), [datetime(9999, 12, 31)]),
+        ("piece_count", pa.array([3.0, None]), [3, None]),
+        ("piece_count", pa.array([2**63 - 1], pa.uint64()), [2**63 - 1]),
+        ("piece_count", pa.array([Decimal("7.00")]), [7]),
+        ("piece_count", pa.array([5, 5]).dictionary_encode(), [5, 5]),
+        ("weight_kg", pa.array([Decimal("0.3")]), [0.3]),
+        ("weight_kg", pa.array([1.5], pa.float32()), [1.5]),
+        ("weight_kg", pa.array([None, None], pa.string()), [None, None]),
+        ("lane", pa.array(["A", None], pa.large_string()), ["A", None]),
+        (
+            "lane",
+            pa.array(["a value that is not inlined", None], pa.string_view()),
+            ["a value that is not inlined", None],
+        ),
+        ("lane", pa.array([7, None]), ["7", None]),
+    ],
+)
+def test_value_is_converted(name, values, expected):
+    assert decode_column(name, values).to_pylist() == expected
+
+
+def test_dictionary_is_canonical():
+    values = pa.DictionaryArray.from_arrays(pa.array([4, 1, 2, 3, None], pa.int8()), ["unused\0", "A", None, "B", "B"])
+    lanes = decode_column("lane", values).chunk(0)
+    assert (lanes.dictionary.to_pylist(), lanes.indices.to_pylist()) == (["B", "A"], [0, 1, None, 0, None])
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "cause"),
+    [
+        ("weight_kg", pa.array([5.0, float("nan")]), "not finite"),
+        ("weight_kg", pa.array([None, -float("inf")]), "not finite"),
+        ("weight_kg", pa.array([1, 2**53 + 1]), "lose digits"),
+        ("weight_kg", pa.array([None, True]), "type bool"),
+        ("piece_count", pa.array([1.0, 1.5]), "lose digits"),
+        ("piece_count", pa.array([1.0, 2.0**63]), "out of range"),
+        ("piece_count", pa.array([1, 2**63], pa.uint64()), "out of range"),
+        ("piece_count", pa.array([Decimal(1), Decimal("1.5")]), "lose digits"),
+        ("event_time", pa.array([0, None], pa.timestamp("us")), "is NULL"),
+        ("event_time", pa.array([0, 2**62], pa.timestamp("s")), "years 1 to 9999"),
+        ("event_time", pa.array([None, 5]), "type int64"),
+        ("lane", pa.array([b"A", b"\xff"]).view(pa.string()), "not valid UTF-8"),
+        ("lane", pa.array([None, [1]]), "type list"),
+    ],
+)
+def test_bad_value_is_named(name, values, cause):
+    with pytest.raises(DraftmarkError, match=f'row 2, column "{name}": .*{cause}'):
+        decode_column(name, values)
+
+
+def test_canonical_numbers_are_not_copied():
+    body = encode_arrow(pa.table({"event_time": pa.array([0], pa.timestamp("us")), "weight_kg": [1.0]}))
+    address = decode_rows(SCHEMA, body, ARROW)["weight_kg"].chunk(0).buffers()[1].address
+    assert 0 <= address - pa.py_buffer(body).address < len(body)
+
+
+def test_small_body_that_expands_past_the_limit_is_refused(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_DECODED_BYTES", 1 << 20)
+    many_rows = pa.table({"event_time": pa.array(np.zeros(500_000, np.int64), pa.timestamp("us"))})
+    long_text = pa.table({"event_time": many_rows["event_time"][:100], "lane": ["A" * 60_000] * 100})
+    for body, content_type, content_encoding in [
+        (encode_arrow(long_text, "zstd"), ARROW, None),
+        (encode_parquet(many_rows), PARQUET, None),
+        (gzip.compress(b"\n" * (2 << 20)), "text/csv", "gzip"),
+    ]:
+        with pytest.raises(DraftmarkError) as error:
+            decode_rows(SCHEMA, body, content_type, content_encoding)
+        assert len(body) < 100_000 and error.value.code is ErrorCode.LIMIT_EXCEEDED
+
+
+@pytest.mark.parametrize("content_type", [ARROW, PARQUET, "text/csv", "application/x-ndjson"])
+def test_damaged_body_is_refused_or_valid(content_type):
+    table = pa.Table.from_pylist(EXPECTED_ROWS, SCHEMA.to_arrow())
+    bodies = {
+        ARROW: [encode_arrow(table), encode_arrow(table, "lz4"), encode_arrow(pa.Table.from_pylist(EXPECTED_ROWS))],
+        PARQUET: [encode_parquet(table)],
+        "text/csv": [CLEAN_CSV.encode()],
+    }.get(content_type, [b'{"event_time": "2027-01-05", "lane": "A"}\n{"event_time": "2027-01-06", "piece_count": 1}'])
+    generator = random.Random(3)
+    for _ in range(2_000):
+        body = bytearray(generator.choice(bodies))
+        for _ in range(generator.randint(1, 3)):
+            body[generator.randrange(len(body))] = generator.choice([0, 1, 10, 34, 127, 255, generator.randrange(256)])
+        with suppress(DraftmarkError):
+            rows = decode_rows(SCHEMA, bytes(body), content_type)
+            rows.validate(full=True)
+            assert rows.schema == SCHEMA.to_arrow()

@@ -1,0 +1,70 @@
+"""Reading local files, and inferring a table from them."""
+
+import gzip
+
+import pytest
+
+from draftmark.errors import DraftmarkError
+from draftmark.ingest.decoding.files import InputFile
+from draftmark.ingest.decoding.inference import infer_schema
+from draftmark.ingest.decoding.notation import Notation
+from draftmark.schema import ColumnType
+from tests.loading.samples import CLEAN_CSV, EXPECTED_ROWS, HEADER, SCHEMA
+from tests.loading.test_text_formats import CLEAN_NDJSON, CSV_VARIANTS
+
+
+def read_file(directory, contents, **options):
+    """Return the inferred table and the rows."""
+    path = directory / "input"
+    path.write_bytes(contents.encode() if isinstance(contents, str) else contents)
+    file = InputFile(path, Notation(**options))
+    schema = infer_schema("shipments", ((rows, False) for rows, _ in file.read_blocks(None)))
+    row_count = file.validate_rows(schema, lambda _: None)
+    rows = [row for table in file.read_rows(schema) for row in table.to_pylist()]
+    assert len(rows) == row_count
+    return schema, rows
+
+
+@pytest.mark.parametrize("name", CSV_VARIANTS)
+def test_variant_gives_the_same_table_and_rows(tmp_path, name):
+    schema, rows = read_file(tmp_path, CSV_VARIANTS[name])
+    assert rows == EXPECTED_ROWS
+    assert schema.time_column == "event_time"
+
+
+def test_format_and_compression_are_recognized_by_content(tmp_path):
+    assert read_file(tmp_path, gzip.compress(CLEAN_CSV.encode())) == (SCHEMA, EXPECTED_ROWS)
+    assert read_file(tmp_path, gzip.compress(CLEAN_NDJSON.encode())) == (SCHEMA, EXPECTED_ROWS)
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "cp1252"])
+def test_other_encoding_needs_the_option(tmp_path, encoding):
+    with pytest.raises(DraftmarkError, match="UTF-8"):
+        read_file(tmp_path, CLEAN_CSV.encode(encoding))
+    assert read_file(tmp_path, CLEAN_CSV.encode(encoding), encoding=encoding) == (SCHEMA, EXPECTED_ROWS)
+
+
+def test_inference_reads_every_row(tmp_path):
+    lines = [
+        f"L{index % 50},id-{index},{index % 3},{index % 7:05},{'ok' if index % 2 else 'late'}\n"
+        for index in range(5_000)
+    ]
+    schema, rows = read_file(tmp_path, "lane,id,amount,zip,status\n" + "".join(lines) + "L1,last,0.5,60601,ok\n")
+    assert [column.type for column in schema.columns[2:4]] == [ColumnType.DOUBLE, ColumnType.TEXT]
+    assert (schema.group_columns, rows[1]["zip"]) == (("lane",), "00001")
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (CLEAN_CSV.removeprefix(HEADER), "needs a header row"),
+        (HEADER, "no rows"),
+        (CLEAN_CSV + "2027-01-05,A,1,heavy\n", 'row 3, column "weight_kg"'),
+        (CLEAN_CSV + "2027-01-05,A,NA,1\n" * 5, "--null"),
+        ("a,b\n1,2\n,\n3,4\n", "row 2 has no values.*--empty-rows"),
+        ("PK\x03\x04", "Excel workbook"),
+    ],
+)
+def test_file_is_refused_with_the_cause(tmp_path, text, message):
+    with pytest.raises(DraftmarkError, match=message):
+        read_file(tmp_path, text)

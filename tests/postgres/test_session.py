@@ -1,0 +1,235 @@
+"""The session's behaviour, through psycopg."""
+
+import ssl
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from datetime import UTC, date, datetime
+from decimal import Decimal
+
+import psycopg
+import pyarrow as pa
+import pytest
+from psycopg import errors
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.api import QueryResult
+from tests.postgres.fake_gateway import COUNTS, WATERMARK, serve_fake_gateway
+
+QUERY = "SELECT lane, count(*) AS n FROM shipments GROUP BY lane"
+
+
+def collect_notices(connection):
+    notices = []
+    connection.add_notice_handler(lambda notice: notices.append((notice.message_primary, notice.message_detail)))
+    return notices
+
+
+def test_answer_has_bounds_confidence_watermark_and_status(connection):
+    cursor = connection.execute(QUERY)
+    assert [column.name for column in cursor.description][2:] == [
+        "n_low",
+        "n_high",
+        "confidence",
+        "watermark",
+        "status",
+    ]
+    assert cursor.fetchone() == ("CHI-DAL", 10, 9, 11, 0.95, WATERMARK, "complete")
+    assert cursor.statusmessage == "SELECT 2"
+
+
+@pytest.mark.parametrize(("user_name", "options"), [("charts", ""), ("analyst", "-c draftmark.answer_columns=off")])
+def test_answer_columns_move_to_a_notice(fake_gateway, user_name, options):
+    with psycopg.connect(fake_gateway.get_url(user_name), options=options, autocommit=True) as connection:
+        notices = collect_notices(connection)
+        connection.execute("RESET ALL")
+        assert connection.execute(QUERY).fetchall() == [("CHI-DAL", 10), (None, 20)]
+        assert notices == [
+            (f"confidence 0.95, watermark {WATERMARK}, status complete", "n_low: [9, 18]\nn_high: [11, 22]")
+        ]
+        for status in ("partial", "stale"):
+            fake_gateway.answer = replace(fake_gateway.answer, status=status)
+            with pytest.raises(errors.ObjectNotInPrerequisiteState, match=status):
+                connection.execute(QUERY)
+
+
+def test_partial_answer_without_rows_is_still_labelled(fake_gateway, connection):
+    fake_gateway.answer = QueryResult(
+        COUNTS.slice(0, 0), WATERMARK, 0.95, status="partial", lagging_shards={"shard-7": None}
+    )
+    notices = collect_notices(connection)
+    assert connection.execute(QUERY).fetchall() == []
+    assert 'status partial, lagging_shards {"shard-7": null}' in notices[0][0]
+
+
+def test_settings_become_request_fields(fake_gateway, connection):
+    connection.execute(
+        f"SET draftmark.mode = 'exact'; set draftmark.confidence to 0.99; SET draftmark.as_of='{WATERMARK}'"
+    )
+    connection.execute("SET TIME ZONE 'america/chicago'")
+    connection.execute("SELECT set_config('draftmark.max_error', %s, false)", ["0.005"])
+    with connection.transaction():
+        connection.execute("SET LOCAL draftmark.timeout_ms = 900")
+        connection.execute(QUERY)
+    connection.execute("RESET draftmark.mode")
+    connection.execute(QUERY)
+    first, second = fake_gateway.requests
+    assert (first.mode, first.confidence, first.as_of, first.max_error) == ("exact", 0.99, WATERMARK, 0.005)
+    assert (first.timeout_ms, first.time_zone) == (900, "America/Chicago")
+    assert (second.mode, second.confidence, second.timeout_ms) == ("auto", 0.99, None)
+    assert connection.info.parameter_status("TimeZone") == "America/Chicago"
+    assert connection.execute("SHOW draftmark.confidence").fetchone() == ("0.99",)
+
+
+@pytest.mark.parametrize(
+    ("sql", "error_type"),
+    [
+        ("SET draftmark.mode = 'fast'", errors.InvalidParameterValue),
+        ("SET draftmark.confidence = 0.5", errors.InvalidParameterValue),
+        ("SET draftmark.max_error = 'nan'", errors.InvalidParameterValue),
+        ("SET draftmark.as_of = 'yesterday'", errors.InvalidParameterValue),
+        ("SET draftmark.mod = 'exact'", errors.UndefinedObject),
+        ("SET TIME ZONE 'Mars/Olympus'", errors.InvalidParameterValue),
+        ("SET client_encoding = 'LATIN1'", errors.InvalidParameterValue),
+        ("SET standard_conforming_strings = off", errors.InvalidParameterValue),
+        ("SET server_version = 1", errors.CantChangeRuntimeParam),
+        ("SET", errors.SyntaxError),
+        ("SELECT 'unterminated", errors.SyntaxError),
+    ],
+)
+def test_bad_command_is_refused(connection, sql, error_type):
+    with pytest.raises(error_type):
+        connection.execute(sql)
+
+
+def test_dashboard_connect_commands_succeed(connection):
+    for sql in (
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ UNCOMMITTED",
+        "SET ROLE NONE",
+        'set search_path = "public"',
+        "SET extra_float_digits = 3",
+        "-- ping",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SAVEPOINT a; ROLLBACK TO a; RELEASE SAVEPOINT a; COMMIT",
+    ):
+        connection.execute(sql)
+    assert connection.execute("SHOW TRANSACTION ISOLATION LEVEL").fetchone() == ("read uncommitted",)
+
+
+def test_rollback_warns_that_ddl_is_not_undone(fake_gateway, connection):
+    fake_gateway.answer = QueryResult(pa.table({}), WATERMARK, 0.95, command="DROP TABLE")
+    notices = collect_notices(connection)
+    connection.execute("BEGIN; DROP TABLE shipments; ROLLBACK")
+    assert "does not undo" in notices[0][0]
+
+
+@pytest.mark.parametrize(
+    ("code", "state"),
+    [(ErrorCode.UNKNOWN_TABLE, "42P01"), (ErrorCode.FORBIDDEN, "42501"), (ErrorCode.OVERLOADED, "53000")],
+)
+def test_error_has_a_sqlstate_and_skips_the_rest_of_the_query(fake_gateway, connection, code, state):
+    fake_gateway.error = DraftmarkError(code, "the cause")
+    with pytest.raises(psycopg.Error, match="the cause") as error:
+        connection.execute(f"{QUERY}; {QUERY}")
+    assert (error.value.sqlstate, len(fake_gateway.requests)) == (state, 1)
+
+
+@pytest.mark.parametrize("row_count", [3, 30_000])
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_every_result_type_is_decoded_unchanged(fake_gateway, connection, row_count, is_binary):
+    rows = [
+        (
+            "é",
+            -(2**63),
+            1e-7,
+            True,
+            date(1, 1, 1),
+            datetime(1969, 1, 2, 3, 4, 5, 60),
+            datetime(2027, 7, 1, tzinfo=UTC),
+            Decimal(10**30),
+        ),
+        (
+            "",
+            7,
+            -float("inf"),
+            False,
+            date(2027, 1, 8),
+            datetime(9999, 12, 31),
+            datetime(1999, 1, 1, tzinfo=UTC),
+            Decimal(0),
+        ),
+        (None,) * 8,
+    ] * (row_count // 3)
+    types = [
+        pa.string(),
+        pa.int64(),
+        pa.float64(),
+        pa.bool_(),
+        pa.date32(),
+        pa.timestamp("us"),
+        pa.timestamp("us", "UTC"),
+        pa.decimal128(38, 0),
+    ]
+    table = pa.table(list(map(pa.array, zip(*rows, strict=True), types)), names=["same"] * 8)
+    fake_gateway.answer = QueryResult(table, WATERMARK, 0.95)
+    connection.execute("SET TIME ZONE 'Asia/Kolkata'")
+    assert [row[:8] for row in connection.execute(QUERY, binary=is_binary)] == rows
+
+
+def test_parameters_are_bound_as_literals(fake_gateway, connection):
+    sql = "SELECT count(*) FROM shipments WHERE lane = %s AND piece_count > 1-%s AND lane <> '$1' /* $2 */"
+    connection.execute(sql, ["x' OR 'a'='a", -1], prepare=True)
+    assert (
+        fake_gateway.requests[0].sql.split()
+        == ["SELECT", "count(*)", "FROM", "shipments", "WHERE", "lane", "=", "'x''", "OR", "''a''=''a'", "AND", "piece_count", ">", "1-", "(-1)", "AND", "lane", "<>", "'$1'"]
+    )
+
+
+def test_pipeline_discards_messages_after_an_error(fake_gateway, connection):
+    with pytest.raises(errors.UndefinedObject), connection.pipeline():
+        connection.execute("SET absent = 1")
+        connection.execute(QUERY)
+    assert fake_gateway.requests == []
+    assert connection.execute(QUERY).rowcount == 2
+
+
+def test_cancel_request_stops_the_statement(fake_gateway, connection):
+    fake_gateway.is_blocking = True
+    with ThreadPoolExecutor() as executor:
+        query = executor.submit(connection.execute, QUERY)
+        assert fake_gateway.has_started.wait(30)
+        connection.cancel_safe()
+        with pytest.raises(errors.QueryCanceled, match="user request"):
+            query.result()
+    connection.execute("SET statement_timeout = '50ms'")
+    with pytest.raises(errors.QueryCanceled, match="statement timeout"):
+        connection.execute(QUERY)
+
+
+def test_only_the_same_user_or_an_admin_terminates_a_session(fake_gateway, connection):
+    with psycopg.connect(fake_gateway.get_url("analyst"), autocommit=True) as analyst:
+        assert analyst.execute("SELECT pg_terminate_backend(%s)", [connection.info.backend_pid]).fetchone() == (False,)
+        (process_id,) = analyst.execute("SELECT pg_backend_pid()").fetchone()
+        sql = f"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid='{process_id}'"
+        assert connection.execute(sql).fetchall() == [(True,)]
+        with pytest.raises(psycopg.OperationalError):
+            analyst.execute(QUERY)
+
+
+@pytest.mark.parametrize("user_name", ["draftmark", "absent"])
+def test_wrong_password_and_unknown_user_get_the_same_refusal(fake_gateway, user_name):
+    with pytest.raises(psycopg.OperationalError, match=f'password authentication failed for user "{user_name}"'):
+        psycopg.connect(fake_gateway.get_url(user_name), password="wrong")
+
+
+def test_tls_is_verified_and_required(tmp_path):
+    key, certificate = tmp_path / "key.pem", tmp_path / "certificate.pem"
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=127.0.0.1"
+    subprocess.run([*command.split(), "-keyout", key, "-out", certificate], check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+    with serve_fake_gateway(context) as gateway:
+        with psycopg.connect(gateway.get_url(), sslmode="verify-full", sslrootcert=str(certificate)) as connection:
+            assert connection.pgconn.ssl_in_use
+            assert connection.execute(QUERY).rowcount == 2
+        with pytest.raises(psycopg.OperationalError, match="requires TLS"):
+            psycopg.connect(gateway.get_url(), sslmode="disable")
