@@ -16,7 +16,7 @@ def create_estimates(keys, estimate, low=None, high=None):
 
 def test_wide_groups_are_found_among_the_selected():
     estimates = create_estimates(list("abcde"), [100, 100, 0, 0, 100], [99, 90, 0, 0, 0], [101, 110, 0, 3, 200])
-    assert find_wide_groups(estimates, np.arange(4), 0.02).tolist() == [1, 3]
+    assert find_wide_groups(estimates, lambda _: np.arange(4), 0.02).tolist() == [1, 3]
 
 
 def test_exact_groups_replace_their_keys_and_empty_ones_vanish():

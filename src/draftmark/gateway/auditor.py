@@ -16,11 +16,11 @@ from draftmark.coordinator.records import decode_record, encode_record
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.coverage import MAX_WIDENING, WIDENING_FACTOR, ClassCoverage, classify_query
 from draftmark.gateway.estimates import count_covered_cells, take_groups
-from draftmark.gateway.refinement import SelectGroups
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlanner
 from draftmark.gateway.scanner import ScanJob
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
+from draftmark.sql.executor import GroupSelector
 
 WIDENINGS_PREFIX = "widenings/"  # Followed by "TABLE_ID/CLASS"; the value is a factor above 1.
 MIN_INTERVAL_S = 1.0
@@ -37,7 +37,7 @@ logger = logging.getLogger(__name__)
 class ServedAnswer:
     query: ModelQuery
     estimates: GroupEstimates
-    select_groups: SelectGroups
+    select_groups: GroupSelector
     confidence: float
     widening: float
 
@@ -103,7 +103,9 @@ class Auditor:
 
     async def _audit_answer(self, answer: ServedAnswer, job: ScanJob) -> None:
         query, estimates = answer.query, answer.estimates
-        indices = self._random.permutation(answer.select_groups(estimates))[:_SAMPLED_GROUP_COUNT]
+        indices = self._random.permutation(await asyncio.to_thread(answer.select_groups, estimates))[
+            :_SAMPLED_GROUP_COUNT
+        ]
         if not len(indices) or self._context.topology.settings.audit_cores_per_shard <= 0:
             return
         for max_cost_s in (_PREFERRED_AUDIT_COST_S, MAX_AUDIT_COST_S):

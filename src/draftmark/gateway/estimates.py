@@ -5,18 +5,22 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.sql.aggregation import GroupEstimates, Interval
+from draftmark.sql.executor import GroupSelector
 
 # A model and a scan add floats in different orders, so even a zero-width interval differs by rounding.
 _ROUNDING_TOLERANCE = 1e-9
 
 
-def find_wide_groups(estimates: GroupEstimates, indices: np.ndarray, max_error: float) -> np.ndarray:
-    """Return those of `indices` with a measure whose half-width exceeds `max_error` times its estimate."""
+def find_wide_groups(estimates: GroupEstimates, select_groups: GroupSelector, max_error: float) -> np.ndarray:
+    """Return the indices of the selected groups with a measure whose half-width exceeds `max_error` times its estimate."""
     is_wide = np.zeros(estimates.group_count, dtype=bool)
     for interval in estimates.measures:
         estimate, low, high = _convert_interval(interval)
         with np.errstate(invalid="ignore"):
             is_wide |= high - low > 2 * max_error * np.abs(np.nan_to_num(estimate))
+    if not is_wide.any():
+        return np.arange(0)
+    indices = select_groups(estimates)
     return indices[is_wide[indices]]
 
 
@@ -58,9 +62,9 @@ def count_covered_cells(served: GroupEstimates, exact: GroupEstimates, functions
         if function in ("count", "sum"):
             truth, low, high = np.nan_to_num(truth), np.nan_to_num(low), np.nan_to_num(high)
         tolerance = _ROUNDING_TOLERANCE * np.maximum(np.abs(truth), 1)
-        cell_count += np.count_nonzero(~np.isnan(truth))
-        covered_count += np.count_nonzero((low - tolerance <= truth) & (truth <= high + tolerance))
-    return int(cell_count), int(covered_count)
+        cell_count += int(np.count_nonzero(~np.isnan(truth)))
+        covered_count += int(np.count_nonzero((low - tolerance <= truth) & (truth <= high + tolerance)))
+    return cell_count, covered_count
 
 
 def _list_keys(estimates: GroupEstimates) -> list[tuple[object, ...]]:

@@ -15,12 +15,12 @@ from draftmark.gateway.coverage import classify_query
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.result_cache import ResultCache
 from draftmark.gateway.scanner import RowScope, ScanJob
+from draftmark.gateway.select_driver import run_select
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.sources import Engines, ExactSource, ModelSource
 from draftmark.gateway.view_cache import ViewCache
 from draftmark.schema import TableSchema
-from draftmark.sql.executor import execute_select
-from draftmark.sql.planner import SelectPlan
+from draftmark.sql.plan import SelectPlan
 from draftmark.ticks import format_watermark, parse_watermark
 
 DEFAULT_TIMEOUT_S = 0.3
@@ -113,9 +113,14 @@ class QueryRunner:
         job = ScanJob(start_time + timeout_s, is_background=timeout_s > DEFAULT_TIMEOUT_S)
         scope = RowScope.from_view(view, schema)
         confidence = query.plan.adjust_confidence(request.confidence)
-        source = ModelSource(self._engines, scope, job, view, request, confidence, query.backlog_entry)
+        max_error = request.max_error if request.mode == "auto" else None
+        source = ModelSource(self._engines, scope, job, view, confidence, max_error, query.backlog_entry)
         if query.plan.aggregations or schema is NO_TABLE:
             result = await _execute_plan(query, source, view.status)
+            if max_error and job.is_background and not result.max_error_met and time.monotonic() < job.deadline:
+                # A ratio or a difference can miss max_error although each aggregate in it meets it.
+                retried = await _execute_plan(query, dataclasses.replace(source, max_error=0.0), view.status)
+                result = retried if retried.max_error_met else dataclasses.replace(result, rows_scanned=job.row_count)
         else:
             query.backlog_entry.release()
             async with self._exact_slots.hold_slot(job.deadline):
@@ -170,7 +175,7 @@ class QueryRunner:
 
 
 async def _execute_plan(query: PlannedQuery, source: ExactSource, status: AnswerStatus) -> QueryResult:
-    selected = await execute_select(query.plan, source)
+    selected = await run_select(query.plan, source)
     scope = source.scope
     return QueryResult(
         selected.table,

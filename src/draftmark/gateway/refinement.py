@@ -6,9 +6,6 @@ optional work: whatever fails or runs late leaves the model's answer in place.
 
 import asyncio
 import time
-from collections.abc import Callable
-
-import numpy as np
 
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import QueryAdmission
@@ -16,9 +13,9 @@ from draftmark.gateway.estimates import find_wide_groups, replace_groups
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner
 from draftmark.gateway.scanner import ScanJob
+from draftmark.gateway.select_driver import MAX_INLINE_GROUP_COUNT
 from draftmark.sql.aggregation import GroupEstimates
-
-SelectGroups = Callable[[GroupEstimates], np.ndarray]
+from draftmark.sql.executor import GroupSelector
 
 # Scan seconds per second, for each gateway: when queries arrive one at a time, and when they overlap.
 IDLE_BUDGET_RATE = 4.0
@@ -46,7 +43,7 @@ class Refiner:
         self._active_count = 0
 
     async def refine_groups(
-        self, query: ModelQuery, estimates: GroupEstimates, select_groups: SelectGroups, max_error: float, job: ScanJob
+        self, query: ModelQuery, estimates: GroupEstimates, select_groups: GroupSelector, max_error: float, job: ScanJob
     ) -> GroupEstimates:
         """Return `estimates` with exact values for as many wide, selected groups as `job.deadline` allows.
 
@@ -63,7 +60,10 @@ class Refiner:
         for _ in range(_MAX_ROUND_COUNT):
             if is_contended and estimates.group_count > _FEW_GROUP_COUNT:
                 break
-            indices = find_wide_groups(estimates, select_groups(estimates), max_error)
+            if estimates.group_count > MAX_INLINE_GROUP_COUNT:
+                indices = await asyncio.to_thread(find_wide_groups, estimates, select_groups, max_error)
+            else:
+                indices = find_wide_groups(estimates, select_groups, max_error)
             if not len(indices):
                 break
             max_cost_s = (deadline - time.monotonic()) * _PLANNED_SHARE

@@ -107,7 +107,7 @@ class ScanPlanner:
         self, query: ModelQuery, aggregation: Aggregation, key_index: int, keys: pa.Array, max_cost_s: float
     ) -> ScanPlan | None:
         """Plan a scan of the smallest of `keys`, which are also the ones with the widest intervals."""
-        group_key = aggregation.group_keys[key_index]
+        group_key = ColumnKey(aggregation.group_keys[key_index].column)
         correction = self._get_correction(query.scope.schema.table_id, True)
         key_cost_s = _SHARD_COST_S / 8 + _ROW_COST_S * _estimate_key_overhead_rows(query.scope)
         if key_cost_s * correction > max_cost_s:

@@ -5,15 +5,15 @@ from dataclasses import dataclass
 import pyarrow as pa
 
 from draftmark.gateway.admission import Reservation
-from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.auditor import Auditor, ServedAnswer
 from draftmark.gateway.model_executor import ModelExecutor
-from draftmark.gateway.refinement import Refiner, SelectGroups
+from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scan_planner import ModelQuery
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.gateway.served_view import ServedView
 from draftmark.node.scan_service import Preview
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Predicate
+from draftmark.sql.executor import GroupSelector
 
 
 @dataclass(frozen=True)
@@ -32,7 +32,7 @@ class ExactSource:
     scope: RowScope
     job: ScanJob
 
-    async def aggregate(self, aggregation: Aggregation, select_groups: SelectGroups) -> GroupEstimates:
+    async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
         return await self.engines.scanner.aggregate_rows(self.scope, aggregation, self.job)
 
     async def preview_rows(self, columns: tuple[str, ...], predicate: Predicate, limit: int) -> pa.Table:
@@ -42,11 +42,11 @@ class ExactSource:
 @dataclass
 class ModelSource(ExactSource):
     view: ServedView
-    request: QueryRequest
     confidence: float  # Of each aggregate; above the request's if the query combines several in one cell.
+    max_error: float | None  # None disables refinement.
     backlog_entry: Reservation
 
-    async def aggregate(self, aggregation: Aggregation, select_groups: SelectGroups) -> GroupEstimates:
+    async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
         engines, schema = self.engines, self.scope.schema
         model_set = self.view.get_model_set(schema)
         widening = engines.auditor.get_widening(schema, aggregation)
@@ -55,10 +55,8 @@ class ModelSource(ExactSource):
         )
         self.backlog_entry.release()
         query = ModelQuery(aggregation, model_set, self.scope)
-        if self.request.mode == "auto":
-            estimates = await engines.refiner.refine_groups(
-                query, estimates, select_groups, self.request.max_error, self.job
-            )
+        if self.max_error is not None:
+            estimates = await engines.refiner.refine_groups(query, estimates, select_groups, self.max_error, self.job)
         if not self.job.row_count:
             engines.auditor.offer_answer(ServedAnswer(query, estimates, select_groups, self.confidence, widening))
         return estimates

@@ -23,7 +23,7 @@ _ENCODED, _INTEGER, _FLOAT = 0, 1, 2
 _COMMA, _MINUS, _POINT, _ZERO, _OPEN, _CLOSE, _NEWLINE = b",-.0[]\n"
 
 _encoder = msgspec.json.Encoder(decimal_format="number")
-_compile_kernel: Any = njit(cache=True, nogil=True, error_model="numpy", _nrt=False, forceinline=True)
+_compile_kernel: Any = njit(cache=True, nogil=True, error_model="numpy", _nrt=False, forceinline=True)  # type: ignore[call-overload]
 
 
 def encode_rows(table: pa.Table) -> list[bytes | memoryview]:
