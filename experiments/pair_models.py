@@ -7,12 +7,12 @@ range included, are assumed to be independent. It is fitted on all rows, where D
 
 from concurrent.futures import ThreadPoolExecutor
 
-import numba
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.bench.generator import RowGenerator
+from draftmark.model.jit import compile_hot_kernel
 from draftmark.scan.predicates import match_values
 from draftmark.schema import ColumnType
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, GroupEstimates, Interval, Measure, TextCondition
@@ -24,13 +24,17 @@ _MIN_PILOT_COUNT = 8
 _MAX_BIN_COUNT = 1024
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_hot_kernel
 def _add_rows(groups, values, weights, edges, extremes, sums):
     for row, group in enumerate(groups):
         if not np.isnan(values[row]):
             extremes[group, 0] = min(extremes[group, 0], values[row])
             extremes[group, 1] = max(extremes[group, 1], values[row])
-            bin_index = np.searchsorted(edges[group, 1:-1], values[row], side="right")
+            bin_index, bin_count = 0, edges.shape[1] - 1
+            while bin_count > 1:  # A branch-free binary search.
+                half = bin_count // 2
+                bin_index += half * (edges[group, bin_index + half] <= values[row])
+                bin_count -= half
             for index in range(weights.shape[1]):
                 sums[group, bin_index, index] += weights[row, index]
 
