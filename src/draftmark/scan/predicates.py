@@ -5,6 +5,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.sql.aggregation import And, Or, Predicate, RangeCondition, TextCondition
+from draftmark.sql.arrays import convert_to_numpy, get_null_mask
 
 _MAX_COMPARED_RANGES = 6  # Beyond this, one binary search is faster than a pass per range.
 
@@ -13,20 +14,6 @@ def collect_columns(predicate: Predicate) -> set[str]:
     if isinstance(predicate, And | Or):
         return {column for operand in predicate.operands for column in collect_columns(operand)}
     return {predicate.column}
-
-
-def convert_to_numpy(values: pa.Array) -> np.ndarray:
-    """View numbers or timestamps as int64 or float64, without a copy. The entries of NULLs are arbitrary."""
-    dtype = np.dtype(np.float64 if pa.types.is_floating(values.type) else f"int{values.type.bit_width}")
-    if len(values) == 0:
-        return np.empty(0, dtype)
-    return np.frombuffer(values.buffers()[1], dtype, len(values), values.offset * dtype.itemsize)
-
-
-def get_null_mask(values: pa.Array) -> np.ndarray:
-    if values.null_count == 0:
-        return np.zeros(len(values), dtype=np.bool_)
-    return values.is_null().to_numpy(zero_copy_only=False)
 
 
 def _match_ranges(condition: RangeCondition, numbers: np.ndarray) -> np.ndarray:

@@ -84,7 +84,7 @@ class TimeFieldKey(msgspec.Struct, frozen=True, tag=True):
 
 
 class NumericBucketKey(msgspec.Struct, frozen=True, tag=True):
-    """Group a numeric column by the integer floor((value - origin) / width), where width > 0.
+    """Group a numeric column by the integer floor((value * scale - origin) / width); width and scale are positive.
 
     With `is_truncated` the quotient is rounded toward zero instead, as in integer division.
     """
@@ -93,6 +93,7 @@ class NumericBucketKey(msgspec.Struct, frozen=True, tag=True):
     width: int | float
     origin: int | float = 0
     is_truncated: bool = False
+    scale: int | float = 1
 
 
 BucketKey = TimeBucketKey | TimeFieldKey | NumericBucketKey

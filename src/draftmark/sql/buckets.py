@@ -63,7 +63,7 @@ TIME_FIELDS: dict[str, tuple[int, Callable[[np.ndarray], np.ndarray]]] = {
 }
 
 
-def _get_grid(key: TimeBucketKey | TimeFieldKey) -> tuple[int, int]:
+def get_grid(key: TimeBucketKey | TimeFieldKey) -> tuple[int, int]:
     """Return the (width, origin) of a wall-clock grid on whose cells the label of `key` is constant."""
     if isinstance(key, TimeFieldKey):
         return TIME_FIELDS[key.field][0], 0
@@ -85,7 +85,7 @@ def _compute_time_labels(key: TimeBucketKey | TimeFieldKey, values: np.ndarray) 
     if key.unit in _MONTH_COUNTS:
         starts = _truncate_months(local_values, _MONTH_COUNTS[key.unit])
     else:
-        width, origin = _get_grid(key)
+        width, origin = get_grid(key)
         starts = (local_values - origin) // width * width + origin
     if key.is_local_label or key.time_zone == "UTC":
         return starts
@@ -99,13 +99,13 @@ def _compute_time_labels(key: TimeBucketKey | TimeFieldKey, values: np.ndarray) 
 def _compute_numeric_labels(key: NumericBucketKey, values: np.ndarray) -> np.ndarray:
     if len(values) == 0:
         return np.empty(0, dtype=np.int64)
-    is_integer = values.dtype.kind == "i" and isinstance(key.width, int) and isinstance(key.origin, int)
-    magnitude = max(abs(values.min().item() - key.origin), abs(values.max().item() - key.origin))
+    is_integer = values.dtype.kind == "i" and all(isinstance(part, int) for part in (key.width, key.origin, key.scale))
+    magnitude = max(abs(values.min().item()), abs(values.max().item())) * key.scale + abs(key.origin)
     if (magnitude if is_integer else magnitude / key.width) > (_INT64_MAX if is_integer else 2**53):
         raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f'a bucket index of column "{key.column}" is out of range')
     if not is_integer:
-        return np.floor((values.astype(np.float64, copy=False) - key.origin) / key.width).astype(np.int64)
-    distances = values - key.origin
+        return np.floor((values.astype(np.float64, copy=False) * key.scale - key.origin) / key.width).astype(np.int64)
+    distances = values * key.scale - key.origin
     return np.sign(distances) * (np.abs(distances) // key.width) if key.is_truncated else distances // key.width
 
 
@@ -134,7 +134,7 @@ def _find_offset_changes(key: TimeBucketKey | TimeFieldKey, low: int, high: int)
 
 
 def _compute_time_edges(key: TimeBucketKey | TimeFieldKey, low: int, high: int) -> tuple[np.ndarray, np.ndarray]:
-    width, origin = _get_grid(key)
+    width, origin = get_grid(key)
     _check_bucket_count(key, (high - low) // width + 1)
     is_utc = key.time_zone == key.source_time_zone == "UTC"
     period_starts = [low] if is_utc else [low, *_find_offset_changes(key, low, high)]
@@ -151,7 +151,7 @@ def _compute_time_edges(key: TimeBucketKey | TimeFieldKey, low: int, high: int) 
     return np.append(starts[is_first], int(starts[-1]) + width if is_utc else high + 1), labels[is_first]
 
 
-def _flip_negative_bits(bits: np.ndarray) -> np.ndarray:
+def flip_negative_bits(bits: np.ndarray) -> np.ndarray:
     """Map float64 bit patterns to int64 ordinals that sort as the floats do. The mapping is its own inverse."""
     return bits ^ ((bits >> 63) & _INT64_MAX)
 
@@ -161,11 +161,11 @@ def _search_numeric_edges(key: NumericBucketKey, labels: np.ndarray, bounds: np.
     is_float = bounds.dtype.kind == "f"
 
     def decode_ordinals(ordinals: np.ndarray) -> np.ndarray:
-        return _flip_negative_bits(ordinals).view(np.float64) if is_float else ordinals
+        return flip_negative_bits(ordinals).view(np.float64) if is_float else ordinals
 
-    low, high = _flip_negative_bits(bounds.view(np.int64)) if is_float else bounds
-    guesses = key.origin + labels * float(key.width)
-    guess_ordinals = _flip_negative_bits(guesses.view(np.int64)) if is_float else guesses.astype(np.int64)
+    low, high = flip_negative_bits(bounds.view(np.int64)) if is_float else bounds
+    guesses = (key.origin + labels * float(key.width)) / key.scale
+    guess_ordinals = flip_negative_bits(guesses.view(np.int64)) if is_float else guesses.astype(np.int64)
     below, above = np.clip(guess_ordinals - 2, low, high), np.clip(guess_ordinals + 2, low, high)
     below[_compute_numeric_labels(key, decode_ordinals(below)) >= labels] = low
     above[_compute_numeric_labels(key, decode_ordinals(above)) < labels] = high

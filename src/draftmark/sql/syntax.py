@@ -33,16 +33,10 @@ class AggregateCall(msgspec.Struct, frozen=True):
     name: str
     argument: "Node | None"
     filter: "Node | None" = None
-    is_distinct: bool = False
     fraction: "Node | None" = None
 
 
-class InQuery(msgspec.Struct, frozen=True):
-    operand: "Node"
-    query: "Query"
-
-
-Node = Name | Star | Literal | Operation | AggregateCall | InQuery
+Node = Name | Star | Literal | Operation | AggregateCall
 
 
 class SelectItem(msgspec.Struct, frozen=True):

@@ -40,7 +40,7 @@ def normalize_time_zone(name: str) -> str:
     return _get_names_by_lowercase()[lowercase_name]
 
 
-def _load_time_zone(name: str) -> tzinfo:
+def load_time_zone(name: str) -> tzinfo:
     if match := _POSIX_OFFSET.fullmatch(name):
         offset = timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
         return timezone(offset if match[1] == "-" else -offset)
@@ -50,7 +50,7 @@ def _load_time_zone(name: str) -> tzinfo:
 @lru_cache(maxsize=32_768)
 def _find_block_transitions(time_zone: str, block_index: int) -> tuple[tuple[int, int], ...]:
     """Return (instant, offset) in seconds for the start of one block and for each transition within it."""
-    zone = _load_time_zone(time_zone)
+    zone = load_time_zone(time_zone)
 
     def get_offset(instant_s: int) -> int:
         return int((datetime.fromtimestamp(instant_s, zone).utcoffset() or timedelta()).total_seconds())

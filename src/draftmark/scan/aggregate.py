@@ -1,0 +1,219 @@
+"""Exact aggregation of rows into partial results, and the merging of those across shards.
+
+A partial is a list of tables of group keys and states. The first holds every measure but the percentiles. For each
+column and filter of a percentile, another counts the rows of each (group, value), so it is exact and bounded.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.scan.predicates import collect_columns, match_rows
+from draftmark.scan.states import Groups, build_state, compute_percentiles, finish_state, merge_states
+from draftmark.schema import TableSchema
+from draftmark.sql.aggregation import (
+    MAX_GROUP_COUNT,
+    Aggregation,
+    And,
+    ColumnKey,
+    GroupEstimates,
+    GroupKey,
+    Interval,
+    Measure,
+    Predicate,
+    RangeCondition,
+)
+from draftmark.sql.arrays import convert_to_numpy, encode_groups, get_null_mask
+from draftmark.sql.buckets import compute_bucket_labels
+
+MAX_PERCENTILE_VALUE_COUNT = 5_000_000
+
+_FORMAT_VERSION = 1
+_CHUNK_ROW_COUNT = 1 << 18  # Keeps the temporary arrays in the CPU's cache.
+_MAX_PENDING_TABLE_COUNT = 64
+_ALL_ROWS = And()
+
+
+class _Partial(msgspec.Struct, array_like=True):
+    version: int
+    tables: list[bytes]
+
+
+class _StateTable(NamedTuple):
+    keys: list[pa.Array]
+    states: list[list[pa.Array]]
+
+    @property
+    def group_count(self) -> int:
+        return len(self.states[0][0])
+
+
+def _compute_key(key: GroupKey, values: pa.Array) -> pa.Array:
+    if isinstance(key, ColumnKey):
+        return values
+    numbers = convert_to_numpy(values)
+    if values.null_count == 0:
+        return pa.array(compute_bucket_labels(key, numbers))
+    is_null, labels = get_null_mask(values), np.zeros(len(values), dtype=np.int64)
+    labels[~is_null] = compute_bucket_labels(key, numbers[~is_null])
+    return pa.array(labels, mask=is_null)
+
+
+def _group_by_keys(keys: list[pa.Array], row_count: int) -> tuple[Groups, list[pa.Array]]:
+    codes, row_indices = encode_groups(keys, row_count)
+    group_keys = [key.take(row_indices) for key in keys]
+    group_keys = [key.dictionary_decode() if pa.types.is_dictionary(key.type) else key for key in group_keys]
+    return Groups(codes, len(row_indices) if keys else 1), group_keys
+
+
+def _aggregate_rows(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
+    """Aggregate rows whose columns have one chunk each."""
+    columns = {key.column for key in aggregation.group_keys}
+    for measure in aggregation.measures:
+        columns |= collect_columns(measure.filter) | ({measure.column} if measure.column else set())
+    row_count = rows.num_rows
+    is_match = match_rows(aggregation.predicate, rows)
+    rows = rows.select(sorted(columns))
+    if (match_count := int(np.count_nonzero(is_match))) < row_count:
+        rows, row_count = rows.filter(pa.array(is_match)) if columns else rows, match_count
+    arrays = {name: rows[name].chunk(0) if row_count else pa.array([], rows[name].type) for name in columns}
+    groups, keys = _group_by_keys([_compute_key(key, arrays[key.column]) for key in aggregation.group_keys], row_count)
+    row_counts = groups.count_inputs()
+    states = []
+    for measure in aggregation.measures:
+        values = arrays.get(measure.column or "")
+        is_included = (
+            None if measure.filter == _ALL_ROWS or not row_count else _match_filter(measure.filter, rows, row_count)
+        )
+        if values is not None and values.null_count:
+            is_included = ~get_null_mask(values) if is_included is None else is_included & ~get_null_mask(values)
+        included_groups = groups if is_included is None else Groups(groups.codes[is_included], groups.group_count)
+        counts = row_counts if is_included is None else included_groups.count_inputs()
+        if values is None or measure.function == "count":
+            states.append([pa.array(counts)])
+        else:
+            included_values = values if is_included is None else values.filter(pa.array(is_included))
+            states.append(build_state(measure.function, included_groups, counts, included_values))
+    return _StateTable(keys, states)
+
+
+def _match_filter(predicate: Predicate, rows: pa.Table, row_count: int) -> np.ndarray:
+    # A table without columns does not keep its row count, but then the predicate is constant.
+    return match_rows(predicate, rows if rows.num_columns else pa.table([pa.nulls(row_count)], names=[""]))
+
+
+class _Accumulator:
+    """Merges state tables in batches that grow with the result, so that the total work is linear."""
+
+    def __init__(self, schema: TableSchema, aggregation: Aggregation, is_value_counts: bool) -> None:
+        self.aggregation = aggregation
+        self._is_value_counts = is_value_counts
+        self._tables = [_aggregate_rows(aggregation, schema.to_arrow().empty_table())]
+        self._state_sizes = [len(state) for state in self._tables[0].states]
+
+    def add_table(self, table: _StateTable) -> None:
+        self._tables.append(table)
+        pending_count = sum(pending.group_count for pending in self._tables[1:])
+        if (
+            pending_count > max(self._tables[0].group_count, _CHUNK_ROW_COUNT)
+            or len(self._tables) > _MAX_PENDING_TABLE_COUNT
+        ):
+            self.merge_tables()
+
+    def merge_tables(self) -> _StateTable:
+        keys = [pa.concat_arrays(parts) for parts in zip(*(table.keys for table in self._tables), strict=True)]
+        groups, keys = _group_by_keys(keys, sum(table.group_count for table in self._tables))
+        self._check_group_count(groups.group_count)
+        states = []
+        for index, measure in enumerate(self.aggregation.measures):
+            parts = zip(*(table.states[index] for table in self._tables), strict=True)
+            states.append(merge_states(measure.function, groups, list(map(pa.concat_arrays, parts))))
+        self._tables = [_StateTable(keys, states)]
+        return self._tables[0]
+
+    def _check_group_count(self, group_count: int) -> None:
+        if self._is_value_counts and group_count > MAX_PERCENTILE_VALUE_COUNT:
+            raise DraftmarkError(
+                ErrorCode.LIMIT_EXCEEDED,
+                f'an exact percentile of "{self.aggregation.group_keys[-1].column}" covers more than '
+                f"{MAX_PERCENTILE_VALUE_COUNT:,} distinct values over all groups; narrow the filter or use mode 'model'",
+            )
+        if not self._is_value_counts and group_count > MAX_GROUP_COUNT:
+            raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"the result has more than {MAX_GROUP_COUNT:,} groups")
+
+    def encode_table(self) -> bytes:
+        table = self.merge_tables()
+        arrays = [*table.keys, *(part for state in table.states for part in state)]
+        batch = pa.record_batch(arrays, names=[str(index) for index in range(len(arrays))])
+        sink = pa.BufferOutputStream()
+        with pa.ipc.new_stream(sink, batch.schema) as writer:
+            writer.write_batch(batch)
+        return sink.getvalue().to_pybytes()
+
+    def add_encoded_table(self, encoded_table: bytes) -> None:
+        batch = pa.ipc.open_stream(encoded_table).read_next_batch()
+        batch.validate(full=True)
+        columns = iter(batch.columns)
+        keys = [next(columns) for _ in self.aggregation.group_keys]
+        self.add_table(_StateTable(keys, [[next(columns) for _ in range(size)] for size in self._state_sizes]))
+
+
+def _list_percentile_inputs(aggregation: Aggregation) -> list[tuple[str, Predicate]]:
+    percentiles = [measure for measure in aggregation.measures if measure.function == "percentile"]
+    return list(dict.fromkeys((measure.column or "", measure.filter) for measure in percentiles))
+
+
+def _create_accumulators(schema: TableSchema, aggregation: Aggregation) -> list[_Accumulator]:
+    count = Measure("count")
+    measures = tuple(count if measure.function == "percentile" else measure for measure in aggregation.measures)
+    accumulators = [_Accumulator(schema, msgspec.structs.replace(aggregation, measures=measures or (count,)), False)]
+    for column, condition in _list_percentile_inputs(aggregation):
+        predicate = And((aggregation.predicate, condition, RangeCondition(column, ((None, None),))))
+        value_counts = Aggregation(predicate, (*aggregation.group_keys, ColumnKey(column)), (count,))
+        accumulators.append(_Accumulator(schema, value_counts, True))
+    return accumulators
+
+
+def scan_rows(schema: TableSchema, aggregation: Aggregation, chunks: Iterable[pa.Table]) -> bytes:
+    """Return the partial result of `chunks`, which need only have the columns that `aggregation` names."""
+    accumulators = _create_accumulators(schema, aggregation)
+    with np.errstate(over="ignore", invalid="ignore"):
+        for chunk in chunks:
+            for batch in chunk.to_batches(_CHUNK_ROW_COUNT):
+                for accumulator in accumulators:
+                    accumulator.add_table(_aggregate_rows(accumulator.aggregation, pa.Table.from_batches([batch])))
+        tables = [accumulator.encode_table() for accumulator in accumulators]
+    return msgspec.msgpack.encode(_Partial(_FORMAT_VERSION, tables))
+
+
+def _finish_percentile(table: _StateTable, value_counts: _StateTable, fraction: float) -> pa.Array:
+    keys = [pa.concat_arrays(parts) for parts in zip(table.keys, value_counts.keys[:-1], strict=True)]
+    codes, _ = encode_groups(keys, table.group_count + value_counts.group_count)
+    groups = Groups(np.argsort(codes[: table.group_count])[codes[table.group_count :]], table.group_count)
+    values, counts = convert_to_numpy(value_counts.keys[-1]), convert_to_numpy(value_counts.states[0][0])
+    return compute_percentiles(groups, values, counts, fraction)
+
+
+def merge_partials(schema: TableSchema, aggregation: Aggregation, partials: Iterable[bytes]) -> GroupEstimates:
+    accumulators = _create_accumulators(schema, aggregation)
+    with np.errstate(over="ignore", invalid="ignore"):
+        for encoded_partial in partials:
+            partial = msgspec.msgpack.decode(encoded_partial, type=_Partial)
+            if partial.version != _FORMAT_VERSION:
+                raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"a partial result has unknown version {partial.version}")
+            for accumulator, encoded_table in zip(accumulators, partial.tables, strict=True):
+                accumulator.add_encoded_table(encoded_table)
+        table, *value_tables = [accumulator.merge_tables() for accumulator in accumulators]
+    value_counts = dict(zip(_list_percentile_inputs(aggregation), value_tables, strict=True))
+    measures = []
+    for measure, state in zip(aggregation.measures, table.states, strict=False):
+        if measure.function == "percentile":
+            values = _finish_percentile(table, value_counts[measure.column or "", measure.filter], measure.fraction)
+        else:
+            values = finish_state(measure.function, state)
+        measures.append(Interval(values, values, values))
+    return GroupEstimates(tuple(table.keys), tuple(measures), table.group_count)

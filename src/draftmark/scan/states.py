@@ -1,0 +1,136 @@
+"""Mergeable states of aggregates: arrays with one entry per group."""
+
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy, get_null_mask
+
+# An integer sum is high * 2^40 + low. With at most 2^22 addends at a time, low cannot overflow, and high holds any sum
+# of 2^40 rows.
+MAX_ADDEND_COUNT = 1 << 22
+_LOW_BIT_COUNT = 40
+_LOW_MASK = (1 << _LOW_BIT_COUNT) - 1
+
+
+class Groups(NamedTuple):
+    """The group index of each input."""
+
+    codes: np.ndarray
+    group_count: int
+
+    def add_values(self, values: np.ndarray) -> np.ndarray:
+        if self.group_count == 1:
+            return values.sum(keepdims=True)
+        if values.dtype.kind == "f":
+            return np.bincount(self.codes, values, self.group_count).astype(np.float64, copy=False)
+        totals = np.zeros(self.group_count, dtype=np.int64)
+        np.add.at(totals, self.codes, values)
+        return totals
+
+    def count_inputs(self) -> np.ndarray:
+        if self.group_count == 1:
+            return np.array([len(self.codes)])
+        return np.bincount(self.codes, minlength=self.group_count)
+
+
+def _add_integers(groups: Groups, high: np.ndarray | None, low: np.ndarray) -> list[np.ndarray]:
+    low_totals = groups.add_values(low)
+    carries = low_totals >> _LOW_BIT_COUNT
+    return [carries if high is None else groups.add_values(high) + carries, low_totals & _LOW_MASK]
+
+
+def _find_extremes(function: str, groups: Groups, values: pa.Array) -> pa.Array:
+    codes = groups.codes
+    if values.null_count:
+        codes, values = codes[~get_null_mask(values)], values.drop_null()
+    is_empty = np.bincount(codes, minlength=groups.group_count) == 0
+    if len(values) == 0:
+        return pa.nulls(groups.group_count, pa.string() if pa.types.is_dictionary(values.type) else values.type)
+    if pa.types.is_dictionary(values.type) or pa.types.is_string(values.type):
+        encoded = values.dictionary_encode()
+        order = pc.array_sort_indices(encoded.dictionary)
+        ranks = pa.array(np.argsort(convert_to_numpy(order))[convert_to_numpy(encoded.indices)])
+        return encoded.dictionary.take(order).take(_find_extremes(function, Groups(codes, groups.group_count), ranks))
+    numbers = convert_to_numpy(values)
+    extremes = np.full(groups.group_count, numbers.max() if function == "min" else numbers.min())
+    (np.minimum if function == "min" else np.maximum).at(extremes, codes, numbers)
+    return pa.array(extremes, mask=is_empty).view(values.type)
+
+
+def build_state(function: str, groups: Groups, counts: np.ndarray, values: pa.Array) -> list[pa.Array]:
+    """Return the state of `values`, which have no NULLs; `counts` is their number in each group."""
+    if function in ("min", "max"):
+        return [_find_extremes(function, groups, values)]
+    numbers = convert_to_numpy(values)
+    if function == "stddev":
+        numbers = numbers.astype(np.float64, copy=False)
+        means = groups.add_values(numbers) / np.maximum(counts, 1)
+        parts = [means, groups.add_values(np.square(numbers - means[groups.codes]))]
+    elif numbers.dtype.kind == "f":
+        parts = [groups.add_values(numbers)]
+    elif numbers.min(initial=0) >= -_LOW_MASK and numbers.max(initial=0) <= _LOW_MASK:
+        parts = _add_integers(groups, None, numbers)
+    else:
+        parts = _add_integers(groups, numbers >> _LOW_BIT_COUNT, numbers & _LOW_MASK)
+    return [pa.array(part) for part in (counts, *parts)]
+
+
+def merge_states(function: str, groups: Groups, state: list[pa.Array]) -> list[pa.Array]:
+    if function in ("min", "max"):
+        return [_find_extremes(function, groups, state[0])]
+    counts, *parts = map(convert_to_numpy, state)
+    total_counts = groups.add_values(counts)
+    if function == "stddev":
+        # Chan's formula: add the squared deviations within the parts to those between them.
+        means = groups.add_values(counts * parts[0]) / np.maximum(total_counts, 1)
+        parts = [means, groups.add_values(parts[1] + counts * np.square(parts[0] - means[groups.codes]))]
+    else:
+        parts = _add_integers(groups, *parts) if len(parts) == 2 else list(map(groups.add_values, parts))
+    return [pa.array(part) for part in (total_counts, *parts)]
+
+
+def _combine_integer_parts(high: np.ndarray, low: np.ndarray, is_null: np.ndarray) -> pa.Array:
+    low_words = (high << _LOW_BIT_COUNT) | low
+    high_words = high >> (64 - _LOW_BIT_COUNT)
+    if (high_words == low_words >> 63).all():
+        return pa.array(low_words, mask=is_null)
+    words = pa.py_buffer(np.column_stack((low_words, high_words)))
+    return pc.if_else(pa.array(is_null), None, pa.Array.from_buffers(WIDE_INTEGER_TYPE, len(low), [None, words]))
+
+
+def finish_state(function: str, state: list[pa.Array]) -> pa.Array:
+    """A SUM of BIGINT is int64, or decimal128 if the sum of any group needs it."""
+    if function in ("count", "min", "max"):
+        return state[0]
+    counts, *parts = map(convert_to_numpy, state)
+    if function == "stddev":
+        values = np.sqrt(parts[1] / np.maximum(counts - 1, 1))
+    elif len(parts) == 2 and function == "sum":
+        return _combine_integer_parts(parts[0], parts[1], counts == 0)
+    else:
+        totals = parts[0] if len(parts) == 1 else parts[0] * float(1 << _LOW_BIT_COUNT) + parts[1]
+        values = totals if function == "sum" else totals / np.maximum(counts, 1)
+    if not np.isfinite(values).all():
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{function}() is out of range for type double precision")
+    return pa.array(values, mask=counts < (2 if function == "stddev" else 1))
+
+
+def compute_percentiles(groups: Groups, values: np.ndarray, counts: np.ndarray, fraction: float) -> pa.Array:
+    """Interpolate as percentile_cont does, where `values[i]` occurs `counts[i]` times in its group."""
+    totals = groups.add_values(counts)
+    if len(values) == 0:
+        return pa.nulls(groups.group_count, pa.float64())
+    order = np.lexsort((values, groups.codes))
+    sorted_values, end_ranks = values[order].astype(np.float64), np.cumsum(counts[order])
+    positions = fraction * np.maximum(totals - 1, 0)
+    lower, upper = (
+        sorted_values.take(
+            np.searchsorted(end_ranks, np.cumsum(totals) - totals + ranks.astype(np.int64), "right"), mode="clip"
+        )
+        for ranks in (np.floor(positions), np.ceil(positions))
+    )
+    return pa.array(lower + (upper - lower) * (positions - np.floor(positions)), mask=totals == 0)

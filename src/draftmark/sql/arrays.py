@@ -1,0 +1,67 @@
+"""Conversions between Arrow and NumPy, and the numbering of groups."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+WIDE_INTEGER_TYPE = pa.decimal128(38, 0)
+
+
+def convert_to_numpy(values: pa.Array) -> np.ndarray:
+    """View numbers or timestamps as int64 or float64, without a copy. The entries of NULLs are arbitrary."""
+    dtype = np.dtype(np.float64 if pa.types.is_floating(values.type) else f"int{values.type.bit_width}")
+    if len(values) == 0:
+        return np.empty(0, dtype)
+    return np.frombuffer(values.buffers()[1], dtype, len(values), values.offset * dtype.itemsize)
+
+
+def get_null_mask(values: pa.Array) -> np.ndarray:
+    if values.null_count == 0:
+        return np.zeros(len(values), dtype=np.bool_)
+    return values.is_null().to_numpy(zero_copy_only=False)
+
+
+def _encode_by_hash(values: pa.Array) -> tuple[np.ndarray, int]:
+    encoded = pc.dictionary_encode(values, null_encoding="encode")
+    return convert_to_numpy(encoded.indices).astype(np.int64), len(encoded.dictionary)
+
+
+def _encode_values(values: pa.Array, max_code_count: int) -> tuple[np.ndarray, int]:
+    """Return an int64 code for each value and an upper bound of the codes. NULL has a code of its own."""
+    if pa.types.is_dictionary(values.type):
+        codes, code_count = convert_to_numpy(values.indices).astype(np.int64), len(values.dictionary)
+    elif pa.types.is_floating(values.type):
+        return _encode_by_hash(pc.add(values, 0.0))  # Adding zero turns -0.0 into 0.0.
+    elif pa.types.is_int64(values.type):
+        numbers = convert_to_numpy(values)
+        minimum = int(numbers.min())
+        code_count = int(numbers.max()) - minimum + 1
+        if code_count > max_code_count:
+            return _encode_by_hash(values)
+        codes = numbers - minimum
+    else:
+        return _encode_by_hash(values)
+    if values.null_count:
+        codes[get_null_mask(values)] = code_count
+    return codes, code_count + 1
+
+
+def encode_groups(keys: Sequence[pa.Array], row_count: int) -> tuple[np.ndarray, np.ndarray]:
+    """Return the group index of each row, and the index of one row of each group."""
+    if not keys or row_count == 0:
+        return np.zeros(row_count, dtype=np.int64), np.zeros(min(row_count, 1), dtype=np.int64)
+    max_code_count = 2 * row_count + 1024
+    codes, code_count = _encode_values(keys[0], max_code_count)
+    for key in keys[1:]:
+        key_codes, key_code_count = _encode_values(key, max_code_count)
+        codes, code_count = codes * key_code_count + key_codes, code_count * key_code_count
+        if code_count > max_code_count:
+            codes, code_count = _encode_by_hash(pa.array(codes))
+    row_indices = np.full(code_count, -1, dtype=np.int64)
+    row_indices[codes] = np.arange(row_count)
+    is_used = row_indices >= 0
+    if is_used.all():
+        return codes, row_indices
+    return (np.cumsum(is_used) - 1).take(codes), row_indices[is_used]

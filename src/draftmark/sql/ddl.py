@@ -1,0 +1,300 @@
+"""Parsing and validation of table and user statements."""
+
+from typing import Literal
+
+import msgspec
+from sqlglot.tokens import Token, TokenType
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.sql import statements
+from draftmark.sql.expressions import build_invalid_error, build_unsupported_error
+from draftmark.sql.literals import parse_boolean, parse_duration
+from draftmark.sql.time_zones import DAY_US
+from draftmark.sql.tokens import check_limit, fold_identifier
+
+MAX_COLUMN_COUNT = 256
+MAX_GROUP_COLUMN_COUNT = 4
+MAX_NAME_BYTES = 63
+
+_TYPE_NAMES = {
+    ColumnType.TEXT: "text,varchar,character varying,string",
+    ColumnType.BIGINT: "bigint,integer,int,smallint,int2,int4,int8",
+    ColumnType.DOUBLE: "double precision,double,float,real,float4,float8",
+    ColumnType.TIMESTAMP: "timestamp,timestamptz,datetime",
+}
+_COLUMN_TYPES = {name: column_type for column_type, names in _TYPE_NAMES.items() for name in names.split(",")}
+_TABLE_OPTIONS = ("time_column", "group_columns", "placement", "retention")
+_TABLE_CONSTRAINTS = frozenset({"primary key", "foreign key", "unique", "check", "constraint", "like"})
+_STRING_TYPES = frozenset({TokenType.STRING, TokenType.BYTE_STRING, TokenType.HEREDOC_STRING})
+_ROLES: tuple[Literal["reader", "writer", "admin"], ...] = ("reader", "writer", "admin")
+
+
+class TokenReader:
+    def __init__(self, tokens: list[Token]) -> None:
+        self._tokens = tokens
+        self._index = 0
+
+    @property
+    def is_at_end(self) -> bool:
+        return self._index == len(self._tokens)
+
+    def peek_word(self, offset: int = 0) -> str:
+        """Return a keyword or symbol in lowercase, or "" for a quoted token or the end."""
+        if self._index + offset >= len(self._tokens):
+            return ""
+        token = self._tokens[self._index + offset]
+        is_quoted = token.token_type is TokenType.IDENTIFIER or token.token_type in _STRING_TYPES
+        return "" if is_quoted else token.text.lower()
+
+    def accept_words(self, *words: str) -> bool:
+        is_match = all(self.peek_word(offset) == word for offset, word in enumerate(words))
+        self._index += len(words) if is_match else 0
+        return is_match
+
+    def build_syntax_error(self, expected: str) -> DraftmarkError:
+        found = "the end of the statement" if self.is_at_end else f'"{self.peek_word() or "a quoted token"}"'
+        return DraftmarkError(ErrorCode.SYNTAX_ERROR, f"syntax error: expected {expected}, found {found}")
+
+    def expect_word(self, word: str) -> None:
+        if not self.accept_words(word):
+            raise self.build_syntax_error(f'"{word.upper()}"')
+
+    def expect_end(self, statement_name: str) -> None:
+        if not self.is_at_end:
+            raise build_unsupported_error(f"{self.peek_word().upper() or 'a quoted token'} in {statement_name}")
+
+    def read_token(self, expected: str) -> Token:
+        if self.is_at_end:
+            raise self.build_syntax_error(expected)
+        self._index += 1
+        return self._tokens[self._index - 1]
+
+    def read_string(self, expected: str) -> str:
+        if self.is_at_end or self._tokens[self._index].token_type not in _STRING_TYPES:
+            raise DraftmarkError(ErrorCode.SYNTAX_ERROR, f"syntax error: expected {expected} in single quotes")
+        return self.read_token(expected).text
+
+    def read_name(self, expected: str) -> str:
+        is_quoted = not self.is_at_end and self._tokens[self._index].token_type is TokenType.IDENTIFIER
+        if not is_quoted and not self.peek_word().replace("$", "_").isidentifier():
+            raise self.build_syntax_error(expected)
+        name = fold_identifier(self.read_token(expected).text, is_quoted)
+        if not name or not name.isprintable():
+            raise build_invalid_error(f"{expected} must be non-empty and printable, but is {name!r}")
+        check_limit(f"the length in bytes of {expected}", len(name.encode()), MAX_NAME_BYTES)
+        return name
+
+    def read_table_name(self) -> str:
+        name = self.read_name("a table name")
+        if not self.accept_words("."):
+            return name
+        check_schema_name(name)
+        return self.read_name("a table name")
+
+
+def check_schema_name(name: str) -> None:
+    if name != "public":
+        raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'schema "{name}" does not exist; every table is in "public"')
+
+
+def append_column(schema: TableSchema, column: Column) -> TableSchema:
+    if any(existing.name == column.name for existing in schema.columns):
+        message = f'column "{column.name}" already exists in table "{schema.name}"'
+        raise DraftmarkError(ErrorCode.ALREADY_EXISTS, message)
+    check_limit(f'the column count of table "{schema.name}"', len(schema.columns) + 1, MAX_COLUMN_COUNT)
+    return msgspec.structs.replace(schema, columns=(*schema.columns, column))
+
+
+def _read_column(reader: TokenReader) -> tuple[Column, bool]:
+    """Return a column definition, and whether it is declared NOT NULL."""
+    if reader.peek_word() in _TABLE_CONSTRAINTS:
+        raise build_unsupported_error(f"{reader.peek_word().upper()} in a table definition")
+    name = reader.read_name("a column name")
+    if reader.peek_word() in ("", ",", ")"):
+        raise reader.build_syntax_error(f'the type of column "{name}"')
+    type_name = reader.read_token("a type").text.lower()
+    if type_name not in _COLUMN_TYPES:
+        raise build_unsupported_error(
+            f'type {type_name.upper()} of column "{name}"', "use TEXT, BIGINT, DOUBLE PRECISION or TIMESTAMP"
+        )
+    column_type = _COLUMN_TYPES[type_name]
+    if reader.accept_words("("):
+        modifier = reader.read_token("a type modifier").text
+        is_lossless = (type_name, modifier) in (("timestamp", "6"), ("timestamptz", "6"), ("float", "53"))
+        if not is_lossless and not (column_type is ColumnType.TEXT and modifier.isdigit()):
+            raise build_unsupported_error(f'type {type_name.upper()}({modifier}) of column "{name}"')
+        reader.expect_word(")")
+    has_time_zone = type_name == "timestamptz"
+    if type_name == "timestamp" and not reader.accept_words("without", "time", "zone"):
+        has_time_zone = reader.accept_words("with", "time", "zone")
+    is_not_null = not reader.accept_words("null") and reader.accept_words("not", "null")
+    if reader.peek_word() not in ("", ",", ")"):
+        raise build_unsupported_error(f'{reader.peek_word().upper()} in the definition of column "{name}"')
+    return Column(name, column_type, has_time_zone), is_not_null
+
+
+def _read_options(reader: TokenReader) -> dict[str, str]:
+    options: dict[str, str] = {}
+    reader.expect_word("(")
+    while not options or reader.accept_words(","):
+        name = reader.read_name("an option name")
+        if name not in _TABLE_OPTIONS:
+            raise build_unsupported_error(f'table option "{name}"', f"the options are {', '.join(_TABLE_OPTIONS)}")
+        if name in options:
+            raise build_invalid_error(f'table option "{name}" is specified more than once')
+        reader.expect_word("=")
+        options[name] = reader.read_string(f"the value of {name}")
+    reader.expect_word(")")
+    return options
+
+
+def _resolve_option_column(schema: TableSchema, option: str, text: str, types: tuple[ColumnType, ...]) -> str:
+    """Resolve a column name in an option's value: as written if such a column exists, and else as an identifier."""
+    name = text.strip()
+    if all(column.name != name for column in schema.columns):
+        name = fold_identifier(name.strip('"'), is_quoted=name.startswith('"'))
+    column_type = schema.get_column(name).type
+    if column_type not in types:
+        raise build_invalid_error(f'{option} needs type {" or ".join(types)}, but "{name}" has type {column_type}')
+    return name
+
+
+def _apply_options(schema: TableSchema, options: dict[str, str]) -> TableSchema:
+    time_column, retention_us = None, None
+    if "time_column" in options:
+        time_column = _resolve_option_column(schema, "time_column", options["time_column"], (ColumnType.TIMESTAMP,))
+    names = options["group_columns"].split(",") if options.get("group_columns", "").strip() else []
+    check_limit("the number of group_columns", len(names), MAX_GROUP_COLUMN_COUNT)
+    group_types = (ColumnType.TEXT, ColumnType.BIGINT)
+    group_columns = tuple(_resolve_option_column(schema, "group_columns", name, group_types) for name in names)
+    if len(set(group_columns)) < len(group_columns):
+        raise build_invalid_error(f"group_columns lists a column more than once: '{options['group_columns']}'")
+    placement = options.get("placement", "key" if group_columns else "arrival").lower()
+    if placement not in ("key", "arrival"):
+        raise build_invalid_error(f"placement must be 'key' or 'arrival', not '{placement}'")
+    if placement == "key" and not group_columns:
+        raise build_invalid_error("placement = 'key' needs group_columns")
+    if "retention" in options:
+        duration = parse_duration(options["retention"])
+        retention_us = (duration.months // 12 * 365 + duration.months % 12 * 30) * DAY_US + duration.fixed_us
+        if retention_us <= 0:
+            raise build_invalid_error(f"retention must be positive, not '{options['retention']}'")
+    return msgspec.structs.replace(
+        schema, time_column=time_column, group_columns=group_columns, placement=placement, retention_us=retention_us
+    )
+
+
+def _check_nullability(not_null_names: list[str], time_column: str | None) -> None:
+    for name in not_null_names:
+        if name != time_column:
+            raise build_unsupported_error(f'NOT NULL on column "{name}"', "only the time_column refuses NULL")
+
+
+def _parse_create_table(reader: TokenReader) -> statements.CreateTable:
+    if_not_exists = reader.accept_words("if", "not", "exists")
+    schema = TableSchema(reader.read_table_name(), ())
+    if not reader.accept_words("("):
+        reader.expect_end("CREATE TABLE")
+        raise reader.build_syntax_error("a column list")
+    not_null_names = []
+    while not schema.columns or reader.accept_words(","):
+        column, is_not_null = _read_column(reader)
+        schema = append_column(schema, column)
+        not_null_names += [column.name] if is_not_null else []
+    reader.expect_word(")")
+    schema = _apply_options(schema, _read_options(reader) if reader.accept_words("with") else {})
+    _check_nullability(not_null_names, schema.time_column)
+    return statements.CreateTable(schema, if_not_exists)
+
+
+def _parse_alter_table(reader: TokenReader) -> statements.AddColumn:
+    table_name = reader.read_table_name()
+    if not reader.accept_words("add"):
+        reader.expect_end("ALTER TABLE")
+        raise reader.build_syntax_error("ADD COLUMN")
+    reader.accept_words("column")
+    if_not_exists = reader.accept_words("if", "not", "exists")
+    column, is_not_null = _read_column(reader)
+    _check_nullability([column.name] if is_not_null else [], None)
+    return statements.AddColumn(table_name, column, if_not_exists)
+
+
+def _parse_drop_table(reader: TokenReader) -> statements.DropTable:
+    if_exists = reader.accept_words("if", "exists")
+    return statements.DropTable(reader.read_table_name(), if_exists)
+
+
+def _parse_optimize_table(reader: TokenReader) -> statements.OptimizeTable:
+    return statements.OptimizeTable(reader.read_table_name())
+
+
+def _read_user_attributes(reader: TokenReader, user_name: str) -> statements.AlterUser:
+    password, role = None, None
+    reader.accept_words("with")
+    while True:
+        if password is None and reader.accept_words("password"):
+            password = reader.read_string("the password")
+            if not password:
+                raise build_invalid_error("the password must not be empty")
+        elif role is None and reader.accept_words("role"):
+            role_name = reader.read_token("a role").text.lower()
+            role = next((known_role for known_role in _ROLES if known_role == role_name), None)
+            if role is None:
+                raise build_invalid_error(f'ROLE must be reader, writer or admin, not "{role_name}"')
+        else:
+            return statements.AlterUser(user_name, password, role)
+
+
+def _parse_create_user(reader: TokenReader) -> statements.CreateUser:
+    attributes = _read_user_attributes(reader, reader.read_name("a user name"))
+    if attributes.password is None:
+        raise reader.build_syntax_error("PASSWORD")
+    return statements.CreateUser(attributes.user_name, attributes.password, attributes.role or "reader")
+
+
+def _parse_alter_user(reader: TokenReader) -> statements.AlterUser:
+    user_name = reader.read_name("a user name")
+    if reader.accept_words("reset", "draftmark", ".", "answer_columns"):
+        return statements.AlterUser(user_name, answer_columns=True)
+    if reader.accept_words("set"):
+        if not reader.accept_words("draftmark", ".", "answer_columns"):
+            raise build_unsupported_error("ALTER USER ... SET of a setting other than draftmark.answer_columns")
+        if not reader.accept_words("to"):
+            reader.expect_word("=")
+        is_on = reader.accept_words("default") or parse_boolean(reader.read_token("on or off").text)
+        return statements.AlterUser(user_name, answer_columns=is_on)
+    attributes = _read_user_attributes(reader, user_name)
+    if attributes.password is None and attributes.role is None:
+        raise reader.build_syntax_error("PASSWORD, ROLE or SET")
+    return attributes
+
+
+def _parse_drop_user(reader: TokenReader) -> statements.DropUser:
+    if_exists = reader.accept_words("if", "exists")
+    return statements.DropUser(reader.read_name("a user name"), if_exists)
+
+
+_PARSERS = {
+    ("create", "table"): _parse_create_table,
+    ("alter", "table"): _parse_alter_table,
+    ("drop", "table"): _parse_drop_table,
+    ("optimize", "table"): _parse_optimize_table,
+    ("create", "user"): _parse_create_user,
+    ("alter", "user"): _parse_alter_user,
+    ("alter", "role"): _parse_alter_user,
+    ("drop", "user"): _parse_drop_user,
+}
+
+
+def parse_definition(tokens: list[Token]) -> statements.Statement:
+    """Parse a statement that starts with CREATE, ALTER, DROP or OPTIMIZE."""
+    reader = TokenReader(tokens)
+    words = (reader.peek_word(), reader.peek_word(1))
+    statement_name = " ".join(words).upper().strip()
+    if words not in _PARSERS:
+        raise build_unsupported_error(statement_name)
+    reader.accept_words(*words)
+    statement: statements.Statement = _PARSERS[words](reader)  # type: ignore[assignment]
+    reader.expect_end(statement_name)
+    return statement

@@ -1,0 +1,313 @@
+"""Conversion of sqlglot expressions to the syntax tree. Every node and every argument must be on an allow-list."""
+
+import re
+from collections.abc import Callable
+from itertools import pairwise
+from typing import Any
+
+import msgspec
+from sqlglot import exp
+from sqlglot.tokens import Token, TokenType
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.sql.ddl import check_schema_name
+from draftmark.sql.expressions import MAX_EXPRESSION_DEPTH, SqlType, build_invalid_error, build_unsupported_error
+from draftmark.sql.functions import FUNCTION_NAMES
+from draftmark.sql.literals import parse_number
+from draftmark.sql.measures import AGGREGATE_NAMES
+from draftmark.sql.syntax import AggregateCall, Literal, Name, Node, Operation, Star
+from draftmark.sql.tokens import DIALECT, check_limit, fold_identifier
+
+_FUNCTION_MARKER = "\0"  # Cannot occur in SQL text.
+_BINARY_OPERATORS = {
+    exp.EQ: "=", exp.NEQ: "<>", exp.LT: "<", exp.LTE: "<=", exp.GT: ">", exp.GTE: ">=",
+    exp.Add: "+", exp.Sub: "-", exp.Mul: "*", exp.Div: "/", exp.Mod: "%", exp.Pow: "power", exp.DPipe: "||",
+    exp.NullSafeEQ: "is not distinct from", exp.NullSafeNEQ: "is distinct from",
+}  # fmt: skip
+_UNARY_OPERATORS = {exp.Not: "not", exp.Neg: "negate"}
+_CLOCK_FUNCTIONS = {
+    exp.CurrentTimestamp: "current_timestamp",
+    exp.CurrentDate: "current_date",
+    exp.Localtimestamp: "localtimestamp",
+}
+_CAST_TYPES = {
+    **dict.fromkeys(("BIGINT", "INT", "SMALLINT"), SqlType.BIGINT),
+    **dict.fromkeys(("DOUBLE", "FLOAT"), SqlType.DOUBLE),
+    **dict.fromkeys(("TEXT", "VARCHAR"), SqlType.TEXT),
+    **{sql_type.name: sql_type for sql_type in (SqlType.BOOLEAN, SqlType.DATE, SqlType.INTERVAL)},
+    **{sql_type.name: sql_type for sql_type in (SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ)},
+    "DECIMAL": SqlType.NUMERIC,
+}
+_CONSTRUCT_NAMES = {
+    "Window": "a window function (OVER)", "Subquery": "a subquery in an expression", "Select": "a subquery here",
+    "Placeholder": "an unbound parameter", "Parameter": "an unbound parameter", "Order": "ORDER BY in an aggregate",
+    "Tuple": "a row constructor", "GroupingSets": "GROUPING SETS", "sample": "TABLESAMPLE", "locks": "FOR UPDATE",
+    "windows": "WINDOW", "query": "IN (subquery)", "columns": "a column alias list", "laterals": "LATERAL",
+    "symmetric": "BETWEEN SYMMETRIC", "with_ties": "WITH TIES", "recursive": "WITH RECURSIVE",
+    "using": "JOIN ... USING", "all": "GROUP BY ALL", "on": "DISTINCT ON", "method": "NATURAL JOIN",
+    "into": "SELECT INTO", "RegexpLike": "a regular expression match (~)", "SimilarTo": "SIMILAR TO",
+}  # fmt: skip
+
+
+def protect_function_names(tokens: list[Token]) -> None:
+    """Make sqlglot parse the supported functions as anonymous calls; its own nodes rewrite or drop arguments."""
+    for token, next_token in pairwise(tokens):
+        if next_token.token_type is TokenType.L_PAREN:
+            name = fold_identifier(token.text, token.token_type is TokenType.IDENTIFIER)
+            if (name in FUNCTION_NAMES or name in AGGREGATE_NAMES) and token.token_type is not TokenType.STRING:
+                token.token_type, token.text = TokenType.VAR, _FUNCTION_MARKER + name
+
+
+def build_node_error(node: Any) -> DraftmarkError:
+    """Return the refusal of a sqlglot node, naming its construct."""
+    if not isinstance(node, exp.Expr):
+        return DraftmarkError(ErrorCode.SYNTAX_ERROR, "syntax error: an expression is missing")
+    class_name = type(node).__name__
+    if class_name in _CONSTRUCT_NAMES:
+        return build_unsupported_error(_CONSTRUCT_NAMES[class_name])
+    if isinstance(node, exp.SetOperation):
+        return build_unsupported_error(class_name.upper())
+    text = node.sql(dialect=DIALECT, comments=False).replace(_FUNCTION_MARKER, "")
+    return build_unsupported_error(f"the expression {text[:120]}")
+
+
+def check_arguments(node: exp.Expr, *allowed_names: str) -> None:
+    for name, value in node.args.items():
+        if name not in allowed_names and value is not None and value is not False and value != []:
+            raise build_unsupported_error(_CONSTRUCT_NAMES.get(name) or f"{name.rstrip('_')} in {node.key}".upper())
+
+
+def convert_identifier(node: Any) -> str:
+    if type(node) is not exp.Identifier:
+        raise build_node_error(node)
+    return fold_identifier(node.this, bool(node.args.get("quoted"))).removeprefix(_FUNCTION_MARKER)
+
+
+def _convert_column(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this", "table", "db")
+    if node.args.get("db"):
+        check_schema_name(convert_identifier(node.args["db"]))
+    qualifier = convert_identifier(node.args["table"]) if node.args.get("table") else ""
+    if type(node.this) is exp.Star:
+        check_arguments(node.this)
+        return Star(qualifier)
+    return Name(convert_identifier(node.this), qualifier)
+
+
+def _convert_star(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node)
+    return Star()
+
+
+def _convert_number_or_string(node: exp.Expr, depth: int) -> Node:
+    return Literal(node.this if node.args["is_string"] else parse_number(node.this))
+
+
+def _convert_value(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this")
+    return Literal(node.this)
+
+
+def _convert_wrapper(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this")
+    return convert_expression(node.this, depth)
+
+
+def _build_operation(name: str, depth: int, *arguments: Any) -> Operation:
+    return Operation(name, tuple([convert_expression(argument, depth) for argument in arguments]))
+
+
+def _negate_if(node: Node, is_negated: Any) -> Node:
+    return Operation("not", (node,)) if is_negated else node
+
+
+def _convert_unary(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this")
+    return _build_operation(_UNARY_OPERATORS[type(node)], depth, node.this)  # type: ignore[index]
+
+
+def _convert_array_comparison(operand: Any, array: Any, depth: int) -> Node:
+    """Convert `operand = ANY(array)`, which drivers send for a list parameter."""
+    while type(array) is exp.Paren or (type(array) is exp.Cast and array.to.is_type("array")):
+        array = array.this
+    if type(array) is exp.Array:
+        return _build_operation("in", depth, operand, *array.expressions)
+    if type(array) is not exp.Literal or not re.fullmatch(r"\{[^{].*\}|\{\}", array.this, re.DOTALL):
+        raise build_unsupported_error("ANY of something other than an array literal")
+    elements = [
+        Literal(None if bare.strip().upper() == "NULL" else bare.strip() or re.sub(r"\\(.)", r"\1", quoted))
+        for quoted, bare in re.findall(r'\s*"((?:[^"\\]|\\.)*)"\s*|([^,]+)', array.this[1:-1], re.DOTALL)
+    ]
+    return Operation("in", (convert_expression(operand, depth), *elements))
+
+
+def _convert_binary(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this", "expression", "typed", "safe")
+    if type(node) is exp.EQ and type(node.expression) is exp.Any:
+        return _convert_array_comparison(node.this, node.expression.this, depth)
+    return _build_operation(_BINARY_OPERATORS[type(node)], depth, node.this, node.expression)  # type: ignore[index]
+
+
+def _convert_connector(node: exp.Expr, depth: int) -> Node:
+    """Flatten a left-deep chain of AND or OR, so that its length does not count as depth."""
+    operands, connector_type, name = [], type(node), node.key
+    while type(node) is connector_type:
+        operands.append(node.expression)
+        node = node.this
+    return _build_operation(name, depth, node, *reversed(operands))
+
+
+def _convert_between(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this", "low", "high")
+    return _build_operation("between", depth, node.this, node.args["low"], node.args["high"])
+
+
+def _convert_in(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this", "expressions")
+    if not node.expressions:
+        raise DraftmarkError(ErrorCode.SYNTAX_ERROR, "syntax error: the list of IN is empty")
+    return _build_operation("in", depth, node.this, *node.expressions)
+
+
+def _convert_is(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this", "expression", "negate")
+    if type(node.expression) not in (exp.Null, exp.Boolean):
+        raise build_node_error(node)
+    name = {None: "is null", True: "is true", False: "is false"}[node.expression.this]
+    return _negate_if(_build_operation(name, depth, node.this), node.args.get("negate"))
+
+
+def _convert_like(node: exp.Expr, depth: int) -> Node:
+    escape = []
+    if type(node) is exp.Escape:
+        node, escape = node.this, [node.expression]
+    if type(node) not in (exp.Like, exp.ILike):
+        raise build_node_error(node)
+    check_arguments(node, "this", "expression", "negate")
+    return _negate_if(_build_operation(node.key, depth, node.this, node.expression, *escape), node.args.get("negate"))
+
+
+def _convert_case(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this", "ifs", "default")
+    arguments = [part for branch in node.args["ifs"] for part in (branch.this, branch.args["true"])]
+    arguments.append(node.args.get("default") or exp.Null())
+    if node.this is None:
+        return _build_operation("case", depth, *arguments)
+    return _build_operation("simple case", depth, node.this, *arguments)
+
+
+def _convert_cast(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this", "to")
+    data_type = node.args["to"]
+    sql_type = _CAST_TYPES.get(getattr(data_type.this, "name", ""))
+    modifiers = [modifier.name for modifier in data_type.expressions]
+    is_numeric = sql_type is SqlType.NUMERIC and len(modifiers) <= 2 and all(map(str.isdecimal, modifiers))
+    if sql_type is None or (modifiers and not is_numeric):
+        raise build_unsupported_error(f"a cast to {data_type.sql(dialect=DIALECT)[:80]}")
+    cast = Operation("cast", (convert_expression(node.this, depth), Literal(sql_type.value)))
+    return Operation("round", (cast, Literal(parse_number([*modifiers, "0"][1])))) if modifiers else cast
+
+
+def _convert_interval(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this", "unit")
+    unit = node.args.get("unit")
+    if type(node.this) is not exp.Literal or (unit is not None and type(unit) is not exp.Var):
+        raise build_node_error(node)
+    text = f"{node.this.this} {unit.name if unit else ''}"
+    return Operation("cast", (Literal(text), Literal(SqlType.INTERVAL.value)))
+
+
+def _convert_extract(node: exp.Expr, depth: int) -> Node:
+    if type(node.this) not in (exp.Var, exp.Literal):
+        raise build_node_error(node)
+    return Operation("extract", (Literal(node.this.name), convert_expression(node.expression, depth)))
+
+
+def _convert_at_time_zone(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this", "zone")
+    return _build_operation("timezone", depth, node.args["zone"], node.this)
+
+
+def _convert_clock_function(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node)
+    return Operation(_CLOCK_FUNCTIONS[type(node)], ())  # type: ignore[index]
+
+
+def _convert_qualified_call(node: exp.Expr, depth: int) -> Node:
+    if node.this.name.lower() != "pg_catalog" or type(node.expression) is not exp.Anonymous:
+        raise build_node_error(node)
+    return _convert_call(node.expression, depth)
+
+
+def _convert_call(node: exp.Expr, depth: int, sorted_argument: Node | None = None) -> Node:
+    check_arguments(node, "this", "expressions")
+    name = node.name.removeprefix(_FUNCTION_MARKER)
+    if name == node.name:
+        raise build_unsupported_error(f"function {name.lower()[:80]}()")
+    if node.expressions and type(node.expressions[0]) is exp.Distinct:
+        hint = "count the rows of a SELECT DISTINCT subquery instead" if name == "count" else ""
+        raise build_unsupported_error(f"{name.upper()}(DISTINCT ...)", hint)
+    call = _build_operation(name, depth, *node.expressions)
+    if (name == "percentile_cont") != (sorted_argument is not None):
+        raise build_invalid_error("WITHIN GROUP is required by percentile_cont(), and allowed nowhere else")
+    if name not in AGGREGATE_NAMES:
+        return call
+    if len(call.arguments) != 1:
+        raise build_invalid_error(f"{name}() takes 1 argument, not {len(call.arguments)}")
+    if sorted_argument is not None:
+        return AggregateCall(name, sorted_argument, fraction=call.arguments[0])
+    return AggregateCall(name, None if name == "count" and type(call.arguments[0]) is Star else call.arguments[0])
+
+
+def _convert_within_group(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this", "expression")
+    if type(node.this) is not exp.Anonymous or node.expression is None or len(node.expression.expressions) != 1:
+        raise build_node_error(node)
+    ordered = node.expression.expressions[0]
+    check_arguments(ordered, "this", "desc", "nulls_first")
+    call = _convert_call(node.this, depth, convert_expression(ordered.this, depth))
+    if isinstance(call, AggregateCall) and call.fraction is not None and ordered.args.get("desc"):
+        return msgspec.structs.replace(call, fraction=Operation("-", (Literal(1), call.fraction)))
+    return call
+
+
+def _convert_filter(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this", "expression")
+    call = convert_expression(node.this, depth)
+    if not isinstance(call, AggregateCall) or call.filter is not None or node.expression is None:
+        raise build_invalid_error("FILTER (WHERE ...) is allowed only once, after an aggregate function")
+    return msgspec.structs.replace(call, filter=convert_expression(node.expression.this, depth))
+
+
+_CONVERTERS: dict[type, Callable[[exp.Expr, int], Node]] = {
+    **dict.fromkeys(_BINARY_OPERATORS, _convert_binary),
+    **dict.fromkeys(_UNARY_OPERATORS, _convert_unary),
+    **dict.fromkeys(_CLOCK_FUNCTIONS, _convert_clock_function),
+    **dict.fromkeys((exp.Null, exp.Boolean, exp.ByteString, exp.RawString), _convert_value),
+    **dict.fromkeys((exp.Paren, exp.Pos), _convert_wrapper),
+    **dict.fromkeys((exp.And, exp.Or), _convert_connector),
+    **dict.fromkeys((exp.Like, exp.ILike, exp.Escape), _convert_like),
+    exp.Column: _convert_column,
+    exp.Star: _convert_star,
+    exp.Literal: _convert_number_or_string,
+    exp.Between: _convert_between,
+    exp.In: _convert_in,
+    exp.Is: _convert_is,
+    exp.Case: _convert_case,
+    exp.Cast: _convert_cast,
+    exp.Interval: _convert_interval,
+    exp.Extract: _convert_extract,
+    exp.AtTimeZone: _convert_at_time_zone,
+    exp.Dot: _convert_qualified_call,
+    exp.Anonymous: _convert_call,
+    exp.WithinGroup: _convert_within_group,
+    exp.Filter: _convert_filter,
+}
+
+
+def convert_expression(node: Any, depth: int = 0) -> Node:
+    check_limit("the expression's depth", depth, MAX_EXPRESSION_DEPTH)
+    converter = _CONVERTERS.get(type(node))
+    if converter is None:
+        raise build_node_error(node)
+    return converter(node, depth + 1)

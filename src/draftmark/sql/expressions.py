@@ -1,0 +1,139 @@
+"""Typed expressions, as the planner builds them from the syntax tree.
+
+Dates and timestamps are microseconds since the epoch. The operands of an operator have one common type.
+"""
+
+from collections.abc import Callable, Iterator
+from enum import StrEnum
+from typing import Any
+
+import msgspec
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.sql.tokens import check_limit
+
+MAX_EXPRESSION_DEPTH = 100
+MAX_EXPRESSION_SIZE = 20_000
+
+
+class SqlType(StrEnum):
+    BOOLEAN = "boolean"
+    BIGINT = "bigint"
+    WIDE_INTEGER = "numeric(38, 0)"  # A numeric without a fraction, such as SUM(bigint). Its division is not integral.
+    NUMERIC = "numeric"  # A Fraction in constants and float64 in arrays.
+    DOUBLE = "double precision"
+    TEXT = "text"
+    DATE = "date"
+    TIMESTAMP = "timestamp"
+    TIMESTAMPTZ = "timestamptz"
+    INTERVAL = "interval"
+    UNKNOWN = "unknown"  # A string literal or NULL, which takes the type that its context needs.
+
+
+# In the order of implicit promotion.
+NUMBER_TYPES = (SqlType.BIGINT, SqlType.WIDE_INTEGER, SqlType.NUMERIC, SqlType.DOUBLE)
+TIME_TYPES = (SqlType.DATE, SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ)
+INTEGER_TYPES = NUMBER_TYPES[:2]
+FLOAT_TYPES = NUMBER_TYPES[2:]
+
+
+class Constant(msgspec.Struct, frozen=True):
+    value: Any
+    type: SqlType
+
+
+class TableColumn(msgspec.Struct, frozen=True):
+    name: str
+    type: SqlType
+
+
+class Slot(msgspec.Struct, frozen=True):
+    """A column of an intermediate result, by index."""
+
+    index: int
+    type: SqlType
+
+
+class Call(msgspec.Struct, frozen=True, cache_hash=True):
+    """An operator with a constant `parameter`, such as the values of IN. Build it with `create_call`."""
+
+    name: str
+    arguments: "tuple[Expression, ...]"
+    type: SqlType
+    parameter: Any
+    size: int
+    depth: int
+
+
+class JoinMatch(msgspec.Struct, frozen=True):
+    """The parameter of a "join_match" call, which is true if its arguments equal these outputs of a subquery row."""
+
+    subquery_index: int
+    output_indices: tuple[int, ...]
+
+
+Expression = Constant | TableColumn | Slot | Call
+
+TRUE = Constant(True, SqlType.BOOLEAN)
+FALSE = Constant(False, SqlType.BOOLEAN)
+
+
+def build_unsupported_error(construct: str, hint: str = "") -> DraftmarkError:
+    return DraftmarkError(ErrorCode.UNSUPPORTED, f"{construct} is not supported{'; ' if hint else ''}{hint}")
+
+
+def build_invalid_error(message: str) -> DraftmarkError:
+    return DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+
+
+def create_call(name: str, arguments: tuple[Expression, ...], result_type: SqlType, parameter: Any = None) -> Call:
+    """Build a call without folding it. Inlining shares subtrees, so the limits apply to the expanded tree."""
+    size, depth = 1 + len(arguments), 0
+    for argument in arguments:
+        if type(argument) is Call:
+            size, depth = size + argument.size - 1, max(depth, argument.depth)
+    if size > MAX_EXPRESSION_SIZE or depth >= MAX_EXPRESSION_DEPTH:
+        check_limit("the expression's size", size, MAX_EXPRESSION_SIZE)
+        check_limit("the expression's depth", depth + 1, MAX_EXPRESSION_DEPTH)
+    return Call(name, arguments, result_type, parameter, size, depth + 1)
+
+
+def walk_expression(expression: Expression) -> Iterator[Expression]:
+    pending = [expression]
+    while pending:
+        node = pending.pop()
+        yield node
+        if type(node) is Call:
+            pending.extend(node.arguments)
+
+
+def find_calls(expression: Expression, name: str) -> list[Call]:
+    return [node for node in walk_expression(expression) if type(node) is Call and node.name == name]
+
+
+def collect_column_names(expression: Expression) -> list[str]:
+    return sorted({node.name for node in walk_expression(expression) if type(node) is TableColumn})
+
+
+def replace_nodes(expression: Expression, get_replacement: Callable[[Expression], Expression | None]) -> Expression:
+    """Rebuild `expression` from the top down, not descending into nodes for which there is a replacement."""
+    replacement = get_replacement(expression)
+    if replacement is not None:
+        return replacement
+    if type(expression) is not Call:
+        return expression
+    arguments = tuple([replace_nodes(argument, get_replacement) for argument in expression.arguments])
+    return create_call(expression.name, arguments, expression.type, expression.parameter)
+
+
+def describe_expression(expression: Expression) -> str:
+    """Name the outermost operator of an expression and its columns, for a refusal."""
+    names = ", ".join(f'"{name}"' for name in collect_column_names(expression))
+    if type(expression) is not Call:
+        return f"column {names}"
+    if expression.name == "cast":
+        return f"a cast to {expression.type} of {describe_expression(expression.arguments[0])}"
+    name = {"bucket": "date_trunc", "field": "extract", "convert_zone": "timezone"}.get(
+        expression.name, expression.name
+    )
+    return f"{name}() of {names}" if name.isidentifier() else f"operator {name} on {names}"

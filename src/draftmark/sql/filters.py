@@ -1,0 +1,178 @@
+"""Translation of three-valued SQL conditions on rows into two-valued predicates."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.sql.aggregation import Interval, Predicate, TextCondition, TimeFieldKey
+from draftmark.sql.buckets import compute_bucket_edges
+from draftmark.sql.evaluator import evaluate_condition
+from draftmark.sql.expressions import (
+    TRUE,
+    Call,
+    Constant,
+    Expression,
+    Slot,
+    SqlType,
+    TableColumn,
+    build_unsupported_error,
+    collect_column_names,
+    describe_expression,
+    find_calls,
+    replace_nodes,
+)
+from draftmark.sql.frames import Frame
+from draftmark.sql.grouping import resolve_time_key
+from draftmark.sql.operators import build_and, build_comparison, build_in, build_not, build_or, escape_pattern
+from draftmark.sql.predicate_algebra import (
+    ALL_ROWS,
+    NO_ROWS,
+    build_range_condition,
+    combine_predicates,
+    negate_predicate,
+)
+from draftmark.sql.preimages import Cut, ValueSet, compute_preimage
+from draftmark.sql.rewrites import Branch, split_arguments, split_branches
+from draftmark.sql.tokens import check_limit
+
+MAX_CONDITION_COUNT = 20_000
+MAX_CALENDAR_RANGE_COUNT = 100_000
+
+_MIRRORED = {"=": "=", "<>": "<>", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
+# Each comparison as (base operator, is_negated).
+_BASE_OPERATORS: dict[str, tuple[Any, bool]] = {
+    "=": ("in", False), "<>": ("in", True), "<": ("<", False), ">=": ("<", True), "<=": ("<=", False),
+    ">": ("<=", True), "in": ("in", False), "like": ("like", False), "ilike": ("ilike", False),
+}  # fmt: skip
+
+
+@dataclass
+class Prerequisites:
+    """Results that some filters need first. Without them, a filter is compiled only to validate it."""
+
+    subquery_columns: dict[int, list[list[Any]]] = field(default_factory=dict)
+    time_ranges: dict[str, tuple[int, int]] = field(default_factory=dict)
+
+
+def _compile_text_comparison(
+    operand: Expression, operator: Any, values: tuple[str, ...], is_negated: bool
+) -> Predicate:
+    if type(operand) is Call and operand.name in ("lower", "upper") and operator in ("in", "like", "ilike"):
+        # A value in the other case can never equal the converted column.
+        values = tuple(value for value in values if operator == "ilike" or getattr(value, operand.name)() == value)
+        values = tuple(map(escape_pattern, values)) if operator == "in" else values
+        operand, operator = operand.arguments[0], "ilike"
+    if type(operand) is not TableColumn:
+        raise build_unsupported_error(f"a filter on {describe_expression(operand)}")
+    return TextCondition(operand.name, operator, values, is_negated)
+
+
+class FilterCompiler:
+    def __init__(self, prerequisites: Prerequisites) -> None:
+        self._prerequisites = prerequisites
+        self._condition_count = 0
+
+    def compile_condition(self, condition: Expression, truth_value: bool = True) -> Predicate:
+        """Return the predicate on the rows for which `condition` has `truth_value`, and so is not NULL."""
+        self._condition_count += 1
+        check_limit("the number of filter conditions", self._condition_count, MAX_CONDITION_COUNT)
+        if type(condition) is Constant:
+            return ALL_ROWS if condition.value is truth_value else NO_ROWS
+        assert type(condition) is Call
+        name, operand = condition.name, condition.arguments[0]
+        if name in ("and", "or"):
+            predicates = [self.compile_condition(argument, truth_value) for argument in condition.arguments]
+            return combine_predicates(predicates, (name == "and") == truth_value)
+        if name == "not":
+            return self.compile_condition(operand, not truth_value)
+        if name == "join_match":
+            return self.compile_condition(self._expand_join_match(condition), truth_value)
+        if name in ("is_true", "is_null"):
+            predicate = self.compile_condition(operand) if name == "is_true" else self._compile_is_null(operand)
+            return predicate if truth_value else negate_predicate(predicate)
+        branches = split_branches(condition) if name == "case" else split_arguments(condition)
+        if len(branches) == 1:
+            return self._compile_comparison(condition, truth_value)
+        return self._combine_branches(branches, [self.compile_condition(value, truth_value) for _, value in branches])
+
+    def _combine_branches(self, branches: list[Branch], predicates: list[Predicate]) -> Predicate:
+        alternatives = [
+            combine_predicates((self.compile_condition(branch.condition), predicate), is_conjunction=True)
+            for branch, predicate in zip(branches, predicates, strict=True)
+            if predicate != NO_ROWS
+        ]
+        return combine_predicates(alternatives, is_conjunction=False)
+
+    def _compile_is_null(self, operand: Expression) -> Predicate:
+        if type(operand) is Constant:
+            return ALL_ROWS if operand.value is None else NO_ROWS
+        if type(operand) is TableColumn:
+            if operand.type is SqlType.TEXT:
+                return TextCondition(operand.name, "in", (), matches_null=True)
+            return build_range_condition(operand.name, False, (), matches_null=True)
+        assert type(operand) is Call
+        if operand.type is SqlType.BOOLEAN:
+            return negate_predicate(self.compile_condition(build_or(operand, build_not(operand))))
+        if operand.name == "case":
+            branches = split_branches(operand)
+            return self._combine_branches(branches, [self._compile_is_null(value) for _, value in branches])
+        return combine_predicates(map(self._compile_is_null, operand.arguments), is_conjunction=False)
+
+    def _expand_join_match(self, call: Call) -> Expression:
+        columns = self._prerequisites.subquery_columns.get(call.parameter.subquery_index)
+        if columns is None:
+            rows = [tuple("" if operand.type is SqlType.TEXT else 0 for operand in call.arguments)]
+        else:
+            rows = list(zip(*(columns[index] for index in call.parameter.output_indices), strict=True))
+        members: dict[tuple[Any, ...], list[Expression]] = {}
+        *leading_operands, last_operand = call.arguments
+        for row in rows:
+            if None not in row:
+                members.setdefault(row[:-1], []).append(Constant(row[-1], last_operand.type))
+        alternatives = []
+        for prefix, last_values in members.items():
+            pairs = zip(leading_operands, prefix, strict=True)
+            equalities = [build_comparison("=", operand, Constant(value, operand.type)) for operand, value in pairs]
+            alternatives.append(build_and(*equalities, build_in(last_operand, last_values)))
+        return build_or(*alternatives)
+
+    def _compile_comparison(self, call: Call, truth_value: bool) -> Predicate:
+        if call.size > 3 or type(call.arguments[0]) is Call:  # noqa: SIM102
+            if fields := find_calls(call, "field"):
+                return self._compile_calendar_condition(call if truth_value else build_not(call), fields[0])
+        name, operand = call.name, call.arguments[0]
+        if len(call.arguments) == 1:
+            values = tuple(sorted(call.parameter)) if name == "in" else (call.parameter,)
+        else:
+            other = call.arguments[1]
+            if type(operand) is Constant:
+                name, operand, other = _MIRRORED[name], other, operand
+            if type(other) is not Constant:
+                raise build_unsupported_error(f"a comparison of two columns ({describe_expression(call)})")
+            values = (other.value,)
+        operator, is_negated = _BASE_OPERATORS[name]
+        is_negated = is_negated == truth_value
+        if operand.type is SqlType.TEXT:
+            return _compile_text_comparison(operand, operator, values, is_negated)
+        if operator == "in":
+            cuts = [Cut(value, is_after) for value in values for is_after in (False, True)]
+            return compute_preimage(operand, ValueSet(is_negated, cuts))
+        return compute_preimage(operand, ValueSet(not is_negated, [Cut(values[0], operator == "<=")]))
+
+    def _compile_calendar_condition(self, condition: Expression, field_call: Call) -> Predicate:
+        """Turn a condition on a periodic field, such as the hour, into the time ranges in which it is true."""
+        key = resolve_time_key(TimeFieldKey("", field_call.parameter), field_call.arguments[0])
+        condition = replace_nodes(condition, lambda node: Slot(0, node.type) if node == field_call else None)
+        if key is None or collect_column_names(condition):
+            raise build_unsupported_error(f"this filter on {describe_expression(field_call)}")
+        if key.column not in self._prerequisites.time_ranges:
+            return self.compile_condition(TRUE)
+        edges, labels = compute_bucket_edges(key, *self._prerequisites.time_ranges[key.column])
+        is_inside = evaluate_condition(condition, Frame([Interval(*[pa.array(labels)] * 3)], len(labels)))[0]
+        toggles = edges[1:-1][np.diff(is_inside)].tolist()
+        check_limit(
+            f"the number of time ranges of a filter on {key.field}", len(toggles) // 2, MAX_CALENDAR_RANGE_COUNT
+        )  # type: ignore[union-attr]
+        return build_range_condition(key.column, bool(is_inside[0]), toggles, False)

@@ -1,0 +1,119 @@
+"""Intermediate results, and the Arrow types of their columns and of final results."""
+
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from draftmark.sql.aggregation import Interval
+from draftmark.sql.arrays import WIDE_INTEGER_TYPE
+from draftmark.sql.expressions import FLOAT_TYPES, INTEGER_TYPES, TIME_TYPES, SqlType
+
+# A WIDE_INTEGER column is decimal128 instead if one of its values needs it.
+FRAME_TYPES = {
+    **dict.fromkeys(INTEGER_TYPES + TIME_TYPES, pa.int64()),
+    **dict.fromkeys(FLOAT_TYPES, pa.float64()),
+    SqlType.TEXT: pa.string(),
+    SqlType.BOOLEAN: pa.bool_(),
+}
+RESULT_TYPES = FRAME_TYPES | {
+    SqlType.DATE: pa.date32(),
+    SqlType.TIMESTAMP: pa.timestamp("us"),
+    SqlType.TIMESTAMPTZ: pa.timestamp("us", "UTC"),
+}
+
+
+@dataclass(frozen=True)
+class Frame:
+    """Rows of estimates. In a column without uncertainty, the estimate and its bounds may be one object.
+
+    A model lists every group that may hold a row. `is_likely` marks the rows that exist according to the estimates,
+    and `is_certain` those that exist according to the lower bounds. None stands for all rows.
+    """
+
+    columns: list[Interval]
+    row_count: int
+    is_likely: np.ndarray | None = None
+    is_certain: np.ndarray | None = None
+
+    def take_rows(self, indices: np.ndarray, column_indices: frozenset[int]) -> "Frame":
+        """Select rows. Only the columns in `column_indices` are valid in the result."""
+        arrow_indices = pa.array(indices)
+        columns = [
+            take_interval(column, arrow_indices) if index in column_indices else column
+            for index, column in enumerate(self.columns)
+        ]
+        is_likely, is_certain = (None if mask is None else mask[indices] for mask in (self.is_likely, self.is_certain))
+        return Frame(columns, len(indices), is_likely, is_certain)
+
+
+def build_exact_interval(values: pa.Array) -> Interval:
+    return Interval(values, values, values)
+
+
+def is_exact_interval(interval: Interval) -> bool:
+    return interval.low is interval.estimate and interval.high is interval.estimate
+
+
+def take_interval(interval: Interval, indices: pa.Array) -> Interval:
+    if is_exact_interval(interval):
+        return build_exact_interval(pc.call_function("take", [interval.estimate, indices]))
+    return Interval(
+        *[pc.call_function("take", [part, indices]) for part in (interval.estimate, interval.low, interval.high)]
+    )
+
+
+def conform_array(values: pa.Array, sql_type: SqlType, rounding: str = "round") -> pa.Array:
+    """Convert an array from a model or a scan to the frame type of `sql_type`."""
+    frame_type = FRAME_TYPES[sql_type]
+    if values.type == frame_type or (values.type == WIDE_INTEGER_TYPE and sql_type is SqlType.WIDE_INTEGER):
+        return values
+    if pa.types.is_timestamp(values.type):
+        return values.view(frame_type)
+    if not pa.types.is_floating(values.type) or sql_type in FLOAT_TYPES:
+        return values.cast(frame_type, safe=False)
+    values = pc.call_function(rounding, [pc.if_else(pc.is_finite(values), values, None)])
+    if sql_type is SqlType.WIDE_INTEGER and (pc.max(pc.abs(values)).as_py() or 0) >= 2.0**63:
+        return values.cast(WIDE_INTEGER_TYPE)
+    limit = np.nextafter(2.0**63, 0)
+    values = pc.max_element_wise(pc.min_element_wise(values, limit, skip_nulls=False), -limit, skip_nulls=False)
+    return values.cast(frame_type, safe=False)
+
+
+def conform_interval(interval: Interval, sql_type: SqlType) -> Interval:
+    estimate = conform_array(interval.estimate, sql_type)
+    if is_exact_interval(interval):
+        return build_exact_interval(estimate)
+    return Interval(
+        estimate, conform_array(interval.low, sql_type, "floor"), conform_array(interval.high, sql_type, "ceil")
+    )
+
+
+def unify_integer_widths(arrays: list[pa.Array]) -> list[pa.Array]:
+    if all(values.type == arrays[0].type for values in arrays):
+        return arrays
+    return [values.cast(WIDE_INTEGER_TYPE) for values in arrays]
+
+
+def concatenate_frames(frames: list[Frame]) -> Frame:
+    if len(frames) == 1:
+        return frames[0]
+    columns = []
+    for intervals in zip(*(frame.columns for frame in frames), strict=True):
+        parts = zip(*((interval.estimate, interval.low, interval.high) for interval in intervals), strict=True)
+        arrays = [pa.concat_arrays(unify_integer_widths(list(part))) for part in parts]
+        columns.append(build_exact_interval(arrays[0]) if all(map(is_exact_interval, intervals)) else Interval(*arrays))
+    is_likely = np.concatenate([fill_mask(frame.is_likely, frame.row_count) for frame in frames])
+    is_certain = np.concatenate([fill_mask(frame.is_certain, frame.row_count) for frame in frames])
+    return Frame(columns, len(is_likely), is_likely, is_certain)
+
+
+def fill_mask(mask: np.ndarray | None, row_count: int) -> np.ndarray:
+    return np.ones(row_count, dtype=np.bool_) if mask is None else mask
+
+
+def convert_to_result(values: pa.Array, sql_type: SqlType) -> pa.Array:
+    if sql_type is SqlType.DATE:
+        return values.view(pa.timestamp("us")).cast(pa.date32())
+    return values.view(RESULT_TYPES[sql_type]) if sql_type in TIME_TYPES else values

@@ -1,0 +1,211 @@
+"""Translation of GROUP BY expressions into the group keys that models and scans evaluate.
+
+An expression must be an injective function of one key, so that the groups of the key are the groups of the expression
+and no intervals have to be merged. CASE is split into disjoint sets of rows, each with a key or constant of its own.
+"""
+
+import math
+from fractions import Fraction
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from draftmark.errors import DraftmarkError
+from draftmark.sql.aggregation import ColumnKey, GroupKey, NumericBucketKey, TimeBucketKey, TimeFieldKey
+from draftmark.sql.buckets import get_grid
+from draftmark.sql.expressions import (
+    TIME_TYPES,
+    TRUE,
+    Call,
+    Constant,
+    Expression,
+    Slot,
+    SqlType,
+    TableColumn,
+    build_unsupported_error,
+    create_call,
+    describe_expression,
+)
+from draftmark.sql.operators import build_and, build_call, build_cast, build_is_not_distinct, build_not, build_or
+from draftmark.sql.rewrites import extract_linear_form, is_rounding_cast, split_branches
+
+
+class KeyCase(NamedTuple):
+    """Where `condition` is true, the group's value is `value`: a constant, or a function of `key`'s label in Slot 0."""
+
+    condition: Expression
+    key: GroupKey | None
+    value: Expression
+
+
+def _build_key_error(expression: Expression) -> DraftmarkError:
+    return build_unsupported_error(
+        f"grouping by {describe_expression(expression)}",
+        "group by a column, a time bucket, a calendar field, floor((column - origin) / width) or a CASE of those",
+    )
+
+
+def _is_time_cast(expression: Expression) -> bool:
+    return type(expression) is Call and expression.name == "cast" and expression.arguments[0].type in TIME_TYPES
+
+
+def _strip_shifts(expression: Expression, grid: tuple[int, int] | None) -> tuple[Expression, int]:
+    """Remove casts and added constants, and also truncations that a later one to `grid` makes redundant."""
+    shift_us = 0
+    while type(expression) is Call:
+        if expression.name == "+" and type(addend := expression.arguments[1]) is Constant:
+            shift_us += addend.value
+        elif expression.name == "bucket" and grid is not None:
+            key, (width, origin) = expression.parameter, get_grid(expression.parameter)
+            is_uniform = key.unit in ("fixed", "day") and key.time_zone == "UTC"
+            if not is_uniform or grid[0] % width or (grid[1] - shift_us - origin) % width:
+                break
+        elif not _is_time_cast(expression):
+            break
+        expression = expression.arguments[0]
+    return expression, shift_us
+
+
+def resolve_time_key(key: TimeBucketKey | TimeFieldKey, operand: Expression) -> TimeBucketKey | TimeFieldKey | None:
+    """Fold the zone conversions and shifts between a column and `operand` into `key`, if they fit its fields."""
+    if key.time_zone == "UTC":
+        operand, shift_us = _strip_shifts(operand, get_grid(key))
+        key = replace(key, shift_us=shift_us)
+        if type(operand) is Call and operand.name == "convert_zone" and not operand.parameter[1]:
+            key, operand = replace(key, time_zone=operand.parameter[0]), operand.arguments[0]
+            key = replace(key, is_local_label=True) if isinstance(key, TimeBucketKey) else key
+    operand, shift_us = _strip_shifts(operand, None)
+    if type(operand) is Call and operand.name == "convert_zone" and operand.parameter[1] and not shift_us:
+        key = replace(key, source_time_zone=operand.parameter[0])
+        operand, shift_us = _strip_shifts(operand.arguments[0], None)
+    return replace(key, column=operand.name) if type(operand) is TableColumn and not shift_us else None
+
+
+def _match_float_bucket(quotient: Expression) -> NumericBucketKey | None:
+    """Match (column * scale - origin) / width operation by operation, since floating-point rounding moves edges."""
+    parts = {"/": 1.0, "-": 0.0, "*": 1.0}
+    for names in ("/", "-+", "*"):
+        if type(quotient) is Call and quotient.name in names:
+            left, right = quotient.arguments
+            left, right = (right, left) if type(left) is Constant and quotient.name in "+*" else (left, right)
+            if type(right) is Constant:
+                parts[names[0]] = -right.value if quotient.name == "+" else right.value
+                quotient = left
+    if type(quotient) is Call and quotient.name == "cast":
+        quotient = quotient.arguments[0]
+    if type(quotient) is not TableColumn or parts["/"] <= 0 or parts["*"] <= 0:
+        return None
+    return NumericBucketKey(quotient.name, parts["/"], parts["-"], scale=parts["*"])
+
+
+def _resolve_quotient(quotient: Expression, is_truncated: bool) -> tuple[GroupKey, Expression] | None:
+    """Return the key of the integer part of `quotient`, and that BIGINT as a function of its label."""
+    label = Slot(0, SqlType.BIGINT)
+    if quotient.type is SqlType.DOUBLE and (float_key := _match_float_bucket(quotient)):
+        return float_key, label
+    form = extract_linear_form(quotient)
+    term, slope = next(iter(form.coefficients.items()))
+    if len(form.coefficients) > 1 or slope <= 0:
+        return None
+    if term.type in TIME_TYPES and not is_truncated:
+        width_us = round(1 / slope)
+        origin_us = math.ceil(-form.constant * width_us)
+        if not 0 < width_us < 2**59 or abs(origin_us) > 2**59 or abs(slope * width_us - 1) > 1e-15:
+            return None
+        time_key = resolve_time_key(TimeBucketKey("", "fixed", width_us, origin_us), term)
+        distance = build_call("-", (label, Constant(origin_us, SqlType.BIGINT)), SqlType.BIGINT)
+        return time_key and (time_key, build_call("/", (distance, Constant(width_us, SqlType.BIGINT)), SqlType.BIGINT))
+    if type(term) is not TableColumn or quotient.type is SqlType.DOUBLE or term.type in TIME_TYPES:
+        return None
+    if term.type is SqlType.DOUBLE:
+        return NumericBucketKey(term.name, float(1 / slope), float(-form.constant / slope)), label
+    width = math.lcm(slope.denominator, form.constant.denominator)
+    scale, origin = int(slope * width), int(-form.constant * width)
+    if max(width, scale, abs(origin)) >= 2**62:
+        return None
+    return NumericBucketKey(term.name, width, origin, is_truncated, scale), label
+
+
+def _resolve_bucket_call(call: Call) -> tuple[GroupKey, Expression] | None:
+    operand = call.arguments[0]
+    if call.name in ("bucket", "field"):
+        template = call.parameter if call.name == "bucket" else TimeFieldKey("", call.parameter)
+        key = resolve_time_key(template, operand)
+        return key and (key, Slot(0, call.type))
+    if call.name == "floor":
+        resolved = _resolve_quotient(operand, is_truncated=False)
+        return resolved and (resolved[0], build_cast(resolved[1], call.type))
+    if call.name == "/" and call.type is SqlType.BIGINT and type(divisor := call.arguments[1]) is Constant:
+        operands = (build_cast(operand, SqlType.NUMERIC), Constant(Fraction(divisor.value), SqlType.NUMERIC))
+        return _resolve_quotient(create_call("/", operands, SqlType.NUMERIC), is_truncated=True)
+    return None
+
+
+def _has_integer_steps(key: GroupKey, value: Expression) -> bool:
+    """Return whether the values of different groups differ by whole numbers and are not halves, which round unevenly."""
+    form = extract_linear_form(value)
+    (term, slope), *other_terms = form.coefficients.items()
+    step = math.gcd(*get_grid(key)) if isinstance(key, TimeBucketKey) and term.type in TIME_TYPES else 1
+    is_integer = term.type is SqlType.BIGINT or not isinstance(key, ColumnKey)
+    return is_integer and not other_terms and (slope * step).denominator == form.constant.denominator == 1
+
+
+def _is_injective(call: Call, key: GroupKey, value: Expression) -> bool:
+    """Return whether `call` keeps the groups apart when `value` is its only argument that is not constant."""
+    is_calendar = isinstance(key, TimeBucketKey) and key.unit != "fixed"
+    is_local = isinstance(key, TimeBucketKey) and (key.is_local_label or key.time_zone == "UTC")
+    is_shifted_label = type(_strip_shifts(value, None)[0]) is Slot
+    if call.name == "bucket":
+        return is_calendar and is_local and is_shifted_label and call.parameter == TimeBucketKey("", "day")
+    if call.name == "convert_zone":
+        is_inverse = isinstance(key, TimeBucketKey) and is_local and call.parameter == (key.time_zone, True)
+        return is_calendar or (is_inverse and type(value) is Slot)
+    if call.name in ("floor", "ceil") or is_rounding_cast(call):
+        return _has_integer_steps(key, value)
+    if call.name == "*":
+        return all(argument.value != 0 for argument in call.arguments if type(argument) is Constant)
+    if call.name == "/":
+        return call.type is not SqlType.BIGINT and type(call.arguments[1]) is Constant
+    return call.name in ("+", "-", "||", "cast")
+
+
+def _resolve_key(expression: Expression) -> tuple[GroupKey, Expression]:
+    if type(expression) is TableColumn:
+        return ColumnKey(expression.name), Slot(0, expression.type)
+    assert type(expression) is Call
+    if resolved := _resolve_bucket_call(expression):
+        return resolved
+    operands = [argument for argument in expression.arguments if type(argument) is not Constant]
+    if len(operands) != 1:
+        raise _build_key_error(expression)
+    key, value = _resolve_key(operands[0])
+    if isinstance(key, TimeBucketKey) and key.unit != "fixed" and not key.is_local_label and type(value) is Slot:  # noqa: SIM102
+        if expression.name == "convert_zone" and expression.parameter == (key.time_zone, False):
+            return replace(key, is_local_label=True), Slot(0, expression.type)
+    if not _is_injective(expression, key, value):
+        raise _build_key_error(expression)
+    arguments = tuple(argument if type(argument) is Constant else value for argument in expression.arguments)
+    return key, create_call(expression.name, arguments, expression.type, expression.parameter)
+
+
+def plan_key_cases(expression: Expression) -> tuple[KeyCase, ...]:
+    """Partition the rows so that no value of `expression` occurs in two cases."""
+    conditions: dict[Expression, list[Expression]] = {}
+    for condition, value in split_branches(expression):
+        conditions.setdefault(value, []).append(condition)
+    variables = [value for value in conditions if type(value) is not Constant]
+    constants = [value for value in conditions if type(value) is Constant]
+    if len(variables) > 1:
+        raise build_unsupported_error("grouping by a CASE with more than one result that is not constant")
+    if not variables:
+        return tuple(KeyCase(build_or(*conditions[constant]), None, constant) for constant in constants)
+    if not constants:
+        return (KeyCase(TRUE, *_resolve_key(variables[0])),)
+    # A row whose own value equals a constant, such as a lane named 'Others', belongs to that constant's group.
+    is_variable = build_or(*conditions[variables[0]])
+    collisions = [build_is_not_distinct(variables[0], constant) for constant in constants]
+    constant_cases = [
+        KeyCase(build_or(*conditions[constant], build_and(is_variable, collision)), None, constant)
+        for constant, collision in zip(constants, collisions, strict=True)
+    ]
+    return (KeyCase(build_and(is_variable, *map(build_not, collisions)), *_resolve_key(variables[0])), *constant_cases)

@@ -1,0 +1,189 @@
+"""Translation of aggregate calls into arithmetic on measures, which are aggregates of one column under a filter."""
+
+from collections.abc import Callable
+from fractions import Fraction
+from functools import reduce
+from typing import Any, NamedTuple
+
+from draftmark.sql.expressions import (
+    INTEGER_TYPES,
+    NUMBER_TYPES,
+    Call,
+    Constant,
+    Expression,
+    Slot,
+    SqlType,
+    TableColumn,
+    build_invalid_error,
+    build_unsupported_error,
+    create_call,
+    describe_expression,
+)
+from draftmark.sql.literals import convert_number
+from draftmark.sql.operators import (
+    build_and,
+    build_arithmetic,
+    build_cast,
+    build_coalesce,
+    build_extreme,
+    build_is_not_null,
+    build_or,
+    require_constant,
+)
+from draftmark.sql.rewrites import Branch, LinearForm, extract_linear_form, split_branches
+from draftmark.sql.tokens import check_limit
+
+MAX_MEASURE_COUNT = 256
+
+_FUNCTIONS = {
+    "count": "count", "sum": "sum", "avg": "avg", "min": "min", "max": "max", "stddev": "stddev",
+    "stddev_samp": "stddev", "variance": "variance", "var_samp": "variance", "median": "percentile",
+    "percentile_cont": "percentile",
+}  # fmt: skip
+AGGREGATE_NAMES = frozenset(_FUNCTIONS)
+
+
+class AggregateFunction(NamedTuple):
+    """The parameter of an "aggregate" call, whose arguments are its operand and its filter."""
+
+    name: str
+    fraction: float
+
+
+class MeasureRequest(NamedTuple):
+    function: Any
+    column: str | None
+    filter: Expression
+    fraction: float = 0.5
+
+
+def get_aggregate_type(function: str, operand_type: SqlType) -> SqlType:
+    if function == "count":
+        return SqlType.BIGINT
+    if function in ("min", "max") and operand_type not in (SqlType.BOOLEAN, SqlType.INTERVAL):
+        return operand_type
+    if operand_type not in NUMBER_TYPES:
+        raise build_invalid_error(f"function {function}({operand_type}) does not exist")
+    if function == "sum" and operand_type in INTEGER_TYPES:
+        return SqlType.WIDE_INTEGER
+    return SqlType.DOUBLE if function == "percentile" or operand_type is SqlType.DOUBLE else SqlType.NUMERIC
+
+
+def build_aggregate(name: str, operand: Expression, condition: Expression, fraction: Expression | None) -> Call:
+    value = 0.5 if fraction is None else require_constant(fraction, SqlType.DOUBLE, "percentile fraction")
+    if value is None or not 0 <= value <= 1:
+        raise build_invalid_error(f"the percentile fraction {value} is not between 0 and 1")
+    if operand.type is SqlType.UNKNOWN:
+        operand = build_cast(operand, SqlType.TEXT)
+    function = AggregateFunction(_FUNCTIONS[name], value)
+    return create_call("aggregate", (operand, condition), get_aggregate_type(function.name, operand.type), function)
+
+
+def build_unless_empty(value: Expression, count: Expression) -> Expression:
+    """Build an expression that is NULL if `count` is certainly zero, and otherwise `value`."""
+    return create_call("unless_empty", (value, count), value.type)
+
+
+def _scale_value(value: Expression, factor: Fraction, result_type: SqlType) -> Expression:
+    value = build_cast(value, result_type)
+    if factor == 1:
+        return value
+    return build_arithmetic("*", value, Constant(convert_number(factor, result_type), result_type))
+
+
+def _add_values(values: list[Expression]) -> Expression:
+    return reduce(lambda left, right: build_arithmetic("+", left, right), values)
+
+
+class MeasurePlanner:
+    """Collects the distinct measures of one aggregation. Measure i is Slot `first_slot_index` + i."""
+
+    def __init__(self, first_slot_index: int) -> None:
+        self._first_slot_index = first_slot_index
+        self.slots: dict[MeasureRequest, Slot] = {}
+
+    def add_measure(
+        self, function: str, column: TableColumn | None, condition: Expression, fraction: float = 0.5
+    ) -> Slot:
+        request = MeasureRequest(function, column and column.name, condition, fraction)
+        if request not in self.slots:
+            check_limit("the number of aggregates", len(self.slots) + 1, MAX_MEASURE_COUNT)
+            slot_type = get_aggregate_type(function, column.type if column else SqlType.BIGINT)
+            self.slots[request] = Slot(self._first_slot_index + len(self.slots), slot_type)
+        return self.slots[request]
+
+    def expand_aggregate(self, call: Call) -> Expression:
+        (operand, condition), (function, fraction) = call.arguments, call.parameter
+        if function == "variance":
+            deviation = self.expand_aggregate(build_aggregate("stddev", operand, condition, None))
+            return build_arithmetic("*", deviation, deviation)
+        if type(operand) is TableColumn:
+            return self.add_measure(function, operand, condition, fraction)
+        if function == "count":
+            return self.add_measure("count", None, build_and(condition, build_is_not_null(operand)))
+        conditions: dict[Expression, list[Expression]] = {}
+        for branch_condition, value in split_branches(operand):
+            if value != Constant(None, value.type):
+                conditions.setdefault(value, []).append(branch_condition)
+        branches = [Branch(build_and(condition, build_or(*parts)), value) for value, parts in conditions.items()]
+        count: Callable[[], Expression] = lambda: self.expand_aggregate(build_aggregate("count", *call.arguments, None))  # type: ignore[call-arg]  # noqa: E731
+        if not branches:
+            return build_unless_empty(Constant(None, call.type), count())
+        if function in ("min", "max"):
+            extremes = [self._expand_branch(call, branch) for branch in branches]
+            return build_extreme("<=" if function == "min" else ">=", extremes)
+        has_one_term = len(branches) == 1 and len(self._get_form(function, branches[0].value).coefficients) == 1
+        if function != "sum" and has_one_term:
+            return self._expand_branch(call, branches[0])
+        if function not in ("sum", "avg"):
+            raise build_unsupported_error(f"{function}() of an expression that is not linear in one column")
+        total = self._expand_sum(branches, get_aggregate_type("sum", operand.type), count)
+        return total if function == "sum" else build_arithmetic("/", total, build_unless_empty(count(), count()))
+
+    def _get_form(self, function: str, value: Expression) -> LinearForm:
+        form = extract_linear_form(value)
+        for term in form.coefficients:
+            if type(term) is not TableColumn or term.type not in NUMBER_TYPES:
+                hint = "the argument must be a linear combination of numeric columns, or a CASE of those"
+                raise build_unsupported_error(f"{function}() of {describe_expression(term)}", hint)
+        return form
+
+    def _expand_branch(self, call: Call, branch: Branch) -> Expression:
+        """Expand an aggregate other than COUNT and SUM of a constant or of a * column + b."""
+        function, fraction = call.parameter
+        if type(branch.value) is Constant:
+            return build_unless_empty(branch.value, self.add_measure("count", None, branch.condition))
+        if type(branch.value) is TableColumn:
+            return self.add_measure(function, branch.value, branch.condition, fraction)
+        form = self._get_form(function, branch.value)
+        (column, slope), *other_terms = form.coefficients.items()
+        if other_terms:
+            raise build_unsupported_error(f"{function}() of an expression that is not linear in one column")
+        assert type(column) is TableColumn
+        if slope < 0:
+            function, fraction = {"min": "max", "max": "min"}.get(function, function), 1 - fraction
+        measure = self.add_measure(function, column, branch.condition, fraction)
+        value = _scale_value(measure, abs(slope) if function == "stddev" else slope, call.type)
+        if function == "stddev" or form.constant == 0:
+            return value
+        return build_arithmetic("+", value, Constant(convert_number(form.constant, call.type), call.type))
+
+    def _expand_sum(self, branches: list[Branch], result_type: SqlType, count: Callable[[], Expression]) -> Expression:
+        terms: list[Expression] = []
+        for condition, value in branches:
+            form = self._get_form("sum", value)
+            # A row counts only if none of the expression's columns is NULL.
+            for column, coefficient in form.coefficients.items():
+                assert type(column) is TableColumn
+                others = [build_is_not_null(other) for other in form.coefficients if other != column]
+                measure = self.add_measure("sum", column, build_and(condition, *others))
+                terms.append(_scale_value(measure, coefficient, result_type))
+            if form.constant != 0:
+                measure = self.add_measure(
+                    "count", None, build_and(condition, *map(build_is_not_null, form.coefficients))
+                )
+                terms.append(_scale_value(measure, form.constant, result_type))
+        if len(branches) == 1 and type(branches[0].value) is not Constant:
+            return _add_values(terms)
+        zero = build_cast(Constant(0, SqlType.BIGINT), result_type)
+        return build_unless_empty(_add_values([build_coalesce((term, zero)) for term in terms] or [zero]), count())

@@ -1,0 +1,265 @@
+"""Construction of typed operators: implicit casts, constant folding, and the logical and conditional operators."""
+
+import re
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from draftmark.sql.aggregation import TimeBucketKey
+from draftmark.sql.expressions import (
+    FALSE,
+    INTEGER_TYPES,
+    NUMBER_TYPES,
+    TIME_TYPES,
+    TRUE,
+    Call,
+    Constant,
+    Expression,
+    SqlType,
+    build_invalid_error,
+    build_unsupported_error,
+    create_call,
+)
+from draftmark.sql.kernels import apply_to_values
+from draftmark.sql.literals import (
+    check_range,
+    convert_number,
+    parse_boolean,
+    parse_duration,
+    parse_number,
+    parse_timestamp,
+)
+
+
+def build_call(name: str, arguments: tuple[Expression, ...], result_type: SqlType, parameter: Any = None) -> Expression:
+    """Build a strict operator, folding it if its arguments are constant or one is NULL."""
+    values = [argument.value for argument in arguments if type(argument) is Constant]
+    if None in values:
+        return Constant(None, result_type)
+    call = create_call(name, arguments, result_type, parameter)
+    if len(values) < len(arguments):
+        return call
+    value = apply_to_values(call, values)
+    check_range(value, result_type)
+    return Constant(value, result_type)
+
+
+def build_zone_conversion(operand: Expression, time_zone: str, result_type: SqlType) -> Expression:
+    """Convert a wall clock of `time_zone` to a TIMESTAMPTZ, or a TIMESTAMPTZ to that wall clock."""
+    if time_zone == "UTC":
+        return build_call("cast", (operand,), result_type)
+    return build_call("convert_zone", (operand,), result_type, (time_zone, result_type is SqlType.TIMESTAMPTZ))
+
+
+def _parse_constant(text: str, sql_type: SqlType, time_zone: str) -> Any:
+    if sql_type in TIME_TYPES:
+        return parse_timestamp(text, sql_type, time_zone if sql_type is SqlType.TIMESTAMPTZ else "UTC")
+    if sql_type is SqlType.BOOLEAN:
+        return parse_boolean(text)
+    if sql_type is SqlType.INTERVAL:
+        return parse_duration(text)
+    if sql_type is SqlType.TEXT:
+        return text
+    number = parse_number(text)
+    if sql_type in INTEGER_TYPES and number.denominator != 1:
+        raise build_invalid_error(f'invalid input syntax for type {sql_type}: "{text}"')
+    check_range(value := convert_number(number, sql_type), sql_type)
+    return value
+
+
+def _cast_time(operand: Expression, sql_type: SqlType, time_zone: str) -> Expression:
+    if operand.type is SqlType.TIMESTAMPTZ:
+        operand = build_zone_conversion(operand, time_zone, SqlType.TIMESTAMP)
+    if sql_type is SqlType.DATE:
+        return build_call("bucket", (operand,), SqlType.DATE, TimeBucketKey("", "day"))
+    if sql_type is SqlType.TIMESTAMPTZ:
+        # A TIMESTAMP column holds UTC, whatever the session's time zone is.
+        is_stored = operand.type is SqlType.TIMESTAMP and type(operand) is not Constant
+        return build_zone_conversion(operand, "UTC" if is_stored else time_zone, sql_type)
+    return operand if operand.type is sql_type else build_call("cast", (operand,), sql_type)
+
+
+def build_cast(operand: Expression, sql_type: SqlType, time_zone: str = "UTC") -> Expression:
+    source_type = operand.type
+    if source_type is sql_type:
+        return operand
+    if type(operand) is Constant:
+        if operand.value is None:
+            return Constant(None, sql_type)
+        if isinstance(operand.value, str):
+            return Constant(_parse_constant(operand.value, sql_type, time_zone), sql_type)
+        if source_type in NUMBER_TYPES and sql_type in NUMBER_TYPES:
+            check_range(value := convert_number(operand.value, sql_type), sql_type)
+            return Constant(value, sql_type)
+    if source_type in TIME_TYPES and sql_type in TIME_TYPES:
+        return _cast_time(operand, sql_type, time_zone)
+    if source_type is SqlType.BOOLEAN and sql_type is SqlType.BIGINT:
+        branches = [(operand, Constant(1, sql_type)), (build_not(operand), Constant(0, sql_type))]
+        return build_case(branches, Constant(None, sql_type))
+    is_numeric = source_type in NUMBER_TYPES and sql_type in NUMBER_TYPES
+    if is_numeric or (source_type in INTEGER_TYPES and sql_type is SqlType.TEXT):
+        return build_call("cast", (operand,), sql_type)
+    raise build_unsupported_error(f"a cast from {source_type} to {sql_type}")
+
+
+def unify_types(operands: Sequence[Expression], construct: str, time_zone: str = "UTC") -> list[Expression]:
+    """Cast `operands` to their common type."""
+    types = {operand.type for operand in operands} - {SqlType.UNKNOWN} or {SqlType.TEXT}
+    promotions = NUMBER_TYPES if types.issubset(NUMBER_TYPES) else TIME_TYPES
+    if len(types) > 1 and not types.issubset(promotions):
+        raise build_invalid_error(f"{construct} cannot combine the types {' and '.join(sorted(types))}")
+    common_type = max(types, key=promotions.index) if len(types) > 1 else types.pop()
+    return [build_cast(operand, common_type, time_zone) for operand in operands]
+
+
+def require_type(operand: Expression, sql_type: SqlType, construct: str) -> Expression:
+    if operand.type is not sql_type and operand.type is not SqlType.UNKNOWN:
+        raise build_invalid_error(f"the argument of {construct} must have type {sql_type}, not {operand.type}")
+    return build_cast(operand, sql_type)
+
+
+def require_constant(operand: Expression, sql_type: SqlType, description: str) -> Any:
+    if type(operand) is not Constant:
+        raise build_unsupported_error(f"a non-constant {description}")
+    if operand.type not in NUMBER_TYPES or sql_type not in NUMBER_TYPES:
+        require_type(operand, sql_type, description)
+    constant = build_cast(operand, sql_type)
+    assert isinstance(constant, Constant)
+    return constant.value
+
+
+def build_connector(name: str, operands: Iterable[Expression]) -> Expression:
+    """Build AND or OR."""
+    neutral, absorbing = (TRUE, FALSE) if name == "and" else (FALSE, TRUE)
+    flattened: list[Expression] = []
+    for operand in operands:
+        if type(operand) is Call and operand.name == name:
+            flattened.extend(operand.arguments)
+        elif operand != neutral:
+            flattened.append(require_type(operand, SqlType.BOOLEAN, name.upper()))
+    if absorbing in flattened:
+        return absorbing
+    if all(type(operand) is Constant for operand in flattened):
+        return next((operand for operand in flattened if operand != neutral), neutral)
+    return flattened[0] if len(flattened) == 1 else create_call(name, tuple(flattened), SqlType.BOOLEAN)
+
+
+def build_and(*operands: Expression) -> Expression:
+    return build_connector("and", operands)
+
+
+def build_or(*operands: Expression) -> Expression:
+    return build_connector("or", operands)
+
+
+def build_not(operand: Expression) -> Expression:
+    return build_call("not", (require_type(operand, SqlType.BOOLEAN, "NOT"),), SqlType.BOOLEAN)
+
+
+def build_is_null(operand: Expression) -> Expression:
+    if type(operand) is Constant:
+        return TRUE if operand.value is None else FALSE
+    return create_call("is_null", (operand,), SqlType.BOOLEAN)
+
+
+def build_is_not_null(operand: Expression) -> Expression:
+    return build_not(build_is_null(operand))
+
+
+def build_is_true(operand: Expression) -> Expression:
+    operand = require_type(operand, SqlType.BOOLEAN, "IS TRUE")
+    if type(operand) is Constant:
+        return TRUE if operand.value else FALSE
+    return create_call("is_true", (operand,), SqlType.BOOLEAN)
+
+
+def build_case(
+    branches: Iterable[tuple[Expression, Expression]], default: Expression, time_zone: str = "UTC"
+) -> Expression:
+    """Build CASE, whose arguments are condition, result, ..., default."""
+    branches = list(branches)
+    *results, default = unify_types([*(result for _, result in branches), default], "CASE", time_zone)
+    arguments: list[Expression] = []
+    for (condition, _), result in zip(branches, results, strict=True):
+        condition = require_type(condition, SqlType.BOOLEAN, "CASE WHEN")
+        if condition == TRUE:
+            default = result
+            break
+        if type(condition) is not Constant:
+            arguments += (condition, result)
+    return create_call("case", (*arguments, default), default.type) if arguments else default
+
+
+def build_coalesce(operands: Sequence[Expression], time_zone: str = "UTC") -> Expression:
+    return build_case([(build_is_not_null(operand), operand) for operand in operands[:-1]], operands[-1], time_zone)
+
+
+def build_comparison(name: str, left: Expression, right: Expression, time_zone: str = "UTC") -> Expression:
+    left, right = unify_types((left, right), f"operator {name}", time_zone)
+    if left.type is SqlType.INTERVAL:
+        raise build_unsupported_error("a comparison of intervals")
+    return build_call(name, (left, right), SqlType.BOOLEAN)
+
+
+def build_is_not_distinct(left: Expression, right: Expression, time_zone: str = "UTC") -> Expression:
+    is_equal = build_is_true(build_comparison("=", left, right, time_zone))
+    return build_or(is_equal, build_and(build_is_null(left), build_is_null(right)))
+
+
+def build_extreme(comparison: str, operands: Sequence[Expression], time_zone: str = "UTC") -> Expression:
+    """Build GREATEST (">=") or LEAST ("<="), which ignore NULLs."""
+    if len(operands) == 1:
+        return operands[0]
+    operands, middle = unify_types(operands, "GREATEST or LEAST", time_zone), len(operands) // 2
+    left, right = build_extreme(comparison, operands[:middle]), build_extreme(comparison, operands[middle:])
+    return build_case([(build_or(build_is_null(right), build_comparison(comparison, left, right)), left)], right)
+
+
+def build_in(operand: Expression, members: Sequence[Expression], time_zone: str = "UTC") -> Expression:
+    if not members:
+        return FALSE
+    operand, *members = unify_types((operand, *members), "IN", time_zone)
+    values = frozenset(member.value for member in members if type(member) is Constant and member.value is not None)
+    other_members = dict.fromkeys(member for member in members if type(member) is not Constant or member.value is None)
+    comparisons = [build_comparison("=", operand, member) for member in other_members]
+    if operand.type in (SqlType.BOOLEAN, SqlType.INTERVAL):
+        return build_or(
+            *comparisons, *(build_comparison("=", operand, Constant(item, operand.type)) for item in values)
+        )
+    return build_or(build_call("in", (operand,), SqlType.BOOLEAN, values) if values else FALSE, *comparisons)
+
+
+def escape_pattern(text: str) -> str:
+    return re.sub(r"[\\%_]", r"\\\g<0>", text)
+
+
+def build_like(name: str, operand: Expression, pattern: Expression, escape: Expression | None = None) -> Expression:
+    """Build LIKE or ILIKE, with the pattern rewritten to use a backslash only before a special character."""
+    operand = require_type(operand, SqlType.TEXT, name.upper())
+    text = require_constant(pattern, SqlType.TEXT, f"{name.upper()} pattern")
+    escape_character = "\\" if escape is None else require_constant(escape, SqlType.TEXT, "ESCAPE")
+    if text is None or escape_character is None:
+        return Constant(None, SqlType.BOOLEAN)
+    if len(escape_character) > 1 or len(text) > 1000:
+        raise build_invalid_error("a LIKE pattern has at most 1,000 characters, and its ESCAPE at most one")
+    parts, characters = [], iter(text)
+    for character in characters:
+        if character != escape_character:
+            parts.append("\\\\" if character == "\\" else character)
+        elif (escaped := next(characters, None)) is not None:
+            parts.append(escape_pattern(escaped))
+        else:
+            raise build_invalid_error("a LIKE pattern must not end with the escape character")
+    return build_call(name, (operand,), SqlType.BOOLEAN, "".join(parts))
+
+
+def build_arithmetic(name: str, left: Expression, right: Expression) -> Expression:
+    """Build + - * / or % on numbers."""
+    operands = unify_types((left, right), f"operator {name}")
+    result_type = operands[0].type
+    if result_type not in NUMBER_TYPES:
+        raise build_invalid_error(f"operator does not exist: {left.type} {name} {right.type}")
+    if name == "/" and result_type is SqlType.WIDE_INTEGER:
+        result_type, operands = SqlType.NUMERIC, [build_cast(operand, SqlType.NUMERIC) for operand in operands]
+    if name in "/%" and type(operands[1]) is Constant and operands[1].value == 0:
+        raise build_invalid_error("division by zero")
+    return build_call(name, tuple(operands), result_type)

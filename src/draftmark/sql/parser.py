@@ -1,0 +1,70 @@
+"""SQL text to statements."""
+
+from sqlglot.errors import ParseError
+from sqlglot.tokens import Token, TokenType
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.sql.ddl import parse_definition
+from draftmark.sql.expression_syntax import protect_function_names
+from draftmark.sql.expressions import build_unsupported_error
+from draftmark.sql.query_syntax import QueryConverter
+from draftmark.sql.statements import Explain, Select, Statement
+from draftmark.sql.tokens import DIALECT, MAX_SQL_LENGTH, tokenize_statement
+
+__all__ = ["MAX_SQL_LENGTH", "parse_statement"]
+
+_QUERY_START_TYPES = frozenset({TokenType.SELECT, TokenType.WITH, TokenType.L_PAREN})
+_OTHER_STATEMENTS = frozenset(
+    "abort analyze begin call close comment commit copy deallocate declare delete describe discard do end execute "
+    "fetch grant insert listen lock merge notify prepare refresh reindex reset revoke rollback savepoint set show "
+    "start table truncate update vacuum values".split()
+)
+# sqlglot backtracks exponentially on input such as date(date(date(...))). Discarded nodes count toward its limit.
+_MAX_NODES_PER_TOKEN = 8
+
+
+def _parse_select(tokens: list[Token], text: str) -> Select:
+    protect_function_names(tokens)
+    parser = DIALECT.parser(max_nodes=_MAX_NODES_PER_TOKEN * len(tokens) + 64)
+    try:
+        tree = parser.parse(tokens, text)[0]
+    except ParseError as error:
+        details = error.errors[0] if error.errors else {}
+        if not details.get("highlight") or "Maximum" in str(details.get("description")):
+            raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, "the statement is nested too deeply") from None
+        message = f'syntax error at or near "{details["highlight"][:80]}" (line {details["line"]})'
+        raise DraftmarkError(ErrorCode.SYNTAX_ERROR, message) from None
+    except (ValueError, TypeError, AttributeError, IndexError, KeyError, AssertionError):
+        # sqlglot's builders raise these on some malformed calls.
+        raise DraftmarkError(ErrorCode.SYNTAX_ERROR, "syntax error: an expression is malformed") from None
+    converter = QueryConverter()
+    query = converter.convert_query(tree, {})
+    return Select(converter.table_name, query)
+
+
+def _unpack_command(tokens: list[Token]) -> tuple[list[Token], str]:
+    """Tokenize what follows EXPLAIN or OPTIMIZE, which sqlglot returns as a single string."""
+    text = tokens[1].text if len(tokens) > 1 else ""
+    return tokenize_statement(text), text
+
+
+def parse_statement(text: str) -> Statement:
+    tokens = tokenize_statement(text)
+    if tokens[0].token_type in _QUERY_START_TYPES:
+        return _parse_select(tokens, text)
+    keyword = tokens[0].text.lower()
+    if keyword == "explain":
+        tokens, text = _unpack_command(tokens)
+        words = [token.text.upper() for token in tokens[:2] if token.token_type is not TokenType.L_PAREN]
+        if words and words[0] not in ("SELECT", "WITH"):
+            raise build_unsupported_error(f"EXPLAIN {words[0][:80]}")
+        return Explain(_parse_select(tokens, text))
+    if keyword == "optimize":
+        return parse_definition([tokens[0], *_unpack_command(tokens)[0]])
+    if keyword in ("create", "alter", "drop"):
+        return parse_definition(tokens)
+    if keyword in ("insert", "copy"):
+        raise build_unsupported_error(keyword.upper(), "use POST /v1/tables/{table}/rows or `draftmark load`")
+    if keyword in _OTHER_STATEMENTS:
+        raise build_unsupported_error(keyword.upper())
+    raise DraftmarkError(ErrorCode.SYNTAX_ERROR, f'syntax error at or near "{tokens[0].text[:80]}"')

@@ -1,0 +1,166 @@
+"""The operators of a query plan."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import product
+from math import prod
+from typing import NamedTuple
+
+import pyarrow as pa
+
+from draftmark.sql.aggregation import Aggregation, Measure, TopGroups
+from draftmark.sql.expressions import TRUE, Call, Expression, Slot, SqlType, walk_expression
+from draftmark.sql.filters import FilterCompiler, Prerequisites
+from draftmark.sql.grouping import KeyCase
+from draftmark.sql.measures import MeasureRequest
+from draftmark.sql.operators import build_and
+from draftmark.sql.predicate_algebra import ALL_ROWS
+from draftmark.sql.rewrites import MAX_BRANCH_COUNT
+from draftmark.sql.tokens import check_limit
+
+
+@dataclass(frozen=True)
+class TableRows:
+    """The rows of the table that satisfy `condition`, which may refer to the results of `subqueries`."""
+
+    condition: Expression = TRUE
+    subqueries: "tuple[tuple[int, Stage], ...]" = ()
+
+
+@dataclass(frozen=True)
+class AggregateScan:
+    """Produces a column for each GROUP BY expression, then one for each measure."""
+
+    rows: TableRows
+    key_cases: tuple[tuple[KeyCase, ...], ...]
+    measures: tuple[MeasureRequest, ...]
+    measure_types: tuple[SqlType, ...]
+    top_groups: TopGroups | None
+
+    def compile_aggregations(self, prerequisites: Prerequisites) -> list[tuple[tuple[KeyCase, ...], Aggregation]]:
+        """Return an aggregation for each combination of key cases. They cover disjoint rows and groups."""
+        check_limit("the number of CASE branches in GROUP BY", prod(map(len, self.key_cases)), MAX_BRANCH_COUNT)
+        compiler = FilterCompiler(prerequisites)
+        measures = tuple(
+            Measure(
+                function, column, ALL_ROWS if condition is TRUE else compiler.compile_condition(condition), fraction
+            )
+            for function, column, condition, fraction in self.measures
+        )
+        aggregations = []
+        for cases in product(*self.key_cases):
+            conditions = [case.condition for case in cases if case.condition is not TRUE]
+            predicate = compiler.compile_condition(
+                build_and(self.rows.condition, *conditions) if conditions else self.rows.condition
+            )
+            keys = tuple(dict.fromkeys(case.key for case in cases if case.key is not None))
+            aggregations.append((cases, Aggregation(predicate, keys, measures, self.top_groups)))
+        return aggregations
+
+    @cached_property
+    def static_aggregations(self) -> list[tuple[tuple[KeyCase, ...], Aggregation]]:
+        """The aggregations to run if the scan has no prerequisites."""
+        return self.compile_aggregations(Prerequisites())
+
+    def list_conditions(self) -> list[Expression]:
+        case_conditions = [case.condition for cases in self.key_cases for case in cases]
+        return [self.rows.condition, *case_conditions, *(measure.filter for measure in self.measures)]
+
+
+@dataclass(frozen=True)
+class PreviewScan:
+    """Produces `columns` of any `limit` rows."""
+
+    rows: TableRows
+    columns: tuple[str, ...]
+    column_types: tuple[SqlType, ...]
+    limit: int
+
+
+@dataclass(frozen=True)
+class Regroup:
+    """Aggregates the result of a subquery. `source` has the keys, then one operand for each of `functions`."""
+
+    source: "Stage"
+    key_count: int
+    functions: tuple[str, ...]
+    result_types: tuple[SqlType, ...]
+
+
+class SortKey(NamedTuple):
+    expression: Expression
+    is_descending: bool
+    is_nulls_first: bool
+
+
+@dataclass(frozen=True)
+class Stage:
+    """Filters, sorts, limits and projects the rows of `source`. Without a source there is one row."""
+
+    source: "AggregateScan | PreviewScan | Regroup | Stage | None"
+    outputs: tuple[Expression, ...]
+    names: tuple[str, ...] = ()
+    condition: Expression = TRUE
+    sort_keys: tuple[SortKey, ...] = ()
+    limit: int | None = None
+    offset: int = 0
+
+    @cached_property
+    def output_slot_indices(self) -> frozenset[int]:
+        return frozenset(
+            node.index for output in self.outputs for node in walk_expression(output) if type(node) is Slot
+        )
+
+
+def collect_measures(stage: Stage, expression: Expression, is_for_bounds: bool = False) -> set[int]:
+    """Return the slot indices of the measures on which `expression` depends; -1 stands for the existence of groups.
+
+    With `is_for_bounds`, omit counts that only decide between NULL and a value, since they do not affect the bounds.
+    """
+    source = stage.source
+    if type(expression) is Call:
+        arguments = expression.arguments[: 1 if is_for_bounds and expression.name == "unless_empty" else None]
+        return set().union(*(collect_measures(stage, argument, is_for_bounds) for argument in arguments))
+    if type(expression) is not Slot:
+        return set()
+    if isinstance(source, Stage):
+        return collect_measures(source, source.outputs[expression.index], is_for_bounds)
+    if isinstance(source, Regroup) and expression.index >= source.key_count:
+        return collect_measures(source.source, source.source.outputs[expression.index], is_for_bounds) or {-1}
+    return (
+        {expression.index} if isinstance(source, AggregateScan) and expression.index >= len(source.key_cases) else set()
+    )
+
+
+def has_unique_rows(stage: Stage, expressions: list[Expression]) -> bool:
+    """Return whether `expressions`, over the source of `stage`, include all of its group keys."""
+    indices = {expression.index for expression in expressions if type(expression) is Slot}
+    source = stage.source
+    if isinstance(source, Stage):
+        return has_unique_rows(source, [source.outputs[index] for index in indices])
+    if isinstance(source, AggregateScan):
+        return indices.issuperset(range(len(source.key_cases)))
+    return source is None or (isinstance(source, Regroup) and indices.issuperset(range(source.key_count)))
+
+
+@dataclass(frozen=True)
+class SelectPlan:
+    """`has_bounds[i]` says whether output i of `stage` is followed by its _low and _high columns.
+
+    `aggregations` describes the scans for EXPLAIN, with placeholders for filters that depend on other results.
+    """
+
+    stage: Stage
+    has_bounds: tuple[bool, ...]
+    result_schema: pa.Schema
+    bound_indices: tuple[int, ...]
+    aggregations: tuple[Aggregation, ...]
+    joint_measure_count: int
+
+    def adjust_confidence(self, confidence: float) -> float:
+        """Return the confidence that each measure needs for every output's interval to hold at `confidence`.
+
+        An output that combines k measures is within its bounds if all k are, so each may miss with 1/k of the
+        probability (Bonferroni's inequality). That holds however their errors are correlated.
+        """
+        return confidence if self.joint_measure_count <= 1 else 1 - (1 - confidence) / self.joint_measure_count

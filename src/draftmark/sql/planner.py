@@ -1,0 +1,152 @@
+"""Planning of a query: subqueries of plain rows are inlined, and a joined subquery becomes a filter."""
+
+from typing import NamedTuple
+
+import pyarrow as pa
+
+from draftmark.schema import ColumnType, TableSchema
+from draftmark.sql.aggregation import Aggregation
+from draftmark.sql.binder import Binder, ScopeColumn
+from draftmark.sql.expressions import (
+    Call,
+    Constant,
+    Expression,
+    JoinMatch,
+    Slot,
+    SqlType,
+    TableColumn,
+    build_unsupported_error,
+    create_call,
+    walk_expression,
+)
+from draftmark.sql.frames import RESULT_TYPES
+from draftmark.sql.functions import Clock
+from draftmark.sql.operators import build_and, build_case
+from draftmark.sql.plan import AggregateScan, SelectPlan, Stage, TableRows, collect_measures, has_unique_rows
+from draftmark.sql.select_clauses import BoundSelect, bind_select
+from draftmark.sql.stages import build_aggregate_stage, build_plain_stage, build_preview_stage, build_regroup_stage
+from draftmark.sql.statements import Select
+from draftmark.sql.syntax import Join, Query, Source
+from draftmark.sql.time_zones import normalize_time_zone
+from draftmark.sql.tokens import check_limit
+
+__all__ = ["SelectPlan", "plan_select"]
+
+MAX_QUERY_COUNT = 32
+
+_SQL_TYPES = {column_type: SqlType(column_type.value) for column_type in ColumnType}
+_NUMERIC_METADATA = {b"postgres_type": b"numeric"}
+
+
+class _Relation(NamedTuple):
+    """A FROM clause: expressions over the table's rows, or the slots of a subquery's stage."""
+
+    scope: list[ScopeColumn]
+    source: TableRows | Stage | None
+
+
+def _build_stage_scope(stage: Stage, alias: str) -> list[ScopeColumn]:
+    columns = enumerate(zip(stage.names, stage.outputs, strict=True))
+    return [ScopeColumn(alias, name, Slot(index, output.type)) for index, (name, output) in columns]
+
+
+def _match_join_keys(condition: Expression) -> dict[int, Expression]:
+    """Return the row expression that each output of the subquery must equal."""
+    keys: dict[int, Expression] = {}
+    for equality in condition.arguments if type(condition) is Call and condition.name == "and" else (condition,):
+        sides = equality.arguments if type(equality) is Call and equality.name == "=" else ()
+        slots = [side for side in sides if type(side) is Slot and side.index not in keys]
+        others = [side for side in sides if all(type(node) is not Slot for node in walk_expression(side))]
+        if len(slots) != 1 or len(others) != 1:
+            raise build_unsupported_error("a JOIN condition other than equalities with the subquery's group keys")
+        keys[slots[0].index] = others[0]
+    return keys
+
+
+class _Planner:
+    def __init__(self, schema: TableSchema | None, clock: Clock) -> None:
+        self._columns = [
+            TableColumn(column.name, SqlType.TIMESTAMPTZ if column.has_time_zone else _SQL_TYPES[column.type])
+            for column in (schema.columns if schema else ())
+        ]
+        self._clock = clock
+        self._query_count = 0
+        self.aggregations: list[Aggregation] = []
+
+    def plan_query(self, query: Query, is_subquery: bool) -> Stage:
+        return self._build_stage(*self._bind_query(query), is_subquery)
+
+    def _bind_query(self, query: Query) -> tuple[BoundSelect, TableRows | Stage | None]:
+        self._query_count += 1
+        check_limit("the number of subqueries", self._query_count, MAX_QUERY_COUNT)
+        relation = self._plan_source(query.source)
+        for join in query.joins:
+            relation = self._plan_join(relation, join)
+        select, source = bind_select(query, Binder(relation.scope, self._clock)), relation.source
+        if isinstance(source, TableRows):
+            source = TableRows(build_and(source.condition, select.where), source.subqueries)
+        return select, source
+
+    def _build_stage(self, select: BoundSelect, source: TableRows | Stage | None, is_subquery: bool) -> Stage:
+        if not isinstance(source, TableRows):
+            return build_plain_stage(select, source) if select.group_by is None else build_regroup_stage(select, source)
+        if select.group_by is None:
+            return build_preview_stage(select, source, self._columns[0])
+        stage = build_aggregate_stage(select, source, is_subquery)
+        assert isinstance(stage.source, AggregateScan)
+        self.aggregations += [aggregation for _, aggregation in stage.source.static_aggregations]
+        return stage
+
+    def _plan_source(self, source: Source | None) -> _Relation:
+        if source is None:
+            return _Relation([], None)
+        if source.query is None:
+            return _Relation([ScopeColumn(source.alias, column.name, column) for column in self._columns], TableRows())
+        select, rows = self._bind_query(source.query)
+        if isinstance(rows, TableRows) and select.group_by is None and select.limit is None and not select.offset:
+            # SQL does not keep the order of a subquery's rows, so its ORDER BY has no effect.
+            columns = zip(select.names, select.outputs, strict=True)
+            return _Relation([ScopeColumn(source.alias, name, output) for name, output in columns], rows)
+        stage = self._build_stage(select, rows, is_subquery=True)
+        return _Relation(_build_stage_scope(stage, source.alias), stage)
+
+    def _plan_join(self, relation: _Relation, join: Join) -> _Relation:
+        """A subquery with one row for each key cannot multiply rows, so joining it only tests membership."""
+        joined = self._plan_source(join.source)
+        if isinstance(relation.source, Stage) and isinstance(joined.source, TableRows) and not join.is_left:
+            relation, joined = joined, relation
+        rows, stage = relation.source, joined.source
+        if not isinstance(rows, TableRows) or not isinstance(stage, Stage):
+            raise build_unsupported_error("a JOIN other than of the table's rows with a grouped subquery")
+        binder = Binder([*relation.scope, *joined.scope], self._clock)
+        keys = _match_join_keys(binder.bind_condition(join.condition, "JOIN ... ON"))
+        key_outputs = [stage.outputs[index] for index in keys]
+        if not has_unique_rows(stage, key_outputs) or any(collect_measures(stage, output) for output in key_outputs):
+            raise build_unsupported_error("a JOIN on other columns than all of the subquery's group keys")
+        match = create_call(
+            "join_match", tuple(keys.values()), SqlType.BOOLEAN, JoinMatch(self._query_count, tuple(keys))
+        )
+        if join.is_left:
+            keys = {index: build_case([(match, key)], Constant(None, key.type)) for index, key in keys.items()}
+        scope = [column._replace(expression=keys.get(index)) for index, column in enumerate(joined.scope)]
+        condition = rows.condition if join.is_left else build_and(rows.condition, match)
+        return _Relation(
+            [*relation.scope, *scope], TableRows(condition, (*rows.subqueries, (self._query_count, stage)))
+        )
+
+
+def plan_select(statement: Select, schema: TableSchema | None, now_us: int, time_zone: str) -> SelectPlan:
+    """Plan a query. `schema` is None only if `statement.table_name` is."""
+    planner = _Planner(schema, Clock(now_us, normalize_time_zone(time_zone)))
+    stage = planner.plan_query(statement.query, is_subquery=False)
+    has_bounds = tuple([bool(collect_measures(stage, output)) for output in stage.outputs])
+    fields: list[pa.Field] = []
+    bound_indices: list[int] = []
+    for name, output, is_estimated in zip(stage.names, stage.outputs, has_bounds, strict=True):
+        metadata = _NUMERIC_METADATA if is_estimated and output.type is SqlType.WIDE_INTEGER else None
+        bound_indices += (len(fields) + 1, len(fields) + 2) if is_estimated else ()
+        suffixes = ("", "_low", "_high") if is_estimated else ("",)
+        fields += [pa.field(name + suffix, RESULT_TYPES[output.type], metadata=metadata) for suffix in suffixes]
+    joint_measure_count = max(len(collect_measures(stage, output, is_for_bounds=True)) for output in stage.outputs)
+    aggregations = tuple(planner.aggregations)
+    return SelectPlan(stage, has_bounds, pa.schema(fields), tuple(bound_indices), aggregations, joint_measure_count)

@@ -1,0 +1,110 @@
+"""Binding of the clauses of one SELECT, with PostgreSQL's rules for ordinals and aliases."""
+
+from dataclasses import dataclass
+
+from draftmark.sql.binder import Binder
+from draftmark.sql.expressions import (
+    TRUE,
+    Constant,
+    Expression,
+    SqlType,
+    build_invalid_error,
+    build_unsupported_error,
+    find_calls,
+)
+from draftmark.sql.operators import build_cast, require_constant, require_type
+from draftmark.sql.plan import SortKey
+from draftmark.sql.syntax import Literal, Name, Node, Query, Star
+from draftmark.sql.tokens import check_limit
+
+MAX_OUTPUT_COUNT = 512
+MAX_KEY_COUNT = 16
+
+
+@dataclass(frozen=True)
+class BoundSelect:
+    """`group_by` is None unless the query aggregates. A plain DISTINCT is bound as GROUP BY of every output."""
+
+    names: tuple[str, ...]
+    outputs: tuple[Expression, ...]
+    where: Expression
+    group_by: tuple[Expression, ...] | None
+    having: Expression
+    sort_keys: tuple[SortKey, ...]
+    limit: int | None
+    offset: int
+    is_distinct: bool
+
+
+def _finalize_type(expression: Expression) -> Expression:
+    if expression.type is SqlType.INTERVAL:
+        raise build_unsupported_error("an interval as an output column, group key or sort key")
+    return build_cast(expression, SqlType.TEXT) if expression.type is SqlType.UNKNOWN else expression
+
+
+def _resolve_ordinal(node: Node, outputs: list[Expression], clause: str) -> Expression | None:
+    if type(node) is not Literal or isinstance(node.value, bool):
+        return None
+    if not isinstance(node.value, int):
+        raise build_invalid_error(f"non-integer constant in {clause}; put a column name in double quotes, not single")
+    if not 1 <= node.value <= len(outputs):
+        raise build_invalid_error(f"{clause} position {node.value} is not in the select list")
+    return outputs[node.value - 1]
+
+
+def _bind_group_key(node: Node, outputs: list[Expression], binder: Binder) -> Expression:
+    """An input column takes precedence over an output of the same name."""
+    key = _resolve_ordinal(node, outputs, "GROUP BY") or binder.bind_node(node, "GROUP BY")
+    if find_calls(key, "aggregate"):
+        raise build_invalid_error("aggregate functions are not allowed in GROUP BY")
+    return _finalize_type(key)
+
+
+def _bind_sort_key(node: Node, outputs: list[Expression], binder: Binder) -> Expression:
+    """An output takes precedence over an input column of the same name."""
+    if type(node) is Name and not node.qualifier and node.name in binder.aliases:
+        return binder.get_alias(node.name)
+    return _resolve_ordinal(node, outputs, "ORDER BY") or _finalize_type(binder.bind_node(node))
+
+
+def _bind_row_count(node: Node | None, clause: str, binder: Binder) -> int | None:
+    row_count = node and require_constant(binder.bind_scalar(node, clause), SqlType.BIGINT, clause)
+    if row_count is not None and row_count < 0:
+        raise build_invalid_error(f"{clause} must not be negative, but is {row_count}")
+    return row_count
+
+
+def bind_select(query: Query, binder: Binder) -> BoundSelect:
+    names, outputs = [], []
+    for item in query.items:
+        columns = (
+            binder.expand_star(item.node) if type(item.node) is Star else [(item.name, binder.bind_node(item.node))]
+        )
+        for name, expression in columns:
+            names.append(name)
+            outputs.append(_finalize_type(expression))
+        check_limit("the number of output columns", len(outputs), MAX_OUTPUT_COUNT)
+    for name, expression in zip(names, outputs, strict=True):
+        binder.aliases.setdefault(name, []).append(expression)
+    keys = [_bind_group_key(node, outputs, binder) for node in query.group_by]
+    having = TRUE if query.having is None else require_type(binder.bind_node(query.having), SqlType.BOOLEAN, "HAVING")
+    sort_keys = [
+        SortKey(_bind_sort_key(item.node, outputs, binder), item.is_descending, item.is_nulls_first)
+        for item in query.order_by
+    ]
+    if query.is_distinct and any(key.expression not in outputs for key in sort_keys):
+        raise build_invalid_error("for SELECT DISTINCT, ORDER BY expressions must appear in the select list")
+    is_aggregated = bool(keys) or binder.has_aggregates or query.having is not None
+    group_by = tuple(dict.fromkeys(keys if is_aggregated else outputs)) if is_aggregated or query.is_distinct else None
+    check_limit("the number of group or sort keys", max(len(group_by or ()), len(sort_keys)), MAX_KEY_COUNT)
+    return BoundSelect(
+        names=tuple(names),
+        outputs=tuple(outputs),
+        where=binder.bind_condition(query.where, "WHERE"),
+        group_by=group_by,
+        having=having,
+        sort_keys=tuple(key for key in sort_keys if type(key.expression) is not Constant),
+        limit=_bind_row_count(query.limit, "LIMIT", binder),
+        offset=_bind_row_count(query.offset, "OFFSET", binder) or 0,
+        is_distinct=query.is_distinct,
+    )

@@ -1,0 +1,85 @@
+"""Selection of a frame's rows by HAVING, ORDER BY, LIMIT and OFFSET. All of them act on the estimates."""
+
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from draftmark.sql.arrays import convert_to_numpy
+from draftmark.sql.evaluator import evaluate_condition, evaluate_expression
+from draftmark.sql.expressions import TRUE, Slot, walk_expression
+from draftmark.sql.frames import Frame, fill_mask
+from draftmark.sql.plan import SortKey, Stage
+
+# Each sort column, with whether it is descending.
+_SortColumns = list[tuple[pa.Array, bool]]
+
+
+def _evaluate_sort_columns(sort_keys: tuple[SortKey, ...], frame: Frame) -> _SortColumns:
+    columns: _SortColumns = []
+    for expression, is_descending, is_nulls_first in sort_keys:
+        values = evaluate_expression(expression, frame).estimate
+        if values.null_count and is_nulls_first:
+            columns.append((values.is_null(), True))
+        columns.append((values, is_descending))
+    return columns
+
+
+def _discard_losers(columns: _SortColumns, indices: np.ndarray, row_count: int) -> np.ndarray:
+    """Keep a superset of the first `row_count` rows, in linear time."""
+    values, is_descending = columns[0]
+    if values.null_count or values.type not in (pa.int64(), pa.float64()) or not 0 < 4 * row_count < len(indices):
+        return indices
+    numbers = convert_to_numpy(values)
+    numbers = numbers if len(indices) == len(numbers) else numbers[indices]
+    rank = len(numbers) - row_count if is_descending else row_count - 1
+    threshold = np.partition(numbers, rank)[rank]
+    return indices[numbers >= threshold if is_descending else numbers <= threshold]
+
+
+def _sort_rows(columns: _SortColumns, indices: np.ndarray, row_count: int) -> np.ndarray:
+    """Return the first `row_count` of the increasing `indices`, in sorted order."""
+    if not columns or len(indices) < 2:
+        return indices[:row_count]
+    indices = _discard_losers(columns, indices, row_count)
+    arrays = [values if len(values) == len(indices) else values.take(pa.array(indices)) for values, _ in columns]
+    orders = ["descending" if is_descending else "ascending" for _, is_descending in columns]
+    if len(arrays) == 1:
+        order = pc.array_sort_indices(arrays[0], order=orders[0])
+    else:
+        names = [str(index) for index in range(len(arrays))]
+        order = pc.sort_indices(pa.record_batch(arrays, names=names), sort_keys=list(zip(names, orders, strict=True)))
+    return indices[convert_to_numpy(order)[:row_count]]
+
+
+def _choose_rows(stage: Stage, frame: Frame) -> np.ndarray:
+    end = frame.row_count if stage.limit is None else stage.offset + stage.limit
+    columns = _evaluate_sort_columns(stage.sort_keys, frame)
+    indices = np.arange(frame.row_count)
+    if end < frame.row_count and frame.is_likely is not None and not frame.is_likely.all():
+        # A group that is probably empty gets a place only if the others do not fill the limit.
+        indices = np.flatnonzero(frame.is_likely)
+        if len(indices) < end:
+            indices = np.union1d(indices, _sort_rows(columns, np.flatnonzero(~frame.is_likely), end - len(indices)))
+    return _sort_rows(columns, indices, end)[stage.offset :]
+
+
+def select_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> tuple[Frame, np.ndarray | None]:
+    """Return `frame` with the condition applied to its existence masks, and the selected rows in order (None for all).
+
+    With `keeps_possible_rows`, a row stays unless the condition is certainly false, so that counting rows gives bounds.
+    """
+    if stage.offset and frame.is_certain is not None and not frame.is_certain.all():
+        frame = replace(frame, is_certain=np.zeros(frame.row_count, dtype=np.bool_))
+    is_ordered = bool(stage.sort_keys) or stage.limit is not None or stage.offset > 0
+    if stage.condition == TRUE:
+        return frame, _choose_rows(stage, frame) if is_ordered else None
+    is_true, is_always_true, can_be_true = evaluate_condition(stage.condition, frame)
+    is_likely, is_certain = (fill_mask(mask, frame.row_count) for mask in (frame.is_likely, frame.is_certain))
+    frame = replace(frame, is_likely=is_likely & is_true, is_certain=is_certain & is_always_true)
+    indices = np.flatnonzero(can_be_true if keeps_possible_rows else is_true)
+    if not is_ordered:
+        return frame, indices
+    slots = (node for key in stage.sort_keys for node in walk_expression(key.expression) if type(node) is Slot)
+    return frame, indices[_choose_rows(stage, frame.take_rows(indices, frozenset(slot.index for slot in slots)))]

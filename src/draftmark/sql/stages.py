@@ -1,0 +1,157 @@
+"""Construction of the plan stage for one bound SELECT."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from draftmark.sql.aggregation import TopGroups
+from draftmark.sql.expressions import (
+    FALSE,
+    TRUE,
+    Call,
+    Constant,
+    Expression,
+    Slot,
+    SqlType,
+    TableColumn,
+    build_invalid_error,
+    build_unsupported_error,
+    find_calls,
+    replace_nodes,
+    walk_expression,
+)
+from draftmark.sql.filters import FilterCompiler, Prerequisites
+from draftmark.sql.grouping import plan_key_cases
+from draftmark.sql.measures import MeasurePlanner, build_unless_empty, get_aggregate_type
+from draftmark.sql.operators import build_and, build_arithmetic, build_case, build_cast, build_is_not_null
+from draftmark.sql.plan import AggregateScan, PreviewScan, Regroup, Stage, TableRows, collect_measures, has_unique_rows
+from draftmark.sql.select_clauses import BoundSelect
+from draftmark.sql.tokens import check_limit
+
+MAX_PREVIEW_ROW_COUNT = 100_000
+
+
+def _drop_dependent_keys(keys: tuple[Expression, ...]) -> tuple[Expression, ...]:
+    """Drop keys that are functions of plain column keys, as in GROUP BY lane, lower(lane)."""
+    columns = {key for key in keys if type(key) in (TableColumn, Slot)}
+    if not columns:
+        return keys
+    return tuple(
+        key
+        for key in keys
+        if key in columns
+        or find_calls(key, "join_match")
+        or any(type(node) in (TableColumn, Slot) and node not in columns for node in walk_expression(key))
+    )
+
+
+def _build_grouped_stage(
+    select: BoundSelect, keys: tuple[Expression, ...], expand_aggregate: Callable[[Call], Expression]
+) -> Stage:
+    """Rewrite the clauses that follow GROUP BY in terms of key and aggregate slots. The source is not set."""
+    key_slots = {key: Slot(index, key.type) for index, key in enumerate(keys)}
+
+    def get_replacement(node: Expression) -> Expression | None:
+        if node in key_slots:
+            return key_slots[node]
+        if type(node) is Call and node.name == "aggregate":
+            return expand_aggregate(node)
+        if type(node) is Call and node.name == "join_match":
+            raise build_invalid_error("a joined subquery's column must appear in the GROUP BY clause")
+        if type(node) in (TableColumn, Slot):
+            name = f'column "{node.name}"' if type(node) is TableColumn else "a subquery's column"
+            raise build_invalid_error(f"{name} must appear in the GROUP BY clause or be used in an aggregate function")
+        return None
+
+    outputs = tuple([replace_nodes(output, get_replacement) for output in select.outputs])
+    if select.is_distinct and not all(slot in outputs for slot in key_slots.values()):
+        raise build_unsupported_error("DISTINCT with GROUP BY keys that are not in the select list")
+    sort_keys = tuple(
+        [key._replace(expression=replace_nodes(key.expression, get_replacement)) for key in select.sort_keys]
+    )
+    having = TRUE if select.having is TRUE else replace_nodes(select.having, get_replacement)
+    return Stage(None, outputs, select.names, having, sort_keys, select.limit, select.offset)
+
+
+def _choose_top_groups(stage: Stage, key_count: int, planner: MeasurePlanner) -> TopGroups | None:
+    if not (stage.limit and stage.sort_keys and key_count) or stage.condition != TRUE:
+        return None
+    expression, is_descending, _ = stage.sort_keys[0]
+    if not is_descending or type(expression) is not Slot or expression.index < key_count:
+        return None
+    measure_index = expression.index - key_count
+    is_additive = list(planner.slots)[measure_index].function in ("count", "sum")
+    return TopGroups(measure_index, min(stage.limit + stage.offset, 2**31 - 1)) if is_additive else None
+
+
+def build_aggregate_stage(select: BoundSelect, rows: TableRows, is_subquery: bool) -> Stage:
+    keys = _drop_dependent_keys(select.group_by or ())
+    key_cases = tuple(map(plan_key_cases, keys))
+    planner = MeasurePlanner(len(keys))
+    stage = _build_grouped_stage(select, keys, planner.expand_aggregate)
+    has_constant_key = any(case.key is None for cases in key_cases for case in cases)
+    needs_existence = is_subquery or has_constant_key or select.limit is not None or select.offset > 0
+    if not planner.slots or (keys and needs_existence):
+        planner.add_measure("count", None, TRUE)
+    measure_types = tuple([slot.type for slot in planner.slots.values()])
+    top_groups = _choose_top_groups(stage, len(keys), planner)
+    return replace(stage, source=AggregateScan(rows, key_cases, tuple(planner.slots), measure_types, top_groups))
+
+
+def build_regroup_stage(select: BoundSelect, source: Stage | None) -> Stage:
+    keys = select.group_by or ()
+    slots: dict[tuple[str, Expression], Slot] = {}
+
+    def add_aggregate(function: str, operand: Expression) -> Slot:
+        slot = Slot(len(keys) + len(slots), get_aggregate_type(function, operand.type))
+        return slots.setdefault((function, operand), slot)
+
+    def expand_aggregate(call: Call) -> Expression:
+        function, (operand, condition) = call.parameter.name, call.arguments
+        if function not in ("count", "sum", "avg", "min", "max"):
+            raise build_unsupported_error(f"{function}() over an aggregated or limited subquery")
+        operand = build_case([(condition, operand)], Constant(None, operand.type))
+        if function not in ("count", "avg"):
+            return add_aggregate(function, operand)
+        count = add_aggregate("count", build_cast(build_is_not_null(operand), SqlType.BIGINT))
+        if function == "count":
+            return count
+        return build_arithmetic("/", add_aggregate("sum", operand), build_unless_empty(count, count))
+
+    stage = _build_grouped_stage(select, keys, expand_aggregate)
+    operands = Stage(source, (*keys, *(operand for _, operand in slots)), condition=select.where)
+    if any(collect_measures(operands, key) for key in keys):
+        if not has_unique_rows(operands, list(keys)):
+            raise build_unsupported_error("grouping by an aggregate of a subquery without also grouping by its keys")
+        if not slots:
+            return replace(build_plain_stage(select, source), condition=build_and(select.where, select.having))
+        raise build_unsupported_error("grouping by an aggregate of a subquery")
+    functions, result_types = tuple(function for function, _ in slots), tuple(slot.type for slot in slots.values())
+    return replace(stage, source=Regroup(operands, len(keys), functions, result_types))
+
+
+def build_plain_stage(select: BoundSelect, source: Stage | None) -> Stage:
+    return Stage(source, select.outputs, select.names, select.where, select.sort_keys, select.limit, select.offset)
+
+
+def build_preview_stage(select: BoundSelect, rows: TableRows, default_column: TableColumn) -> Stage:
+    """`default_column` is read if no output needs a column, since a table without columns has no rows."""
+    limit = 0 if rows.condition == FALSE else select.limit
+    if limit is None:
+        raise build_unsupported_error("selecting rows without an aggregate or LIMIT", "add LIMIT n for a preview")
+    if select.sort_keys and limit:
+        raise build_unsupported_error("ORDER BY on rows without an aggregate", "a preview returns arbitrary rows")
+    check_limit("the row count of a preview", limit + select.offset, MAX_PREVIEW_ROW_COUNT)
+    FilterCompiler(Prerequisites()).compile_condition(rows.condition)
+    slots: dict[TableColumn, Slot] = {}
+
+    def get_replacement(node: Expression) -> Expression | None:
+        if type(node) is Call and node.name == "join_match":
+            raise build_unsupported_error("a column of a LEFT JOIN in a preview")
+        return slots.setdefault(node, Slot(len(slots), node.type)) if type(node) is TableColumn else None
+
+    outputs = tuple(replace_nodes(output, get_replacement) for output in select.outputs)
+    columns = list(slots) or [default_column]
+    names, types = tuple(column.name for column in columns), tuple(column.type for column in columns)
+    return Stage(
+        PreviewScan(rows, names, types, limit and limit + select.offset), outputs, select.names, offset=select.offset
+    )
