@@ -149,7 +149,7 @@ def test_as_of_reproduces_an_earlier_answer(session, other_session):
     assert other_session.run_query(sql, mode="exact")["watermark"] >= later_watermark
     answer = other_session.run_query(sql, mode="exact", as_of=earlier["watermark"], lagging_shards={})
     assert (answer["rows"], answer["watermark"]) == ([[3, 3, 3]], earlier["watermark"])
-    ancient = session.run_query(sql, mode="exact", as_of="2001-01-01T00:00:00.000000Z")
+    ancient = session.run_query(sql, mode="exact", as_of="1970-01-01T00:00:00.000000Z")
     assert (ancient["rows"], ancient["status"]) == ([[None] * 3], "stale")
 
 

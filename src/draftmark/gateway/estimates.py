@@ -12,7 +12,7 @@ _ROUNDING_TOLERANCE = 1e-9
 
 
 def find_wide_groups(estimates: GroupEstimates, select_groups: GroupSelector, max_error: float) -> np.ndarray:
-    """Return the indices of the selected groups with a measure whose half-width exceeds `max_error` times its estimate."""
+    """Return the selected groups with a measure whose half-width exceeds `max_error` times its estimate."""
     is_wide = np.zeros(estimates.group_count, dtype=bool)
     for interval in estimates.measures:
         estimate, low, high = _convert_interval(interval)
