@@ -5,7 +5,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from draftmark.model.columns import NULL_VALUE
-from draftmark.model.jit import LANE_COUNT, add_lanes, compile_hot_kernel, compile_kernel
+from draftmark.model.jit import LANE_COUNT, add_lanes, compile_helper, compile_hot_kernel, compile_kernel
+from draftmark.model.search import count_not_above
 from draftmark.model.tiers import (
     BINS,
     BUCKETS_TIER,
@@ -21,7 +22,7 @@ from draftmark.model.tiers import (
     WINDOW,
     Tiers,
 )
-from draftmark.model.time_grid import TimeLevels, count_not_above
+from draftmark.model.time_grid import TimeLevels
 from draftmark.model.weights import evaluate_weight
 
 # Rows are processed in blocks, table by table, so that one table at a time is in the L1 cache.
@@ -50,7 +51,7 @@ class Pieces(NamedTuple):
     tables: np.ndarray  # Padded with LANE_COUNT entries.
 
 
-class _Block(NamedTuple):
+class Block(NamedTuple):
     weights: np.ndarray  # float32 [row * padded weight count]
     values: np.ndarray  # [feature, row]
     fine_buckets: np.ndarray  # [row]
@@ -58,6 +59,21 @@ class _Block(NamedTuple):
     indices: np.ndarray  # [2, row]
     cell_of_bin: np.ndarray  # [partition, feature, bin]
     previous_values: np.ndarray  # [feature, bin]
+    tables: np.ndarray  # A zeroed buffer for the tables of a key with many rows.
+
+
+def allocate_block(tiers: Tiers, key_tiers: np.ndarray) -> Block:
+    feature_count = len(tiers.features)
+    return Block(
+        np.zeros(_BLOCK_ROWS * LANE_COUNT * -(-tiers.weight_count // LANE_COUNT), np.float32),
+        np.empty((feature_count, _BLOCK_ROWS)),
+        np.empty(_BLOCK_ROWS, np.int32),
+        np.empty((PROBE + 1, feature_count, _BLOCK_ROWS), np.int32),
+        np.empty((2, _BLOCK_ROWS), np.int32),
+        np.empty((PROBE + 1, feature_count, 256), np.uint8),
+        np.empty((feature_count, 256)),
+        np.zeros(tiers.offsets["piece_table_count"][key_tiers].max() + LANE_COUNT, np.float32),
+    )
 
 
 @compile_hot_kernel
@@ -81,9 +97,9 @@ def update_time_step(step_us: int, times: np.ndarray) -> int:
     return step_us
 
 
-@compile_hot_kernel
+@compile_helper
 def _add_totals(
-    tiers: Tiers, tier: int, levels: TimeLevels, rows: Rows, members: np.ndarray, block: _Block, totals: np.ndarray
+    tiers: Tiers, tier: int, levels: TimeLevels, rows: Rows, members: np.ndarray, block: Block, totals: np.ndarray
 ) -> None:
     """Add the exact totals of `members`, and gather their weights, features and times into `block`."""
     offsets, weight_count = tiers.offsets[tier], tiers.weight_count
@@ -108,7 +124,7 @@ def _add_totals(
                 block.values[feature, position] = values[np.uint64(tiers.features[feature, COLUMN])]
 
 
-@compile_hot_kernel
+@compile_helper
 def _add_weights(table: np.ndarray, indices: np.ndarray, weights: np.ndarray, weight_count: int) -> None:
     """Add each row's first `weight_count` weights to table[index, :]. The padding lanes of a row hold zeros."""
     stride = len(weights) // _BLOCK_ROWS
@@ -121,9 +137,9 @@ def _add_weights(table: np.ndarray, indices: np.ndarray, weights: np.ndarray, we
             add_lanes(table, indices[row] * weight_count + lane, weights, row * stride + lane)
 
 
-@compile_hot_kernel
+@compile_helper
 def _find_bins(
-    tiers: Tiers, tier: int, feature: int, knots: np.ndarray, block: _Block, row_count: int, tests: np.ndarray
+    tiers: Tiers, tier: int, feature: int, knots: np.ndarray, block: Block, row_count: int, tests: np.ndarray
 ) -> None:
     """Find each row's bin, and count what shows the density within a bin: rows in its lower half, and ties."""
     values, bins = block.values[feature], block.cells[BINS, feature]
@@ -148,21 +164,21 @@ def _find_bins(
         previous_values[index] = value
 
 
-@compile_hot_kernel
-def _locate_periods(levels: TimeLevels, level: int, size: int, block: _Block, bases: np.ndarray) -> None:
+@compile_helper
+def _locate_periods(levels: TimeLevels, level: int, size: int, block: Block, bases: np.ndarray) -> None:
     for row in range(len(bases)):
         bases[row] = levels.bucket_of_fine[level, np.uint32(block.fine_buckets[row])] * size
 
 
-@compile_hot_kernel
+@compile_helper
 def get_product_level(offsets: Any) -> int:
     """Return the time level at which products of probe cells test whether a pair's dependence drifts."""
     return min(offsets.bucket_level, offsets.window_level + 2)
 
 
-@compile_hot_kernel
+@compile_helper
 def _add_tables(
-    tiers: Tiers, tier: int, levels: TimeLevels, knots: np.ndarray, block: _Block, row_count: int, tables: np.ndarray
+    tiers: Tiers, tier: int, levels: TimeLevels, knots: np.ndarray, block: Block, row_count: int, tables: np.ndarray
 ) -> None:
     offsets, starts, feature_count = tiers.offsets[tier], tiers.cell_starts[tier], len(tiers.features)
     bases, indices, cells = block.indices[0, :row_count], block.indices[1, :row_count], block.cells
@@ -226,8 +242,8 @@ def _add_tables(
                 triple += 1
 
 
-@compile_hot_kernel
-def _prepare_key(tiers: Tiers, tier: int, edges: np.ndarray, block: _Block) -> None:
+@compile_helper
+def _prepare_key(tiers: Tiers, tier: int, edges: np.ndarray, block: Block) -> None:
     starts = tiers.cell_starts[tier]
     for feature in range(len(tiers.features)):
         block.previous_values[feature, : starts[BINS, feature + 1] - starts[BINS, feature]] = np.inf
@@ -237,22 +253,11 @@ def _prepare_key(tiers: Tiers, tier: int, edges: np.ndarray, block: _Block) -> N
                 block.cell_of_bin[partition, feature, own_edges[cell] : own_edges[cell + 1]] = cell
 
 
-@compile_kernel
+@compile_hot_kernel
 def accumulate_rows(
-    tiers: Tiers, levels: TimeLevels, rows: Rows, order: np.ndarray, starts: np.ndarray, pieces: Pieces
+    tiers: Tiers, levels: TimeLevels, rows: Rows, order: np.ndarray, starts: np.ndarray, pieces: Pieces, block: Block
 ) -> None:
     """Add the rows order[starts[key]:starts[key + 1]] to each key's piece."""
-    feature_count = len(tiers.features)
-    block = _Block(
-        np.zeros(_BLOCK_ROWS * LANE_COUNT * -(-tiers.weight_count // LANE_COUNT), np.float32),
-        np.empty((feature_count, _BLOCK_ROWS)),
-        np.empty(_BLOCK_ROWS, np.int32),
-        np.empty((PROBE + 1, feature_count, _BLOCK_ROWS), np.int32),
-        np.empty((2, _BLOCK_ROWS), np.int32),
-        np.empty((PROBE + 1, feature_count, 256), np.uint8),
-        np.empty((feature_count, 256)),
-    )
-    buffer = np.zeros(np.diff(pieces.table_starts).max() + LANE_COUNT, np.float32)
     for key, tier in enumerate(pieces.key_tiers):
         if tier == COUNT_TIER or starts[key] == starts[key + 1]:
             continue
@@ -267,8 +272,8 @@ def accumulate_rows(
             stop = min(start + _BLOCK_ROWS, len(members))
             _add_totals(tiers, tier, levels, rows, members[start:stop], block, totals)
             if tier >= FIRST_SHAPED_TIER:
-                _add_tables(tiers, tier, levels, knots, block, stop - start, buffer if is_buffered else tables)
+                _add_tables(tiers, tier, levels, knots, block, stop - start, block.tables if is_buffered else tables)
             if is_buffered and (stop % _FLUSH_ROWS == 0 or stop == len(members)):
                 for index in range(offsets.piece_table_count):
-                    tables[index] += buffer[index]
-                    buffer[index] = 0
+                    tables[index] += block.tables[index]
+                    block.tables[index] = 0

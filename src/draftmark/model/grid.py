@@ -3,30 +3,31 @@
 import numpy as np
 
 from draftmark.model.columns import NULL_VALUE
-from draftmark.model.jit import compile_kernel
+from draftmark.model.jit import compile_helper, compile_kernel
+from draftmark.model.search import count_below, count_not_above
 from draftmark.model.tiers import BINS, CATEGORICAL, HAS_NULLS, INTEGER, KIND, PROBE, WINDOW, Tiers
 
 # The weight of the arcsine scale, which gives tails finer bins, against equal masses.
 _TAIL_EMPHASIS = 0.7
 
 
-@compile_kernel
+@compile_helper
 def _get_successor(value: float, is_integer: bool) -> float:
     return max(value + is_integer, np.nextafter(value, np.inf))
 
 
-@compile_kernel
+@compile_helper
 def _propose_split(
     values: np.ndarray, levels: np.ndarray, low: float, high: float, is_integer: bool
 ) -> tuple[float, float]:
     """Return the priority of splitting the bin [low, high), and the knot. A repeated value ends up alone in a bin."""
-    first, last = np.searchsorted(values, low), np.searchsorted(values, high)
+    first, last = count_below(values, low), count_below(values, high)
     if _get_successor(low, is_integer) >= high:
         return -1.0, high
     if last - first > 1:
-        middle = min(max(np.searchsorted(levels, (levels[first] + levels[last]) / 2), first + 1), last - 1)
+        middle = min(max(count_below(levels, (levels[first] + levels[last]) / 2), first + 1), last - 1)
         median = values[middle]
-        run_start, run_stop = np.searchsorted(values, median), np.searchsorted(values, median, "right")
+        run_start, run_stop = count_below(values, median), count_not_above(values, median)
         priority = levels[last] - levels[first]
         if run_stop - run_start == 1:
             return priority, median
@@ -57,6 +58,17 @@ def _split_bins(values: np.ndarray, minimum: float, maximum: float, bin_count: i
     return lows
 
 
+@compile_helper
+def _sort_knots(lows: np.ndarray, knots: np.ndarray, ranks: np.ndarray) -> None:
+    """Sort `lows` stably into `knots`, with each one's original index in `ranks`."""
+    for rank, low in enumerate(lows):
+        index = rank
+        while index > 0 and knots[index - 1] > low:
+            knots[index], ranks[index] = knots[index - 1], ranks[index - 1]
+            index -= 1
+        knots[index], ranks[index] = low, rank
+
+
 @compile_kernel
 def fit_grids(
     tiers: Tiers,
@@ -80,22 +92,24 @@ def fit_grids(
         knots, edges = grid[: tiers.offsets[tier].edges].view(np.float64), grid[tiers.offsets[tier].edges :]
         for feature in range(len(tiers.features)):
             null_count, kind = tiers.features[feature, HAS_NULLS], tiers.features[feature, KIND]
-            cell_counts = tiers.cell_starts[tier, :, feature + 1] - tiers.cell_starts[tier, :, feature] - null_count
-            ranks = np.arange(cell_counts[BINS] + 1)
+            starts = tiers.cell_starts[tier]
+            bin_count = starts[BINS, feature + 1] - starts[BINS, feature] - null_count
+            ranks = np.arange(bin_count + 1)
             if kind != CATEGORICAL:
                 column = sketch_columns[feature]
                 values = quantiles[quantile_starts[key] : quantile_starts[key + 1], column]
                 minimum, maximum = extremes[key, 0, column], -extremes[key, 1, column]
                 if minimum > maximum:
                     minimum = maximum = 0.0
-                lows = _split_bins(values[values > NULL_VALUE], minimum, maximum, cell_counts[BINS], kind == INTEGER)
-                ranks = np.argsort(lows, kind="mergesort")
-                start = tiers.knot_starts[tier, feature]
-                knots[start] = NULL_VALUE
-                knots[start + null_count : start + null_count + len(lows)] = lows[ranks]
+                values = values[count_not_above(values, NULL_VALUE) :]
+                own_knots = knots[tiers.knot_starts[tier, feature] :]
+                own_knots[0] = NULL_VALUE
+                lows = _split_bins(values, minimum, maximum, bin_count, kind == INTEGER)
+                _sort_knots(lows, own_knots[null_count:], ranks)
             for partition in range(WINDOW, PROBE + 1):
-                count = cell_counts[partition]
-                if count > 0:
-                    start = tiers.edge_starts[tier, partition, feature] + null_count
-                    edges[start : start + count] = np.flatnonzero(ranks < count) + null_count
-                    edges[start + count] = cell_counts[BINS] + null_count
+                cell_count = starts[partition, feature + 1] - starts[partition, feature] - null_count
+                position = tiers.edge_starts[tier, partition, feature] + null_count
+                for index in range((bin_count + 1) * (cell_count > 0)):
+                    if ranks[index] < cell_count or index == bin_count:
+                        edges[position] = index + null_count
+                        position += 1

@@ -103,7 +103,8 @@ class Integrator:
         estimates = read_field(self.slots, partials, positive, ESTIMATE)
         if negative >= 0:
             estimates -= read_field(self.slots, partials, negative, ESTIMATE)
-        threshold = np.partition(estimates[is_done], top_count)[top_count] - 1
+        threshold = np.partition(estimates[is_done], top_count)[top_count] - 1  # The margin keeps ties after rounding.
+        threshold = threshold if threshold > 0 else -np.inf
         is_candidate = (limits >= threshold) & ~is_done
         if np.count_nonzero(is_candidate) > _MIN_PRUNED_CANDIDATES and any(
             len(task.region.columns) > 1 for task in tasks

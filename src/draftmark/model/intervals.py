@@ -4,12 +4,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.jit import compile_hot_kernel
+from draftmark.model.jit import compile_helper, compile_hot_kernel
 from draftmark.model.partials import ESTIMATE, GRAIN, LIMIT_HIGH, LIMIT_LOW, MISFIT_DOWN, MISFIT_UP, VARIANCE
 from draftmark.model.weights import ZERO_WEIGHT
 
-# Variances are themselves estimates, and the promise is a floor on coverage, not an average.
-NOISE_MARGIN = 1.1
 # The share of the count's noise that is assumed to cancel in an average: an unresolved row moves both terms.
 _NOISE_CANCELLATION = 0.85
 _COUNT_TOLERANCE = 1e-6
@@ -30,7 +28,7 @@ class _Partial(NamedTuple):
     grain: float
 
 
-@compile_hot_kernel
+@compile_helper
 def _get_partial(partials: np.ndarray, weight: int) -> _Partial:
     if weight == ZERO_WEIGHT:
         return _Partial(0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0)
@@ -40,7 +38,7 @@ def _get_partial(partials: np.ndarray, weight: int) -> _Partial:
     )
 
 
-@compile_hot_kernel
+@compile_helper
 def _get_signed_partial(partials: np.ndarray, positive: int, negative: int) -> _Partial:
     plus, minus = _get_partial(partials, positive), _get_partial(partials, negative)
     return _Partial(
@@ -54,13 +52,13 @@ def _get_signed_partial(partials: np.ndarray, positive: int, negative: int) -> _
     )
 
 
-@compile_hot_kernel
+@compile_helper
 def _compute_noise(variance: float, grain: float, scales: Scales) -> float:
     """Return the noise half-width. Without variance it is z * z grains, the score bound for a count of zero."""
     return scales.noise * np.sqrt(variance + (scales.noise * grain) ** 2)
 
 
-@compile_hot_kernel
+@compile_helper
 def _bound_partial(partial: _Partial, scales: Scales) -> tuple[float, float]:
     noise = _compute_noise(partial.variance, partial.grain, scales)
     low, high = (

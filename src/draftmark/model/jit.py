@@ -4,20 +4,20 @@ from typing import Any
 
 from llvmlite import ir
 from numba import njit, types
-from numba.extending import intrinsic
+from numba.extending import intrinsic, register_jitable
 
 LANE_COUNT = 16
 
-compile_kernel: Any = njit(cache=True, nogil=True, error_model="numpy")
-
-# For kernels that allocate no array: without reference counting, passing and slicing arrays costs nothing.
+# Without reference counting, passing and slicing arrays costs nothing, but no array can be allocated.
 # The fast-math flags allow vectorized sums but keep infinities, which encode NULL.
-compile_hot_kernel: Any = njit(
-    cache=True, nogil=True, error_model="numpy", fastmath={"reassoc", "contract", "nsz"}, _nrt=False
-)
+_HOT_OPTIONS = {"error_model": "numpy", "fastmath": {"reassoc", "contract", "nsz"}, "_nrt": False}
 
-# Without reference counting a kernel cannot return a slice, so functions that do are inlined into their callers.
-inline_kernel: Any = njit(inline="always")
+compile_kernel: Any = njit(cache=True, nogil=True, error_model="numpy", no_cfunc_wrapper=True)
+compile_hot_kernel: Any = njit(cache=True, nogil=True, no_cfunc_wrapper=True, **_HOT_OPTIONS)
+# For functions that only kernels call: they get no Python wrapper and no copy per literal argument.
+compile_helper: Any = register_jitable(no_cfunc_wrapper=True, **_HOT_OPTIONS)
+# Without reference counting a function cannot return a slice, so helpers that do are inlined into their callers.
+inline_helper: Any = njit(inline="always")
 
 
 @intrinsic

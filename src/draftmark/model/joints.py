@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from draftmark.model.jit import compile_hot_kernel
+from draftmark.model.jit import compile_helper
 from draftmark.model.leaf_view import Leaf, Records
 from draftmark.model.marginals import FRACTION, JOINT_MASS, MASS, interpolate_cells
 from draftmark.model.quantize import decode_share
@@ -25,7 +25,7 @@ class Joint(NamedTuple):
     up: float
 
 
-@compile_hot_kernel
+@compile_helper
 def mix_epochs(codes: np.ndarray, coverage: Any, masses: np.ndarray, table: np.ndarray) -> None:
     """Fill `table` with the shares of the epochs' tables, weighted by the covered mass of each."""
     size = len(table)
@@ -39,7 +39,7 @@ def mix_epochs(codes: np.ndarray, coverage: Any, masses: np.ndarray, table: np.n
             table[cell] += scale * (np.int32(epoch_codes[cell]) * np.int32(epoch_codes[cell]))
 
 
-@compile_hot_kernel
+@compile_helper
 def _solve_odds_ratio(ratio: float, first: float, second: float) -> float:
     """Return the joint share that has the odds `ratio` at the marginal shares `first` and `second`."""
     linear = 1 + (ratio - 1) * (first + second)
@@ -48,26 +48,26 @@ def _solve_odds_ratio(ratio: float, first: float, second: float) -> float:
     return min(max(joint, first + second - 1, 0.0), first, second)
 
 
-@compile_hot_kernel
+@compile_helper
 def bound_by_marginals(first: float, second: float) -> Joint:
     """Assume independence, within the Frechet bounds that hold under any dependence."""
     share = first * second
     return Joint(share, 0.0, share - max(first + second - 1, 0.0), min(first, second) - share)
 
 
-@compile_hot_kernel
+@compile_helper
 def get_pair_index(first: int, second: int, feature_count: int) -> int:
     return first * (2 * feature_count - first - 1) // 2 + second - first - 1
 
 
-@compile_hot_kernel
+@compile_helper
 def get_triple_index(first: int, second: int, third: int, feature_count: int) -> int:
     rest = feature_count - first
     earlier = (feature_count * (feature_count - 1) * (feature_count - 2) - rest * (rest - 1) * (rest - 2)) // 6
     return earlier + get_pair_index(second - first - 1, third - first - 1, rest - 1)
 
 
-@compile_hot_kernel
+@compile_helper
 def integrate_pair(
     records: Records,
     tiers: Tiers,
@@ -137,7 +137,7 @@ def integrate_pair(
     return Joint(share, variance, misfit, misfit)
 
 
-@compile_hot_kernel
+@compile_helper
 def _get_triple_limits(singles: Any, pairs: Any) -> tuple[float, float]:
     """Return the range of the triple share that is consistent with `singles` and `pairs`; pairs[i] omits i."""
     low = max(0.0, pairs[1] + pairs[2] - singles[0], pairs[0] + pairs[2] - singles[1], pairs[0] + pairs[1] - singles[2])
@@ -145,7 +145,7 @@ def _get_triple_limits(singles: Any, pairs: Any) -> tuple[float, float]:
     return low, max(0.0, min(pairs[0], pairs[1], pairs[2], rest))
 
 
-@compile_hot_kernel
+@compile_helper
 def solve_triple(singles: Any, pairs: Any) -> tuple[float, float]:
     """Return the triple share without a three-way interaction, and the variance of that interaction per row."""
     low, high = _get_triple_limits(singles, pairs)
@@ -168,14 +168,14 @@ def solve_triple(singles: Any, pairs: Any) -> tuple[float, float]:
     return share, 1 / curvature
 
 
-@compile_hot_kernel
+@compile_helper
 def bound_by_pairs(singles: Any, pairs: Any) -> Joint:
     low, high = _get_triple_limits(singles, pairs)
     share, _ = solve_triple(singles, pairs)
     return Joint(share, 0.0, max(share - low, 0.0), max(high - share, 0.0))
 
 
-@compile_hot_kernel
+@compile_helper
 def integrate_triple(
     singles: Any, pairs: Any, sides: Any, fractions: Any, table: np.ndarray, unresolved: float, weight_variation: float
 ) -> Joint:

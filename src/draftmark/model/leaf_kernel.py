@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.axes import Region
-from draftmark.model.jit import compile_hot_kernel, compile_kernel
+from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.leaf_model import KeyTable, Timeline
 from draftmark.model.leaf_view import Leaf, Records, get_dispersion, get_total
 from draftmark.model.marginals import locate_value
@@ -32,7 +32,7 @@ class _Query(NamedTuple):
     borrowed: np.ndarray  # [combination of ranges, weight, field]
 
 
-@compile_hot_kernel
+@compile_helper
 def _select_run(region: Region, dimension: int, first: int, choices: np.ndarray) -> None:
     """Choose the consecutive ranges from `first` on that belong to one cell."""
     last = first + 1
@@ -41,7 +41,7 @@ def _select_run(region: Region, dimension: int, first: int, choices: np.ndarray)
     choices[dimension, 0], choices[dimension, 1] = first, last
 
 
-@compile_hot_kernel
+@compile_helper
 def _advance_choices(region: Region, choices: np.ndarray) -> bool:
     """Move to the next combination of runs. After the last one, return False and start over."""
     for dimension in range(1, len(choices)):
@@ -52,7 +52,7 @@ def _advance_choices(region: Region, choices: np.ndarray) -> bool:
     return False
 
 
-@compile_hot_kernel
+@compile_helper
 def _locate_ranges(records: Records, tiers: Tiers, leaf: Leaf, region: Region, work: Workspace) -> None:
     for dimension in range(1, len(work.features)):
         for index in range(region.starts[dimension], region.starts[dimension + 1]):
@@ -61,7 +61,7 @@ def _locate_ranges(records: Records, tiers: Tiers, leaf: Leaf, region: Region, w
                 target[0], target[1], target[2] = locate_value(records, tiers, leaf, work.features[dimension], value)
 
 
-@compile_hot_kernel
+@compile_helper
 def _estimate_unbucketed(
     records: Records, tiers: Tiers, keys: KeyTable, key: int, query: _Query, weight: int, time_share: float
 ) -> TimeMass:
@@ -80,7 +80,7 @@ def _estimate_unbucketed(
     return TimeMass(total * time_share, 0.0, high, low * (time_share == 1), high, 0.0)
 
 
-@compile_hot_kernel
+@compile_helper
 def _borrow_shape(
     records: Records,
     tiers: Tiers,
@@ -105,13 +105,13 @@ def _borrow_shape(
         borrowed[index, _BORROWED_INCLUDED] = shape.included_limit * total
 
 
-@compile_hot_kernel
+@compile_helper
 def _get_mass(query: _Query, index: int) -> TimeMass:
     row = query.masses[index]
     return TimeMass(row[0], row[1], row[2], row[3], row[4], row[5])
 
 
-@compile_hot_kernel
+@compile_helper
 def _add_shaped(
     records: Records,
     tiers: Tiers,
@@ -158,7 +158,7 @@ def _add_shaped(
         )
 
 
-@compile_hot_kernel
+@compile_helper
 def _add_unshaped(query: _Query, borrowed: np.ndarray, is_filtered: bool, partials: np.ndarray) -> None:
     """Add a key without a shape of its own. A borrowed shape gives the estimate, but only hard limits bound it."""
     for index in range(len(query.weights)):
@@ -178,7 +178,7 @@ def _add_unshaped(query: _Query, borrowed: np.ndarray, is_filtered: bool, partia
             )
 
 
-@compile_hot_kernel
+@compile_helper
 def _measure_masses(
     records: Records,
     tiers: Tiers,
@@ -210,7 +210,7 @@ def _measure_masses(
     return True
 
 
-@compile_hot_kernel
+@compile_helper
 def _integrate_keys(
     records: Records,
     tiers: Tiers,
@@ -286,8 +286,10 @@ def integrate_leaves(
     )
     combination_count = 1
     for dimension in range(1, len(region.columns)):
-        cells = region.cells[region.starts[dimension] : region.starts[dimension + 1]]
-        combination_count *= 1 + np.count_nonzero(cells[1:] != cells[:-1])
+        run_count = 1
+        for index in range(region.starts[dimension] + 1, region.starts[dimension + 1]):
+            run_count += region.cells[index] != region.cells[index - 1]
+        combination_count *= run_count
     query = _Query(
         region,
         weights,

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from draftmark.model.columns import NULL_VALUE
-from draftmark.model.jit import compile_hot_kernel, inline_kernel
+from draftmark.model.jit import compile_helper, inline_helper
 from draftmark.model.leaf_view import Leaf, Records
 from draftmark.model.partials import bound_cut_error
 from draftmark.model.quantize import (
@@ -19,8 +19,8 @@ from draftmark.model.quantize import (
     decode_cdf,
     decode_share,
 )
+from draftmark.model.search import count_not_above
 from draftmark.model.tiers import BINS, CATEGORICAL, HAS_NULLS, KIND, WINDOW, Tiers
-from draftmark.model.time_grid import count_not_above
 
 _ODDS = np.exp((np.arange(256) - 128) / LOGIT_SCALE)
 _MIN_BIN_SHARE = 1e-9
@@ -40,12 +40,12 @@ class Marginal(NamedTuple):
     high: float
 
 
-@compile_hot_kernel
+@compile_helper
 def get_cell_count(tiers: Tiers, tier: int, partition: int, feature: int) -> int:
     return tiers.cell_starts[tier, partition, feature + 1] - tiers.cell_starts[tier, partition, feature]
 
 
-@inline_kernel
+@inline_helper
 def get_cdf(records: Records, tiers: Tiers, leaf: Leaf, feature: int, weight: int) -> np.ndarray:
     starts, feature_count = tiers.cell_starts[leaf.tier, BINS], len(tiers.features)
     start = (
@@ -54,12 +54,12 @@ def get_cdf(records: Records, tiers: Tiers, leaf: Leaf, feature: int, weight: in
     return records.u16[start + starts[feature] : start + starts[feature + 1] + 1]
 
 
-@compile_hot_kernel
+@compile_helper
 def _get_bin_share(cdf: np.ndarray, index: int) -> float:
     return decode_cdf(cdf[np.uint64(index + 1)]) - decode_cdf(cdf[np.uint64(index)])
 
 
-@compile_hot_kernel
+@compile_helper
 def locate_value(records: Records, tiers: Tiers, leaf: Leaf, feature: int, value: float) -> tuple[float, float, float]:
     """Return the position of `value`, the roughness of the density there, and the bin's largest point mass."""
     bin_count, first_bin = get_cell_count(tiers, leaf.tier, BINS, feature), tiers.features[feature, HAS_NULLS]
@@ -87,7 +87,7 @@ def locate_value(records: Records, tiers: Tiers, leaf: Leaf, feature: int, value
     return index + share, roughness, decode_share(records.u8[shape + 1])
 
 
-@compile_hot_kernel
+@compile_helper
 def _measure_weight_slope(cdf: np.ndarray, count_cdf: np.ndarray, index: int, first_bin: int) -> tuple[float, float]:
     """Return the relative change of a weight's mean across a bin, and its roughness, judged by the neighbors."""
     mean = _get_bin_share(cdf, index) / _get_bin_share(count_cdf, index)
@@ -103,7 +103,7 @@ def _measure_weight_slope(cdf: np.ndarray, count_cdf: np.ndarray, index: int, fi
     return min(max(2 * slope, -1.9), 1.9), 1.5 * largest + (neighbor_count == 0)
 
 
-@compile_hot_kernel
+@compile_helper
 def integrate_bins(
     cdf: np.ndarray, count_cdf: np.ndarray, is_weighted: bool, first_bin: int, locations: np.ndarray, levels: np.ndarray
 ) -> Marginal:
@@ -149,7 +149,7 @@ def integrate_bins(
     return Marginal(min(share, 1.0), variance, misfit, inner, min(outer, 1.0))
 
 
-@compile_hot_kernel
+@compile_helper
 def project_ranges(
     records: Records,
     tiers: Tiers,
@@ -189,7 +189,7 @@ def project_ranges(
     return cell_count
 
 
-@compile_hot_kernel
+@compile_helper
 def _get_step(cells: np.ndarray, cell: int, first: int, count: int) -> float:
     """Return the change of JOINT_MASS / MASS from `cell` to the next, per unit of mass; NaN if either is absent."""
     if cell < first or cell + 1 >= count or cells[MASS, cell] <= 0 or cells[MASS, cell + 1] <= 0:
@@ -198,7 +198,7 @@ def _get_step(cells: np.ndarray, cell: int, first: int, count: int) -> float:
     return 2 * change / (cells[MASS, cell] + cells[MASS, cell + 1])
 
 
-@compile_hot_kernel
+@compile_helper
 def limit_slope(left: float, right: float, rate: float) -> float:
     """Combine one-sided slopes (NaN if absent) so that the interpolated rate stays within 0 and 1."""
     if np.isnan(left) or np.isnan(right):
@@ -210,7 +210,7 @@ def limit_slope(left: float, right: float, rate: float) -> float:
     return min(max(slope, -limit), limit)
 
 
-@compile_hot_kernel
+@compile_helper
 def interpolate_cells(
     cells: np.ndarray, count: int, feature: np.ndarray, abruptness: float
 ) -> tuple[float, float, float]:
@@ -253,7 +253,7 @@ def interpolate_cells(
     return correction, variance, misfit
 
 
-@compile_hot_kernel
+@compile_helper
 def _get_window_share(codes: np.ndarray, fractions: np.ndarray) -> float:
     total = passing = 0.0
     for cell in range(len(codes)):
@@ -263,7 +263,7 @@ def _get_window_share(codes: np.ndarray, fractions: np.ndarray) -> float:
     return passing / total if total > 0 else np.nan
 
 
-@compile_hot_kernel
+@compile_helper
 def _bound_drift(
     records: Records, tiers: Tiers, leaf: Leaf, feature: int, weight: int, window: int, covered: float
 ) -> float:
@@ -281,7 +281,7 @@ def _bound_drift(
     return 1.3 * min(cumulative, max(peak * extent, 4 * cumulative * extent))
 
 
-@compile_hot_kernel
+@compile_helper
 def integrate_windows(
     records: Records,
     tiers: Tiers,

@@ -22,15 +22,18 @@ from draftmark.model.weights import WeightSet
 from draftmark.schema import TableSchema
 
 
+def _measure_sections(starts: np.ndarray, keys: np.ndarray) -> int:
+    return int((starts[keys + 1] - starts[keys]).sum())
+
+
 @compile_kernel
-def _gather_sections(source: np.ndarray, starts: np.ndarray, keys: np.ndarray) -> np.ndarray:
-    target = np.empty((starts[keys + 1] - starts[keys]).sum(), source.dtype)
+def _gather_sections(source: np.ndarray, starts: np.ndarray, keys: np.ndarray, target: np.ndarray) -> None:
     position = 0
     for key in keys:
-        size = starts[key + 1] - starts[key]
-        target[position : position + size] = source[starts[key] : starts[key + 1]]
-        position += size
-    return target
+        section, copy = source[starts[key] : starts[key + 1]], target[position:]
+        for index in range(len(section)):
+            copy[index] = section[index]
+        position += len(section)
 
 
 @compile_kernel
@@ -104,7 +107,8 @@ class WindowMerger:
     def get_layout(self, shard_id: int) -> bytes:
         """Return the layout of only the keys that the shard holds, in the order of its sketch."""
         layout, key_map = self._layout, self._key_maps[shard_id]
-        grids = _gather_sections(layout.grids, self._sums.grid_starts, key_map)
+        grids = np.empty(_measure_sections(self._sums.grid_starts, key_map), np.uint8)
+        _gather_sections(layout.grids, self._sums.grid_starts, key_map, grids)
         keys = self._sketches[shard_id].keys
         return encode_layout(
             Layout(self._schema, layout.summaries, keys, layout.time_splits, layout.key_tiers[key_map], grids)
@@ -118,7 +122,7 @@ class WindowMerger:
             (sums.tables, sums.table_starts, arrays["tables"]),
         )
         sketched_rows = self._sketches[shard_id].row_counts[0]
-        is_misshapen = any((starts[key_map + 1] - starts[key_map]).sum() != len(part) for _, starts, part in sections)
+        is_misshapen = any(_measure_sections(starts, key_map) != len(part) for _, starts, part in sections)
         with self._lock:
             if shard_id not in self._pending_shards or header.row_count != sketched_rows or is_misshapen:
                 raise DraftmarkError(

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.jit import compile_hot_kernel
+from draftmark.model.jit import compile_helper
 from draftmark.sql.aggregation import MAX_GROUP_COUNT
 
 # MISFIT_* bound the model's error in each direction. LIMIT_* hold with certainty. GRAIN is the largest single
@@ -35,7 +35,7 @@ def allocate_partials(slots: Slots, weight_count: int) -> np.ndarray:
     return np.zeros((len(slots.group_of_slot), weight_count, FIELD_COUNT))
 
 
-@compile_hot_kernel
+@compile_helper
 def find_slot(slots: Slots, key_group: int, cell: int) -> int:
     group = key_group * slots.cell_count + cell
     if slots.slot_of_group[group] == 0:
@@ -45,7 +45,7 @@ def find_slot(slots: Slots, key_group: int, cell: int) -> int:
     return slots.slot_of_group[group] - 1
 
 
-@compile_hot_kernel
+@compile_helper
 def add_partial(
     partial: np.ndarray, estimate: float, variance: float, down: float, up: float, low: float, high: float, grain: float
 ) -> None:
@@ -63,7 +63,7 @@ def add_partial(
     partial[GRAIN] = max(partial[GRAIN], grain)
 
 
-@compile_hot_kernel
+@compile_helper
 def bound_cut_error(cut: float, roughness: float) -> float:
     """Bound the error of splitting a unit mass at the share f, where cut = f * (1 - f).
 

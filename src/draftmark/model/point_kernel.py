@@ -4,9 +4,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from draftmark.model.jit import compile_hot_kernel, compile_kernel
+from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
 from draftmark.model.partials import Slots, add_partial, find_slot
-from draftmark.model.time_grid import count_not_above
+from draftmark.model.search import count_below, count_not_above
 from draftmark.model.weights import ZERO_WEIGHT, evaluate_weight
 
 # SAMPLED is the Horvitz-Thompson sum over points, and SQUARES the estimate of its variance.
@@ -22,7 +22,7 @@ class Points(NamedTuple):
     weight_table: np.ndarray
 
 
-@compile_hot_kernel
+@compile_helper
 def _add_point(points: Points, point: int, weight: int, sums: np.ndarray) -> None:
     column, kind = points.weight_table[weight, 0], points.weight_table[weight, 1]
     value, multiplicity = evaluate_weight(kind, points.values[column, point]), np.float64(points.multiplicities[point])
@@ -43,7 +43,7 @@ def add_strata(source: np.ndarray, keys: np.ndarray, groups: np.ndarray, target:
             target[np.uint32(groups[index]), field] += source[np.uint32(key), field]
 
 
-@compile_hot_kernel
+@compile_helper
 def _filter_points(values: np.ndarray, region: Any, dimension: int, selection: np.ndarray, count: int) -> int:
     """Keep the selected points (index, cell) that lie in a range of `dimension`. Return their number."""
     first, last = region.starts[dimension], region.starts[dimension + 1]
@@ -76,7 +76,7 @@ def sum_matching_points(
     _scan_points(points, region, group_of_key, weights, slots, sums, np.empty((2, _BLOCK_POINTS), np.int64))
 
 
-@compile_hot_kernel
+@compile_helper
 def _scan_points(
     points: Points,
     region: Any,
@@ -88,8 +88,8 @@ def _scan_points(
 ) -> None:
     times, has_keys = points.values[region.columns[0]], len(points.keys) > 0
     for time_range in range(region.starts[1]):
-        first = count_not_above(times, np.nextafter(region.lows[time_range], -np.inf))
-        last = count_not_above(times, np.nextafter(region.highs[time_range], -np.inf))
+        first = count_below(times, region.lows[time_range])
+        last = count_below(times, region.highs[time_range])
         for start in range(first, last, _BLOCK_POINTS):
             count = 0
             for point in range(start, min(start + _BLOCK_POINTS, last)):

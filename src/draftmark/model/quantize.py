@@ -6,7 +6,7 @@ No code rounds a non-empty cell to zero, so an empty cell proves that no row is 
 import numpy as np
 
 from draftmark.model.accumulate import LOWER_HALF_ROWS, NEIGHBOR_PAIRS, TIED_PAIRS, Pieces, get_product_level
-from draftmark.model.jit import compile_hot_kernel, compile_kernel
+from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.tiers import (
     BINS,
     BUCKETS_TIER,
@@ -28,24 +28,24 @@ MAX_BUCKET_MISFIT = 4.0
 DRIFT_CUMULATIVE, DRIFT_PEAK = range(2)
 
 
-@compile_hot_kernel
+@compile_helper
 def decode_cdf(code: int) -> float:
     """Map a 16-bit code to a cumulative share by the smoothstep curve, which is finest in both tails."""
     position = code * (1 / CDF_SCALE)
     return position * position * (3 - 2 * position)
 
 
-@compile_hot_kernel
+@compile_helper
 def decode_share(code: int) -> float:
     return code * (code * (1 / 255**2))
 
 
-@compile_hot_kernel
+@compile_helper
 def _encode_share(share: float) -> int:
     return int(np.ceil(255 * np.sqrt(min(share, 1.0)))) if share > 0 else 0
 
 
-@compile_hot_kernel
+@compile_helper
 def _encode_cdf(masses: np.ndarray, codes: np.ndarray) -> None:
     total, cumulative = 0.0, 0.0
     for mass in masses:
@@ -61,7 +61,7 @@ def _encode_cdf(masses: np.ndarray, codes: np.ndarray) -> None:
         ceiling = codes[index + 1] - (masses[index] > 0)
 
 
-@compile_hot_kernel
+@compile_helper
 def _encode_tables(
     source: np.ndarray, starts: np.ndarray, period_count: int, weight_count: int, target: np.ndarray
 ) -> None:
@@ -81,7 +81,7 @@ def _encode_tables(
                     codes[cell] = max(int(255 * np.sqrt(mass / largest) + 0.5), int(mass > 0))
 
 
-@compile_hot_kernel
+@compile_helper
 def _subtract_noise(deviation: float, variance: float, sigma_count: float) -> float:
     return np.sqrt(max(0.0, deviation * deviation - sigma_count * sigma_count * variance))
 
@@ -130,7 +130,7 @@ def _measure_bin_shapes(
         codes[2 * index + 1] = _encode_share(np.sqrt(max(excess_ties, 0.0) / max(pair_count, 1.0)))
 
 
-@compile_hot_kernel
+@compile_helper
 def _measure_drift(masses: np.ndarray, counts: np.ndarray, unit_variance: float) -> tuple[float, float]:
     """Compare `masses` with a constant mass per row over the buckets of a window, discounting sampling noise.
 
@@ -301,18 +301,23 @@ def write_records(
         if tier < TOTALS_TIER or cumulative_rows[-1] == 0:
             continue
         offsets, record = tiers.offsets[tier], records[record_starts[key] : record_starts[key + 1]]
-        record[: offsets.grid_bytes] = pieces.grids[pieces.grid_starts[key] : pieces.grid_starts[key + 1]]
+        for index in range(offsets.grid_bytes):
+            record[index] = pieces.grids[pieces.grid_starts[key] + index]
         piece = pieces.totals[pieces.total_starts[key] : pieces.total_starts[key + 1]]
         bucket_count = 1 << offsets.bucket_level
         sums = piece[: offsets.piece_squares].reshape(bucket_count, weight_count)
         totals = record[offsets.totals : offsets.dispersions].view(np.float64)
-        totals[:] = sums.sum(0)
+        for bucket in range(bucket_count):
+            for weight in range(weight_count):
+                totals[weight] += sums[bucket, weight]
         if tier < BUCKETS_TIER:
             continue
         squares = piece[offsets.piece_squares : offsets.piece_halves]
         dispersions = record[offsets.dispersions : offsets.prefixes].view(np.float64)
         prefixes = record[offsets.prefixes : offsets.cdfs].view(np.uint32)
-        for weight in np.flatnonzero(totals):
+        for weight in range(weight_count):
+            if totals[weight] == 0:
+                continue
             dispersions[weight] = min(squares[weight] / totals[weight], totals[weight])
             cumulative = 0.0
             for bucket in range(bucket_count):

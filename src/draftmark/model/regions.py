@@ -45,7 +45,7 @@ ValueSet = RangeSet | np.ndarray
 Box = dict[str, ValueSet]
 
 
-def _intersect_boxes(first: Box, second: Box) -> Box | None:
+def intersect_boxes(first: Box, second: Box) -> Box | None:
     box = dict(first)
     for column, values in second.items():
         box[column] = box[column] & values if column in box else values  # type: ignore[operator]
@@ -55,13 +55,13 @@ def _intersect_boxes(first: Box, second: Box) -> Box | None:
 
 
 def _subtract_box(box: Box, removed: Box) -> list[Box]:
-    if _intersect_boxes(box, removed) is None:
+    if intersect_boxes(box, removed) is None:
         return [box]
     pieces, remainder = [], box
     for column, values in removed.items():
-        if (outside := _intersect_boxes(remainder, {column: ~values})) is not None:
+        if (outside := intersect_boxes(remainder, {column: ~values})) is not None:
             pieces.append(outside)
-        remainder = _intersect_boxes(remainder, {column: values}) or {}
+        remainder = intersect_boxes(remainder, {column: values}) or {}
     return pieces
 
 
@@ -102,7 +102,7 @@ def split_predicate(predicate: Predicate, get_dictionary: Callable[[str], pa.Arr
         boxes: list[Box] = [{}]
         for operand in predicate.operands:
             factors = split_predicate(operand, get_dictionary)
-            products = (_intersect_boxes(box, factor) for box in boxes for factor in factors)
+            products = (intersect_boxes(box, factor) for box in boxes for factor in factors)
             boxes = _check_box_count([box for box in products if box is not None])
         return boxes
     if isinstance(predicate, Or):

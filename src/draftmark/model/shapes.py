@@ -4,7 +4,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from draftmark.model.jit import compile_hot_kernel, compile_kernel
+from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.joints import (
     Joint,
     bound_by_marginals,
@@ -72,7 +72,7 @@ def allocate_workspace(tiers: Tiers, features: np.ndarray, range_count: int) -> 
     )
 
 
-@compile_hot_kernel
+@compile_helper
 def _project(
     records: Records, tiers: Tiers, leaf: Leaf, partition: int, weight: int, work: Workspace, dimension: int, axis: int
 ) -> int:
@@ -80,7 +80,7 @@ def _project(
     return project_ranges(records, tiers, leaf, partition, work.features[dimension], weight, levels, work.cells[axis])
 
 
-@compile_hot_kernel
+@compile_helper
 def _get_weight_variation(records: Records, offsets: Any, leaf: Leaf, weight: int, table_weights: int) -> float:
     if weight < table_weights:
         return 0.0
@@ -88,7 +88,7 @@ def _get_weight_variation(records: Records, offsets: Any, leaf: Leaf, weight: in
     return np.sqrt(max(get_dispersion(records, offsets, leaf, weight) / mean - 1, 1e-12))
 
 
-@compile_hot_kernel
+@compile_helper
 def _join_pair(
     records: Records, tiers: Tiers, leaf: Leaf, weight: int, coverage: Any, work: Workspace, first: int, second: int
 ) -> Joint:
@@ -116,7 +116,7 @@ def _join_pair(
     )
 
 
-@compile_hot_kernel
+@compile_helper
 def _join_triple(
     records: Records,
     tiers: Tiers,
@@ -149,7 +149,7 @@ def _join_triple(
     return integrate_triple(singles, pairs, sides, fractions, table, coverage[2], variation)
 
 
-@compile_hot_kernel
+@compile_helper
 def _propagate_error(joint: Joint, share: float, others: float, variance: float, misfit: float) -> Joint:
     """Add to `joint` the error of one of its factors, `share`. `others` is the joint share of the other factors."""
     sensitivity = max(joint.share / max(share, 1e-12), (others - joint.share) / max(1 - share, 1e-12))
@@ -162,7 +162,7 @@ def _propagate_error(joint: Joint, share: float, others: float, variance: float,
     )
 
 
-@compile_hot_kernel
+@compile_helper
 def _join_dimensions(
     records: Records,
     tiers: Tiers,
@@ -227,7 +227,7 @@ def _join_dimensions(
     )
 
 
-@compile_hot_kernel
+@compile_helper
 def integrate_shape(
     records: Records,
     tiers: Tiers,

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.accumulate import Pieces, Rows, accumulate_rows, bucket_times, update_time_step
+from draftmark.model.accumulate import Pieces, Rows, accumulate_rows, allocate_block, bucket_times, update_time_step
 from draftmark.model.columns import build_matrix, get_time_index, iterate_batches
 from draftmark.model.container import compress_message
 from draftmark.model.jit import LANE_COUNT
@@ -46,7 +46,7 @@ def fit_piece(schema: TableSchema, layout_message: bytes, chunks: Iterable[pa.Ta
         table_starts,
         np.zeros(table_starts[-1] + LANE_COUNT, np.float32),
     )
-    profile = allocate_time_profile(len(bucket_starts))
+    profile, block = allocate_time_profile(len(bucket_starts)), allocate_block(layout.tiers, layout.key_tiers)
     row_count = time_step_us = 0
     for batch in iterate_batches(chunks):
         batch_keys, row_keys = extract_keys(schema, batch)
@@ -59,7 +59,8 @@ def fit_piece(schema: TableSchema, layout_message: bytes, chunks: Iterable[pa.Ta
         time_step_us = update_time_step(time_step_us, times)
         rows = Rows(np.ascontiguousarray(matrix.T), fine_buckets, layout.weights.table, 1 / layout.weights.maxima)
         for family_keys in row_keys:
-            accumulate_rows(layout.tiers, levels, rows, *sort_by_key(key_map[family_keys], all_keys.key_count), pieces)
+            order, starts = sort_by_key(key_map.take(family_keys), all_keys.key_count)
+            accumulate_rows(layout.tiers, levels, rows, order, starts, pieces, block)
         row_count += batch.num_rows
     arrays = {"totals": pieces.totals, "tables": pieces.tables[:-LANE_COUNT], "time_profile": profile}
     return compress_message(PieceHeader(row_count, time_step_us), arrays)

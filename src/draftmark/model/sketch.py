@@ -81,12 +81,12 @@ def _find_extremes(values: np.ndarray, row_keys: np.ndarray, key_count: int) -> 
     return extremes
 
 
-@compile_kernel
-def _sort_quantiles(quantiles: np.ndarray, starts: np.ndarray) -> None:
+def _sort_quantiles(quantiles: np.ndarray, counts: np.ndarray) -> None:
     """Sort each column of each key by itself, which also separates the values from their rows."""
-    for key in range(len(starts) - 1):
-        for column in range(quantiles.shape[1] * (starts[key + 1] - starts[key] > 1)):
-            quantiles[starts[key] : starts[key + 1], column] = np.sort(quantiles[starts[key] : starts[key + 1], column])
+    owners = np.repeat(np.arange(len(counts), dtype=np.int32), counts)
+    for column in quantiles.T:
+        by_value = np.argsort(column)
+        column[:] = column[by_value[sort_by_key(owners[by_value], len(counts))[0]]]
 
 
 def compute_starts(counts: np.ndarray) -> np.ndarray:
@@ -122,7 +122,7 @@ def merge_sketches(schema: TableSchema, sketches: Sequence[Sketch]) -> tuple[Ske
     order, starts = sort_by_key(np.concatenate(owners), keys.key_count)
     selected, counts = _select_quantiles(order, starts, np.concatenate(masses), row_counts, keys.first_combination)
     quantiles, quantile_starts = np.concatenate(candidates)[selected], compute_starts(counts)
-    _sort_quantiles(quantiles, quantile_starts)
+    _sort_quantiles(quantiles, counts)
     summaries = merge_summaries(schema, [(sketch.summaries, int(sketch.row_counts[0])) for sketch in sketches])
     return Sketch(summaries, keys, row_counts, extremes, quantile_starts, quantiles), key_maps
 

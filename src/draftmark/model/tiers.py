@@ -105,7 +105,9 @@ def _count_cells(resolution: Resolution, summary: ColumnSummary) -> list[int]:
 
 
 def _accumulate(counts: np.ndarray) -> np.ndarray:
-    return np.concatenate([np.zeros((*counts.shape[:-1], 1), np.int64), np.cumsum(counts, -1, np.int64)], -1)
+    starts = np.zeros((*counts.shape[:-1], counts.shape[-1] + 1), np.int64)
+    np.cumsum(counts, -1, out=starts[..., 1:])
+    return starts
 
 
 def _compute_table_starts(cell_counts: np.ndarray, dimension: int, max_feature_count: int) -> np.ndarray:

@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.jit import compile_hot_kernel, compile_kernel
+from draftmark.model.jit import compile_helper, compile_kernel
+from draftmark.model.search import count_below
 
 MAX_LEVEL = 12
 _ROWS_PER_BUCKET = 32
@@ -20,7 +21,7 @@ class TimeLevels(NamedTuple):
     first_fine: np.ndarray  # [level, bucket + 1]: the first finest bucket of a bucket
 
 
-@compile_kernel
+@compile_helper
 def _find_split(low: float, high: float, median: float) -> float:
     """Return the multiple of the largest unit that lies inside (low, high) and is nearest to `median`, else `low`."""
     for unit in _UNITS_US:
@@ -39,14 +40,14 @@ def _split_buckets(times: np.ndarray, bucket_limit: int) -> np.ndarray:
     while count < bucket_limit and masses[:count].max() > 0:
         bucket = np.argmax(masses[:count])
         low, high = lows[bucket], highs[bucket]
-        first, last = np.searchsorted(times, low), np.searchsorted(times, high)
+        first, last = count_below(times, low), count_below(times, high)
         median = times[(first + last) // 2] if last - first > 3 else (low + high) / 2
         split = _find_split(low, high, median)
         if split == low or (last - first > 3 and times[first] == times[last - 1]):
             masses[bucket] = 0
             continue
         # With few quantiles in the bucket, the prior of a uniform density decides.
-        left_share = (np.searchsorted(times, split) - first + 2 * (split - low) / (high - low)) / (last - first + 2)
+        left_share = (count_below(times, split) - first + 2 * (split - low) / (high - low)) / (last - first + 2)
         lows[count], highs[count], masses[count] = split, high, masses[bucket] * (1 - left_share)
         highs[bucket], masses[bucket] = split, masses[bucket] * left_share
         count += 1
@@ -70,14 +71,3 @@ def build_time_levels(splits: np.ndarray) -> TimeLevels:
         bucket_of_fine[level] = np.append(np.cumsum(is_start) - 1, 1 << level)
         first_fine[level, : 1 << level] = np.flatnonzero(is_start)
     return TimeLevels(bucket_of_fine, first_fine)
-
-
-@compile_hot_kernel
-def count_not_above(edges: np.ndarray, value: float) -> int:
-    """Return how many of the sorted `edges` are at most `value`, by a branch-free binary search."""
-    base, length = 0, len(edges)
-    while length > 1:
-        half = length >> 1
-        base += half * (edges[np.uint64(base + half - 1)] <= value)
-        length -= half
-    return base + (length > 0 and edges[np.uint64(base)] <= value)

@@ -8,12 +8,13 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from draftmark.model.accumulate import PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS
-from draftmark.model.jit import compile_hot_kernel
+from draftmark.model.jit import compile_helper
 from draftmark.model.leaf_model import Timeline
 from draftmark.model.leaf_view import Leaf, Records, get_dispersion, get_prefixes, get_total
 from draftmark.model.partials import bound_cut_error
 from draftmark.model.quantize import MAX_BUCKET_MISFIT, PREFIX_SCALE, decode_share
-from draftmark.model.time_grid import TimeLevels, count_not_above
+from draftmark.model.search import count_not_above
+from draftmark.model.time_grid import TimeLevels
 
 START, STOP, START_ERROR, STOP_ERROR = range(4)
 _MIN_ROUGHNESS = 0.02
@@ -28,7 +29,7 @@ class TimeMass(NamedTuple):
     edge_mass: float  # The mass of the larger bucket that the range cuts.
 
 
-@compile_hot_kernel
+@compile_helper
 def _get_density(timeline: Timeline, bucket: int) -> float:
     profile = timeline.profile
     return profile[PROFILE_ROWS, bucket] / max(
@@ -36,7 +37,7 @@ def _get_density(timeline: Timeline, bucket: int) -> float:
     )
 
 
-@compile_hot_kernel
+@compile_helper
 def locate_time(timeline: Timeline, levels: TimeLevels, time: float, end: int, positions: np.ndarray) -> float:
     """Fill positions[level, end] and its error for `end` START or STOP. Return the table's rows before `time`."""
     fine = count_not_above(timeline.starts[1:], min(time, 1e300))
@@ -64,20 +65,20 @@ def locate_time(timeline: Timeline, levels: TimeLevels, time: float, end: int, p
     return rows_before
 
 
-@compile_hot_kernel
+@compile_helper
 def get_prefix(prefixes: np.ndarray, bucket: int) -> float:
     """Return the code of the mass before `bucket`."""
     return np.float64(prefixes[np.uint64(bucket - 1)]) if bucket > 0 else 0.0
 
 
-@compile_hot_kernel
+@compile_helper
 def interpolate_prefix(prefixes: np.ndarray, position: float) -> float:
     bucket = int(position)
     before = get_prefix(prefixes, bucket)
     return before + (position - bucket) * (prefixes[bucket] - before) if position > bucket else before
 
 
-@compile_hot_kernel
+@compile_helper
 def _measure_excess(prefixes: np.ndarray, count_prefixes: np.ndarray, bucket: int) -> float:
     """Return the share of a bucket's mass that exceeds what its rows would have at a neighbor's mean."""
     mass = prefixes[bucket] - get_prefix(prefixes, bucket)
@@ -92,7 +93,7 @@ def _measure_excess(prefixes: np.ndarray, count_prefixes: np.ndarray, bucket: in
     return excess
 
 
-@compile_hot_kernel
+@compile_helper
 def integrate_time(records: Records, offsets: Any, leaf: Leaf, weight: int, positions: np.ndarray) -> TimeMass:
     """Return the mass under `weight` between positions[START] and positions[STOP], for a key with buckets."""
     total, start, stop = get_total(records, offsets, leaf, weight), positions[START], positions[STOP]
@@ -131,7 +132,7 @@ def integrate_time(records: Records, offsets: Any, leaf: Leaf, weight: int, posi
     return TimeMass(estimate, variance, misfit + rounding, max(low - rounding, 0.0), high + rounding, edge_mass)
 
 
-@compile_hot_kernel
+@compile_helper
 def cover_periods(
     levels: TimeLevels, bucket_level: int, level: int, prefixes: np.ndarray, positions: np.ndarray, masses: np.ndarray
 ) -> tuple[int, int, float]:

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from draftmark.model.columns import NULL_VALUE, ColumnSummary
-from draftmark.model.jit import compile_hot_kernel
+from draftmark.model.jit import compile_helper
 from draftmark.schema import ColumnType
 
 ONE, NOT_NULL, POSITIVE, NEGATIVE = range(4)
@@ -61,7 +61,7 @@ class WeightSet:
         return selected
 
 
-@compile_hot_kernel
+@compile_helper
 def evaluate_weight(kind: int, value: float) -> float:
     if kind == ONE:
         return 1.0

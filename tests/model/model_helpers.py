@@ -1,0 +1,113 @@
+"""Builds models of in-memory rows and compares their intervals with exact scans."""
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.model.delta import build_delta, merge_deltas
+from draftmark.model.merger import WindowMerger
+from draftmark.model.model_set import open_model
+from draftmark.model.shard_fit import fit_piece, sketch_rows
+from draftmark.scan.aggregate import merge_partials, scan_rows
+from draftmark.schema import Column, ColumnType, TableSchema
+
+HOUR_US = 3_600_000_000
+START_US = 499_700 * HOUR_US
+COLUMN_TYPES = {
+    "ts": ColumnType.TIMESTAMP,
+    "lane": ColumnType.TEXT,
+    "depot": ColumnType.BIGINT,
+    "status": ColumnType.TEXT,
+    "pieces": ColumnType.BIGINT,
+    "weight": ColumnType.DOUBLE,
+    "margin": ColumnType.DOUBLE,
+}
+SCHEMA = TableSchema(
+    "shipments",
+    tuple(Column(*item) for item in COLUMN_TYPES.items()),
+    time_column="ts",
+    group_columns=("lane", "depot"),
+)
+
+
+def generate_rows(seed, row_count, first_hour=0, hour_count=48):
+    """Return rows with Zipf keys, NULLs in every column but time, point masses, signed values and dependence."""
+    random = np.random.default_rng(seed)
+
+    def add_nulls(values, share):
+        return pa.array(values, mask=random.random(row_count) < share)
+
+    lanes = random.zipf(1.4, row_count) % 300
+    hours = first_hour + hour_count * random.beta(2, 2, row_count)
+    weights = np.where(random.random(row_count) < 0.2, 500.0, random.lognormal(4 + lanes % 3 + hours / 100, 1))
+    statuses = np.array(["open", "closed", "lost", "held"])[(weights > 300) + 2 * (random.random(row_count) < 0.03)]
+    columns = [
+        (START_US + hours * HOUR_US).astype(np.int64),
+        add_nulls(np.char.add("lane-", lanes.astype(str)), 0.01),
+        add_nulls((lanes + random.integers(0, 3, row_count)) % 20, 0.01),
+        add_nulls(statuses, 0.05),
+        add_nulls(random.poisson(1 + np.log1p(weights)), 0.02),
+        pa.array(weights),
+        add_nulls(random.normal(0.05, 0.2, row_count) * weights, 0.3),
+    ]
+    return pa.table(columns, names=list(COLUMN_TYPES)).cast(SCHEMA.to_arrow())
+
+
+def split_rows(rows, shard_count):
+    return [rows.take(np.arange(shard, rows.num_rows, shard_count)) for shard in range(shard_count)]
+
+
+def train_file(schema, rows, shard_count=3, is_settled=True):
+    shards = split_rows(rows, shard_count)
+    merger = WindowMerger(schema, is_settled)
+    for shard_id, shard in enumerate(shards):
+        merger.add_sketch(shard_id, sketch_rows(schema, [shard]))
+    merger.plan_layout()
+    for shard_id, shard in enumerate(shards):
+        merger.add_piece(shard_id, fit_piece(schema, merger.get_layout(shard_id), [shard]))
+    return merger.build_model()
+
+
+def train_model(schema, rows, shard_count=3):
+    return open_model(train_file(schema, rows, shard_count))
+
+
+def sample_model(schema, rows, sample_rate, seed=0):
+    shards = split_rows(rows, 2)
+    deltas = [build_delta(schema, [shard], sample_rate, 2 * seed + index) for index, shard in enumerate(shards)]
+    return open_model(merge_deltas(schema, deltas))
+
+
+def list_groups(estimates):
+    """Return {group key: [(estimate, low, high) of each measure]}."""
+
+    def convert_array(array):
+        return (array.cast(pa.int64()) if pa.types.is_timestamp(array.type) else array).to_pylist()
+
+    keys = list(zip(*map(convert_array, estimates.keys), strict=True)) if estimates.keys else [()]
+    measures = [
+        list(zip(*map(convert_array, (each.estimate, each.low, each.high)), strict=True)) for each in estimates.measures
+    ]
+    groups = {key: [measure[index] for measure in measures] for index, key in enumerate(keys)}
+    assert len(groups) == estimates.group_count
+    return groups
+
+
+def compute_truth(schema, rows, aggregation):
+    exact = merge_partials(schema, aggregation, [scan_rows(schema, aggregation, [rows])])
+    return {key: [cell[0] for cell in cells] for key, cells in list_groups(exact).items()}
+
+
+def list_misses(model_set, rows, aggregation, widening=1.0):
+    """Return the cells whose interval excludes the truth, and the number of cells. A missing group fails."""
+    groups = list_groups(model_set.estimate_groups(aggregation, 0.95, widening))
+    misses, cell_count = [], 0
+    for key, values in compute_truth(model_set.schema, rows, aggregation).items():
+        assert key in groups, (key, aggregation)
+        for measure, value, (estimate, low, high) in zip(aggregation.measures, values, groups[key], strict=True):
+            if value is not None:
+                assert estimate is not None and low <= estimate <= high, (key, measure, aggregation)
+                tolerance = 1e-9 * max(abs(float(value)), 1)
+                cell_count += 1
+                if not low - tolerance <= value <= high + tolerance:
+                    misses.append((key, measure, value, (estimate, low, high)))
+    return misses, cell_count

@@ -1,0 +1,179 @@
+"""Random aggregations over every kind of model: no group is missing, limits are hard and intervals cover."""
+
+import functools
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from draftmark.model.model_set import ModelSet
+from draftmark.sql.aggregation import (
+    Aggregation,
+    And,
+    ColumnKey,
+    Measure,
+    NumericBucketKey,
+    Or,
+    RangeCondition,
+    TextCondition,
+    TimeBucketKey,
+    TimeFieldKey,
+    TopGroups,
+)
+from tests.model.model_helpers import (
+    HOUR_US,
+    SCHEMA,
+    START_US,
+    compute_truth,
+    generate_rows,
+    list_groups,
+    list_misses,
+    sample_model,
+    train_model,
+)
+
+GROUP_KEYS = [
+    ColumnKey("lane"),
+    ColumnKey("depot"),
+    ColumnKey("status"),
+    ColumnKey("pieces"),
+    TimeBucketKey("ts", "fixed", 6 * HOUR_US),
+    TimeFieldKey("ts", "hour"),
+    NumericBucketKey("weight", 2000),
+]
+MEASURES = (Measure("count"), Measure("count", "margin"), Measure("sum", "margin"), Measure("avg", "weight"))
+
+
+@functools.cache
+def build_state(name):
+    if name == "points":
+        rows = generate_rows(1, 3000)
+        return ModelSet(SCHEMA, [sample_model(SCHEMA, rows, 1.0)]), rows
+    if name == "samples":
+        parts = [generate_rows(2 + index, 60_000, 24 * index, 24) for index in range(2)]
+        models = [sample_model(SCHEMA, part, 0.05, index) for index, part in enumerate(parts)]
+    elif name == "mixed":
+        parts = [generate_rows(4, 150_000, 0, 30), generate_rows(5, 40_000, 25, 20), generate_rows(6, 20_000, 40, 8)]
+        parts.append(generate_rows(7, 50, 47, 1))
+        models = [train_model(SCHEMA, parts[0]), train_model(SCHEMA, parts[1], 1)]
+        models += [sample_model(SCHEMA, parts[2], 0.1), sample_model(SCHEMA, parts[3], 1.0)]
+    else:
+        parts = [generate_rows(8, 400_000)]
+        models = [train_model(SCHEMA, parts[0], 50 if name == "many_shards" else 2)]
+    return ModelSet(SCHEMA, models), pa.concat_tables(parts)
+
+
+def draw_condition(random):
+    matches_null = bool(random.random() < 0.2)
+    column = random.choice(["ts", "ts", "lane", "depot", "status", "pieces", "weight", "margin"]).item()
+    if column in ("lane", "status"):
+        values = [f"lane-{index}" for index in range(12)] if column == "lane" else ["open", "closed", "lost", "absent"]
+        return TextCondition(
+            column, "in", tuple(random.choice(values, 2).tolist()), bool(random.random() < 0.3), matches_null
+        )
+    low, high = sorted(
+        {
+            "ts": (START_US + random.uniform(0, 48, 2) * HOUR_US).astype(np.int64),
+            "depot": random.choice(20, 2, replace=False),
+            "pieces": random.choice(12, 2, replace=False),
+            "weight": np.array([random.choice([500.0, 300.0, 40.0]), random.lognormal(5, 2)]),
+            "margin": random.normal(0, 60, 2),
+        }[column].tolist()
+    )
+    ranges = [((low, high),), ((None, high),), ((low, None),), ((None, low), (high, None))][random.integers(4)]
+    return RangeCondition(column, ranges, matches_null and column != "ts")
+
+
+def draw_aggregations(seed, count):
+    random = np.random.default_rng(seed)
+    for _ in range(count):
+        operands = [
+            draw_condition(random) if random.random() < 0.85 else Or((draw_condition(random), draw_condition(random)))
+            for _ in range(random.integers(5))
+        ]
+        keys = [GROUP_KEYS[index] for index in random.choice(len(GROUP_KEYS), random.integers(3), replace=False)]
+        measures = (*MEASURES, Measure("sum", "pieces", draw_condition(random)))
+        yield Aggregation(And(tuple(operands)), tuple(keys), measures)
+
+
+STATES = ["leaves", "many_shards", "samples", "mixed"]
+
+
+@pytest.mark.parametrize("state", STATES)
+def test_hard_limits_always_hold(state):
+    model_set, rows = build_state(state)
+    for aggregation in draw_aggregations(11, 80):
+        # Widening without bound leaves only the hard limits, and the cells that claim to be exact.
+        assert list_misses(model_set, rows, aggregation, widening=1e12)[0] == [], aggregation
+
+
+@pytest.mark.parametrize("state", STATES)
+def test_intervals_cover_at_the_stated_rate(state):
+    model_set, rows = build_state(state)
+    results = [list_misses(model_set, rows, aggregation) for aggregation in draw_aggregations(12, 120)]
+    assert np.mean([len(misses) / cell_count for misses, cell_count in results if cell_count]) < 0.05
+
+
+def test_complete_points_answer_exactly():
+    model_set, rows = build_state("points")
+    for aggregation in draw_aggregations(13, 80):
+        groups, truth = (
+            list_groups(model_set.estimate_groups(aggregation, 0.95)),
+            compute_truth(SCHEMA, rows, aggregation),
+        )
+        assert groups.keys() == truth.keys()
+        for key, values in truth.items():
+            for value, interval in zip(values, groups[key], strict=True):
+                assert interval == ((None,) * 3 if value is None else pytest.approx((float(value),) * 3, abs=1e-7))
+
+
+def test_large_cells_are_tight():
+    model_set, rows = build_state("leaves")
+    window = RangeCondition("ts", ((START_US + 7 * HOUR_US + 12345, START_US + 39 * HOUR_US - 999),))
+    predicate = And((window, RangeCondition("weight", ((60.0, 2000.0),))))
+    aggregation = Aggregation(predicate, (), (Measure("count"), Measure("sum", "weight"), Measure("avg", "pieces")))
+    intervals = list_groups(model_set.estimate_groups(aggregation, 0.95))[()]
+    for value, (estimate, low, high) in zip(compute_truth(SCHEMA, rows, aggregation)[()], intervals, strict=True):
+        assert estimate == pytest.approx(value, rel=0.005)
+        assert high - low < 0.04 * value
+
+
+@pytest.mark.parametrize("state", ["leaves", "mixed"])
+def test_pruning_keeps_the_top_groups(state):
+    model_set, _ = build_state(state)
+    measures = (Measure("count"), Measure("sum", "weight"))
+    for index, drawn in enumerate(draw_aggregations(14, 40)):
+        results = []
+        for top_groups in (None, TopGroups(index % 2, 5)):
+            estimates = model_set.estimate_groups(
+                Aggregation(drawn.predicate, (ColumnKey("lane"),), measures, top_groups), 0.95
+            )
+            results.append(sorted((cells[index % 2][0] for cells in list_groups(estimates).values()), reverse=True)[:5])
+        assert results[0] == results[1]
+
+
+@pytest.mark.parametrize("state", ["leaves", "mixed", "points"])
+def test_distribution_measures_cover(state):
+    model_set, rows = build_state(state)
+    measures = (
+        Measure("min", "weight"),
+        Measure("max", "margin"),
+        Measure("max", "ts"),
+        Measure("stddev", "margin"),
+        Measure("stddev", "pieces"),
+        Measure("percentile", "weight", fraction=0.9),
+        Measure("percentile", "pieces"),
+    )
+    results = [
+        list_misses(model_set, rows, Aggregation(drawn.predicate, drawn.group_keys[:1], measures))
+        for drawn in draw_aggregations(15, 12)
+    ]
+    assert sum(len(misses) for misses, _ in results) < 0.03 * sum(cell_count for _, cell_count in results)
+
+
+def test_percentile_of_one_group_is_tight():
+    model_set, rows = build_state("leaves")
+    aggregation = Aggregation(And(), (), (Measure("percentile", "weight", fraction=0.9), Measure("stddev", "pieces")))
+    intervals = list_groups(model_set.estimate_groups(aggregation, 0.95))[()]
+    for value, (_, low, high) in zip(compute_truth(SCHEMA, rows, aggregation)[()], intervals, strict=True):
+        assert low <= value <= high < 1.1 * low

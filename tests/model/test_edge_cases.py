@@ -1,0 +1,173 @@
+"""Unusual schemas and values, schema changes, and damaged model data."""
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.delta import build_delta, merge_deltas
+from draftmark.model.merger import WindowMerger
+from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.shard_fit import fit_piece, sketch_rows
+from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TextCondition, TimeBucketKey
+from tests.model.model_helpers import (
+    HOUR_US,
+    SCHEMA,
+    START_US,
+    generate_rows,
+    list_groups,
+    list_misses,
+    sample_model,
+    train_file,
+    train_model,
+)
+
+TYPES = {"t": ColumnType.TIMESTAMP, "s": ColumnType.TEXT, "i": ColumnType.BIGINT, "d": ColumnType.DOUBLE}
+ROW_COUNT = 20_000
+NUMBERS = np.arange(ROW_COUNT)
+BUILDERS = [train_model, lambda schema, rows: sample_model(schema, rows, 0.1)]
+
+
+def create_table(columns, **options):
+    """The first letter of a column's name gives its type."""
+    schema = TableSchema("t", tuple(Column(name, TYPES[name[0]]) for name in columns), **options)
+    return schema, pa.table(columns).cast(schema.to_arrow())
+
+
+def estimate_groups(model_set, *measures, predicate=None, keys=()):
+    return list_groups(model_set.estimate_groups(Aggregation(predicate or And(), keys, measures), 0.95))
+
+
+@pytest.mark.parametrize("build_model", BUILDERS)
+@pytest.mark.parametrize(
+    "values",
+    [
+        np.zeros(ROW_COUNT),
+        np.full(ROW_COUNT, -2.5),
+        pa.nulls(ROW_COUNT, pa.float64()),
+        pa.array(NUMBERS / 3, mask=NUMBERS != 77),
+        np.where(NUMBERS == 5, 1e200, NUMBERS * 1e-200),
+        (NUMBERS - 10_000) * 1e140,
+        1e15 + NUMBERS % 3,
+    ],
+    ids=["zeros", "constant", "nulls", "one value", "huge outlier", "huge range", "narrow range"],
+)
+def test_unusual_values_stay_within_their_intervals(build_model, values):
+    schema, rows = create_table({"t": START_US + NUMBERS * 10**6, "d": values, "i": NUMBERS % 7}, time_column="t")
+    model_set = ModelSet(schema, [build_model(schema, rows)])
+    measures = (Measure("count"), Measure("count", "d"), Measure("sum", "d"), Measure("avg", "d"))
+    window = RangeCondition("t", ((START_US + 1234, START_US + 15_432 * 10**6),))
+    for predicate in (
+        And(),
+        window,
+        RangeCondition("d", ((0.0, None),)),
+        And((window, RangeCondition("i", ((2, 4),)))),
+    ):
+        assert list_misses(model_set, rows, Aggregation(predicate, (), measures), widening=2)[0] == []
+
+
+@pytest.mark.parametrize("build_model", BUILDERS)
+@pytest.mark.parametrize(
+    "times",
+    [
+        np.full(ROW_COUNT, START_US),
+        START_US + NUMBERS % 30 * 24 * HOUR_US,
+        np.where(NUMBERS < 2, [-(2**55), 2**57] * (ROW_COUNT // 2), START_US + NUMBERS * 10**7),
+    ],
+    ids=["one instant", "whole days", "distant outliers"],
+)
+def test_unusual_times_stay_within_their_intervals(build_model, times):
+    schema, rows = create_table({"t": times, "s": (NUMBERS % 3).astype(str)}, time_column="t", group_columns=("s",))
+    model_set = ModelSet(schema, [build_model(schema, rows)])
+    for start_us in (START_US, START_US + 1, START_US + 30 * HOUR_US):
+        window = RangeCondition("t", ((start_us, start_us + 100 * HOUR_US),))
+        aggregation = Aggregation(window, (ColumnKey("s"), TimeBucketKey("t", "day")), (Measure("count"),))
+        assert list_misses(model_set, rows, aggregation, widening=2)[0] == []
+
+
+@pytest.mark.parametrize("build_model", BUILDERS)
+def test_table_without_options_or_numbers(build_model):
+    schema, rows = create_table({"s": np.where(NUMBERS == 9, "rare", "common")})
+    groups = estimate_groups(ModelSet(schema, [build_model(schema, rows)]), Measure("count"), keys=(ColumnKey("s"),))
+    assert groups.keys() == {("rare",), ("common",)}
+    assert groups["rare",][0][1] <= 1 <= groups["rare",][0][2]
+
+
+@pytest.mark.parametrize("build_model", BUILDERS)
+def test_unfiltered_totals_of_every_key_are_exact(build_model):
+    schema, rows = create_table(
+        {"s": np.minimum(NUMBERS, 5000).astype(str), "i": NUMBERS % 2 * 8}, group_columns=("s",)
+    )
+    groups = estimate_groups(
+        ModelSet(schema, [build_model(schema, rows)]), Measure("count"), Measure("sum", "i"), keys=(ColumnKey("s"),)
+    )
+    assert len(groups) == 5001
+    assert groups["17",] == [(1, 1, 1), (8, 8, 8)]
+    assert groups["5000",] == [(15_000,) * 3, (60_000,) * 3]
+
+
+@pytest.mark.parametrize("build_model", BUILDERS)
+def test_identifier_text_is_counted_but_not_filtered(build_model):
+    schema, rows = create_table({"s": pa.array(NUMBERS.astype(str), mask=NUMBERS % 4 == 0)})
+    model_set = ModelSet(schema, [build_model(schema, rows)])
+    assert estimate_groups(model_set, Measure("count", "s"))[()] == [(15_000,) * 3]
+    with pytest.raises(DraftmarkError, match="more than 254 distinct values") as error:
+        estimate_groups(model_set, Measure("count"), predicate=TextCondition("s", "in", ("7",)))
+    assert error.value.code is ErrorCode.NEEDS_EXACT
+
+
+def test_empty_table():
+    model_set = ModelSet(SCHEMA, [])
+    measures = (Measure("count"), Measure("sum", "weight"), Measure("avg", "margin"), Measure("min", "weight"))
+    assert estimate_groups(model_set, *measures) == {(): [(0, 0, 0), *[(None,) * 3] * 3]}
+    for keys in ((ColumnKey("lane"), ColumnKey("depot")), (TimeBucketKey("ts", "day"), ColumnKey("status"))):
+        assert estimate_groups(model_set, *measures, keys=keys) == {}
+
+
+def test_added_columns_are_null_in_older_models():
+    schema = msgspec.structs.replace(
+        SCHEMA, columns=(*SCHEMA.columns, Column("s", ColumnType.TEXT), Column("d", ColumnType.DOUBLE))
+    )
+    old_rows, new_rows = generate_rows(1, 9000), generate_rows(2, 10)
+    new_rows = new_rows.append_column("s", [["x"] * 10]).append_column("d", [[2.0] * 10]).cast(schema.to_arrow())
+    deltas = [build_delta(SCHEMA, [old_rows.slice(0, 5)], 1.0, 0), build_delta(schema, [new_rows], 1.0, 0)]
+    models = [
+        train_model(SCHEMA, old_rows),
+        sample_model(SCHEMA, old_rows, 0.2),
+        open_model(merge_deltas(schema, deltas)),
+    ]
+    model_set = ModelSet(schema, models)
+    groups = estimate_groups(
+        model_set, Measure("count"), Measure("count", "d"), Measure("sum", "d"), keys=(ColumnKey("s"),)
+    )
+    assert groups == {(None,): [(18_005,) * 3, (0,) * 3, (None,) * 3], ("x",): [(10,) * 3, (10,) * 3, (20.0,) * 3]}
+    assert estimate_groups(model_set, Measure("count"), predicate=RangeCondition("d", ((1.0, None),)))[()] == [
+        (10,) * 3
+    ]
+
+
+def test_merger_refuses_missing_duplicate_and_changed_pieces():
+    rows = generate_rows(1, 5000)
+    merger = WindowMerger(SCHEMA, is_settled=True)
+    merger.add_sketch(7, sketch_rows(SCHEMA, [rows]))
+    merger.plan_layout()
+    with pytest.raises(DraftmarkError, match=r"shards \[7\] are missing"):
+        merger.build_model()
+    with pytest.raises(DraftmarkError, match="4999 rows"):
+        merger.add_piece(7, fit_piece(SCHEMA, merger.get_layout(7), [rows.slice(1)]))
+    piece = fit_piece(SCHEMA, merger.get_layout(7), [rows])
+    merger.add_piece(7, piece)
+    with pytest.raises(DraftmarkError, match="duplicate"):
+        merger.add_piece(7, piece)
+    assert open_model(merger.build_model()).row_count == 5000
+
+
+def test_truncated_and_foreign_files_are_refused():
+    file = train_file(SCHEMA, generate_rows(1, 5000))
+    lengths = np.random.default_rng(0).integers(0, len(file), 50)
+    for damaged in [file[:length] for length in lengths] + [file[:4] + b"\x09" + file[5:], b"PAR1" + file[4:]]:
+        with pytest.raises(DraftmarkError) as error:
+            open_model(damaged)
+        assert error.value.code is ErrorCode.CORRUPT_DATA
