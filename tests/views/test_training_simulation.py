@@ -19,6 +19,7 @@ class SimulatedTable:
     def __init__(self, seed=0, retention_us=None):
         self.random = random.Random(seed)
         self.retention_us = retention_us
+        self.job_kinds = set(JobKind)
         self.view = TableView()
         self.cut = Cut(1)
         self.cumulative_rows = {shard_id: {0: 0, 1: 0} for shard_id in SHARD_IDS}  # By closed tick.
@@ -52,10 +53,11 @@ class SimulatedTable:
                 self.jobs.remove((job, end_tick))
                 if self.random.random() >= failure_rate:
                     self.view = self.view.replace_models(ModelRecord(job.rows, job.output_kind, FILE))
-        for job in self.policy.plan_background([job.rows for job, _ in self.jobs]):
+        for job in self.policy.plan_background([job.rows for job, _ in self.jobs], self.job_kinds):
             assert not any(job.rows.overlaps_range(other.rows) for other, _ in self.jobs)
             assert job.kind is JobKind.COALESCE or not any(map(job.rows.spans_shard, lagging_ids))
-            self.jobs.append((job, tick + 1e6 * job.rows.row_count / TRAINED_ROWS_PER_S))
+            read_row_count = 0 if job.kind is JobKind.COALESCE else job.rows.row_count
+            self.jobs.append((job, tick + 1e6 * read_row_count / TRAINED_ROWS_PER_S))
             self.processed_rows[job.kind] += job.rows.row_count
         delta_count = sum(model.kind is ModelKind.DELTA for model in self.view.models)
         self.max_delta_count = max(self.max_delta_count, delta_count)
@@ -97,6 +99,14 @@ def test_steady_ingest_keeps_few_models_and_retrains_each_row_a_few_times():
     assert 0.99 < table.processed_rows[JobKind.FIRST_LEVEL] / total_row_count <= 1
     assert table.processed_rows[JobKind.MERGE] / total_row_count < 2.3
     assert table.max_delta_count <= 8 and table.max_window_count <= 17
+
+
+def test_deltas_are_coalesced_while_training_is_unavailable():
+    table = SimulatedTable()
+    table.job_kinds = {JobKind.COALESCE}
+    for _ in range(300):
+        table.advance_tick(1_000_000)
+    assert table.max_delta_count <= 16
 
 
 def test_single_row_inserts_keep_few_models():

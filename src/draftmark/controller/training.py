@@ -7,7 +7,7 @@ import random
 import time
 import uuid
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 import msgspec
@@ -113,27 +113,28 @@ class Trainer:
             self._cancel_jobs(self._tables.pop(table_id), lambda _: True)
         live_digests = {file.digest for file in manifest.iterate_files()}
         self._announced_at_s = {key: value for key, value in self._announced_at_s.items() if key in live_digests}
+        free_counts = Counter(_MAX_JOB_COUNTS) - Counter(running.job.kind for running in self._list_jobs())
         planned = [
             (job, schemas[table_id])
             for table_id, table in manifest.tables.items()
             if table_id in schemas
-            for job in self._plan_jobs(schemas[table_id], table, cut)
+            for job in self._plan_jobs(schemas[table_id], table, cut, free_counts.keys())
         ]
-        job_counts = Counter(running.job.kind for running in self._list_jobs())
         for job, schema in sorted(planned, key=lambda entry: (entry[0].kind, entry[0].rows.start.tick)):
             state = self._tables[schema.table_id]
-            if job_counts[job.kind] < _MAX_JOB_COUNTS[job.kind] and time.monotonic() >= state.retry_at_s.get(
-                job.kind, 0
-            ):
-                job_counts[job.kind] += 1
+            if free_counts[job.kind]:
+                free_counts[job.kind] -= 1
                 node_id = self._choose_node()
                 task = asyncio.create_task(self._run_job(job, schema, state, node_id, manifest.shard_ids))
                 state.jobs.append(_RunningJob(job, node_id, task))
 
-    def _plan_jobs(self, schema: TableSchema, table: TableView, cut: Cut) -> list[TrainingJob]:
+    def _plan_jobs(
+        self, schema: TableSchema, table: TableView, cut: Cut, free_kinds: Collection[JobKind]
+    ) -> list[TrainingJob]:
         state = self._tables.setdefault(schema.table_id, _TableState())
         policy = self._create_policy(schema, table, cut)
         self._cancel_jobs(state, lambda job: job.rows.start.tick < table.retained_tick)
+        kinds = [kind for kind in free_kinds if state.retry_at_s.get(kind, 0) <= time.monotonic()]
         requested = []
         if table.optimized_tick < state.optimize_tick <= cut.min_tick and state.optimize_error is None:
             requested = [job for job in policy.plan_optimize(state.optimize_tick) if policy.is_readable(job.rows)]
@@ -146,8 +147,10 @@ class Trainer:
                 ),
             )
         busy = [running.job.rows for running in state.jobs] + [model.rows for model in table.upcoming_models]
-        startable = [job for job in requested if not any(job.rows.overlaps_range(rows) for rows in busy)]
-        return startable + policy.plan_background(busy + [job.rows for job in requested])
+        startable = [
+            job for job in requested if job.kind in kinds and not any(job.rows.overlaps_range(rows) for rows in busy)
+        ]
+        return startable + policy.plan_background(busy + [job.rows for job in requested], kinds)
 
     def _create_policy(self, schema: TableSchema, table: TableView, cut: Cut) -> TrainingPolicy:
         return TrainingPolicy(table.models, cut, schema.retention_us, self._max_exact_row_count)

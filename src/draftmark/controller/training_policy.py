@@ -54,8 +54,8 @@ class TrainingPolicy:
         run = tuple(model for model in self.models if model.rows.start.min_tick < optimize_tick)
         return self._plan_settling(run, JobKind.OPTIMIZE)
 
-    def plan_background(self, busy_ranges: Collection[RowRange]) -> list[TrainingJob]:
-        """Return jobs that overlap neither each other nor `busy_ranges`."""
+    def plan_background(self, busy_ranges: Collection[RowRange], kinds: Collection[JobKind]) -> list[TrainingJob]:
+        """Return jobs of the given `kinds` that overlap neither each other nor `busy_ranges`."""
         jobs: list[TrainingJob] = []
         busy = list(busy_ranges)
         for plan in (
@@ -65,7 +65,7 @@ class TrainingPolicy:
             self._plan_coalesce,
             self._plan_merge,
         ):
-            for job in list(plan(busy)):
+            for job in [job for job in plan(busy) if job.kind in kinds]:
                 jobs.append(job)
                 busy.append(job.rows)
         return jobs

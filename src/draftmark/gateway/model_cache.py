@@ -73,16 +73,15 @@ class ModelCache:
             elif all(map(self.has_model, digests)):
                 tables[table_id] = TableModels(digests, [self._models[digest] for digest in digests])
         loaded = LoadedManifest(reference.digest, manifest, tables)
-        await self.build_model_sets(loaded, previous)
+        await self.build_model_sets(loaded)
         return loaded
 
-    async def build_model_sets(self, loaded: LoadedManifest, previous: LoadedManifest | None) -> None:
+    async def build_model_sets(self, loaded: LoadedManifest) -> None:
         for schema in list(self._context.topology.tables.values()):
             table = loaded.tables.get(schema.table_id)
             if table is not None and not table.has_model_set(schema):
-                previous_table = previous.tables.get(schema.table_id) if previous else None
                 try:
-                    await self._run_in_thread(table.get_model_set, schema, previous_table)
+                    await self._run_in_thread(table.get_model_set, schema)
                 except Exception:
                     # Queries on this table repeat the attempt and report the error; other tables are unaffected.
                     logger.exception("building the model set of table %s failed", schema.name)

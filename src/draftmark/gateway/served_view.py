@@ -31,13 +31,11 @@ class TableModels:
     def has_model_set(self, schema: TableSchema) -> bool:
         return self._latest is not None and self._latest[0] == schema
 
-    def get_model_set(self, schema: TableSchema, previous: "TableModels | None" = None) -> ModelSet:
+    def get_model_set(self, schema: TableSchema) -> ModelSet:
         """Return the cached set. Loading a view builds it in advance, so a query does so only after ADD COLUMN."""
         latest = self._latest
         if latest is None or latest[0] != schema:
-            reusable = previous._latest if previous else None
-            previous_set = reusable[1] if reusable and reusable[0] == schema else None
-            self._latest = latest = (schema, ModelSet(schema, self.models, previous_set))
+            self._latest = latest = (schema, ModelSet(schema, self.models))
         return latest[1]
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Literal
@@ -55,7 +56,7 @@ class ViewCache:
         self._published: tuple[ViewRecord, int] | None = None  # The newest record seen, and its revision.
         self._staged: FileReference | None = None
         self._attempted_digest = ""  # Prefetching a staged manifest is attempted once.
-        self._prefetched: LoadedManifest | None = None
+        self._prefetched: deque[LoadedManifest] = deque(maxlen=3)  # Oldest first; all are newer than `_loaded`.
         self._loaded: LoadedManifest | None = None  # With `_tick`, the newest view that a majority shows.
         self._tick = 0
         self._written_tick = 0
@@ -218,7 +219,7 @@ class ViewCache:
             self._has_work.set()
 
     def _list_manifests(self) -> list[LoadedManifest]:
-        return [loaded for loaded in (self._prefetched, self._loaded) if loaded is not None]
+        return [self._loaded, *self._prefetched] if self._loaded else list(self._prefetched)
 
     async def _watch_view(self) -> None:
         async for snapshot in self._context.coordinator.watch_prefix(VIEW_KEY):
@@ -242,6 +243,8 @@ class ViewCache:
             loaded = await self._load_manifest(record.manifest)
             await self._floor.confirm_view(record.tick, revision)
             self._tick, self._loaded = record.tick, loaded
+            while any(prefetched is loaded for prefetched in self._prefetched):
+                self._prefetched.popleft()
             self._models.release_models(self._list_manifests())
             self._view_changed.notify()
             self._has_work.set()
@@ -251,15 +254,17 @@ class ViewCache:
             self._attempted_digest = self._staged.digest
             await self._load_manifest(self._staged)
         elif self._loaded is not None:
-            await self._models.build_model_sets(self._loaded, None)  # A column may have been added.
+            await self._models.build_model_sets(self._loaded)  # A column may have been added.
 
     async def _load_manifest(self, reference: FileReference) -> LoadedManifest:
-        for loaded in self._list_manifests():
+        manifests = self._list_manifests()
+        for loaded in manifests:
             if loaded.digest == reference.digest and loaded.has_all_tables:
                 return loaded
-        self._prefetched = await self._models.load_manifest(reference, self._prefetched or self._loaded)
+        loaded = await self._models.load_manifest(reference, manifests[-1] if manifests else None)
+        self._prefetched.append(loaded)
         self._link.send_report()
-        return self._prefetched
+        return loaded
 
     async def _read_issued_ticks(self) -> None:
         while True:
