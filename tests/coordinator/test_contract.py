@@ -143,7 +143,8 @@ async def test_topology_follows_changes_and_refresh_is_linearizable(coordinator)
         assert topology.nodes[node.node_id] == node
 
     await asyncio.gather(*(write_and_refresh(records.NodeRecord(f"n{index}", "h", "h:1")) for index in range(20)))
-    await coordinator.commit_transaction({}, {records.get_shard_key(7): None})
-    await topology.refresh()
+    key = records.get_shard_key(7)
+    assert await topology.commit_transaction({key: 0}, {key: None}) is None
+    assert await topology.commit_transaction({key: topology.get_revision(key)}, {key: None})
     assert topology.shards == {}
     await topology.close()

@@ -61,8 +61,7 @@ async def update_settings(context: ProcessContext, changes: Mapping[str, object]
     topology = context.topology
     while (settings := apply_setting_changes(topology.settings, changes)) != topology.settings:
         expected = {SETTINGS_KEY: topology.get_revision(SETTINGS_KEY)}
-        await context.coordinator.commit_transaction(expected, {SETTINGS_KEY: encode_record(settings)})
-        await topology.refresh()
+        await topology.commit_transaction(expected, {SETTINGS_KEY: encode_record(settings)})
     return settings
 
 
@@ -76,8 +75,7 @@ async def set_draining(context: ProcessContext, node_id: str, is_draining: bool)
                 f"draining {node_id} leaves {remaining_count} nodes for {REPLICA_COUNT} replicas; add a node first",
             )
         record = encode_record(msgspec.structs.replace(node, is_draining=is_draining))
-        await context.coordinator.commit_transaction({key: topology.get_revision(key)}, {key: record})
-        await topology.refresh()
+        await topology.commit_transaction({key: topology.get_revision(key)}, {key: record})
 
 
 async def drain_node(context: ProcessContext, node_id: str, report_progress: Callable[[int], object]) -> None:

@@ -59,7 +59,10 @@ class Coordinator(Protocol):
         ...
 
     def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncIterator[Snapshot]:
-        """Yield all keys under `prefix` now and after changes, surviving outages. Snapshots never go back."""
+        """Yield all keys under `prefix` now (or `previous`) and after changes, surviving outages.
+
+        Snapshots never go back.
+        """
         ...
 
     async def close(self) -> None: ...

@@ -74,10 +74,7 @@ async def register_node(context: ProcessContext) -> None:
         if record == existing:
             break
         try:
-            await context.coordinator.commit_transaction(
-                {key: topology.get_revision(key)}, {key: encode_record(record)}
-            )
-            await topology.refresh()
+            await topology.commit_transaction({key: topology.get_revision(key)}, {key: encode_record(record)})
         except DraftmarkError as error:
             if not error.retryable:
                 raise

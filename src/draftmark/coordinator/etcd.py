@@ -25,10 +25,12 @@ NAMESPACE = b"/draftmark/"
 _RANGE_PATH = "/v3/kv/range"
 _READ_TIMEOUT_S = 5.0
 _READ_HEDGE_AFTER_S = 0.15
+_PREFIX_HEDGE_AFTER_S = 0.5
 _MAJORITY_TIMEOUT_S = 2.0
 _MAJORITY_HEDGE_AFTER_S = 0.01
 _LEADER_CONTACT_MAX_AGE_S = 0.1
 _WATCH_PROBE_INTERVAL_S = 2.0
+_KEYS_PER_PROBE_INTERVAL_S = 400  # Watchers grow with the keys of the topology; this caps their total probe rate.
 _WATCH_PROBE_TIMEOUT_S = 1.0
 
 
@@ -73,10 +75,15 @@ class _Event(msgspec.Struct):
 class _WatchResult(msgspec.Struct):
     events: list[_Event] = []
     canceled: bool = False
+    compact_revision: int = 0
 
 
 class _WatchMessage(msgspec.Struct):
     result: _WatchResult | None = None  # Absent in an error message.
+
+
+class _CompactedError(Exception):
+    """The history that a watch needs has been compacted."""
 
 
 class EtcdCoordinator:
@@ -140,11 +147,12 @@ class EtcdCoordinator:
         return response.header.revision if response.succeeded else None
 
     async def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncIterator[Snapshot]:
-        snapshot = previous
+        snapshot = Snapshot() if previous is None else previous
+        needs_read = snapshot.revision == 0
         while True:
             try:
-                # The read covers whatever was missed during an outage, even if that history is compacted.
-                snapshot = await self.read_prefix(prefix, snapshot)
+                if needs_read:
+                    snapshot, needs_read = await self.read_prefix(prefix, snapshot), False
                 yield snapshot
                 member = self._pool.rank_members()[0]
                 try:
@@ -152,6 +160,8 @@ class EtcdCoordinator:
                         async for snapshot in snapshots:
                             yield snapshot
                             await throttle_watch(snapshot)
+                except _CompactedError:
+                    needs_read = True
                 except (aiohttp.ClientError, OSError) as error:
                     member.demotion_time = time.monotonic()
                     logger.info("watch of %s on %s failed: %r", prefix, member.url, error)
@@ -165,12 +175,13 @@ class EtcdCoordinator:
     async def _read_range(self, request: dict[str, object]) -> tuple[Member, _RangeResponse]:
         """Read linearizably, retrying through a leader election."""
         read = partial(self._pool.post_request, path=_RANGE_PATH, body=msgspec.json.encode(request), needs_leader=True)
+        hedge_after_s = _PREFIX_HEDGE_AFTER_S if "range_end" in request else _READ_HEDGE_AFTER_S
         reason = f"no member reached a leader within {_READ_TIMEOUT_S} s"
         try:
             async with asyncio.timeout(_READ_TIMEOUT_S):
                 while True:
                     try:
-                        member, content = (await self._pool.run_hedged(read, 1, _READ_HEDGE_AFTER_S)).popitem()
+                        member, content = (await self._pool.run_hedged(read, 1, hedge_after_s)).popitem()
                         return member, _decode_response(content, _RangeResponse)
                     except DraftmarkError as error:
                         reason = error.message
@@ -200,12 +211,14 @@ class EtcdCoordinator:
         request = {"create_request": {**_encode_range(prefix), "start_revision": snapshot.revision + 1}}
         async with self._pool.open_stream(member, "/v3/watch", request) as stream:
             buffer = b""
-            while chunk := await self._read_stream(member, stream):
+            while chunk := await self._read_stream(member, stream, len(snapshot)):
                 *lines, buffer = (buffer + chunk).split(b"\n")
                 changes: dict[str, Entry | None] = {}
                 revision = 0
                 for line in lines:
                     result = _decode_response(line, _WatchMessage).result
+                    if result is not None and result.compact_revision:
+                        raise _CompactedError
                     if result is None or result.canceled:
                         raise aiohttp.ClientError(f"the watch was cancelled: {line[:200]!r}")
                     for event in result.events:
@@ -216,12 +229,12 @@ class EtcdCoordinator:
                     snapshot = snapshot.apply_changes(changes, revision)
                     yield snapshot
 
-    async def _read_stream(self, member: Member, stream: aiohttp.StreamReader) -> bytes:
+    async def _read_stream(self, member: Member, stream: aiohttp.StreamReader, key_count: int) -> bytes:
         """Wait for data. The stream of a paused member is only silent, so probe the member meanwhile."""
         probe = msgspec.json.encode({"key": NAMESPACE, "serializable": True})
         while True:
             try:
-                async with asyncio.timeout(_WATCH_PROBE_INTERVAL_S):
+                async with asyncio.timeout(max(_WATCH_PROBE_INTERVAL_S, key_count / _KEYS_PER_PROBE_INTERVAL_S)):
                     return await stream.readany()
             except TimeoutError:
                 async with asyncio.timeout(_WATCH_PROBE_TIMEOUT_S):

@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+import random
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from draftmark.coordinator import records
@@ -12,6 +13,9 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
 
 logger = logging.getLogger(__name__)
+
+_WATCH_WAIT_TIMEOUT_S = 1.0
+_MAX_START_BACKOFF_S = 5.0
 
 
 class Topology:
@@ -31,6 +35,7 @@ class Topology:
         self._snapshot = Snapshot()
         self._listeners: list[Callable[[], object]] = []
         self._watch_task: asyncio.Task[None] | None = None
+        self._has_advanced = asyncio.Event()
         self._refresh_lock = asyncio.Lock()
         self._started_refresh_count = 0
         self._last_refresh: tuple[int, DraftmarkError | None] = (0, None)
@@ -43,6 +48,7 @@ class Topology:
 
     async def start(self) -> None:
         """Load the records, waiting for the coordinator if it is unavailable, then follow changes."""
+        backoff_s = 0.2
         while True:
             try:
                 await self.refresh()
@@ -51,7 +57,8 @@ class Topology:
                 if not error.retryable:
                     raise
                 logger.warning("waiting for the coordinator: %s", error)
-                await asyncio.sleep(0.5)
+                await asyncio.sleep(random.uniform(0, backoff_s))
+                backoff_s = min(1.5 * backoff_s, _MAX_START_BACKOFF_S)
         if self.settings.format_version != records.FORMAT_VERSION:
             raise DraftmarkError(
                 ErrorCode.UNSUPPORTED,
@@ -78,6 +85,27 @@ class Topology:
             if (failure := self._last_refresh[1]) is not None:
                 raise DraftmarkError(failure.code, failure.message)
 
+    async def commit_transaction(self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
+        """Commit changes to mirrored keys, and return once the cache shows them or what they conflicted with.
+
+        The watch usually delivers that. A refresh would make etcd scan every mirrored key.
+        """
+        revision = await self._coordinator.commit_transaction(expected, writes)
+
+        def is_current() -> bool:
+            if revision is None:
+                return any(self.get_revision(key) != expected[key] for key in expected)
+            return self._snapshot.revision >= revision
+
+        try:
+            async with asyncio.timeout(_WATCH_WAIT_TIMEOUT_S):
+                while not is_current():
+                    self._has_advanced.clear()
+                    await self._has_advanced.wait()
+        except TimeoutError:
+            await self.refresh()
+        return revision
+
     def add_listener(self, callback: Callable[[], object]) -> None:
         """Call `callback()` on the event loop after every change."""
         self._listeners.append(callback)
@@ -99,6 +127,7 @@ class Topology:
         if snapshot.revision <= previous.revision:
             return
         self._snapshot = snapshot
+        self._has_advanced.set()
         changed_keys = [key for key, entry in snapshot.items() if previous.get(key) != entry]
         changed_keys += previous.keys() - snapshot.keys()
         for key in changed_keys:
