@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from draftmark.bench.accuracy import AccuracyResult
 from draftmark.bench.query import Query
-from draftmark.bench.report import summarize_cells
+from draftmark.bench.report import sort_rows, summarize_cells
 
 CONFIDENCE = 0.95
 NORMAL_QUANTILE = 1.959964
@@ -37,7 +37,7 @@ def compare_methods(
         for method, result in results.items()
         for row in summarize_cells(result.cells, group_columns, min_row_count)
     ]
-    return sorted(rows, key=lambda row: [row[name] for name in group_columns])
+    return sort_rows(rows, group_columns)
 
 
 def average_by_class(queries: Sequence[Query], values: Sequence[float]) -> dict[str, float]:

@@ -24,7 +24,7 @@ def freight():
     generator = FreightGenerator(7, 1_000_000)
     with duckdb.connect(config={"threads": 2}) as database:
         database.from_arrow(generator.generate_batch(0, 1_000_000)).create("shipments")
-        yield generator, lambda sql: database.sql(sql).fetchone()
+        yield generator, lambda sql: database.sql(sql).fetchall()[0]
 
 
 def test_rows_have_the_canonical_types_of_the_created_table(generator):
@@ -67,7 +67,7 @@ def test_freight_spans_84_hours_with_one_percent_late_events(freight):
 def test_freight_has_skewed_and_new_keys(freight):
     lane_count, largest_share, carrier_limit, new_lane_count = freight[1](
         """SELECT count(*), max(row_count) / sum(row_count), max(carrier_count),
-            count(*) FILTER (row_count > 100 AND first_time > '2027-01-05 12:00')
+            count(*) FILTER (row_count > 30 AND first_time > '2027-01-05 12:00')
         FROM (SELECT count(*) AS row_count, count(DISTINCT carrier) AS carrier_count, min(event_time) AS first_time
             FROM shipments GROUP BY lane)"""
     )

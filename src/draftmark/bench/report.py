@@ -38,10 +38,6 @@ def summarize_cells(cells: pa.Table, group_columns: Sequence[str] = (), min_row_
     query_cover_99 describe the answers at confidence 0.95.
     """
     keys = "".join(f'"{name}", ' for name in group_columns)
-    order = "".join(
-        f"list_position({list(SIZE_BANDS)}, size_band), " if name == "size_band" else f'"{name}", '
-        for name in group_columns
-    )
     statement = f"""
         WITH weighted AS (
             SELECT *, 1 / count(*) OVER (PARTITION BY {keys} query_index, confidence) AS weight,
@@ -62,9 +58,17 @@ def summarize_cells(cells: pa.Table, group_columns: Sequence[str] = (), min_row_
             100 * avg((magnitude_error <= 0.02)::INT) FILTER (at_95) AS magnitude_within_2,
             100 * quantile_disc(magnitude_error, 0.5) FILTER (at_95) AS magnitude_error,
             count(*) FILTER (at_95 AND is_missing) AS missing
-        FROM weighted GROUP BY ALL ORDER BY {order} cells"""
+        FROM weighted GROUP BY ALL"""
     with duckdb.connect(config={"threads": 4}) as database:
-        return database.register("cells", cells).sql(statement).to_arrow_table().to_pylist()
+        rows = database.register("cells", cells).sql(statement).to_arrow_table().to_pylist()
+    return sort_rows(rows, group_columns)
+
+
+def sort_rows(rows: Rows, column_names: Sequence[str]) -> Rows:
+    def build_key(row: dict[str, Any]) -> list[Any]:
+        return [SIZE_BANDS.index(row[name]) if name == "size_band" else row[name] for name in column_names]
+
+    return sorted(rows, key=build_key)
 
 
 def summarize_sections(cells: pa.Table) -> dict[str, Rows]:
