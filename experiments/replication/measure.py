@@ -36,7 +36,9 @@ class Experiment:
         self.client = ShardClient(context)
         self.entry_bytes = entry_bytes
         self.rate_mb_s = rate_mb_s
-        self.acknowledged_at_s: dict[int, list[float]] = {shard_id: [] for shard_id in self.topology.shards}
+        self.acknowledged_at_s: dict[int, list[float]] = {
+            shard_id: [time.monotonic()] for shard_id in self.topology.shards
+        }
         self.latencies_s: list[float] = []
 
     def start_writers(self, writer_count: int = 4) -> list[asyncio.Task[None]]:

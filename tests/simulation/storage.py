@@ -11,14 +11,14 @@ from tests.simulation.history import History, Row
 
 @dataclass(frozen=True)
 class SimulatedPayload:
-    payload: bytes
+    payload: memoryview
 
     @property
     def size_bytes(self) -> int:
         """Up to 8 MiB, so that short payloads exercise batching and flow control."""
         return (1 << zlib.crc32(self.payload) % 24) if self.payload else 0
 
-    def read(self) -> bytes:
+    def read(self) -> memoryview:
         return self.payload
 
     def evict(self) -> None:
@@ -34,7 +34,7 @@ class Store:
     def copy(self) -> "Store":
         return Store(self.position, self.state.copy_state(), self.rows)
 
-    def apply(self, position: Position, payload: bytes, history: History) -> Result:
+    def apply(self, position: Position, payload: memoryview, history: History) -> Result:
         (command,) = decode_entry(payload)
         result, block = self.state.apply_command(command, lambda key, age_us: None)
         if not isinstance(command, AppendRows):

@@ -98,7 +98,7 @@ class HostedReplica:
         except Exception as error:
             self._handle_failure(error)
 
-    async def propose(self, payload: bytes) -> bytes:
+    async def propose(self, payload: bytes | memoryview) -> bytes:
         if self._is_stopped or self._node.failure.done():
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the replica of shard {self.shard_id} has stopped")
         future = self._proposals[self.replica.propose(payload)] = asyncio.get_running_loop().create_future()
@@ -223,16 +223,16 @@ class HostedReplica:
             await self.store.checkpoint()
 
     async def _compare_and_swap(self, record: EpochRecord) -> None:
-        context, key = self._node.context, get_epoch_key(self.shard_id)
-        topology = context.topology
+        topology, key = self._node.context.topology, get_epoch_key(self.shard_id)
         try:
             current = topology.epochs.get(self.shard_id, EpochRecord(self.shard_id))
             if can_replace_record(current, record, topology.shards[self.shard_id].replicas):
                 expected = {
                     read_key: topology.get_revision(read_key) for read_key in (key, get_shard_key(self.shard_id))
                 }
-                await context.coordinator.commit_transaction(expected, {key: encode_record(record)})
-            await topology.refresh()
+                await topology.commit_transaction(expected, {key: encode_record(record)})
+            else:
+                await topology.refresh()
         except DraftmarkError as error:
             logger.warning("shard %d: could not write epoch %d: %s", self.shard_id, record.epoch, error)
 

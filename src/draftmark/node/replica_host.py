@@ -48,7 +48,7 @@ class ReplicaHost:
         self._get_replica(shard_id)
         return self.stores[shard_id]
 
-    async def propose(self, shard_id: int, payload: bytes) -> bytes:
+    async def propose(self, shard_id: int, payload: bytes | memoryview) -> bytes:
         """Replicate `payload` and return the result of applying it.
 
         After OVERLOADED nothing was written. After NOT_PRIMARY or UNAVAILABLE the entry may still commit.
@@ -155,6 +155,7 @@ class ReplicaHost:
         self._replicas[shard_id] = hosted = HostedReplica(self._node, storage, record, shard.replicas)
         self.stores[shard_id] = storage.store
         self._show_topology(hosted)
+        hosted.dispatch(hosted.handle_timer)
 
     async def _follow_topology(self) -> None:
         while True:

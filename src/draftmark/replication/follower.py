@@ -17,7 +17,6 @@ class Follower:
         self._primary_commit_index = 0
         self._catch_up_index: int | None = None
         self._poll_replies: dict[str, PollReply] = {}
-        self._next_poll_at_s = 0.0
 
     @property
     def received_index(self) -> int:
@@ -31,8 +30,8 @@ class Follower:
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         state = self._state
         self.primary_id = sender
-        if heartbeat.has_quorum:
-            self._heard_at_s = state.now_s
+        self._heard_at_s = max(self._heard_at_s, state.now_s - heartbeat.quorum_silence_s)
+        if not self.has_lost_primary:
             self._poll_replies.clear()
         if heartbeat.incarnation == state.incarnation:
             self._catch_up_index = heartbeat.catch_up_index
@@ -79,13 +78,13 @@ class Follower:
 
     def poll_if_due(self) -> None:
         state = self._state
-        if state.node_id not in state.electorate or state.now_s < self._next_poll_at_s:
+        if state.node_id not in state.electorate:
             return
-        rank = state.target.index(state.node_id) if state.node_id in state.target else len(state.target)
-        if state.now_s - self._heard_at_s < settings.ELECTION_TIMEOUT_S + rank * settings.ELECTION_STAGGER_S:
+        rank = [*(node for node in state.target if node != self.primary_id), state.node_id].index(state.node_id)
+        stagger_s = settings.ELECTION_STAGGER_S if state.record.members else settings.FIRST_ELECTION_STAGGER_S
+        if state.now_s - self._heard_at_s < settings.ELECTION_TIMEOUT_S + rank * stagger_s:
             return
-        self._next_poll_at_s = state.now_s + settings.HEARTBEAT_INTERVAL_S
-        self._poll_replies = {state.node_id: build_poll_reply(state)}
+        self._poll_replies[state.node_id] = build_poll_reply(state)
         for peer in state.electorate:
             if peer != state.node_id:
                 state.environment.send_message(peer, Poll(state.epoch))

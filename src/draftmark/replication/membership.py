@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from draftmark.coordinator.records import EpochRecord
 from draftmark.replication import settings
-from draftmark.replication.quorum import find_quorum_index, has_write_quorum
+from draftmark.replication.quorum import find_quorum_value, has_write_quorum
 from draftmark.replication.state import ReplicaState
 
 
@@ -56,4 +56,4 @@ class VoterChange:
         state.environment.write_epoch_record(replace(state.record, members=voters, version=state.record.version + 1))
 
     def has_reached_barrier(self, durable_indices: Mapping[str, int]) -> bool:
-        return find_quorum_index(self.next_voters, durable_indices) >= self._barrier_index
+        return find_quorum_value(self.next_voters, durable_indices) >= self._barrier_index

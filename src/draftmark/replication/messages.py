@@ -24,7 +24,7 @@ class Position(NamedTuple):
 
 class Entry(NamedTuple):
     epoch: int
-    payload: bytes  # Empty in the first entry of an epoch, which is not applied.
+    payload: memoryview  # Decoded without a copy. Empty in the first entry of an epoch, which is not applied.
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -32,7 +32,7 @@ class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class Heartbeat(_Message, frozen=True):
-    has_quorum: bool  # False if the primary can send but hears too few replies; followers then hold an election.
+    quorum_silence_s: float  # How overdue a quorum's replies are. It lets followers replace a primary that cannot hear.
     commit_index: int
     replicated_index: int  # Every replica has fsynced the log through this index.
     incarnation: int  # The recipient's, as the primary last saw it.

@@ -5,7 +5,7 @@ from draftmark.replication import settings
 from draftmark.replication.membership import VoterChange, choose_next_voters
 from draftmark.replication.messages import Acknowledgement, Commit, Entry, Rejection, TakeOver
 from draftmark.replication.progress import FollowerProgress, LagTracker
-from draftmark.replication.quorum import find_quorum_index, has_write_quorum
+from draftmark.replication.quorum import find_quorum_value
 from draftmark.replication.state import ReplicaState
 
 
@@ -23,16 +23,15 @@ class Primary:
         self._next_heartbeat_at_s = state.now_s
         self._next_handover_at_s = state.now_s
         state.become_trusted()
-        state.append_entry(Entry(state.epoch, b""))
-        self._first_index = state.log.last_index
+        state.append_entry(Entry(state.epoch, memoryview(b"")))
+        self._first_index = self._last_index_at_timer = state.log.last_index
         self._own_lag = LagTracker(state)
         self.update_followers()
         self.handle_timer()
 
     @property
     def has_quorum(self) -> bool:
-        responsive = [peer for peer, progress in self._followers.items() if progress.is_responsive]
-        return has_write_quorum(self._state.electorate, [self._state.node_id, *responsive])
+        return self._measure_quorum_silence_s() + settings.HEARTBEAT_INTERVAL_S <= settings.RESPONSE_TIMEOUT_S
 
     @property
     def is_fully_replicated(self) -> bool:
@@ -41,7 +40,7 @@ class Primary:
         is_settled = state.commit_index >= self._first_index and set(state.record.members) == set(state.target)
         return is_settled and set(state.target) <= set(self._list_caught_up())
 
-    def propose(self, payload: bytes) -> int:
+    def propose(self, payload: memoryview) -> int:
         state, log = self._state, self._state.log
         if not self.has_quorum:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"shard {state.record.shard_id} has no write quorum")
@@ -57,14 +56,16 @@ class Primary:
 
     def handle_timer(self) -> None:
         state = self._state
-        if state.now_s < self._next_heartbeat_at_s:
+        self._own_lag.record_progress(state.log.durable_index)
+        is_busy = state.log.last_index > self._last_index_at_timer + 1
+        self._last_index_at_timer = state.log.last_index
+        if state.now_s < self._next_heartbeat_at_s and not is_busy and self.is_fully_replicated:
             return
         self._next_heartbeat_at_s = state.now_s + settings.HEARTBEAT_INTERVAL_S
-        self._own_lag.record_progress(state.log.durable_index)
         state.replicated_index = min(self._collect_durable_indices().values())
-        has_quorum = self.has_quorum
+        quorum_silence_s = self._measure_quorum_silence_s()
         for progress in self._followers.values():
-            progress.handle_heartbeat_timer(has_quorum)
+            progress.handle_heartbeat_timer(quorum_silence_s)
         self._change_voters()
         self._hand_over_if_due()
 
@@ -75,7 +76,7 @@ class Primary:
         if isinstance(reply, Rejection):
             progress.handle_rejection(reply)
             return
-        progress.handle_acknowledgement(reply, self.has_quorum)
+        progress.handle_acknowledgement(reply, self._measure_quorum_silence_s())
         self.advance_commit_index()
         if not self._state.record.members and self._voter_change is None:
             self._change_voters()  # A new shard should not wait for the timer.
@@ -102,9 +103,9 @@ class Primary:
     def advance_commit_index(self) -> None:
         state = self._state
         durable_indices = self._collect_durable_indices()
-        index = find_quorum_index(state.record.members, durable_indices)
+        index = find_quorum_value(state.record.members, durable_indices)
         if self._voter_change is not None:
-            index = min(index, find_quorum_index(self._voter_change.next_voters, durable_indices))
+            index = min(index, find_quorum_value(self._voter_change.next_voters, durable_indices))
         if index > state.commit_index and self._can_commit(index):
             state.commit_index = index
             for peer, progress in self._followers.items():
@@ -152,6 +153,12 @@ class Primary:
     def _list_caught_up(self) -> list[str]:
         caught_up = [peer for peer, progress in self._followers.items() if progress.is_caught_up]
         return [*caught_up, self._state.node_id] if self._own_lag.lag_s <= settings.MAX_LAG_S else caught_up
+
+    def _measure_quorum_silence_s(self) -> float:
+        state = self._state
+        heard_at_s = {peer: progress.heard_at_s for peer, progress in self._followers.items()}
+        heard_at_s[state.node_id] = state.now_s
+        return max(state.now_s - settings.HEARTBEAT_INTERVAL_S - find_quorum_value(state.electorate, heard_at_s), 0.0)
 
     def _collect_durable_indices(self) -> dict[str, int]:
         durable_indices = {peer: progress.durable_index for peer, progress in self._followers.items()}

@@ -36,14 +36,14 @@ class FollowerProgress:
         self._sent_index = self._stream_start_index = sent_index
         self._received_index = 0
         self._received_index_at_heartbeat = 0
-        self._heard_at_s = state.now_s
+        self.heard_at_s = state.now_s
         self._lag = LagTracker(state)
         self._behind_at_s = state.now_s
         self.durable_index = 0
 
     @property
     def is_responsive(self) -> bool:
-        return self._state.now_s - self._heard_at_s <= settings.RESPONSE_TIMEOUT_S
+        return self._state.now_s - self.heard_at_s <= settings.RESPONSE_TIMEOUT_S
 
     @property
     def is_caught_up(self) -> bool:
@@ -53,18 +53,17 @@ class FollowerProgress:
     def caught_up_for_s(self) -> float:
         return self._state.now_s - self._behind_at_s if self.is_caught_up else 0.0
 
-    def send_heartbeat(self, has_quorum: bool) -> None:
+    def send_heartbeat(self, quorum_silence_s: float) -> None:
         state = self._state
-        heartbeat = Heartbeat(
-            state.epoch, has_quorum, state.commit_index, state.replicated_index, self._incarnation, self._catch_up_index
-        )
+        progress = (state.commit_index, state.replicated_index)
+        heartbeat = Heartbeat(state.epoch, quorum_silence_s, *progress, self._incarnation, self._catch_up_index)
         state.environment.send_message(self._peer, heartbeat)
 
-    def handle_heartbeat_timer(self, has_quorum: bool) -> None:
+    def handle_heartbeat_timer(self, quorum_silence_s: float) -> None:
         self._lag.record_progress(self.durable_index)
         if not self.is_caught_up:
             self._behind_at_s = self._state.now_s
-        self.send_heartbeat(has_quorum)
+        self.send_heartbeat(quorum_silence_s)
         is_stalled = self._received_index_at_heartbeat == self._received_index < self._sent_index
         self._received_index_at_heartbeat = self._received_index
         if self.is_responsive and (self._is_probing or is_stalled or self._needs_snapshot):
@@ -95,15 +94,15 @@ class FollowerProgress:
             self._sent_index += len(append.entries)
             self._state.environment.send_message(self._peer, append)
 
-    def handle_acknowledgement(self, acknowledgement: Acknowledgement, has_quorum: bool) -> None:
-        self._heard_at_s = self._state.now_s
+    def handle_acknowledgement(self, acknowledgement: Acknowledgement, quorum_silence_s: float) -> None:
+        self.heard_at_s = self._state.now_s
         if acknowledgement.incarnation != self._incarnation:
             # Earlier incarnations have stopped, so they acknowledged nothing past the current last index.
             self._incarnation = acknowledgement.incarnation
             self._catch_up_index = self._state.log.last_index
             self._received_index = self.durable_index = 0
             self._behind_at_s = self._state.now_s
-            self.send_heartbeat(has_quorum)
+            self.send_heartbeat(quorum_silence_s)
             if acknowledgement.received_index < self._sent_index:
                 self._send_probe()
         self._is_usable = acknowledgement.is_trusted and not acknowledgement.is_store_stalled

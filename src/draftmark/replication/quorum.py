@@ -1,8 +1,11 @@
 """Which sets of replicas may commit an entry, and which may recover a shard."""
 
 from collections.abc import Collection, Mapping, Sequence
+from typing import TypeVar
 
 from draftmark.replication.messages import FenceReply, PollReply
+
+NumberT = TypeVar("NumberT", int, float)
 
 
 def compute_write_quorum(voter_count: int) -> int:
@@ -14,10 +17,10 @@ def has_write_quorum(voters: Sequence[str], members: Collection[str]) -> bool:
     return sum(voter in members for voter in voters) >= compute_write_quorum(len(voters))
 
 
-def find_quorum_index(voters: Sequence[str], durable_indices: Mapping[str, int]) -> int:
-    """Return the highest index that a write quorum of `voters` has fsynced; 0 without voters."""
-    indices = sorted((durable_indices[voter] for voter in voters), reverse=True)
-    return indices[compute_write_quorum(len(voters)) - 1] if voters else 0
+def find_quorum_value(voters: Sequence[str], values: Mapping[str, NumberT]) -> NumberT:
+    """Return the highest value, such as an fsynced index, that a write quorum has reached; 0 without voters."""
+    descending = sorted((values[voter] for voter in voters), reverse=True)
+    return descending[compute_write_quorum(len(voters)) - 1] if voters else 0
 
 
 def has_recovery_quorum(voters: Sequence[str], replies: Mapping[str, PollReply | FenceReply]) -> bool:

@@ -32,7 +32,7 @@ class Replica:
     def follows_primary(self) -> bool:
         return isinstance(self.role, Follower) and self.role.primary_id is not None
 
-    def propose(self, payload: bytes) -> int:
+    def propose(self, payload: bytes | memoryview) -> int:
         """Append `payload` and return its log index. It is this proposal that commits there if the role lasts."""
         if not 0 < len(payload) <= settings.MAX_PAYLOAD_BYTES:
             raise DraftmarkError(
@@ -43,9 +43,9 @@ class Replica:
             raise DraftmarkError(
                 ErrorCode.NOT_PRIMARY, f"{self.state.node_id} is not the primary of shard {self.state.record.shard_id}"
             )
-        return self.primary.propose(payload)
+        return self.primary.propose(memoryview(payload))
 
-    def take_committed_entry(self) -> tuple[Position, bytes] | None:
+    def take_committed_entry(self) -> tuple[Position, memoryview] | None:
         """Return the next committed entry for the store, skipping the empty ones that start an epoch."""
         state = self.state
         while state.applied_index < state.commit_index and not self._is_installing:

@@ -4,11 +4,12 @@ Times are logical: a replica's clock advances by TIMER_INTERVAL_S per timer even
 therefore does not conclude, when it resumes, that its peers were silent.
 """
 
-TIMER_INTERVAL_S = 0.25
-HEARTBEAT_INTERVAL_S = 0.5
-RESPONSE_TIMEOUT_S = 1.5  # A peer that is silent for longer is unresponsive.
-ELECTION_TIMEOUT_S = 2.0
-ELECTION_STAGGER_S = 0.25  # Per rank in the target replica list, so that the preferred replica polls first.
+TIMER_INTERVAL_S = 7 / 16  # Exact in binary, so that sums of it compare exactly. It sets the cost of an idle node.
+HEARTBEAT_INTERVAL_S = 2 * TIMER_INTERVAL_S  # A busy or under-replicated shard has a heartbeat at every timer event.
+RESPONSE_TIMEOUT_S = 4 * TIMER_INTERVAL_S  # A peer that is silent for longer is unresponsive.
+ELECTION_TIMEOUT_S = 6 * TIMER_INTERVAL_S
+ELECTION_STAGGER_S = TIMER_INTERVAL_S  # Per rank in the target replica list, so that the preferred one polls first.
+FIRST_ELECTION_STAGGER_S = 1.5  # The same for a new shard, whose replicas open at different times.
 MAX_LAG_S = 1.5  # A replica that takes longer to fsync an entry is not caught up.
 DISK_STALL_TIMEOUT_S = 3.0  # A primary whose fsync or store stalls for longer hands over to a caught-up follower.
 REBALANCE_DELAY_S = 5.0  # How long the preferred replica stays caught up before it becomes the primary again.

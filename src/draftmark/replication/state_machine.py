@@ -33,7 +33,7 @@ class StateMachine(Protocol):
         """Set once a damaged file is found. The replica is then rebuilt from another one."""
         ...
 
-    def apply(self, index: int, payload: bytes) -> bytes:
+    def apply(self, index: int, payload: memoryview) -> bytes:
         """Apply one committed entry deterministically, on the event loop, and return the proposer's result.
 
         `index` is a packed log position (see `Position.pack`): it increases, with gaps, and is below 2**63.

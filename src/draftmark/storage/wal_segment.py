@@ -6,7 +6,7 @@ import mmap
 import os
 import secrets
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -41,13 +41,13 @@ class WalRecord:
     epoch: int
     previous: Position
     size_bytes: int
-    payload: bytes | None = None
+    payload: memoryview | None = None
     checksum: int = 0
     offset: int = 0
     segment: Segment | None = None  # Set once it is fsynced.
     is_evicted: bool = False
 
-    def read(self) -> bytes:
+    def read(self) -> memoryview:
         if self.payload is not None:
             return self.payload
         assert self.segment is not None
@@ -58,7 +58,7 @@ class WalRecord:
             raise DraftmarkError(
                 ErrorCode.CORRUPT_DATA, f"checksum mismatch at offset {self.offset} of {self.segment.path}"
             )
-        return payload
+        return memoryview(payload)
 
     def evict(self) -> None:
         self.is_evicted = True
@@ -79,7 +79,7 @@ class SegmentWriter:
 
     def write_batch(self, records: list[WalRecord]) -> None:
         start = offset = self.segment.size_bytes
-        buffers = []
+        buffers: list[bytes | memoryview] = []
         for record in records:
             assert record.payload is not None
             record.checksum = compute_checksum(record.payload)
@@ -105,7 +105,7 @@ class SegmentWriter:
     def close(self) -> None:
         os.close(self._descriptor)
 
-    def _write_buffers(self, buffers: list[bytes]) -> None:
+    def _write_buffers(self, buffers: Sequence[bytes | memoryview]) -> None:
         views = [memoryview(buffer) for buffer in buffers]
         first = 0
         while first < len(views):
