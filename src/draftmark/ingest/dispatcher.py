@@ -12,6 +12,7 @@ from functools import partial
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.outbox import ShardOutbox
+from draftmark.ingest.pacing import MAX_DELAY_S, MAX_ROUND_BYTES, RoundPacer
 from draftmark.ingest.splitting import Chunk, split_chunks
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
@@ -19,12 +20,8 @@ from draftmark.storage.commands import Command, Result, RowsAppended
 
 logger = logging.getLogger(__name__)
 
-# With concurrent batches, a round of n messages is followed by a delay of n times this, up to the maximum.
-DELAY_PER_MESSAGE_S = 0.002
-MAX_DELAY_S = 0.25
-# A round starts early once its messages would average this size, at which their fixed cost no longer matters.
-FULL_MESSAGE_BYTES = 512 << 10
-MAX_ROUND_BYTES = 16 << 20
+# With concurrent batches, n messages that open batches are followed by a delay of n times this.
+OPEN_DELAY_PER_MESSAGE_S = 0.001
 BACKGROUND_FLUSH_S = 1.0
 
 PieceTicks = dict[int, int | None]  # By shard id; None where the chunk's lease has expired.
@@ -51,14 +48,16 @@ class Dispatcher:
         self._due_outboxes: set[ShardOutbox] = set()
         self._pending: deque[_PendingChunk] = deque()
         self._pending_bytes = 0
-        self._has_work = asyncio.Event()
-        self._full_round_bytes = MAX_ROUND_BYTES
+        self._has_chunks = asyncio.Event()
+        self._has_commands = asyncio.Event()
+        self._pacer = RoundPacer()
         self._is_round_full = asyncio.Event()
         self._executor = ThreadPoolExecutor(1, "ingest-split")
         self._tasks: list[asyncio.Task[None]] = []
 
     def start(self) -> None:
-        self._tasks = [asyncio.create_task(self._run_rounds()), asyncio.create_task(self._flush_in_background())]
+        loops = (self._run_rounds, self._flush_commands, self._flush_in_background)
+        self._tasks = [asyncio.create_task(run_loop()) for run_loop in loops]
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -78,10 +77,10 @@ class Dispatcher:
         return {shard_id for shard_id, outbox in self._outboxes.items() if not outbox.is_writable}
 
     def submit_command(self, shard_id: int, command: Command) -> asyncio.Future[Result]:
-        """Send `command` in the next round."""
+        """Send a small `command` without waiting for a round."""
         outbox = self.get_outbox(shard_id)
         self._due_outboxes.add(outbox)
-        self._has_work.set()
+        self._has_commands.set()
         return outbox.submit_command(command)
 
     def submit_chunk(self, schema: TableSchema, chunk: Chunk) -> asyncio.Future[PieceTicks]:
@@ -89,30 +88,38 @@ class Dispatcher:
         pending = _PendingChunk(schema, chunk, asyncio.get_running_loop().create_future())
         self._pending.append(pending)
         self._pending_bytes += chunk.size_bytes
-        self._has_work.set()
-        if self._pending_bytes >= self._full_round_bytes:
+        self._has_chunks.set()
+        self._pacer.observe_concurrency(self._count_batches())
+        if self._pacer.is_round_full(len(self._pending), self._pending_bytes):
             self._is_round_full.set()
         return pending.future
 
     async def _run_rounds(self) -> None:
-        next_round_s = 0.0
         while True:
-            await self._has_work.wait()
-            delay_s = next_round_s - time.monotonic()
-            if delay_s > 0 and self._count_batches() > 1 and self._pending_bytes < self._full_round_bytes:
+            await self._has_chunks.wait()
+            if not self._pacer.is_round_full(len(self._pending), self._pending_bytes):
                 self._is_round_full.clear()
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(self._is_round_full.wait(), delay_s)
-            start_s = time.monotonic()
+                    await asyncio.wait_for(self._is_round_full.wait(), self._pacer.deadline_s - time.monotonic())
+            start_s, chunk_count, size_bytes = time.monotonic(), len(self._pending), self._pending_bytes
+            shard_ids: set[int] = set()
             for schema, group in self._take_round().items():
-                await self._queue_pieces(schema, group)
+                shard_ids.update(await self._queue_pieces(schema, group))
+            for shard_id in shard_ids:
+                self._outboxes[shard_id].flush_commands()
+            self._pacer.record_round(start_s, chunk_count, size_bytes, len(shard_ids))
+            if not self._pending:
+                self._has_chunks.clear()
+
+    async def _flush_commands(self) -> None:
+        while True:
+            await self._has_commands.wait()
+            self._has_commands.clear()
             due_outboxes, self._due_outboxes = self._due_outboxes, set()
             for outbox in due_outboxes:
                 outbox.flush_commands()
-            next_round_s = start_s + min(len(due_outboxes) * DELAY_PER_MESSAGE_S, MAX_DELAY_S)
-            self._full_round_bytes = min(len(due_outboxes) * FULL_MESSAGE_BYTES, MAX_ROUND_BYTES)
-            if not self._pending:
-                self._has_work.clear()
+            if self._count_batches() > 1:
+                await asyncio.sleep(min(len(due_outboxes) * OPEN_DELAY_PER_MESSAGE_S, MAX_DELAY_S))
 
     def _take_round(self) -> dict[TableSchema, list[_PendingChunk]]:
         groups: dict[TableSchema, list[_PendingChunk]] = {}
@@ -125,7 +132,8 @@ class Dispatcher:
         self._pending_bytes -= size_bytes
         return groups
 
-    async def _queue_pieces(self, schema: TableSchema, group: list[_PendingChunk]) -> None:
+    async def _queue_pieces(self, schema: TableSchema, group: list[_PendingChunk]) -> list[int]:
+        """Queue the pieces of `group` and return their shards."""
         chunks = [pending.chunk for pending in group]
         try:
             commands = await asyncio.get_running_loop().run_in_executor(self._executor, split_chunks, schema, chunks)
@@ -133,12 +141,14 @@ class Dispatcher:
             logger.exception("cannot encode rows of table %s", schema.name)
             for pending in group:
                 pending.set_error(DraftmarkError(ErrorCode.INTERNAL, f"cannot encode the batch: {error}"))
-            return
+            return []
         for shard_id, (command, chunk_indices) in commands.items():
             members = [group[index] for index in chunk_indices]
             for pending in members:
                 pending.piece_count += 1
-            self.submit_command(shard_id, command).add_done_callback(partial(_record_ticks, shard_id, members))
+            future = self.get_outbox(shard_id).submit_command(command)
+            future.add_done_callback(partial(_record_ticks, shard_id, members))
+        return list(commands)
 
     async def _flush_in_background(self) -> None:
         while True:

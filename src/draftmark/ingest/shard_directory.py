@@ -1,6 +1,6 @@
 """Which shards a gateway sends new batches to."""
 
-import itertools
+import random
 import time
 from collections.abc import Callable
 
@@ -9,6 +9,9 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.routing_maps import ShardSets
 
 REFRESH_INTERVAL_S = 0.25
+# Small batches with placement 'arrival' share a shard, and so a message, up to these limits.
+MAX_TURN_BYTES = 512 << 10
+MAX_TURN_S = 0.1
 
 
 class ShardDirectory:
@@ -22,7 +25,9 @@ class ShardDirectory:
         self._shard_sets: ShardSets = ((), ())
         self._writable_shard_ids: list[int] = []
         self._local_shard_ids: list[int] = []
-        self._selection_counter = itertools.count()
+        self._turn_number = random.getrandbits(32)
+        self._turn_bytes = 0
+        self._turn_start_s = 0.0
         topology.add_listener(self._invalidate_lists)
 
     def get_shard_sets(self) -> ShardSets:
@@ -33,10 +38,14 @@ class ShardDirectory:
         self._refresh_lists()
         return self._writable_shard_ids
 
-    def select_local_shard(self) -> int:
+    def select_local_shard(self, size_bytes: int) -> int:
         """Rotate over the writable shards whose primary, or else another replica, is on this host, or else all."""
         self._refresh_lists()
-        return self._local_shard_ids[next(self._selection_counter) % len(self._local_shard_ids)]
+        if self._turn_bytes >= MAX_TURN_BYTES or time.monotonic() - self._turn_start_s >= MAX_TURN_S:
+            self._turn_number += 1
+            self._turn_bytes, self._turn_start_s = 0, time.monotonic()
+        self._turn_bytes += size_bytes
+        return self._local_shard_ids[self._turn_number % len(self._local_shard_ids)]
 
     def _invalidate_lists(self) -> None:
         self._expiry_s = 0.0

@@ -166,7 +166,7 @@ class BatchWriter:
             batch_id=secrets.token_bytes(_BATCH_ID_BYTES),
             chunk_row_count=max(1, CHUNK_BYTES * batch.rows.num_rows // max(1, batch.size_bytes)),
             map_version=await maps.select_version((shard_ids, excluded_shard_ids if is_keyed else ())),
-            shard_id=None if is_keyed else self._shards.select_local_shard(),
+            shard_id=None if is_keyed else self._shards.select_local_shard(batch.size_bytes),
         )
 
     def _locate_home(self, batch: _Batch, maps: RoutingMaps) -> tuple[bytes, int]:

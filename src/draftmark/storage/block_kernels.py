@@ -153,7 +153,7 @@ def encode_numbers(
     """
     output = np.empty(9 * len(row_order) + COLUMN_OVERHEAD_BYTES * len(bounds), np.uint8)
     offsets = np.zeros(len(bounds), np.int64)
-    scratch = np.empty((2, np.diff(bounds).max()), np.int64)
+    scratch = np.empty((2, len(row_order)), np.int64)
     for block in range(len(bounds) - 1):
         rows = row_order[bounds[block] : bounds[block + 1]]
         block_values, flags = scratch[0][: len(rows)], scratch[1][: len(rows)]
@@ -198,10 +198,10 @@ def encode_text(
 
     output = np.empty(5 * len(row_order) + 4 * used_count + text_size + COLUMN_OVERHEAD_BYTES * block_count, np.uint8)
     offsets = np.zeros(len(bounds), np.int64)
-    lengths = np.empty(np.diff(entry_bounds).max(), np.int64)
+    lengths = np.empty(used_count, np.int64)
     for block in range(block_count):
         start, stop = bounds[block], bounds[block + 1]
-        position = _write_values(output, offsets[block], local_indices[start:stop], flags[start:stop], False)
+        position = _write_values(output, offsets[block], local_indices[start:stop], flags[start:stop], np.bool_(0))
         entries = used_entries[entry_bounds[block] : entry_bounds[block + 1]]
         if len(entries):
             for index, entry in enumerate(entries):
@@ -275,7 +275,8 @@ def sort_by_label(labels: np.ndarray, label_count: int) -> tuple[np.ndarray, np.
     bounds = np.zeros(label_count + 1, np.int64)
     for label in labels:
         bounds[label + 1] += 1
-    bounds = np.cumsum(bounds)
+    for label in range(label_count):
+        bounds[label + 1] += bounds[label]
     positions = bounds.copy()
     row_order = np.empty(len(labels), np.uint32)
     for row, label in enumerate(labels):
