@@ -140,7 +140,7 @@ class _Accumulator:
             raise DraftmarkError(
                 ErrorCode.LIMIT_EXCEEDED,
                 f'an exact percentile of "{self.aggregation.group_keys[-1].column}" covers more than '
-                f"{MAX_PERCENTILE_VALUE_COUNT:,} distinct values over all groups; narrow the filter or use mode 'model'",
+                f"{MAX_PERCENTILE_VALUE_COUNT:,} distinct values in all groups; narrow the filter or use mode 'model'",
             )
         if not self._is_value_counts and group_count > MAX_GROUP_COUNT:
             raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"the result has more than {MAX_GROUP_COUNT:,} groups")

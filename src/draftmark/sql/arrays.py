@@ -8,10 +8,15 @@ import pyarrow.compute as pc
 
 WIDE_INTEGER_TYPE = pa.decimal128(38, 0)
 
+_NUMPY_TYPES = {
+    pa.timestamp("us").id: np.dtype(np.int64),
+    **{pa.type_for_alias(name).id: np.dtype(name) for name in ("int8", "int16", "int32", "int64", "uint64", "float64")},
+}
+
 
 def convert_to_numpy(values: pa.Array) -> np.ndarray:
     """View numbers or timestamps as int64 or float64, without a copy. The entries of NULLs are arbitrary."""
-    dtype = np.dtype(np.float64 if pa.types.is_floating(values.type) else f"int{values.type.bit_width}")
+    dtype = _NUMPY_TYPES[values.type.id]
     if len(values) == 0:
         return np.empty(0, dtype)
     return np.frombuffer(values.buffers()[1], dtype, len(values), values.offset * dtype.itemsize)

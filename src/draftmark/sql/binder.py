@@ -65,9 +65,8 @@ class Binder:
         self.has_aggregates = True
         operand = TRUE if call.argument is None else self.bind_scalar(call.argument, "aggregate functions")
         condition = self.bind_condition(call.filter, "FILTER")
-        return build_aggregate(
-            call.name, operand, condition, call.fraction and self.bind_scalar(call.fraction, call.name)
-        )
+        fraction = None if call.fraction is None else self.bind_scalar(call.fraction, call.name)
+        return build_aggregate(call.name, operand, condition, fraction)
 
     def bind_node(self, node: Node, clause_without_aggregates: str = "") -> Expression:
         if type(node) is Name:

@@ -26,6 +26,7 @@ from draftmark.sql.expressions import (
 )
 from draftmark.sql.frames import FRAME_TYPES, Frame, build_exact_interval, is_exact_interval
 from draftmark.sql.kernels import KERNELS, convert_to_integers
+from draftmark.sql.literals import convert_number
 
 # These are monotonic in each argument, so their extremes are at the corners of the arguments' bounds.
 _MONOTONIC_OPERATORS = frozenset(
@@ -36,7 +37,7 @@ _ZEROS: dict[Any, Any] = {pa.int64(): 0, pa.float64(): 0.0, pa.string(): "", pa.
 
 
 class Vector(NamedTuple):
-    """Estimates and bounds, with placeholders at NULLs. The true value can differ from the estimate in NULL-ness too."""
+    """Estimates and bounds, with placeholders at NULLs. Whether the true value is NULL may be uncertain too."""
 
     values: np.ndarray
     is_null: np.ndarray
@@ -78,7 +79,7 @@ def _load_interval(interval: Interval) -> Vector:
 def _load_constant(constant: Constant, row_count: int) -> Vector:
     value = _ZEROS[FRAME_TYPES[constant.type]] if constant.value is None else constant.value
     if constant.type in FLOAT_TYPES:
-        value = float(max(min(value, np.inf), -np.inf)) if abs(value) < 1e308 else np.inf * (1 if value > 0 else -1)
+        value = convert_number(value, SqlType.DOUBLE)
     is_object = isinstance(value, str) or (isinstance(value, int) and not -(2**63) <= value < 2**63)
     values = np.full(row_count, value, dtype=object if is_object else None)
     return _build_exact_vector(values, np.full(row_count, constant.value is None))
@@ -112,8 +113,10 @@ def _get_magnitude(values: np.ndarray) -> int:
 
 
 def _apply_kernel(call: Call, operands: list[np.ndarray]) -> np.ndarray:
-    if call.name in ("+", "-", "*", "/", "%") and all(operand.dtype.kind == "i" for operand in operands):
+    if call.name in ("+", "-", "*", "/", "%") and all(operand.dtype.kind in "iO" for operand in operands):
         left, right = map(_get_magnitude, operands)
+        if max(left, right) >= 10**76:
+            raise build_invalid_error(f"value out of range for type {call.type}")
         if (left * right if call.name == "*" else left + right) >= 2**63:
             operands = [operand.astype(object) for operand in operands]
     if call.name in ("/", "%"):

@@ -18,7 +18,7 @@ from draftmark.sql.aggregation import (
     Predicate,
     TimeBucketKey,
 )
-from draftmark.sql.arrays import convert_to_numpy, get_null_mask
+from draftmark.sql.arrays import convert_to_numpy
 from draftmark.sql.evaluator import evaluate_expression
 from draftmark.sql.expressions import (
     TRUE,
@@ -52,6 +52,8 @@ from draftmark.sql.time_zones import DAY_US
 from draftmark.sql.tokens import check_limit
 
 GroupSelector = Callable[[GroupEstimates], np.ndarray]
+
+MAX_JOINED_ROW_COUNT = 50_000
 
 _COUNT_ROWS = Measure("count")
 
@@ -147,7 +149,8 @@ class _Executor:
         predicate = FilterCompiler(prerequisites).compile_condition(condition)
         aggregation = Aggregation(predicate, (TimeBucketKey(column, "day"),), (_COUNT_ROWS,))
         days = (await self._aggregate(aggregation, lambda estimates: np.arange(0), False)).keys[0].drop_null()
-        return (convert_to_numpy(days).min(), convert_to_numpy(days).max() + DAY_US) if len(days) else (0, 0)
+        starts = convert_to_numpy(conform_array(days, SqlType.TIMESTAMP))
+        return (int(starts.min()), int(starts.max()) + DAY_US) if len(starts) else (0, 0)
 
     async def _load_prerequisites(self, rows: TableRows, conditions: list[Expression]) -> Prerequisites | None:
         fields = [call for condition in conditions if condition is not TRUE for call in find_calls(condition, "field")]
@@ -159,6 +162,7 @@ class _Executor:
             if stage.limit is None and frame.is_certain is not None and not frame.is_certain.all():
                 message = "the estimates do not decide which rows the joined subquery has; use mode 'exact'"
                 raise DraftmarkError(ErrorCode.NEEDS_EXACT, message)
+            check_limit("the row count of a joined subquery", frame.row_count, MAX_JOINED_ROW_COUNT)
             prerequisites.subquery_columns[index] = [column.estimate.to_pylist() for column in frame.columns]
         for column in sorted({name for call in fields for name in collect_column_names(call)}):
             prerequisites.time_ranges[column] = await self._find_time_range(rows, column, prerequisites)
@@ -201,22 +205,18 @@ class _Executor:
 def _compute_max_relative_error(interval: Interval, sql_type: SqlType) -> float:
     if is_exact_interval(interval) or len(interval.estimate) == 0:
         return 0.0
-    parts = [interval.estimate, interval.low, interval.high]
     if sql_type in (SqlType.TEXT, SqlType.BOOLEAN):
         return 0.0 if interval.low.equals(interval.high) else math.inf
-    if any(part.null_count for part in parts):
-        if (
-            interval.estimate.null_count != interval.low.null_count
-            or interval.low.null_count != interval.high.null_count
-        ):
+    parts = [interval.estimate, interval.low, interval.high]
+    if any(null_counts := [part.null_count for part in parts]):
+        if len(set(null_counts)) > 1:
             return math.inf
-        parts = [part.filter(~get_null_mask(interval.estimate)) for part in parts]
-    estimates, low, high = (
-        convert_to_numpy(part.cast(pa.float64()) if pa.types.is_decimal(part.type) else part) for part in parts
-    )
-    widths = np.subtract(high, low, dtype=np.float64)
+        parts = [part.drop_null() for part in parts]
+    if sql_type is SqlType.WIDE_INTEGER:
+        parts = [part.cast(pa.float64()) if pa.types.is_decimal(part.type) else part for part in parts]
+    estimates, low, high = map(convert_to_numpy, parts)
     with np.errstate(all="ignore"):  # An exact zero gives NaN, which fmax skips.
-        return float(np.fmax.reduce(widths / np.abs(estimates), initial=0.0)) / 2
+        return float(np.fmax.reduce(np.abs((high - low) / estimates), initial=0.0)) / 2
 
 
 async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
@@ -229,7 +229,6 @@ async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
         arrays += [convert_to_result(part, output.type) for part in parts]
         max_relative_error = max(max_relative_error, _compute_max_relative_error(column, output.type))
     schema = plan.result_schema
-    for index, values in enumerate(arrays):
-        if pa.types.is_decimal(values.type):
-            schema = schema.set(index, schema.field(index).with_type(values.type))
+    if any(output.type is SqlType.WIDE_INTEGER for output in plan.stage.outputs):
+        schema = pa.schema([field.with_type(values.type) for field, values in zip(schema, arrays, strict=True)])
     return SelectResult(pa.Table.from_arrays(arrays, schema=schema), max_relative_error)

@@ -73,7 +73,7 @@ def build_node_error(node: Any) -> DraftmarkError:
 
 def check_arguments(node: exp.Expr, *allowed_names: str) -> None:
     for name, value in node.args.items():
-        if name not in allowed_names and value is not None and value is not False and value != []:
+        if value is not None and name not in allowed_names and value is not False and value != []:
             raise build_unsupported_error(_CONSTRUCT_NAMES.get(name) or f"{name.rstrip('_')} in {node.key}".upper())
 
 
@@ -306,7 +306,8 @@ _CONVERTERS: dict[type, Callable[[exp.Expr, int], Node]] = {
 
 
 def convert_expression(node: Any, depth: int = 0) -> Node:
-    check_limit("the expression's depth", depth, MAX_EXPRESSION_DEPTH)
+    if depth > MAX_EXPRESSION_DEPTH:
+        check_limit("the expression's depth", depth, MAX_EXPRESSION_DEPTH)
     converter = _CONVERTERS.get(type(node))
     if converter is None:
         raise build_node_error(node)

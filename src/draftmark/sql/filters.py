@@ -6,11 +6,10 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from draftmark.sql.aggregation import Interval, Predicate, TextCondition, TimeFieldKey
+from draftmark.sql.aggregation import Predicate, TextCondition, TimeFieldKey
 from draftmark.sql.buckets import compute_bucket_edges
 from draftmark.sql.evaluator import evaluate_condition
 from draftmark.sql.expressions import (
-    TRUE,
     Call,
     Constant,
     Expression,
@@ -23,7 +22,7 @@ from draftmark.sql.expressions import (
     find_calls,
     replace_nodes,
 )
-from draftmark.sql.frames import Frame
+from draftmark.sql.frames import Frame, build_exact_interval
 from draftmark.sql.grouping import resolve_time_key
 from draftmark.sql.operators import build_and, build_comparison, build_in, build_not, build_or, escape_pattern
 from draftmark.sql.predicate_algebra import (
@@ -33,12 +32,15 @@ from draftmark.sql.predicate_algebra import (
     combine_predicates,
     negate_predicate,
 )
-from draftmark.sql.preimages import Cut, ValueSet, compute_preimage
+from draftmark.sql.preimages import Cut, ValueSet, compute_preimage, is_exact_cast
 from draftmark.sql.rewrites import Branch, split_arguments, split_branches
 from draftmark.sql.tokens import check_limit
 
 MAX_CONDITION_COUNT = 20_000
+MAX_COMPUTED_BOUND_COUNT = 2_000
+MAX_CALENDAR_BUCKET_COUNT = 2_000_000
 MAX_CALENDAR_RANGE_COUNT = 100_000
+MAX_PATTERN_COUNT = 256
 
 _MIRRORED = {"=": "=", "<>": "<>", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
 # Each comparison as (base operator, is_negated).
@@ -58,7 +60,7 @@ class Prerequisites:
 
 def _compile_text_comparison(
     operand: Expression, operator: Any, values: tuple[str, ...], is_negated: bool
-) -> Predicate:
+) -> TextCondition:
     if type(operand) is Call and operand.name in ("lower", "upper") and operator in ("in", "like", "ilike"):
         # A value in the other case can never equal the converted column.
         values = tuple(value for value in values if operator == "ilike" or getattr(value, operand.name)() == value)
@@ -72,12 +74,15 @@ def _compile_text_comparison(
 class FilterCompiler:
     def __init__(self, prerequisites: Prerequisites) -> None:
         self._prerequisites = prerequisites
-        self._condition_count = 0
+        self._usage: dict[str, int] = {}
+
+    def _charge_limit(self, description: str, amount: int, limit: int) -> None:
+        total = self._usage[description] = self._usage.get(description, 0) + amount
+        check_limit(description, total, limit)
 
     def compile_condition(self, condition: Expression, truth_value: bool = True) -> Predicate:
         """Return the predicate on the rows for which `condition` has `truth_value`, and so is not NULL."""
-        self._condition_count += 1
-        check_limit("the number of filter conditions", self._condition_count, MAX_CONDITION_COUNT)
+        self._charge_limit("the number of filter conditions", 1, MAX_CONDITION_COUNT)
         if type(condition) is Constant:
             return ALL_ROWS if condition.value is truth_value else NO_ROWS
         assert type(condition) is Call
@@ -139,9 +144,8 @@ class FilterCompiler:
         return build_or(*alternatives)
 
     def _compile_comparison(self, call: Call, truth_value: bool) -> Predicate:
-        if call.size > 3 or type(call.arguments[0]) is Call:  # noqa: SIM102
-            if fields := find_calls(call, "field"):
-                return self._compile_calendar_condition(call if truth_value else build_not(call), fields[0])
+        if call.depth > 1 and (fields := find_calls(call, "field")):
+            return self._compile_calendar_condition(call if truth_value else build_not(call), fields[0])
         name, operand = call.name, call.arguments[0]
         if len(call.arguments) == 1:
             values = tuple(sorted(call.parameter)) if name == "in" else (call.parameter,)
@@ -155,7 +159,13 @@ class FilterCompiler:
         operator, is_negated = _BASE_OPERATORS[name]
         is_negated = is_negated == truth_value
         if operand.type is SqlType.TEXT:
-            return _compile_text_comparison(operand, operator, values, is_negated)
+            condition = _compile_text_comparison(operand, operator, values, is_negated)
+            if condition.operator in ("like", "ilike"):
+                self._charge_limit("the number of text patterns", len(condition.operands), MAX_PATTERN_COUNT)
+            return condition
+        if type(operand) is Call and not (operand.depth == 1 and is_exact_cast(operand)):
+            description = "the number of operators to invert for the bounds of filters"
+            self._charge_limit(description, len(values) * operand.depth * 2, MAX_COMPUTED_BOUND_COUNT)
         if operator == "in":
             cuts = [Cut(value, is_after) for value in values for is_after in (False, True)]
             return compute_preimage(operand, ValueSet(is_negated, cuts))
@@ -168,11 +178,10 @@ class FilterCompiler:
         if key is None or collect_column_names(condition):
             raise build_unsupported_error(f"this filter on {describe_expression(field_call)}")
         if key.column not in self._prerequisites.time_ranges:
-            return self.compile_condition(TRUE)
+            return ALL_ROWS
         edges, labels = compute_bucket_edges(key, *self._prerequisites.time_ranges[key.column])
-        is_inside = evaluate_condition(condition, Frame([Interval(*[pa.array(labels)] * 3)], len(labels)))[0]
+        self._charge_limit("the number of calendar buckets in filters", len(labels), MAX_CALENDAR_BUCKET_COUNT)
+        is_inside = evaluate_condition(condition, Frame([build_exact_interval(pa.array(labels))], len(labels)))[0]
         toggles = edges[1:-1][np.diff(is_inside)].tolist()
-        check_limit(
-            f"the number of time ranges of a filter on {key.field}", len(toggles) // 2, MAX_CALENDAR_RANGE_COUNT
-        )  # type: ignore[union-attr]
+        self._charge_limit("the number of calendar ranges in filters", len(toggles) // 2, MAX_CALENDAR_RANGE_COUNT)
         return build_range_condition(key.column, bool(is_inside[0]), toggles, False)

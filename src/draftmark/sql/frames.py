@@ -57,11 +57,9 @@ def is_exact_interval(interval: Interval) -> bool:
 
 
 def take_interval(interval: Interval, indices: pa.Array) -> Interval:
-    if is_exact_interval(interval):
-        return build_exact_interval(pc.call_function("take", [interval.estimate, indices]))
-    return Interval(
-        *[pc.call_function("take", [part, indices]) for part in (interval.estimate, interval.low, interval.high)]
-    )
+    parts = [interval.estimate] if is_exact_interval(interval) else [interval.estimate, interval.low, interval.high]
+    parts = [pc.call_function("array_take", [part, indices]) for part in parts]
+    return build_exact_interval(parts[0]) if len(parts) == 1 else Interval(*parts)
 
 
 def conform_array(values: pa.Array, sql_type: SqlType, rounding: str = "round") -> pa.Array:
@@ -82,6 +80,8 @@ def conform_array(values: pa.Array, sql_type: SqlType, rounding: str = "round") 
 
 
 def conform_interval(interval: Interval, sql_type: SqlType) -> Interval:
+    if interval.estimate.type == interval.low.type == interval.high.type == FRAME_TYPES[sql_type]:
+        return interval
     estimate = conform_array(interval.estimate, sql_type)
     if is_exact_interval(interval):
         return build_exact_interval(estimate)

@@ -114,7 +114,8 @@ def _resolve_quotient(quotient: Expression, is_truncated: bool) -> tuple[GroupKe
             return None
         time_key = resolve_time_key(TimeBucketKey("", "fixed", width_us, origin_us), term)
         distance = build_call("-", (label, Constant(origin_us, SqlType.BIGINT)), SqlType.BIGINT)
-        return time_key and (time_key, build_call("/", (distance, Constant(width_us, SqlType.BIGINT)), SqlType.BIGINT))
+        index = build_call("/", (distance, Constant(width_us, SqlType.BIGINT)), SqlType.BIGINT)
+        return None if time_key is None else (time_key, index)
     if type(term) is not TableColumn or quotient.type is SqlType.DOUBLE or term.type in TIME_TYPES:
         return None
     if term.type is SqlType.DOUBLE:
@@ -131,7 +132,7 @@ def _resolve_bucket_call(call: Call) -> tuple[GroupKey, Expression] | None:
     if call.name in ("bucket", "field"):
         template = call.parameter if call.name == "bucket" else TimeFieldKey("", call.parameter)
         key = resolve_time_key(template, operand)
-        return key and (key, Slot(0, call.type))
+        return None if key is None else (key, Slot(0, call.type))
     if call.name == "floor":
         resolved = _resolve_quotient(operand, is_truncated=False)
         return resolved and (resolved[0], build_cast(resolved[1], call.type))
@@ -142,7 +143,7 @@ def _resolve_bucket_call(call: Call) -> tuple[GroupKey, Expression] | None:
 
 
 def _has_integer_steps(key: GroupKey, value: Expression) -> bool:
-    """Return whether the values of different groups differ by whole numbers and are not halves, which round unevenly."""
+    """Return whether `value` is a whole number in every group, so that rounding does not change it."""
     form = extract_linear_form(value)
     (term, slope), *other_terms = form.coefficients.items()
     step = math.gcd(*get_grid(key)) if isinstance(key, TimeBucketKey) and term.type in TIME_TYPES else 1
@@ -154,8 +155,8 @@ def _is_injective(call: Call, key: GroupKey, value: Expression) -> bool:
     """Return whether `call` keeps the groups apart when `value` is its only argument that is not constant."""
     is_calendar = isinstance(key, TimeBucketKey) and key.unit != "fixed"
     is_local = isinstance(key, TimeBucketKey) and (key.is_local_label or key.time_zone == "UTC")
-    is_shifted_label = type(_strip_shifts(value, None)[0]) is Slot
     if call.name == "bucket":
+        is_shifted_label = type(_strip_shifts(value, get_grid(call.parameter))[0]) is Slot
         return is_calendar and is_local and is_shifted_label and call.parameter == TimeBucketKey("", "day")
     if call.name == "convert_zone":
         is_inverse = isinstance(key, TimeBucketKey) and is_local and call.parameter == (key.time_zone, True)
@@ -179,8 +180,10 @@ def _resolve_key(expression: Expression) -> tuple[GroupKey, Expression]:
     if len(operands) != 1:
         raise _build_key_error(expression)
     key, value = _resolve_key(operands[0])
-    if isinstance(key, TimeBucketKey) and key.unit != "fixed" and not key.is_local_label and type(value) is Slot:  # noqa: SIM102
-        if expression.name == "convert_zone" and expression.parameter == (key.time_zone, False):
+    is_instant = isinstance(key, TimeBucketKey) and key.unit != "fixed" and not key.is_local_label
+    if is_instant and type(value) is Slot and expression.name == "convert_zone":
+        assert isinstance(key, TimeBucketKey)
+        if expression.parameter == (key.time_zone, False):
             return replace(key, is_local_label=True), Slot(0, expression.type)
     if not _is_injective(expression, key, value):
         raise _build_key_error(expression)

@@ -16,6 +16,9 @@ from draftmark.sql.buckets import TIME_FIELDS, add_months, compute_bucket_labels
 from draftmark.sql.expressions import FLOAT_TYPES, NUMBER_TYPES, TIME_TYPES, Call, SqlType, build_invalid_error
 from draftmark.sql.literals import convert_number, round_half_away
 from draftmark.sql.time_zones import convert_time_zone
+from draftmark.sql.tokens import check_limit
+
+MAX_CONCATENATION_LENGTH = 4096
 
 COMPARISONS = {
     "=": operator.eq, "<>": operator.ne, "<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge
@@ -64,6 +67,12 @@ def _cast_values(call: Call, values: np.ndarray) -> np.ndarray:
     return np.rint(values) if call.arguments[0].type is SqlType.DOUBLE else _round_floats_half_away(values)
 
 
+def _concatenate_texts(call: Call, left: np.ndarray, right: np.ndarray) -> np.ndarray:
+    length = max(map(len, left), default=0) + max(map(len, right), default=0)
+    check_limit("the length of a concatenated text", length, MAX_CONCATENATION_LENGTH)
+    return left + right
+
+
 def _match_pattern(call: Call, values: np.ndarray) -> np.ndarray:
     matches = pc.match_like(pa.array(values, pa.string()), call.parameter, ignore_case=call.name == "ilike")
     return matches.to_numpy(zero_copy_only=False)
@@ -81,7 +90,7 @@ def _wrap_function(function: Callable[..., np.ndarray]) -> Callable[..., np.ndar
 KERNELS: dict[str, Callable[..., np.ndarray]] = {
     **{name: _wrap_function(function) for name, function in COMPARISONS.items()},
     "+": _wrap_function(np.add),
-    "||": _wrap_function(np.add),
+    "||": _concatenate_texts,
     "-": _wrap_function(np.subtract),
     "*": _wrap_function(np.multiply),
     "/": _divide_values,

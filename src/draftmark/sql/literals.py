@@ -164,7 +164,8 @@ def parse_formatted_timestamp(text: str, template: str) -> int:
 
 
 def round_half_away(value: Fraction | int) -> int:
-    return math.floor(abs(value) + Fraction(1, 2)) * (1 if value >= 0 else -1)
+    magnitude = (2 * abs(value.numerator) + value.denominator) // (2 * value.denominator)
+    return magnitude if value >= 0 else -magnitude
 
 
 def convert_number(value: Any, sql_type: SqlType) -> Any:

@@ -1,6 +1,5 @@
 """Translation of aggregate calls into arithmetic on measures, which are aggregates of one column under a filter."""
 
-from collections.abc import Callable
 from fractions import Fraction
 from functools import reduce
 from typing import Any, NamedTuple
@@ -8,6 +7,7 @@ from typing import Any, NamedTuple
 from draftmark.sql.expressions import (
     INTEGER_TYPES,
     NUMBER_TYPES,
+    TRUE,
     Call,
     Constant,
     Expression,
@@ -84,6 +84,10 @@ def build_unless_empty(value: Expression, count: Expression) -> Expression:
     return create_call("unless_empty", (value, count), value.type)
 
 
+def build_average(total: Expression, count: Expression) -> Expression:
+    return build_arithmetic("/", total, build_unless_empty(count, count))
+
+
 def _scale_value(value: Expression, factor: Fraction, result_type: SqlType) -> Expression:
     value = build_cast(value, result_type)
     if factor == 1:
@@ -105,7 +109,7 @@ class MeasurePlanner:
     def add_measure(
         self, function: str, column: TableColumn | None, condition: Expression, fraction: float = 0.5
     ) -> Slot:
-        request = MeasureRequest(function, column and column.name, condition, fraction)
+        request = MeasureRequest(function, column.name if column else None, condition, fraction)
         if request not in self.slots:
             check_limit("the number of aggregates", len(self.slots) + 1, MAX_MEASURE_COUNT)
             slot_type = get_aggregate_type(function, column.type if column else SqlType.BIGINT)
@@ -120,15 +124,14 @@ class MeasurePlanner:
         if type(operand) is TableColumn:
             return self.add_measure(function, operand, condition, fraction)
         if function == "count":
-            return self.add_measure("count", None, build_and(condition, build_is_not_null(operand)))
+            return self._count_values(call)
         conditions: dict[Expression, list[Expression]] = {}
         for branch_condition, value in split_branches(operand):
             if value != Constant(None, value.type):
                 conditions.setdefault(value, []).append(branch_condition)
         branches = [Branch(build_and(condition, build_or(*parts)), value) for value, parts in conditions.items()]
-        count: Callable[[], Expression] = lambda: self.expand_aggregate(build_aggregate("count", *call.arguments, None))  # type: ignore[call-arg]  # noqa: E731
         if not branches:
-            return build_unless_empty(Constant(None, call.type), count())
+            return build_unless_empty(Constant(None, call.type), self._count_values(call))
         if function in ("min", "max"):
             extremes = [self._expand_branch(call, branch) for branch in branches]
             return build_extreme("<=" if function == "min" else ">=", extremes)
@@ -137,8 +140,14 @@ class MeasurePlanner:
             return self._expand_branch(call, branches[0])
         if function not in ("sum", "avg"):
             raise build_unsupported_error(f"{function}() of an expression that is not linear in one column")
-        total = self._expand_sum(branches, get_aggregate_type("sum", operand.type), count)
-        return total if function == "sum" else build_arithmetic("/", total, build_unless_empty(count(), count()))
+        total = self._expand_sum(call, branches)
+        return total if function == "sum" else build_average(total, self._count_values(call))
+
+    def _count_values(self, call: Call) -> Expression:
+        operand, condition = call.arguments
+        if operand is TRUE:
+            return self.add_measure("count", None, condition)
+        return self.add_measure("count", None, build_and(condition, build_is_not_null(operand)))
 
     def _get_form(self, function: str, value: Expression) -> LinearForm:
         form = extract_linear_form(value)
@@ -168,7 +177,8 @@ class MeasurePlanner:
             return value
         return build_arithmetic("+", value, Constant(convert_number(form.constant, call.type), call.type))
 
-    def _expand_sum(self, branches: list[Branch], result_type: SqlType, count: Callable[[], Expression]) -> Expression:
+    def _expand_sum(self, call: Call, branches: list[Branch]) -> Expression:
+        result_type = get_aggregate_type("sum", call.arguments[0].type)
         terms: list[Expression] = []
         for condition, value in branches:
             form = self._get_form("sum", value)
@@ -186,4 +196,5 @@ class MeasurePlanner:
         if len(branches) == 1 and type(branches[0].value) is not Constant:
             return _add_values(terms)
         zero = build_cast(Constant(0, SqlType.BIGINT), result_type)
-        return build_unless_empty(_add_values([build_coalesce((term, zero)) for term in terms] or [zero]), count())
+        total = _add_values([build_coalesce((term, zero)) for term in terms] or [zero])
+        return build_unless_empty(total, self._count_values(call))

@@ -14,11 +14,12 @@ from draftmark.sql.tokens import DIALECT, MAX_SQL_LENGTH, tokenize_statement
 __all__ = ["MAX_SQL_LENGTH", "parse_statement"]
 
 _QUERY_START_TYPES = frozenset({TokenType.SELECT, TokenType.WITH, TokenType.L_PAREN})
-_OTHER_STATEMENTS = frozenset(
-    "abort analyze begin call close comment commit copy deallocate declare delete describe discard do end execute "
-    "fetch grant insert listen lock merge notify prepare refresh reindex reset revoke rollback savepoint set show "
-    "start table truncate update vacuum values".split()
-)
+_OTHER_STATEMENTS = frozenset({
+    "abort", "analyze", "begin", "call", "close", "comment", "commit", "deallocate", "declare", "delete", "describe",
+    "discard", "do", "end", "execute", "fetch", "grant", "listen", "lock", "merge", "notify", "prepare", "refresh",
+    "reindex", "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "table", "truncate", "update",
+    "vacuum", "values",
+})  # fmt: skip
 # sqlglot backtracks exponentially on input such as date(date(date(...))). Discarded nodes count toward its limit.
 _MAX_NODES_PER_TOKEN = 8
 
@@ -38,7 +39,10 @@ def _parse_select(tokens: list[Token], text: str) -> Select:
         # sqlglot's builders raise these on some malformed calls.
         raise DraftmarkError(ErrorCode.SYNTAX_ERROR, "syntax error: an expression is malformed") from None
     converter = QueryConverter()
-    query = converter.convert_query(tree, {})
+    try:
+        query = converter.convert_query(tree, {})
+    except RecursionError:  # Raised by sqlglot when it prints a deep expression for a refusal.
+        raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, "the statement is nested too deeply") from None
     return Select(converter.table_name, query)
 
 

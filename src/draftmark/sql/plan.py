@@ -18,6 +18,8 @@ from draftmark.sql.predicate_algebra import ALL_ROWS
 from draftmark.sql.rewrites import MAX_BRANCH_COUNT
 from draftmark.sql.tokens import check_limit
 
+_GROUP_EXISTENCE = -1  # In place of a measure, for an aggregate that depends only on which groups exist.
+
 
 @dataclass(frozen=True)
 class TableRows:
@@ -25,6 +27,7 @@ class TableRows:
 
     condition: Expression = TRUE
     subqueries: "tuple[tuple[int, Stage], ...]" = ()
+    is_ordered: bool = False  # The query or an inlined subquery has ORDER BY, which a preview cannot honor.
 
 
 @dataclass(frozen=True)
@@ -111,25 +114,24 @@ class Stage:
             node.index for output in self.outputs for node in walk_expression(output) if type(node) is Slot
         )
 
+    @cached_property
+    def output_measures(self) -> list[frozenset[int]]:
+        """The slot indices of the measures on which each output's bounds depend. Keys depend on none."""
+        return [self._collect_measures(output) for output in self.outputs]
 
-def collect_measures(stage: Stage, expression: Expression, is_for_bounds: bool = False) -> set[int]:
-    """Return the slot indices of the measures on which `expression` depends; -1 stands for the existence of groups.
-
-    With `is_for_bounds`, omit counts that only decide between NULL and a value, since they do not affect the bounds.
-    """
-    source = stage.source
-    if type(expression) is Call:
-        arguments = expression.arguments[: 1 if is_for_bounds and expression.name == "unless_empty" else None]
-        return set().union(*(collect_measures(stage, argument, is_for_bounds) for argument in arguments))
-    if type(expression) is not Slot:
-        return set()
-    if isinstance(source, Stage):
-        return collect_measures(source, source.outputs[expression.index], is_for_bounds)
-    if isinstance(source, Regroup) and expression.index >= source.key_count:
-        return collect_measures(source.source, source.source.outputs[expression.index], is_for_bounds) or {-1}
-    return (
-        {expression.index} if isinstance(source, AggregateScan) and expression.index >= len(source.key_cases) else set()
-    )
+    def _collect_measures(self, expression: Expression) -> frozenset[int]:
+        if type(expression) is Call:
+            measures = [self._collect_measures(argument) for argument in expression.arguments]
+            # The count of "unless_empty" only decides between NULL and a value.
+            return (measures[0] or measures[1]) if expression.name == "unless_empty" else frozenset().union(*measures)
+        source, index = self.source, expression.index if type(expression) is Slot else None
+        if index is None or source is None or isinstance(source, PreviewScan):
+            return frozenset()
+        if isinstance(source, AggregateScan):
+            return frozenset([index] if index >= len(source.key_cases) else [])
+        if isinstance(source, Regroup) and index >= source.key_count:
+            return source.source.output_measures[index] or frozenset([_GROUP_EXISTENCE])
+        return (source if isinstance(source, Stage) else source.source).output_measures[index]
 
 
 def has_unique_rows(stage: Stage, expressions: list[Expression]) -> bool:

@@ -8,6 +8,7 @@ from draftmark.schema import ColumnType, TableSchema
 from draftmark.sql.aggregation import Aggregation
 from draftmark.sql.binder import Binder, ScopeColumn
 from draftmark.sql.expressions import (
+    TRUE,
     Call,
     Constant,
     Expression,
@@ -22,7 +23,7 @@ from draftmark.sql.expressions import (
 from draftmark.sql.frames import RESULT_TYPES
 from draftmark.sql.functions import Clock
 from draftmark.sql.operators import build_and, build_case
-from draftmark.sql.plan import AggregateScan, SelectPlan, Stage, TableRows, collect_measures, has_unique_rows
+from draftmark.sql.plan import AggregateScan, SelectPlan, Stage, TableRows, has_unique_rows
 from draftmark.sql.select_clauses import BoundSelect, bind_select
 from draftmark.sql.stages import build_aggregate_stage, build_plain_stage, build_preview_stage, build_regroup_stage
 from draftmark.sql.statements import Select
@@ -84,7 +85,8 @@ class _Planner:
             relation = self._plan_join(relation, join)
         select, source = bind_select(query, Binder(relation.scope, self._clock)), relation.source
         if isinstance(source, TableRows):
-            source = TableRows(build_and(source.condition, select.where), source.subqueries)
+            condition = select.where if source.condition is TRUE else build_and(source.condition, select.where)
+            source = TableRows(condition, source.subqueries, source.is_ordered or bool(select.sort_keys))
         return select, source
 
     def _build_stage(self, select: BoundSelect, source: TableRows | Stage | None, is_subquery: bool) -> Stage:
@@ -104,7 +106,6 @@ class _Planner:
             return _Relation([ScopeColumn(source.alias, column.name, column) for column in self._columns], TableRows())
         select, rows = self._bind_query(source.query)
         if isinstance(rows, TableRows) and select.group_by is None and select.limit is None and not select.offset:
-            # SQL does not keep the order of a subquery's rows, so its ORDER BY has no effect.
             columns = zip(select.names, select.outputs, strict=True)
             return _Relation([ScopeColumn(source.alias, name, output) for name, output in columns], rows)
         stage = self._build_stage(select, rows, is_subquery=True)
@@ -121,7 +122,7 @@ class _Planner:
         binder = Binder([*relation.scope, *joined.scope], self._clock)
         keys = _match_join_keys(binder.bind_condition(join.condition, "JOIN ... ON"))
         key_outputs = [stage.outputs[index] for index in keys]
-        if not has_unique_rows(stage, key_outputs) or any(collect_measures(stage, output) for output in key_outputs):
+        if not has_unique_rows(stage, key_outputs) or any(stage.output_measures[index] for index in keys):
             raise build_unsupported_error("a JOIN on other columns than all of the subquery's group keys")
         match = create_call(
             "join_match", tuple(keys.values()), SqlType.BOOLEAN, JoinMatch(self._query_count, tuple(keys))
@@ -131,7 +132,8 @@ class _Planner:
         scope = [column._replace(expression=keys.get(index)) for index, column in enumerate(joined.scope)]
         condition = rows.condition if join.is_left else build_and(rows.condition, match)
         return _Relation(
-            [*relation.scope, *scope], TableRows(condition, (*rows.subqueries, (self._query_count, stage)))
+            [*relation.scope, *scope],
+            TableRows(condition, (*rows.subqueries, (self._query_count, stage)), rows.is_ordered),
         )
 
 
@@ -139,7 +141,7 @@ def plan_select(statement: Select, schema: TableSchema | None, now_us: int, time
     """Plan a query. `schema` is None only if `statement.table_name` is."""
     planner = _Planner(schema, Clock(now_us, normalize_time_zone(time_zone)))
     stage = planner.plan_query(statement.query, is_subquery=False)
-    has_bounds = tuple([bool(collect_measures(stage, output)) for output in stage.outputs])
+    has_bounds = tuple(map(bool, stage.output_measures))
     fields: list[pa.Field] = []
     bound_indices: list[int] = []
     for name, output, is_estimated in zip(stage.names, stage.outputs, has_bounds, strict=True):
@@ -147,6 +149,6 @@ def plan_select(statement: Select, schema: TableSchema | None, now_us: int, time
         bound_indices += (len(fields) + 1, len(fields) + 2) if is_estimated else ()
         suffixes = ("", "_low", "_high") if is_estimated else ("",)
         fields += [pa.field(name + suffix, RESULT_TYPES[output.type], metadata=metadata) for suffix in suffixes]
-    joint_measure_count = max(len(collect_measures(stage, output, is_for_bounds=True)) for output in stage.outputs)
+    joint_measure_count = max(map(len, stage.output_measures))
     aggregations = tuple(planner.aggregations)
     return SelectPlan(stage, has_bounds, pa.schema(fields), tuple(bound_indices), aggregations, joint_measure_count)

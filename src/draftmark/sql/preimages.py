@@ -7,8 +7,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from draftmark.errors import DraftmarkError
-from draftmark.sql.aggregation import Predicate
-from draftmark.sql.buckets import flip_negative_bits
+from draftmark.sql.aggregation import Predicate, TimeBucketKey
+from draftmark.sql.buckets import compute_bucket_edges, flip_negative_bits
 from draftmark.sql.expressions import (
     TIME_TYPES,
     Call,
@@ -22,14 +22,12 @@ from draftmark.sql.expressions import (
 from draftmark.sql.kernels import apply_to_values
 from draftmark.sql.literals import MAX_TIMESTAMP_US, MIN_TIMESTAMP_US
 from draftmark.sql.predicate_algebra import build_range_condition
-from draftmark.sql.time_zones import find_offset_periods
-from draftmark.sql.tokens import check_limit
-
-MAX_SEARCH_COUNT = 200
+from draftmark.sql.time_zones import DAY_US, find_offset_periods
 
 _INT64_MIN, _INT64_MAX = -(2**63), 2**63 - 1
 _MAX_FLOAT_ORDINAL = int(np.array(np.finfo(np.float64).max).view(np.int64))
-_INCREASING_FUNCTIONS = frozenset({"+", "cast", "floor", "ceil", "round", "bucket"})
+_INCREASING_FUNCTIONS = frozenset({"+", "cast", "floor", "ceil", "round"})
+_MAX_DAY_COUNTS = {"day": 1, "week": 7, "month": 31, "quarter": 92, "year": 366}
 
 
 class Cut(NamedTuple):
@@ -77,6 +75,17 @@ def _invert_zone_conversion(call: Call, values: ValueSet) -> ValueSet:
     return ValueSet(values.starts_inside, [Cut(edge) for edge in sorted(edges)])
 
 
+def _invert_bucket(key: TimeBucketKey, values: ValueSet) -> ValueSet:
+    """A label is at most one bucket earlier than its values, so the labels reach a cut within one bucket of it."""
+    max_width_us = key.width_us or (_MAX_DAY_COUNTS[key.unit] + 2) * DAY_US
+    cuts = []
+    for cut in values.cuts:
+        target = min(max(_get_first_integer(cut), MIN_TIMESTAMP_US - DAY_US), MAX_TIMESTAMP_US + DAY_US)
+        edges, labels = compute_bucket_edges(key, target, target + max_width_us)
+        cuts.append(Cut(int(edges[np.argmax(labels >= target)])))
+    return ValueSet(values.starts_inside, cuts)
+
+
 def _get_operand(call: Call) -> tuple[Expression, bool]:
     """Return the one variable argument of a monotonic operator, and whether the operator decreases."""
     operands = [argument for argument in call.arguments if type(argument) is not Constant]
@@ -113,7 +122,6 @@ def _search_cut(function: Callable[[Any], Any], is_decreasing: bool, sql_type: S
 
 def _invert_monotonic_calls(call: Call, values: ValueSet) -> tuple[Expression, ValueSet]:
     """Invert the operators down to the next subexpression whose values can be enumerated in order."""
-    check_limit("the number of range bounds on a computed value", len(values.cuts), MAX_SEARCH_COUNT)
     calls: list[Call] = []
     operand: Expression = call
     is_decreasing = False
@@ -131,15 +139,21 @@ def _invert_monotonic_calls(call: Call, values: ValueSet) -> tuple[Expression, V
     return operand, ValueSet(values.starts_inside != (is_decreasing and len(cuts) % 2 == 1), cuts)
 
 
+def is_exact_cast(call: Call) -> bool:
+    is_integer = call.arguments[0].type is SqlType.BIGINT or call.arguments[0].type in TIME_TYPES
+    return call.name == "cast" and is_integer and call.type not in (SqlType.DOUBLE, SqlType.TEXT)
+
+
 def compute_preimage(expression: Expression, values: ValueSet) -> Predicate:
     """Return the predicate on the rows for which `expression` is in `values`, and so is not NULL."""
     while type(expression) is Call:
         operand = expression.arguments[0]
-        is_integer = operand.type is SqlType.BIGINT or operand.type in TIME_TYPES
-        if expression.name == "cast" and is_integer and expression.type not in (SqlType.DOUBLE, SqlType.TEXT):
+        if is_exact_cast(expression):
             expression = operand
         elif expression.name == "convert_zone":
-            expression, values = operand, _invert_zone_conversion(expression, values)
+            values, expression = _invert_zone_conversion(expression, values), operand
+        elif expression.name == "bucket":
+            values, expression = _invert_bucket(expression.parameter, values), operand
         else:
             expression, values = _invert_monotonic_calls(expression, values)
     assert type(expression) is TableColumn

@@ -71,7 +71,9 @@ def _convert_group_by(clause: exp.Expr | None) -> tuple[Node, ...]:
     if not clause.expressions:
         raise build_node_error(None)
     nodes = [key for node in clause.expressions for key in (node.expressions if type(node) is exp.Tuple else [node])]
-    return tuple(map(convert_expression, nodes)) or (Literal(True),)
+    if not nodes:
+        raise build_unsupported_error("GROUP BY ()")
+    return tuple(map(convert_expression, nodes))
 
 
 def _convert_order_by(clause: exp.Expr | None) -> tuple[OrderItem, ...]:

@@ -4,7 +4,9 @@ from dataclasses import dataclass
 
 from draftmark.sql.binder import Binder
 from draftmark.sql.expressions import (
+    MAX_EXPRESSION_SIZE,
     TRUE,
+    Call,
     Constant,
     Expression,
     SqlType,
@@ -68,7 +70,7 @@ def _bind_sort_key(node: Node, outputs: list[Expression], binder: Binder) -> Exp
 
 
 def _bind_row_count(node: Node | None, clause: str, binder: Binder) -> int | None:
-    row_count = node and require_constant(binder.bind_scalar(node, clause), SqlType.BIGINT, clause)
+    row_count = None if node is None else require_constant(binder.bind_scalar(node, clause), SqlType.BIGINT, clause)
     if row_count is not None and row_count < 0:
         raise build_invalid_error(f"{clause} must not be negative, but is {row_count}")
     return row_count
@@ -92,6 +94,9 @@ def bind_select(query: Query, binder: Binder) -> BoundSelect:
         SortKey(_bind_sort_key(item.node, outputs, binder), item.is_descending, item.is_nulls_first)
         for item in query.order_by
     ]
+    expressions = (*outputs, *keys, having, *(key.expression for key in sort_keys))
+    size = sum([expression.size for expression in expressions if type(expression) is Call])
+    check_limit("the total size of the expressions", size, MAX_EXPRESSION_SIZE)
     if query.is_distinct and any(key.expression not in outputs for key in sort_keys):
         raise build_invalid_error("for SELECT DISTINCT, ORDER BY expressions must appear in the select list")
     is_aggregated = bool(keys) or binder.has_aggregates or query.having is not None

@@ -12,6 +12,8 @@ from draftmark.sql.expressions import TRUE, Slot, walk_expression
 from draftmark.sql.frames import Frame, fill_mask
 from draftmark.sql.plan import SortKey, Stage
 
+_NUMBER_TYPES = (pa.int64(), pa.float64())
+
 # Each sort column, with whether it is descending.
 _SortColumns = list[tuple[pa.Array, bool]]
 
@@ -26,23 +28,30 @@ def _evaluate_sort_columns(sort_keys: tuple[SortKey, ...], frame: Frame) -> _Sor
     return columns
 
 
-def _discard_losers(columns: _SortColumns, indices: np.ndarray, row_count: int) -> np.ndarray:
-    """Keep a superset of the first `row_count` rows, in linear time."""
+def _presort_rows(columns: _SortColumns, indices: np.ndarray, row_count: int) -> tuple[np.ndarray, bool]:
+    """Sort by a numeric first column, keeping a superset of the first `row_count` rows. Also say if that is final."""
     values, is_descending = columns[0]
-    if values.null_count or values.type not in (pa.int64(), pa.float64()) or not 0 < 4 * row_count < len(indices):
-        return indices
+    if values.null_count or values.type not in _NUMBER_TYPES:
+        return indices, False
     numbers = convert_to_numpy(values)
     numbers = numbers if len(indices) == len(numbers) else numbers[indices]
-    rank = len(numbers) - row_count if is_descending else row_count - 1
-    threshold = np.partition(numbers, rank)[rank]
-    return indices[numbers >= threshold if is_descending else numbers <= threshold]
+    if 0 < 4 * row_count < len(indices):
+        rank = len(numbers) - row_count if is_descending else row_count - 1
+        threshold = np.partition(numbers, rank)[rank]
+        is_kept = numbers >= threshold if is_descending else numbers <= threshold
+        indices, numbers = indices[is_kept], numbers[is_kept]
+    order = numbers.argsort()[:: -1 if is_descending else 1]
+    numbers = numbers[order]
+    return (indices, False) if (numbers[1:] == numbers[:-1]).any() and len(columns) > 1 else (indices[order], True)
 
 
 def _sort_rows(columns: _SortColumns, indices: np.ndarray, row_count: int) -> np.ndarray:
     """Return the first `row_count` of the increasing `indices`, in sorted order."""
     if not columns or len(indices) < 2:
         return indices[:row_count]
-    indices = _discard_losers(columns, indices, row_count)
+    indices, is_sorted = _presort_rows(columns, indices, row_count)
+    if is_sorted:
+        return indices[:row_count]
     arrays = [values if len(values) == len(indices) else values.take(pa.array(indices)) for values, _ in columns]
     orders = ["descending" if is_descending else "ascending" for _, is_descending in columns]
     if len(arrays) == 1:
@@ -58,7 +67,7 @@ def _choose_rows(stage: Stage, frame: Frame) -> np.ndarray:
     columns = _evaluate_sort_columns(stage.sort_keys, frame)
     indices = np.arange(frame.row_count)
     if end < frame.row_count and frame.is_likely is not None and not frame.is_likely.all():
-        # A group that is probably empty gets a place only if the others do not fill the limit.
+        # A group that is probably empty is selected only if the others do not fill the limit.
         indices = np.flatnonzero(frame.is_likely)
         if len(indices) < end:
             indices = np.union1d(indices, _sort_rows(columns, np.flatnonzero(~frame.is_likely), end - len(indices)))

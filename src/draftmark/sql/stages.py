@@ -21,9 +21,9 @@ from draftmark.sql.expressions import (
 )
 from draftmark.sql.filters import FilterCompiler, Prerequisites
 from draftmark.sql.grouping import plan_key_cases
-from draftmark.sql.measures import MeasurePlanner, build_unless_empty, get_aggregate_type
-from draftmark.sql.operators import build_and, build_arithmetic, build_case, build_cast, build_is_not_null
-from draftmark.sql.plan import AggregateScan, PreviewScan, Regroup, Stage, TableRows, collect_measures, has_unique_rows
+from draftmark.sql.measures import MeasurePlanner, build_average, get_aggregate_type
+from draftmark.sql.operators import build_case, build_cast, build_is_not_null
+from draftmark.sql.plan import AggregateScan, PreviewScan, Regroup, Stage, TableRows
 from draftmark.sql.select_clauses import BoundSelect
 from draftmark.sql.tokens import check_limit
 
@@ -115,16 +115,12 @@ def build_regroup_stage(select: BoundSelect, source: Stage | None) -> Stage:
         count = add_aggregate("count", build_cast(build_is_not_null(operand), SqlType.BIGINT))
         if function == "count":
             return count
-        return build_arithmetic("/", add_aggregate("sum", operand), build_unless_empty(count, count))
+        return build_average(add_aggregate("sum", operand), count)
 
     stage = _build_grouped_stage(select, keys, expand_aggregate)
     operands = Stage(source, (*keys, *(operand for _, operand in slots)), condition=select.where)
-    if any(collect_measures(operands, key) for key in keys):
-        if not has_unique_rows(operands, list(keys)):
-            raise build_unsupported_error("grouping by an aggregate of a subquery without also grouping by its keys")
-        if not slots:
-            return replace(build_plain_stage(select, source), condition=build_and(select.where, select.having))
-        raise build_unsupported_error("grouping by an aggregate of a subquery")
+    if any(operands.output_measures[: len(keys)]):
+        raise build_unsupported_error("DISTINCT or GROUP BY on an aggregate of a subquery")
     functions, result_types = tuple(function for function, _ in slots), tuple(slot.type for slot in slots.values())
     return replace(stage, source=Regroup(operands, len(keys), functions, result_types))
 
@@ -138,7 +134,7 @@ def build_preview_stage(select: BoundSelect, rows: TableRows, default_column: Ta
     limit = 0 if rows.condition == FALSE else select.limit
     if limit is None:
         raise build_unsupported_error("selecting rows without an aggregate or LIMIT", "add LIMIT n for a preview")
-    if select.sort_keys and limit:
+    if rows.is_ordered and limit:
         raise build_unsupported_error("ORDER BY on rows without an aggregate", "a preview returns arbitrary rows")
     check_limit("the row count of a preview", limit + select.offset, MAX_PREVIEW_ROW_COUNT)
     FilterCompiler(Prerequisites()).compile_condition(rows.condition)

@@ -16,7 +16,8 @@ HOUR_US = 60 * MINUTE_US
 DAY_US = 24 * HOUR_US
 
 _UTC_NAMES = frozenset({"utc", "etc/utc", "gmt", "etc/gmt", "z", "zulu"})
-_POSIX_OFFSET = re.compile(r"(?:utc|gmt|<[^>]*>)?([+-]?)(1[0-5]|0?\d)(?::([0-5]\d))?")
+# A bare hour count is excluded: PostgreSQL reads its sign one way in SET TIME ZONE and the other in AT TIME ZONE.
+_POSIX_OFFSET = re.compile(r"(?:utc|gmt|<[^>]*>|(?=.*:))([+-]?)(1[0-5]|0?\d)(?::([0-5]\d))?")
 # zoneinfo does not expose transitions, so they are found by probing the offset, in cached blocks of about a year.
 _PROBE_INTERVAL_S = 4 * 86_400
 _BLOCK_S = 92 * _PROBE_INTERVAL_S
