@@ -3,17 +3,19 @@
 import json
 import os
 import signal
+import socket
 import stat
 import subprocess
 import sys
 import time
+from contextlib import ExitStack
 
 import psutil
 import pyarrow as pa
 import pytest
 
 import draftmark
-from draftmark.cluster import read_cluster_file, stop_cluster
+from draftmark.cluster import read_cluster_file, start_cluster, stop_cluster
 from draftmark.cluster.directory import ClusterDirectory
 from tests.cluster.commands import allocate_port_range, run_command
 
@@ -114,6 +116,20 @@ def test_failed_start_leaves_no_process(directory):
     (directory / "node-1").write_text("a file where the data directory belongs")
     assert "node-1 exited" in run_command("cluster", "up", "--directory", directory, "--nodes", 3, expected_status=1)
     assert list_processes(directory) == []
+
+
+def test_node_moves_to_another_port_if_its_port_is_taken_during_startup(directory, monkeypatch):
+    with ExitStack() as stack:
+
+        def take_port(cluster, layout, write_layout=ClusterDirectory.write_layout):
+            write_layout(cluster, layout)
+            if cluster.is_running("coordinator-0") and not taken_ports:
+                taken_ports.extend(layout.nodes["node-0"])
+                stack.enter_context(socket.create_server(("127.0.0.1", taken_ports[0])))
+
+        taken_ports = []
+        monkeypatch.setattr(ClusterDirectory, "write_layout", take_port)
+        assert start_cluster(directory, node_count=1).nodes[0].address != f"127.0.0.1:{taken_ports[0]}"
 
 
 def test_terminated_start_leaves_no_process(directory):

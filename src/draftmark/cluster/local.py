@@ -11,7 +11,14 @@ from pathlib import Path
 from draftmark.cluster import admin
 from draftmark.cluster.credentials import create_secret_file, issue_certificate
 from draftmark.cluster.directory import LOOPBACK_HOST, ClusterDirectory, ClusterFile, Layout, read_cluster_file
-from draftmark.cluster.processes import allocate_ports, list_used_ports, read_log_tail, start_processes, stop_processes
+from draftmark.cluster.processes import (
+    allocate_ports,
+    are_ports_free,
+    list_used_ports,
+    read_log_tail,
+    start_processes,
+    stop_processes,
+)
 from draftmark.cluster.status import fetch_gateway_status
 from draftmark.config import CoordinatorKind
 from draftmark.coordinator.context import ProcessContext
@@ -25,6 +32,7 @@ MAX_GATEWAY_COUNT = 256
 _READY_TIMEOUT_S = 120.0
 _READY_TIMEOUT_PER_NODE_S = 0.5
 _CATCH_UP_TIMEOUT_S = 30.0
+_MAX_START_COUNT = 3
 
 Settings = Mapping[str, object]
 
@@ -229,9 +237,15 @@ class _Startup:
         return await fetch_gateway_status(http_url, cluster_file.token)
 
     def _check_processes(self) -> None:
-        """Start each required process at most once. One that was just killed may only now be seen to have exited."""
+        """Start each required process once, or again if another program took its port before it could bind it.
+
+        A process that was killed just before this command may only now be seen to have exited.
+        """
         missing_names = [name for name in self._required_names if not self._cluster.is_running(name)]
         for name in set(missing_names).intersection(self.started_names):
+            can_move = name not in self._layout.coordinators and self.started_names.count(name) < _MAX_START_COUNT
+            if can_move and not are_ports_free(self._layout.processes[name]):
+                continue
             log_file = self._cluster.get_log_file(name)
             message = f"{name} exited during startup. The end of {log_file}:\n{read_log_tail(log_file)}"
             raise DraftmarkError(ErrorCode.INTERNAL, message)

@@ -35,6 +35,10 @@ def list_used_ports(layout: Layout) -> set[int]:
     return {port for ports in layout.processes.values() for port in ports}
 
 
+def are_ports_free(ports: Collection[int]) -> bool:
+    return all(map(_is_port_free, ports))
+
+
 def start_processes(directory: ClusterDirectory, layout: Layout, names: Collection[str]) -> None:
     """Fork the processes and update cluster.json, without waiting until they are ready."""
     _replace_occupied_ports(layout, [name for name in names if name not in layout.coordinators])
@@ -79,7 +83,7 @@ def read_log_tail(log_file: Path) -> str:
 def _replace_occupied_ports(layout: Layout, names: Collection[str]) -> None:
     all_ports = layout.processes
     for name in names:
-        if not all(map(_is_port_free, all_ports[name])):
+        if not are_ports_free(all_ports[name]):
             all_ports[name][:] = allocate_ports(len(all_ports[name]), list_used_ports(layout))
 
 
