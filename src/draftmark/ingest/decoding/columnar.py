@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import pyarrow as pa
 import pyarrow.parquet
 
-from draftmark.ingest.decoding.limits import check_decoded_size
+from draftmark.ingest.decoding.limits import check_decoded_size, make_input_error
 
 _PARQUET_BATCH_CELLS = 1 << 20
 
@@ -68,6 +68,9 @@ def _measure_decompressed_size(message: pa.ipc.Message) -> int:
 
 def _open_parquet(source: pa.NativeFile) -> pyarrow.parquet.ParquetFile:
     metadata = pyarrow.parquet.read_metadata(source)
+    for column in metadata.schema:
+        if column.max_repetition_level:
+            raise make_input_error(f'column "{column.path}": lists and maps cannot be stored')
     # Reading text as dictionaries is faster, and keeps a long repeated value from expanding.
     text_paths = [column.path for column in metadata.schema if column.physical_type == "BYTE_ARRAY"]
     return pyarrow.parquet.ParquetFile(
@@ -77,10 +80,9 @@ def _open_parquet(source: pa.NativeFile) -> pyarrow.parquet.ParquetFile:
 
 def read_parquet_body(body: pa.Buffer) -> pa.Table:
     file = _open_parquet(pa.BufferReader(body))
+    # Column chunk metadata is not read here: pyarrow aborts the process if it is damaged.
     groups = [file.metadata.row_group(index) for index in range(file.num_row_groups)]
-    columns = [group.column(index) for group in groups for index in range(group.num_columns)]
-    check_decoded_size(sum(column.total_uncompressed_size for column in columns), file.metadata.num_rows)
-    check_decoded_size(sum(4 * column.num_values for column in columns))
+    check_decoded_size(sum(group.total_byte_size for group in groups), file.metadata.num_rows)
     batches, size_bytes, row_count = [], 0, 0
     # The footer's sizes are only a claim, so the limit is applied again while reading.
     for batch in _read_batches(file):

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -62,7 +63,9 @@ def detect_decimal_mark(columns: Mapping[str, pa.Array], notation: Notation) -> 
 def parse_numbers(values: pa.Array, target_type: pa.DataType, notation: Notation) -> pa.Array:
     """Convert strings to int64 or float64. `detect_decimal_mark` has already seen `values`."""
     is_point = notation.decimal == "point" or (notation.decimal is None and notation.is_decimal_point_assumed)
-    if is_point or pa.types.is_integer(target_type):
+    is_integer = pa.types.is_integer(target_type)
+    # Arrow's cast would read the hexadecimal 0xFFFFFFFFFFFFFFFF as -1.
+    if not _has_letters(values) if is_integer else is_point:
         try:
             numbers = values.cast(target_type)
         except pa.ArrowInvalid:
@@ -72,11 +75,11 @@ def parse_numbers(values: pa.Array, target_type: pa.DataType, notation: Notation
                 notation.decimal = "point"
             return numbers
     values = trim_values(values)
-    _check_number_syntax(values, notation, pa.types.is_integer(target_type))
+    _check_number_syntax(values, notation, is_integer)
     group_mark = "." if notation.decimal == "comma" else ","
     normalized = pc.replace_substring_regex(values, f"^[+]|[{group_mark}{_GROUP_SEPARATORS}]", "")
     normalized = pc.replace_substring(pc.replace_substring(normalized, ",", "."), "\u2212", "-")
-    if pa.types.is_integer(target_type):
+    if is_integer:
         normalized = pc.replace_substring_regex(normalized, r"\.0*$", "")
     try:
         return normalized.cast(target_type)
@@ -84,6 +87,10 @@ def parse_numbers(values: pa.Array, target_type: pa.DataType, notation: Notation
         index = find_first_failure(normalized, lambda part: part.cast(target_type))
         cause = "is out of range for BIGINT" if normalized[index].as_py().lstrip("-").isdigit() else "is not an integer"
         raise InvalidValueError(index, f"{quote_value(values[index].as_py())} {cause}") from None
+
+
+def _has_letters(values: pa.Array) -> bool:
+    return bool(np.frombuffer(values.buffers()[2] or b"", np.uint8).max(initial=0) > ord("9"))
 
 
 def _check_number_syntax(values: pa.Array, notation: Notation, is_integer: bool) -> None:

@@ -128,8 +128,8 @@ CREATE MACRO pg__quote_ident(value) AS if(
   regexp_full_match(value, '[a-z_][a-z0-9_]*') AND NOT list_contains(getvariable('reserved_words'), value),
   value, '"' || replace(value, '"', '""') || '"');
 CREATE MACRO pg__quote_literal(value) AS '''' || replace(value::TEXT, '''', '''''') || '''';
-CREATE MACRO fail_if_set(value, kind) AS
-  CASE WHEN value IS NOT NULL THEN error(kind || ' "' || value::TEXT || '" does not exist') END;
+CREATE MACRO require_match(result, value, kind) AS
+  if(result IS NULL AND value IS NOT NULL, error(kind || ' "' || value::TEXT || '" does not exist'), result);
 
 SET VARIABLE namespaces = (SELECT list({'oid': oid, 'name': nspname}) FROM pg_namespace);
 SET VARIABLE catalog_relations = [
@@ -144,26 +144,24 @@ CREATE MACRO pg__to_regtype(value) AS coalesce(
   lookup_name(getvariable('types'), pg__parse_ident(value)[-1]).oid,
   list_filter(getvariable('types'), lambda item__: item__.sql_name = lower(value))[1].oid);
 CREATE MACRO pg__regclass_oid(value) AS
-  coalesce(try_cast(value AS BIGINT), pg__to_regclass(value::TEXT), fail_if_set(value, 'relation'));
+  require_match(coalesce(try_cast(value AS BIGINT), pg__to_regclass(value::TEXT)), value, 'relation');
 CREATE MACRO pg__regclass_name(value) AS coalesce(
   pg__quote_ident(lookup_oid(getvariable('relations'), value).name),
   lookup_oid(getvariable('catalog_relations'), value).name, value::TEXT);
 CREATE MACRO pg__regtype_oid(value) AS
-  coalesce(try_cast(value AS BIGINT), pg__to_regtype(value::TEXT), fail_if_set(value, 'type'));
+  require_match(coalesce(try_cast(value AS BIGINT), pg__to_regtype(value::TEXT)), value, 'type');
 CREATE MACRO pg__regtype_name(value) AS coalesce(lookup_oid(getvariable('types'), value).sql_name, value::TEXT);
-CREATE MACRO pg__regnamespace_oid(value) AS coalesce(
-  try_cast(value AS BIGINT), lookup_name(getvariable('namespaces'), value::TEXT).oid, fail_if_set(value, 'schema'));
+CREATE MACRO pg__regnamespace_oid(value) AS require_match(
+  coalesce(try_cast(value AS BIGINT), lookup_name(getvariable('namespaces'), value::TEXT).oid), value, 'schema');
 CREATE MACRO pg__regnamespace_name(value) AS lookup_oid(getvariable('namespaces'), value).name;
 CREATE MACRO pg__regproc_oid(value) AS pg__parse_ident(value::TEXT)[-1];
 CREATE MACRO pg__regproc_name(value) AS value;
 CREATE MACRO pg__format_type(type_oid, modifier) AS pg__regtype_name(type_oid::BIGINT);
 
-CREATE MACRO pg__current_setting(key) AS coalesce(
-    list_filter(getvariable('settings'), lambda item__: lower(item__.name) = lower(key))[1].setting,
-    fail_if_set(key, 'configuration parameter')),
-  (key, missing_ok) AS coalesce(
-    list_filter(getvariable('settings'), lambda item__: lower(item__.name) = lower(key))[1].setting,
-    fail_if_set(if(missing_ok, NULL, key), 'configuration parameter'));
+CREATE MACRO lookup_setting(key) AS
+  list_filter(getvariable('settings'), lambda item__: lower(item__.name) = lower(key))[1].setting;
+CREATE MACRO pg__current_setting(key, missing_ok := false) AS
+  require_match(lookup_setting(key), if(missing_ok, NULL, key), 'configuration parameter');
 CREATE MACRO pg__set_config(key, value, is_local) AS record_setting(key, value, is_local::BOOLEAN);
 CREATE MACRO pg__version() AS 'PostgreSQL ' || pg__current_setting('server_version') || ' (Draftmark)';
 CREATE MACRO pg__current_database() AS getvariable('session').datname;

@@ -155,10 +155,15 @@ def _rewrite_table_function(node: exp.Expr) -> exp.Expr:
     if isinstance(node, exp.Table) and not isinstance(node.this, exp.Identifier):
         name = _get_function_name(node.this)
         if name in _SCALAR_TABLE_FUNCTIONS:
-            alias = node.alias or name
-            return exp.select(exp.alias_(node.this, alias)).subquery(alias)
+            return exp.select(exp.Alias(this=node.this, alias=exp.to_identifier(node.alias or name))).subquery(
+                node.alias or name
+            )
         if name not in _TABLE_FUNCTIONS:
             raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, f"the table function {name} is not supported")
+        # Among the arguments of a table function, DuckDB misreads a macro's lambda parameters as strings.
+        for argument in list(node.this.iter_expressions()):
+            if argument.find(exp.Func):
+                argument.replace(exp.select(argument.copy()).subquery())
     elif isinstance(node, exp.Unnest) and isinstance(node.parent, exp.From | exp.Join):
         name = "unnest"
     else:
