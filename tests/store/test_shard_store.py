@@ -11,7 +11,7 @@ import pytest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import Column, ColumnType, TableSchema
 from draftmark.sql.aggregation import And, Or, RangeCondition, TextCondition
-from draftmark.storage import checkpoints, segments
+from draftmark.storage import checkpoints, segment_writer
 from draftmark.storage.commands import DropRows
 from draftmark.storage.shard_store import ShardStore
 from tests.store.helpers import (
@@ -247,7 +247,7 @@ def test_extreme_values_and_large_dictionaries_survive_parquet(tmp_path):
 
 @pytest.mark.parametrize("key_column", ["lane", "row_id"])
 def test_predicates_skip_row_groups_and_keep_every_match(tmp_path, monkeypatch, key_column):
-    monkeypatch.setattr(segments, "ROW_GROUP_ROW_COUNT", 500)
+    monkeypatch.setattr(segment_writer, "ROW_GROUP_ROW_COUNT", 500)
     schema = msgspec.structs.replace(SCHEMA, group_columns=(key_column,))
     store = open_store(tmp_path)
     batches = [generate_rows(0, 10_000), generate_rows(10_000, 10_000)]

@@ -7,7 +7,7 @@ from draftmark.rpc import Method
 
 class WriteRequest(msgspec.Struct, frozen=True, array_like=True):
     shard_id: int
-    entry: bytes  # The output of storage.commands.encode_entry.
+    entry: memoryview  # The output of storage.commands.encode_entry.
 
 
 class WriteResponse(msgspec.Struct, frozen=True, array_like=True):

@@ -71,7 +71,7 @@ class ShardOutbox:
             items = self._take_commands()
             self._is_flush_requested = bool(self._queue)
             self._unanswered_since_s = self._unanswered_since_s or time.monotonic()
-            request = WriteRequest(self.shard_id, encode_entry([item.command for item in items]))
+            request = WriteRequest(self.shard_id, memoryview(encode_entry([item.command for item in items])))
             try:
                 response = await self._shard_client.call_primary(self.shard_id, WRITE, request, CALL_TIMEOUT_S)
             except DraftmarkError as error:

@@ -9,6 +9,7 @@ from draftmark.ingest.hashing import SLOT_COUNT, compute_digest, compute_slots
 from draftmark.ingest.routing import Router, RoutingMap, add_slot_counts
 from draftmark.ingest.splitting import Chunk, split_chunks
 from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.storage.block_kernels import scale_doubles
 from draftmark.storage.row_blocks import decode_blocks
 from draftmark.storage.shard_state import RowBlock
 
@@ -18,6 +19,7 @@ def compile_ingest_kernels() -> None:
     schema = TableSchema("warmup", (Column("key", ColumnType.TEXT), Column("value", ColumnType.BIGINT)))
     rows = pa.table({"key": ["a", None], "value": [1, None]}, schema.to_arrow())
     compute_digest(rows)
+    scale_doubles(np.zeros(1, np.int64))
     slots = compute_slots(rows["key"].chunk(0))
     add_slot_counts(np.zeros(SLOT_COUNT, np.int64), slots)
     route_rows = partial(Router(RoutingMap((0,))).route_rows, slots, b"")

@@ -102,7 +102,7 @@ def _is_scale_lossless(bits: np.ndarray, scale: int) -> bool:
 
 
 @njit(cache=True, nogil=True)
-def _scale_doubles(bits: np.ndarray) -> int:
+def scale_doubles(bits: np.ndarray) -> int:
     """Replace the bits of doubles by their products with the smallest lossless scale, and return it, or return 0."""
     for scale in DECIMAL_SCALES:
         if _is_scale_lossless(bits[:_SCALE_SAMPLE_COUNT], scale) and _is_scale_lossless(bits, scale):
@@ -130,7 +130,7 @@ def _write_values(output: np.ndarray, position: int, values: np.ndarray, flags: 
     for index in range(len(values)):
         values[index] = values[index] if flags[index] else filler
     position = _write_integer(output, position, len(values))
-    position = _write_integer(output, position, _scale_doubles(values) if is_double else 0)
+    position = _write_integer(output, position, scale_doubles(values) if is_double else 0)
     return _write_run(output, _write_run(output, position, flags), values)
 
 
@@ -201,7 +201,7 @@ def encode_text(
     lengths = np.empty(used_count, np.int64)
     for block in range(block_count):
         start, stop = bounds[block], bounds[block + 1]
-        position = _write_values(output, offsets[block], local_indices[start:stop], flags[start:stop], np.bool_(0))
+        position = _write_values(output, offsets[block], local_indices[start:stop], flags[start:stop], False)
         entries = used_entries[entry_bounds[block] : entry_bounds[block + 1]]
         if len(entries):
             for index, entry in enumerate(entries):

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -12,6 +13,7 @@ import pyarrow as pa
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
 from draftmark.storage.batch_archive import BatchArchive, merge_archives, write_archive
+from draftmark.storage.column_buffers import combine_column
 from draftmark.storage.data_files import DataFile, FileInfo, create_file_name
 from draftmark.storage.files import create_directory, sync_directory
 from draftmark.storage.manifest import (
@@ -22,8 +24,9 @@ from draftmark.storage.manifest import (
     read_manifest,
     replace_manifest,
 )
-from draftmark.storage.row_blocks import decode_blocks
-from draftmark.storage.segments import Segment, write_segment
+from draftmark.storage.row_blocks import decode_block_column
+from draftmark.storage.segment_writer import write_segment
+from draftmark.storage.segments import Segment
 from draftmark.storage.shard_state import RowBlock, ShardState
 
 SNAPSHOT_MANIFEST_SUFFIX = ".manifest"
@@ -117,9 +120,8 @@ def write_checkpoint(
         retained = [segment for segment in previous.segments.get(table_id, []) if segment.last_tick > dropped_tick]
         new_blocks = new_rows[table_id][1] if table_id in new_rows else []
         for blocks in split_blocks([block for block in new_blocks if block.tick > dropped_tick]):
-            rows = decode_blocks(schema, blocks, [column.name for column in schema.columns])
             ticks = np.repeat([block.tick for block in blocks], [block.row_count for block in blocks])
-            retained.append(write_segment(directory, schema, rows, ticks))
+            retained.append(write_segment(directory, schema, partial(decode_block_column, schema, blocks), ticks))
         while merged := _select_merge(retained, lambda segment: segment.info.decoded_bytes, FULL_SEGMENT_BYTES):
             retained[-len(merged) :] = [_merge_segments(directory, schema, merged, dropped_tick)]
             intermediate_files += [segment.file for segment in merged]
@@ -197,4 +199,4 @@ def _merge_segments(directory: Path, schema: TableSchema, segments: Sequence[Seg
     rows, ticks = pa.concat_tables(tables), np.concatenate(tick_arrays)
     if segments[0].first_tick <= dropped_tick:
         rows, ticks = rows.filter(ticks > dropped_tick), ticks[ticks > dropped_tick]
-    return write_segment(directory, schema, rows, ticks)
+    return write_segment(directory, schema, lambda name: combine_column(rows[name]), ticks)

@@ -44,7 +44,7 @@ class AppendRows(_TaggedStruct, frozen=True, tag=2):
 
     schema: TableSchema
     pieces: list[Piece]
-    columns: list[bytes]
+    columns: list[memoryview]
 
 
 class FinishBatch(_TaggedStruct, frozen=True, tag=3):
@@ -108,7 +108,7 @@ def encode_entry(commands: list[Command]) -> bytes:
     return bytes([ENTRY_FORMAT_VERSION]) + msgspec.msgpack.encode(commands)
 
 
-def decode_entry(payload: bytes) -> list[Command]:
+def decode_entry(payload: bytes | memoryview) -> list[Command]:
     if not payload or payload[0] != ENTRY_FORMAT_VERSION:
         raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"log entry does not have format version {ENTRY_FORMAT_VERSION}")
     try:

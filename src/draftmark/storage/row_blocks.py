@@ -17,9 +17,9 @@ from draftmark.storage.column_buffers import combine_column, view_column
 from draftmark.storage.shard_state import RowBlock
 
 
-def encode_blocks(rows: pa.Table, row_order: np.ndarray, bounds: np.ndarray) -> list[list[bytes]]:
+def encode_blocks(rows: pa.Table, row_order: np.ndarray, bounds: np.ndarray) -> list[list[memoryview]]:
     """Return the columns of each block; block i has the rows row_order[bounds[i]:bounds[i + 1]] and is not empty."""
-    blocks: list[list[bytes]] = [[] for _ in range(len(bounds) - 1)]
+    blocks: list[list[memoryview]] = [[] for _ in range(len(bounds) - 1)]
     for column in rows.columns:
         values, is_valid, text_offsets, text_bytes = view_column(combine_column(column))
         if text_offsets is None or text_bytes is None:
@@ -28,28 +28,31 @@ def encode_blocks(rows: pa.Table, row_order: np.ndarray, bounds: np.ndarray) -> 
             output, offsets = encode_text(values, is_valid, text_offsets, text_bytes, row_order, bounds)
         output_view = output.data
         for block, (start, stop) in zip(blocks, pairwise(offsets.tolist()), strict=True):
-            block.append(bytes(output_view[start:stop]))
+            block.append(output_view[start:stop])
     return blocks
 
 
 def decode_blocks(schema: TableSchema, blocks: Sequence[RowBlock], column_names: Sequence[str]) -> pa.Table:
-    """Return the new rows of `blocks` in order. Columns that were appended after a block was written are NULL."""
-    pieces = [block.new_pieces or [(block.row_count, True)] for block in blocks]
-    row_counts = [sum(row_count for row_count, _ in block_pieces) for block_pieces in pieces]
-    column_indices = {column.name: index for index, column in enumerate(schema.columns)}
-    arrays = []
-    for name in column_names:
-        index = column_indices[name]
-        data = b"".join(
-            block.columns[index] if index < len(block.columns) else (-row_count).to_bytes(8, "little", signed=True)
-            for block, row_count in zip(blocks, row_counts, strict=True)
-        )
-        arrays.append(_decode_array(data, sum(row_counts), schema.columns[index].type))
-    rows = pa.Table.from_arrays(arrays, list(column_names))
+    return pa.Table.from_arrays(
+        [decode_block_column(schema, blocks, name) for name in column_names], list(column_names)
+    )
+
+
+def decode_block_column(schema: TableSchema, blocks: Sequence[RowBlock], column_name: str) -> pa.Array:
+    """Return the new rows of `blocks` in order. A column that was appended after a block was written is NULL."""
+    column = schema.get_column(column_name)
+    index = schema.columns.index(column)
+    row_counts = [block.encoded_row_count for block in blocks]
+    data = b"".join(
+        block.columns[index] if index < len(block.columns) else (-row_count).to_bytes(8, "little", signed=True)
+        for block, row_count in zip(blocks, row_counts, strict=True)
+    )
+    array = _decode_array(data, sum(row_counts), column.type)
     if any(block.new_pieces for block in blocks):
-        piece_row_counts, is_new = zip(*(piece for block_pieces in pieces for piece in block_pieces), strict=True)
-        rows = rows.filter(np.repeat(is_new, piece_row_counts))
-    return rows
+        pieces = [piece for block in blocks for piece in block.new_pieces or [(block.row_count, True)]]
+        piece_row_counts, is_new = zip(*pieces, strict=True)
+        array = array.filter(np.repeat(is_new, piece_row_counts))
+    return array
 
 
 def _decode_array(data: bytes, row_count: int, column_type: ColumnType) -> pa.Array:

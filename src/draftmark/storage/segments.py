@@ -5,7 +5,6 @@ A table of column chunk checksums lies between the last row group and Parquet's 
 
 from collections.abc import Iterator, Sequence
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -13,20 +12,16 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
-import xxhash
 
 from draftmark.schema import ARROW_TYPES, ColumnType, TableSchema
 from draftmark.sql.aggregation import Predicate
-from draftmark.storage.block_kernels import sort_by_label
-from draftmark.storage.column_buffers import combine_column, view_buffer
-from draftmark.storage.data_files import DataFile, FileInfo, write_data_file
+from draftmark.storage.column_buffers import combine_column
+from draftmark.storage.data_files import DataFile, FileInfo
 from draftmark.storage.pruning import can_match
 
-ROW_GROUP_ROW_COUNT = 32_768
-# Parquet repeats an Arrow dictionary in every row group, so larger ones are rebuilt per row group.
-_MAX_SHARED_DICTIONARY_SIZE = 4096
 # Parquet columns are named by position, because a table's column can have any name.
-_TICK_COLUMN = "tick"
+TICK_COLUMN = "tick"
+SCALES_KEY = b"draftmark.scales"  # JSON: the factor that turned each of these DOUBLE columns into integers.
 
 
 class SegmentInfo(msgspec.Struct, frozen=True, array_like=True):
@@ -76,11 +71,10 @@ class Segment:
         self, schema: TableSchema, column_names: Sequence[str], predicate: Predicate | None, needs_ticks: bool
     ) -> tuple[pa.Table, np.ndarray]:
         stored = {column.name: index for index, column in enumerate(schema.columns[: self.info.column_count])}
-        types = [schema.get_column(name).type for name in column_names]
-        parquet_names = [_get_parquet_name(stored[name]) for name in column_names if name in stored]
+        parquet_names = [get_parquet_name(stored[name]) for name in column_names if name in stored]
         if needs_ticks or not parquet_names:
-            parquet_names.append(_TICK_COLUMN)
-        text_names = [_get_parquet_name(i) for i in stored.values() if schema.columns[i].type is ColumnType.TEXT]
+            parquet_names.append(TICK_COLUMN)
+        text_names = [get_parquet_name(i) for i in stored.values() if schema.columns[i].type is ColumnType.TEXT]
         footer = self.file.read_footer()
         metadata = pq.read_metadata(pa.BufferReader(footer))
         row_groups = [
@@ -98,71 +92,21 @@ class Segment:
         with pa.OSFile(str(self.file.path)) as source:
             reader = pq.ParquetFile(source, metadata=metadata, read_dictionary=text_names, pre_buffer=False)
             table = reader.read_row_groups(row_groups, parquet_names, use_threads=False)
-        arrays = [
-            table[_get_parquet_name(stored[name])].combine_chunks()
-            if name in stored
-            else pa.nulls(table.num_rows, ARROW_TYPES[column_type])
-            for name, column_type in zip(column_names, types, strict=True)
-        ]
-        ticks = table[_TICK_COLUMN].to_numpy() if needs_ticks else np.empty(0, np.int64)
+        scales = msgspec.json.decode(metadata.metadata[SCALES_KEY])
+        arrays = []
+        for name in column_names:
+            arrow_type = ARROW_TYPES[schema.get_column(name).type]
+            if name not in stored:
+                arrays.append(pa.nulls(table.num_rows, arrow_type))
+                continue
+            parquet_name = get_parquet_name(stored[name])
+            array = combine_column(table[parquet_name]).cast(arrow_type, safe=False)
+            arrays.append(pc.divide(array, float(scales[parquet_name])) if parquet_name in scales else array)
+        ticks = table[TICK_COLUMN].to_numpy() if needs_ticks else np.empty(0, np.int64)
         return pa.Table.from_arrays(arrays, list(column_names)), ticks
 
 
-def write_segment(directory: Path, schema: TableSchema, rows: pa.Table, ticks: np.ndarray) -> Segment:
-    """Write `rows`, which have all columns of `schema` and are in arrival order for each key."""
-    contents = _encode_parquet(schema, rows, ticks)
-    parquet_footer_bytes = int.from_bytes(contents[-8:-4], "little") + 8
-    footer = _encode_chunk_checksums(contents) + contents[-parquet_footer_bytes:]
-    file = write_data_file(directory, ".parquet", contents[:-parquet_footer_bytes], footer)
-    info = SegmentInfo(file.info, rows.num_columns, rows.nbytes, _count_ticks(ticks), _find_time_bounds(schema, rows))
-    return Segment(file, info)
-
-
-def _encode_parquet(schema: TableSchema, rows: pa.Table, ticks: np.ndarray) -> memoryview:
-    names = {column.name: _get_parquet_name(index) for index, column in enumerate(schema.columns)}
-    text_names = [names[column.name] for column in schema.columns if column.type is ColumnType.TEXT]
-    batch = pa.RecordBatch.from_arrays(
-        [*map(combine_column, rows.columns), pa.array(ticks)], [*names.values(), _TICK_COLUMN]
-    )
-    if schema.group_columns:
-        batch = batch.take(_sort_by_key(batch[names[schema.group_columns[0]]]))
-    file_schema = pa.schema(
-        field.with_type(pa.string())
-        if field.name in text_names and len(batch[field.name].dictionary) > _MAX_SHARED_DICTIONARY_SIZE
-        else field.with_nullable(batch[field.name].null_count > 0)
-        for field in batch.schema
-    )
-    sink = pa.BufferOutputStream()
-    with pq.ParquetWriter(
-        sink,
-        file_schema,
-        compression="zstd",
-        compression_level=1,
-        use_dictionary=text_names,
-        column_encoding={name: "BYTE_STREAM_SPLIT" for name in names.values() if name not in text_names}
-        | {_TICK_COLUMN: "DELTA_BINARY_PACKED"},
-        write_statistics=[names[name] for name in (schema.time_column, *schema.group_columns[:1]) if name],
-        write_page_checksum=True,
-        write_batch_size=ROW_GROUP_ROW_COUNT,
-        store_schema=False,
-    ) as writer:
-        for start in range(0, len(batch), ROW_GROUP_ROW_COUNT):
-            writer.write_batch(batch.slice(start, ROW_GROUP_ROW_COUNT).cast(file_schema))
-    return memoryview(sink.getvalue())
-
-
-def _encode_chunk_checksums(contents: memoryview) -> bytes:
-    """Return the offset, size and checksum of every column chunk. Parquet's own checksums omit the page headers."""
-    metadata = pq.read_metadata(pa.BufferReader(contents))
-    entries = []
-    for row_group in map(metadata.row_group, range(metadata.num_row_groups)):
-        for chunk in map(row_group.column, range(metadata.num_columns)):
-            offset, size_bytes = chunk.dictionary_page_offset or chunk.data_page_offset, chunk.total_compressed_size
-            entries.append((offset, size_bytes, xxhash.xxh3_64_intdigest(contents[offset : offset + size_bytes])))
-    return np.array(entries, "<u8").tobytes()
-
-
-def _get_parquet_name(column_index: int) -> str:
+def get_parquet_name(column_index: int) -> str:
     return f"column_{column_index}"
 
 
@@ -171,23 +115,3 @@ def _get_bounds(row_group: pq.RowGroupMetaData, column_indices: dict[str, int], 
     if statistics is None or not statistics.has_min_max:
         return None
     return statistics.min_raw, statistics.max_raw
-
-
-def _sort_by_key(keys: pa.Array) -> np.ndarray:
-    """Return the stable order of rows by key, with NULLs last."""
-    encoded = keys.dictionary_encode()
-    ranks = pc.rank(encoded.dictionary, tiebreaker="first").cast(pa.int32())
-    labels = ranks.take(encoded.indices).fill_null(len(ranks) + 1)
-    return sort_by_label(view_buffer(labels.buffers()[1], np.int32, 0, len(labels)).copy(), len(ranks) + 2)[0]
-
-
-def _count_ticks(ticks: np.ndarray) -> bytes:
-    counts = pc.value_counts(ticks).sort(by="values")
-    return np.column_stack([counts.field("values"), counts.field("counts")]).astype("<i8").tobytes()
-
-
-def _find_time_bounds(schema: TableSchema, rows: pa.Table) -> tuple[int, int] | None:
-    if schema.time_column is None:
-        return None
-    bounds = pc.min_max(rows[schema.time_column])
-    return bounds["min"].value, bounds["max"].value

@@ -60,8 +60,12 @@ class RowBlock(msgspec.Struct, frozen=True, gc=False):
 
     tick: int
     row_count: int
-    columns: list[bytes]
+    columns: list[memoryview]  # Views of the log entry.
     new_pieces: list[tuple[int, bool]] | None = None
+
+    @property
+    def encoded_row_count(self) -> int:
+        return sum(row_count for row_count, _ in self.new_pieces) if self.new_pieces else self.row_count
 
     @property
     def size_bytes(self) -> int:

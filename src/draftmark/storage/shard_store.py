@@ -84,8 +84,8 @@ class ShardStore:
         """Return the tick through which the table's rows are dropped; 0 if none are, MAX_TICK if the table is."""
         return self._state.dropped_ticks.get(table_id, 0)
 
-    def apply(self, index: int, payload: bytes) -> bytes:
-        """Apply one entry. Raise CORRUPT_DATA if its result depends on a damaged file."""
+    def apply(self, index: int, payload: bytes | memoryview) -> bytes:
+        """Apply one entry, keeping views of `payload`. Raise CORRUPT_DATA if its result depends on a damaged file."""
         results = []
         for command in decode_entry(payload):
             result, block = self._state.apply_command(command, self._find_archived_record)
