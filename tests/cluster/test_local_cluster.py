@@ -7,7 +7,9 @@ import socket
 import stat
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import psutil
@@ -15,7 +17,7 @@ import pyarrow as pa
 import pytest
 
 import draftmark
-from draftmark.cluster import read_cluster_file, start_cluster, stop_cluster
+from draftmark.cluster import add_nodes, read_cluster_file, start_cluster, stop_cluster
 from draftmark.cluster.directory import ClusterDirectory
 from tests.cluster.commands import allocate_port_range, run_command
 
@@ -98,16 +100,43 @@ def test_life_cycle(directory, coordinator, member_count):
     assert "stopped" in run_command("cluster", "status", "--directory", directory)
 
 
-def test_adding_restarting_and_removing_nodes_keeps_every_row(directory):
+def test_membership_changes_under_load_lose_no_row_and_no_answer(directory):
     run_command("cluster", "up", "--directory", directory, "--nodes", 1)
     insert_rows(directory)
-    run_command("cluster", "add-node", "--directory", directory, "--count", 3)
-    status = wait_for_status(directory, lambda status: status["shard_count"] == 4 and status["is_healthy"])
-    assert status["nodes"][3]["replica_count"] > 0
-    run_command("cluster", "restart-node", "--directory", directory, "node-1")
-    assert "0 of" in run_command("cluster", "remove-node", "--directory", directory, "node-0")
-    assert [node.node_id for node in read_cluster_file(directory).nodes] == ["node-1", "node-2", "node-3"]
-    wait_for_status(directory, lambda status: status["is_healthy"] and len(status["nodes"]) == 3)
+    is_finished = threading.Event()
+
+    def insert_and_count():
+        with connect(directory) as client:
+            client.query("CREATE TABLE stream (lane TEXT) WITH (group_columns = 'lane')")
+            row_count = 0
+            while not is_finished.is_set():
+                row_count += client.insert("stream", pa.table({"lane": [str(key) for key in range(100)]})).row_count
+                for mode in ("model", "exact"):
+                    answer = client.query("SELECT COUNT(*) AS row_count FROM stream", mode=mode)
+                    assert (answer.status, answer.to_arrow()["row_count"].to_pylist()) == ("complete", [row_count])
+
+    def is_settled(status):
+        return status["under_replicated_shard_count"] == status["moving_shard_count"] == 0
+
+    with ThreadPoolExecutor(1) as executor:
+        load = executor.submit(insert_and_count)
+        try:
+            add_nodes(directory, 4)
+            wait_for_status(
+                directory,
+                lambda status: is_settled(status) and all(node["replica_count"] == 3 for node in status["nodes"]),
+            )
+            assert " 0 of 3 replicas" in run_command("cluster", "remove-node", "--directory", directory, "node-0")
+            for node_id in ("node-1", "node-2"):
+                run_command("cluster", "restart-node", "--directory", directory, node_id)
+                wait_for_status(directory, is_settled)
+            run_command("cluster", "settings", "--directory", directory, "--set", "replica_replacement_delay_s=2")
+            os.kill(read_cluster_file(directory).nodes[-1].pid, signal.SIGKILL)
+            wait_for_status(directory, lambda status: is_settled(status) and not status["nodes"][-1]["replica_count"])
+        finally:
+            is_finished.set()
+        load.result()
+    assert [node.node_id for node in read_cluster_file(directory).nodes] == ["node-1", "node-2", "node-3", "node-4"]
     assert_rows_are_intact(directory)
 
 

@@ -5,7 +5,7 @@ from contextlib import asynccontextmanager, suppress
 import pytest
 import uvloop
 
-from draftmark.cluster.credentials import issue_certificate
+from draftmark.cluster.certificates import issue_certificate
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer
 from draftmark.rpc.client import MAX_ONE_WAY_QUEUED_BYTES

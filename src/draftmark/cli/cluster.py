@@ -16,7 +16,8 @@ from rich.table import Table
 
 from draftmark.cli.options import DIRECTORY, Command, add_connection_options
 from draftmark.cluster import admin, local
-from draftmark.cluster.credentials import create_secret_file, issue_certificate
+from draftmark.cluster.certificates import issue_certificate
+from draftmark.cluster.credentials import create_secret_file
 from draftmark.cluster.directory import ClusterDirectory
 from draftmark.cluster.status import ClusterStatus, collect_local_status, collect_status
 from draftmark.config import CoordinatorKind, ProcessConfig

@@ -87,7 +87,7 @@ class ClusterDirectory:
     @contextmanager
     def lock(self) -> Iterator[None]:
         """Serialize the commands that start and stop processes."""
-        with open(self.path / "lock", "a") as file:
+        with open(os.open(self.path / "lock", os.O_RDONLY | os.O_CREAT, 0o600)) as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             yield
 

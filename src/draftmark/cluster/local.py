@@ -9,7 +9,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from draftmark.cluster import admin
-from draftmark.cluster.credentials import create_secret_file, issue_certificate
+from draftmark.cluster.certificates import issue_certificate
+from draftmark.cluster.credentials import create_secret_file
 from draftmark.cluster.directory import LOOPBACK_HOST, ClusterDirectory, ClusterFile, Layout, read_cluster_file
 from draftmark.cluster.processes import (
     allocate_ports,
