@@ -107,7 +107,10 @@ class ClickHousePeer:
         used = words & set(self._rollup_dimensions[-1])
         index = next(index for index, dimensions in enumerate(self._rollup_dimensions) if used <= set(dimensions))
         sql = _rewrite_query(query, f"rollup_{index}", format_aggregate)
-        return self._execute_select(sql.replace(str(self._schema.time_column), "hour_start"))
+        answer = self._execute_select(sql.replace(str(self._schema.time_column), "hour_start"))
+        if query.group_by and query.group_by[0].startswith("date_trunc('hour'"):  # DateTime arrives as uint32.
+            answer = answer.set_column(0, "key_0", answer["key_0"].cast(pa.int64()).cast(pa.timestamp("s")))
+        return answer
 
     def _execute_select(self, sql: str) -> pa.Table:
         result = self._session.query(_TIMESTAMP_PATTERN.sub(r"toDateTime64(\1, 6, 'UTC')", sql), "ArrowStream")

@@ -13,7 +13,16 @@ from draftmark.bench.report import sort_rows, summarize_cells
 
 CONFIDENCE = 0.95
 NORMAL_QUANTILE = 1.959964
-_REPORTED_STATISTICS = ("cells", "cover_95", "within_2", "median_error", "median_half_width", "missing")
+_REPORTED_STATISTICS = (
+    "cells",
+    "cover_95",
+    "query_cover_95",
+    "within_2",
+    "query_within_2",
+    "median_error",
+    "median_half_width",
+    "missing",
+)
 
 
 def score_answers(queries: Sequence[Query], answers: Sequence[pa.Table], truths: Sequence[pa.Table]) -> AccuracyResult:

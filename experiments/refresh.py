@@ -64,7 +64,8 @@ def measure_refresh(cluster: ClusterFile, plan: IngestPlan, fault: str) -> dict[
         report, status = ingest.result(), client.get("/v1/status").json()
         assert client.post("/v1/query", json=query).json()["rows"][0][0] == len(plan.rows)
         started_at_s = time.monotonic()
-        client.post("/v1/query", json={"sql": f"OPTIMIZE TABLE {schema.name}"}).raise_for_status()
+        if fault == "none":
+            client.post("/v1/query", json={"sql": f"OPTIMIZE TABLE {schema.name}"}).raise_for_status()
         optimize_s = time.monotonic() - started_at_s
         assert client.post("/v1/query", json=query).json()["rows"][0][0] == len(plan.rows)
     return {

@@ -113,7 +113,7 @@ def compare_scatter(dataset: DatasetSpec, query_count: int, shard_count: int, th
     truths = load_truths(generator, queries, thread_count, DEFAULT_CACHE_DIRECTORY)
     model_set = build_models(generator, ModelState(shard_count=shard_count), thread_count).open_model_set()
     context, secret = multiprocessing.get_context("forkserver"), secrets.token_hex()
-    context.set_forkserver_preload(["experiments.scatter"])
+    context.set_forkserver_preload(["experiments.shard_models"])
     processes, addresses = [], []
     report: Report = {}
 

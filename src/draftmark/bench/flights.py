@@ -59,6 +59,8 @@ class FlightsGenerator(RowGenerator):
         )
 
     def generate_rows(self, row_indices: np.ndarray) -> pa.Table:
+        if row_indices.max(initial=0) >= len(self._rows):
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"generator 'flights' has only {len(self._rows):,} rows")
         return self._rows.take(row_indices)
 
 

@@ -6,7 +6,7 @@ import threading
 import time
 import uuid
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -19,7 +19,7 @@ import pyarrow.parquet
 
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.report import summarize_latencies
-from draftmark.bench.target import CpuMeter, Target, start_workers, wait_for_start
+from draftmark.bench.target import CpuMeter, SubmitTask, Target, start_workers, wait_for_start
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.api import InsertResult
 
@@ -103,14 +103,14 @@ def _produce_batches(target: Target, plan: IngestPlan, process_index: int) -> li
 
 
 class IngestRun:
-    """Starts the producers in `pool`, and records when each watermark is first served."""
+    """Starts the producers, and records when each watermark is first served."""
 
-    def __init__(self, target: Target, plan: IngestPlan, pool: ProcessPoolExecutor) -> None:
+    def __init__(self, target: Target, plan: IngestPlan, submit_task: SubmitTask) -> None:
         self._target = target
         self._plan = plan
         self._schema = plan.dataset.create_generator().schema
         self._futures: Sequence[Future[list[Acknowledgement]]] = [
-            pool.submit(_produce_batches, target, plan, index) for index in range(plan.process_count)
+            submit_task(_produce_batches, target, plan, index) for index in range(plan.process_count)
         ]
         self._served: list[tuple[str, float]] = [("", 0.0)]
         self._is_finished = threading.Event()
@@ -160,17 +160,17 @@ def create_table(target: Target, dataset: DatasetSpec) -> None:
 def run_ingest(target: Target, plan: IngestPlan) -> dict[str, Any]:
     """CPU time runs until the last row is visible; background training may continue after that."""
     create_table(target, plan.dataset)
-    with start_workers(plan.process_count) as pool:
-        run = IngestRun(target, plan, pool)
+    with start_workers(plan.process_count) as submit_task:
+        run = IngestRun(target, plan, submit_task)
         start_s = wait_for_start()
         cpu_meter = CpuMeter(target)
         report = run.wait_for_report(start_s)
-        cpu_s = cpu_meter.measure_cpu_s()
+        cpu_s, measured_s = cpu_meter.measure_cpu_s(), time.monotonic() - start_s
     report["CPU"] = [
         {
             "role": role,
             "cpu_s": value,
-            "cores": value / report["ingest_elapsed_s"],
+            "cores": value / measured_s,
             "ns_per_row": 1e9 * value / len(plan.rows),
         }
         for role, value in [*cpu_s.items(), ("all", cpu_s.total())]

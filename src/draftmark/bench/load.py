@@ -49,10 +49,10 @@ def run_load(target: Target, plan: LoadPlan) -> dict[str, Any]:
         validate_fault(target, plan.fault)
     queries, schedule = _build_schedule(plan)
     worker_count = plan.process_count + (plan.ingest.process_count if plan.ingest else 0)
-    with start_workers(worker_count) as pool, ThreadPoolExecutor(1) as fault_pool:
-        ingest_run = IngestRun(target, plan.ingest, pool) if plan.ingest else None
+    with start_workers(worker_count) as submit_task, ThreadPoolExecutor(1) as fault_pool:
+        ingest_run = IngestRun(target, plan.ingest, submit_task) if plan.ingest else None
         futures = [
-            pool.submit(send_queries, target, schedule[index :: plan.process_count], plan.mode)
+            submit_task(send_queries, target, schedule[index :: plan.process_count], plan.mode)
             for index in range(plan.process_count)
         ]
         start_s = wait_for_start()

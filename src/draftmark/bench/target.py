@@ -4,11 +4,13 @@ import contextlib
 import multiprocessing
 import time
 from collections import Counter
-from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ProcessPoolExecutor
 from dataclasses import dataclass, field
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
+from threading import BrokenBarrierError
+from typing import Any
 
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
@@ -16,6 +18,8 @@ from prometheus_client.parser import text_string_to_metric_families
 from draftmark.client import Client, connect
 from draftmark.client.transport import Transport
 from draftmark.cluster import read_cluster_file
+
+SubmitTask = Callable[..., Future[Any]]
 
 _WORKER_START_TIMEOUT_S = 300.0
 _start_barrier: Barrier
@@ -87,14 +91,32 @@ def wait_for_start() -> float:
 
 
 @contextlib.contextmanager
-def start_workers(worker_count: int) -> Iterator[ProcessPoolExecutor]:
+def start_workers(worker_count: int) -> Iterator[SubmitTask]:
     """Submit exactly `worker_count` tasks. Each of them, and the caller, must call `wait_for_start` once."""
     context = multiprocessing.get_context("spawn")
     barrier = context.Barrier(worker_count + 1)
     _set_start_barrier(barrier)
+    errors: list[BaseException] = []
+
+    def abort_on_error(future: Future[Any]) -> None:
+        if error := future.exception():
+            errors.append(error)
+            barrier.abort()
+
+    def submit_task(function: Callable[..., Any], *arguments: Any) -> Future[Any]:
+        future = pool.submit(function, *arguments)
+        future.add_done_callback(abort_on_error)
+        return future
+
     with ProcessPoolExecutor(worker_count, context, _set_start_barrier, (barrier,)) as pool:
         try:
-            yield pool
-        except BaseException:
+            yield submit_task
+        except BrokenBarrierError as error:
+            raise (errors[0] if errors else error) from None
+        finally:
             barrier.abort()
-            raise
+
+
+def fetch_table_sizes(client: Client, table_name: str) -> dict[str, int]:
+    status = client.get_status()["tables"][table_name]
+    return {name: status[name] for name in ("row_count", "raw_bytes", "model_bytes", "point_bytes")}

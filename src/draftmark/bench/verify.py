@@ -11,6 +11,7 @@ from draftmark.bench.generator import RowGenerator
 from draftmark.bench.query import Query
 from draftmark.bench.report import summarize_cells
 from draftmark.bench.scoring import score_answer
+from draftmark.bench.target import fetch_table_sizes
 from draftmark.bench.truth import compute_truths
 from draftmark.client import Client
 
@@ -43,7 +44,7 @@ def verify_cluster(
         "expected_row_count": row_count,
         "stored_row_count": stored_row_count,
         "model_rows_scanned": model_rows_scanned,
-        **client.get_status()["tables"][generator.schema.name],
+        **fetch_table_sizes(client, generator.schema.name),
         "is_verified": is_exact and is_covering,
     }
 

@@ -17,7 +17,7 @@ from draftmark.bench.load import LoadPlan, run_load
 from draftmark.bench.offline_models import ModelState, build_models
 from draftmark.bench.query import Query
 from draftmark.bench.query_mix import generate_queries
-from draftmark.bench.target import Target
+from draftmark.bench.target import Target, fetch_table_sizes
 from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, load_truths
 from draftmark.bench.verify import verify_cluster
 from draftmark.cli.bench_options import (
@@ -83,7 +83,7 @@ def measure_accuracy(
         if target:
             with target.connect_client() as client:
                 score_cluster(client, queries, mode, result)
-                report = client.get_status()["tables"][generator.schema.name]
+                report = fetch_table_sizes(client, generator.schema.name)
         else:
             truths = load_truths(generator, queries, thread_count, truth_cache)
             models = build_models(generator, model_state, thread_count)
@@ -147,10 +147,9 @@ def measure_load(
 ) -> Report:
     """Send the query mix open-loop to a table that `bench ingest` loaded with the same data set options."""
     duration_s = options["duration_s"]
+    count_sql = f"SELECT COUNT(*) FROM {dataset.create_generator().schema.name}"
     with target.connect_client() as client:
-        row_count = client.query(f"SELECT COUNT(*) FROM {dataset.create_generator().schema.name}", mode="exact").rows[
-            0
-        ][0]
+        row_count = client.query(count_sql, mode="exact", timeout_ms=600_000).rows[0][0]
     ingest = None
     if ingest_rate:
         rows = range(row_count, row_count + max(1, int(ingest_rate * (options["warmup_s"] + duration_s))))

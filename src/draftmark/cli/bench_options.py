@@ -106,14 +106,17 @@ def pass_target(is_required: bool) -> Callable[[Command], Command]:
 def output_report(command: Callable[..., Report]) -> Command:
     """Print the command's report, and exit with status 1 if it has a false `is_verified`."""
 
-    @click.option("--json", "json_file", type=click.File("wb"), help="Also write JSON here; - prints only JSON.")
+    @click.option("--json", "json_path", metavar="FILE", help="Also write JSON here; - prints only JSON.")
     @wraps(command)
-    def run_command(json_file: Any, **options: Any) -> None:
+    def run_command(json_path: str | None, **options: Any) -> None:
+        if json_path and not Path(json_path).parent.is_dir():
+            raise click.UsageError(f"the directory of --json {json_path} does not exist")
         report = command(**options)
-        if json_file:
-            json_file.write(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
-        if not json_file or json_file.name not in ("-", "<stdout>"):
+        if json_path != "-":
             print_report(report)
+        if json_path:
+            with click.open_file(json_path, "wb") as file:
+                file.write(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
         if report.get("is_verified") is False:
             raise click.exceptions.Exit(1)
 
