@@ -5,7 +5,7 @@ import ssl
 
 import httpx
 
-from draftmark.cluster.credentials import issue_certificate
+from draftmark.cluster.certificates import issue_certificate
 from draftmark.protocols.http import handlers, server
 from draftmark.protocols.http.server import HttpServer
 from draftmark.tls import create_server_context

@@ -3,8 +3,8 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 
 from draftmark.errors import DraftmarkError, ErrorCode
 
@@ -13,7 +13,9 @@ MAX_PENDING_QUERY_COUNT = 2048
 MAX_BACKLOG_S = 0.2
 
 _SAMPLE_INTERVAL_S = 0.25
-_CONTENDED_ARRIVALS_PER_S = 20
+# The gateway is contended if this many queries found another one pending within the window.
+_CONTENTION_OVERLAP_COUNT = 10
+_CONTENTION_WINDOW_S = 2.0
 
 
 class CapacityLimit:
@@ -91,33 +93,27 @@ class QueryAdmission:
 
     def __init__(self) -> None:
         self._pending = CapacityLimit(MIN_PENDING_QUERY_COUNT, "pending queries")
-        self._active_count = 0
-        self._overlap_times: deque[float] = deque(maxlen=_CONTENDED_ARRIVALS_PER_S)
+        self._overlap_times: deque[float] = deque(maxlen=_CONTENTION_OVERLAP_COUNT)
         self._sample_time = time.monotonic()
         self._sample_cpu_s = time.thread_time()
         self._sample_query_count = 0
         self.utilization = 0.0  # The event loop's CPU time per second, over the last sample.
 
-    @contextmanager
-    def admit_query(self) -> Iterator[Reservation]:
-        """Yield the query's entry in the backlog, to be released early if it starts to wait for something else."""
+    def admit_query(self) -> Reservation:
+        """Return the query's entry in the backlog, to be released early if it starts to wait for something else."""
         now = time.monotonic()
         if now - self._sample_time >= _SAMPLE_INTERVAL_S:
             self._sample_load(now)
-        if self._active_count:
+        if self._pending.used:
             self._overlap_times.append(now)
-        with self._pending.reserve() as reservation:
-            self._sample_query_count += 1
-            self._active_count += 1
-            try:
-                yield reservation
-            finally:
-                self._active_count -= 1
+        reservation = self._pending.reserve()
+        self._sample_query_count += 1
+        return reservation
 
     def is_contended(self) -> bool:
         """Return whether queries overlap often. A single client that sends them one by one causes no contention."""
         times = self._overlap_times
-        return len(times) == times.maxlen and time.monotonic() - times[0] < 1
+        return len(times) == times.maxlen and time.monotonic() - times[0] < _CONTENTION_WINDOW_S
 
     def _sample_load(self, now: float) -> None:
         cpu_s = time.thread_time()

@@ -8,8 +8,6 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import decode_record, encode_record
@@ -109,9 +107,8 @@ class Auditor:
         if not len(indices) or self._context.topology.settings.audit_cores_per_shard <= 0:
             return
         for max_cost_s in (_PREFERRED_AUDIT_COST_S, MAX_AUDIT_COST_S):
-            plan = self._planner.plan_scan(query, estimates, indices, max_cost_s, is_thorough=True)
-            # A plan that drops the larger of the sampled keys would leave them unaudited.
-            if plan and (plan.keys is None or _has_all_keys(estimates.keys[plan.key_index].take(indices), plan.keys)):
+            plan = self._planner.plan_scan(query, estimates, indices, max_cost_s, max_cost_s)
+            if plan:
                 break
         else:
             return
@@ -138,7 +135,3 @@ class Auditor:
         coordinator = self._context.coordinator
         while (entry := await coordinator.read_entry(key)) is None or decode_record(entry.value, float) < widening:
             await coordinator.commit_transaction({key: entry.revision if entry else 0}, {key: encode_record(widening)})
-
-
-def _has_all_keys(keys: pa.Array, planned_keys: pa.Array) -> bool:
-    return pc.all(pc.is_in(keys, planned_keys)).as_py()

@@ -5,7 +5,9 @@ optional work: whatever fails or runs late leaves the model's answer in place.
 """
 
 import asyncio
+import math
 import time
+from dataclasses import dataclass
 
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import QueryAdmission
@@ -17,20 +19,30 @@ from draftmark.gateway.select_driver import MAX_INLINE_GROUP_COUNT
 from draftmark.sql.aggregation import GroupEstimates
 from draftmark.sql.executor import GroupSelector
 
-# Scan seconds per second, for each gateway: when queries arrive one at a time, and when they overlap.
-IDLE_BUDGET_RATE = 4.0
-CONTENDED_BUDGET_RATE = 0.1
-CONTENDED_TIMEOUT_S = 0.04
 MAX_UTILIZATION = 0.7
 
 _BURST_S = 2.0
 _MIN_HEDGE_AFTER_S = 0.01
-_FEW_GROUP_COUNT = 200
 _MAX_CONCURRENT_COUNT = 8
-_MAX_PARALLELISM = 4
 _MAX_ROUND_COUNT = 3
 _RESPONSE_SHARE = 0.15  # The part of the timeout that is left for sorting, encoding and the network.
 _PLANNED_SHARE = 0.5  # The part of the remaining time that a scan is planned to take.
+
+
+@dataclass(frozen=True)
+class _Allowance:
+    """What one query may spend. Costs are scan time summed over shards; the budget is that of the whole gateway."""
+
+    timeout_s: float
+    max_unkeyed_cost_s: float  # For a scan that no value of the first group column narrows.
+    max_group_count: float
+    parallelism: int
+    budget_rate: float
+
+
+_CONTENDED = _Allowance(timeout_s=0.04, max_unkeyed_cost_s=0.02, max_group_count=200, parallelism=1, budget_rate=0.05)
+_IDLE = _Allowance(math.inf, max_unkeyed_cost_s=0.15, max_group_count=math.inf, parallelism=2, budget_rate=2.0)
+_UNRATIONED = _Allowance(math.inf, math.inf, math.inf, parallelism=4, budget_rate=math.inf)
 
 
 class Refiner:
@@ -45,33 +57,29 @@ class Refiner:
     async def refine_groups(
         self, query: ModelQuery, estimates: GroupEstimates, select_groups: GroupSelector, max_error: float, job: ScanJob
     ) -> GroupEstimates:
-        """Return `estimates` with exact values for as many wide, selected groups as `job.deadline` allows.
+        """Return `estimates` with exact values for the wide, selected groups, as far as `job.deadline` allows.
 
-        A background `job` is one whose timeout the user raised, and is not rationed.
+        A background `job` is one whose timeout the user raised. It is not rationed, and settles for some of the groups.
         """
-        is_rationed = not job.is_background
-        if is_rationed and self._is_shedding():
+        allowance = _UNRATIONED if job.is_background else self._grant_allowance()
+        if allowance is None or estimates.group_count > allowance.max_group_count:
             return estimates
-        is_contended = is_rationed and self._admission.is_contended()
-        start_time = time.monotonic()
-        timeout_s = (job.deadline - start_time) * (1 - _RESPONSE_SHARE)
-        deadline = start_time + (min(timeout_s, CONTENDED_TIMEOUT_S) if is_contended else timeout_s)
+        now = time.monotonic()
+        deadline = now + min((job.deadline - now) * (1 - _RESPONSE_SHARE), allowance.timeout_s)
         # Exact values can reorder a top-N and bring in new wide groups, hence the rounds.
         for _ in range(_MAX_ROUND_COUNT):
-            if is_contended and estimates.group_count > _FEW_GROUP_COUNT:
-                break
             if estimates.group_count > MAX_INLINE_GROUP_COUNT:
                 indices = await asyncio.to_thread(find_wide_groups, estimates, select_groups, max_error)
             else:
                 indices = find_wide_groups(estimates, select_groups, max_error)
             if not len(indices):
                 break
-            max_cost_s = (deadline - time.monotonic()) * _PLANNED_SHARE
-            max_cost_s *= min(len(query.scope.shard_ids), _MAX_PARALLELISM) if not is_contended else 1
-            if is_rationed:
-                # Half of the budget is reserved for queries with few groups.
-                max_cost_s = min(max_cost_s, self._budget_s - (len(indices) > _FEW_GROUP_COUNT) * _BURST_S / 2)
-            plan = self._planner.plan_scan(query, estimates, indices, max_cost_s, is_thorough=not is_contended)
+            parallelism = min(len(query.scope.shard_ids), allowance.parallelism)
+            max_cost_s = (deadline - time.monotonic()) * _PLANNED_SHARE * parallelism
+            if not job.is_background:
+                max_cost_s = min(max_cost_s, self._budget_s)
+            max_unkeyed_cost_s = min(max_cost_s, allowance.max_unkeyed_cost_s)
+            plan = self._planner.plan_scan(query, estimates, indices, max_cost_s, max_unkeyed_cost_s, job.is_background)
             if plan is None:
                 self._metrics.refinements.labels("too_costly").inc()
                 break
@@ -85,34 +93,33 @@ class Refiner:
                 break
         return estimates
 
-    def _is_shedding(self) -> bool:
+    def _grant_allowance(self) -> _Allowance | None:
         now = time.monotonic()
-        is_contended = self._admission.is_contended()
-        rate = CONTENDED_BUDGET_RATE if is_contended else IDLE_BUDGET_RATE
-        self._budget_s = min(self._budget_s + rate * (now - self._budget_time), _BURST_S)
+        allowance = _CONTENDED if self._admission.is_contended() else _IDLE
+        self._budget_s = min(self._budget_s + allowance.budget_rate * (now - self._budget_time), _BURST_S)
         self._budget_time = now
-        return (
-            self._budget_s <= 0
-            or self._active_count >= _MAX_CONCURRENT_COUNT
-            or (is_contended and self._admission.utilization > MAX_UTILIZATION)
-        )
+        is_busy = allowance is _CONTENDED and self._admission.utilization > MAX_UTILIZATION
+        return None if is_busy or self._budget_s <= 0 or self._active_count >= _MAX_CONCURRENT_COUNT else allowance
 
     async def _scan_groups(
         self, query: ModelQuery, plan: ScanPlan, job: ScanJob, deadline: float
     ) -> GroupEstimates | None:
         timeout_s = deadline - time.monotonic()
-        job.hedge_after_s = min(_MIN_HEDGE_AFTER_S + 2 * plan.cost_s, timeout_s / 2)
-        if not job.is_background:
+        if timeout_s <= 0:
+            return None
+        is_rationed = not job.is_background
+        if is_rationed:
+            job.hedge_after_s = min(_MIN_HEDGE_AFTER_S + 2 * plan.cost_s, timeout_s / 2)
             self._budget_s -= plan.cost_s
-        self._active_count += 1
+        self._active_count += is_rationed
         try:
             async with asyncio.timeout(timeout_s):
                 exact = await self._planner.execute_plan(query.scope, plan, job)
         except (DraftmarkError, TimeoutError):
-            self._planner.record_cost(query.scope, plan, max(2 * plan.cost_s, timeout_s))
+            self._planner.record_cost(query.scope, plan, 3 * plan.cost_s)
             self._metrics.refinements.labels("late").inc()
             return None
         finally:
-            self._active_count -= 1
+            self._active_count -= is_rationed
         self._metrics.refinements.labels("refined").inc()
         return exact

@@ -28,6 +28,7 @@ from draftmark.sql.aggregation import (
 _ROW_COST_S = 40e-9
 _SHARD_COST_S = 1e-3
 _KEY_READ_SHARE = 0.05  # A key costs a whole row group of every segment: about this share of a shard's rows.
+_MIN_READ_SHARE = 0.02  # Late events limit how much of a table a time range prunes.
 _CORRECTION_HALF_LIFE_S = 30.0
 _MAX_KEY_COUNT = 1000
 
@@ -60,11 +61,17 @@ class ScanPlanner:
         self._corrections: dict[tuple[str, bool], tuple[float, float]] = {}  # (log of measured / prior cost, time)
 
     def plan_scan(
-        self, query: ModelQuery, estimates: GroupEstimates, indices: np.ndarray, max_cost_s: float, is_thorough: bool
+        self,
+        query: ModelQuery,
+        estimates: GroupEstimates,
+        indices: np.ndarray,
+        max_cost_s: float,
+        max_unkeyed_cost_s: float,
+        may_omit_groups: bool = False,
     ) -> ScanPlan | None:
-        """Return a scan within `max_cost_s` of all groups, else of as many of `indices` as fit, else None.
+        """Return a scan of all groups, else one of the groups at `indices`, else None if neither is affordable.
 
-        Without `is_thorough`, give up where finding out takes a model query that is unlikely to lead to a scan.
+        With `may_omit_groups`, the scan covers as many of `indices` as fit in `max_cost_s`.
         """
         schema = query.scope.schema
         aggregation = replace(query.aggregation, top_groups=None)
@@ -77,17 +84,23 @@ class ScanPlanner:
             correction = self._get_correction(schema.table_id, placement_keys is not None)
             return ScanPlan(aggregation, prior_cost_s, prior_cost_s * correction, placement_keys)
 
-        if (plan := create_plan(query.scope.row_count)).cost_s <= max_cost_s:
+        limit_s = max_unkeyed_cost_s if placement_keys is None else max_cost_s
+        if (plan := create_plan(query.scope.row_count)).cost_s <= limit_s:
             return plan
-        if not is_thorough and placement_keys is None:
-            return None
-        if (plan := create_plan(_estimate_read_rows(query, And(), ())[1].sum())).cost_s <= max_cost_s:
+        # Counting the rows to read takes a model query, which is skipped if even the best pruning would not do.
+        is_pruning_enough = (
+            create_plan(_MIN_READ_SHARE * query.scope.row_count * (not placement_keys)).cost_s <= limit_s
+        )
+        if (
+            is_pruning_enough
+            and (plan := create_plan(_estimate_read_rows(query, And(), ())[1].sum())).cost_s <= limit_s
+        ):
             return plan
         if key_column is None or ColumnKey(key_column) not in aggregation.group_keys:
             return None
         key_index = aggregation.group_keys.index(ColumnKey(key_column))
-        keys = pc.unique(estimates.keys[key_index].take(indices))[:_MAX_KEY_COUNT]
-        return self._plan_key_scan(query, aggregation, key_index, keys, max_cost_s)
+        keys = pc.unique(estimates.keys[key_index].take(indices))
+        return self._plan_key_scan(query, aggregation, key_index, keys, max_cost_s, 1 if may_omit_groups else len(keys))
 
     async def execute_plan(self, scope: RowScope, plan: ScanPlan, job: ScanJob) -> GroupEstimates:
         shard_ids = None
@@ -104,19 +117,26 @@ class ScanPlanner:
         self._corrections[key] = (0.7 * np.log(self._get_correction(*key)) + 0.3 * np.log(ratio), time.monotonic())
 
     def _plan_key_scan(
-        self, query: ModelQuery, aggregation: Aggregation, key_index: int, keys: pa.Array, max_cost_s: float
+        self,
+        query: ModelQuery,
+        aggregation: Aggregation,
+        key_index: int,
+        keys: pa.Array,
+        max_cost_s: float,
+        min_key_count: int,
     ) -> ScanPlan | None:
         """Plan a scan of the smallest of `keys`, which are also the ones with the widest intervals."""
         group_key = ColumnKey(aggregation.group_keys[key_index].column)
         correction = self._get_correction(query.scope.schema.table_id, True)
         key_cost_s = _SHARD_COST_S / 8 + _ROW_COST_S * _estimate_key_overhead_rows(query.scope)
-        if key_cost_s * correction > max_cost_s:
+        if min_key_count > _MAX_KEY_COUNT or min_key_count * key_cost_s * correction > max_cost_s:
             return None
+        keys = keys[:_MAX_KEY_COUNT]
         counts, row_counts = _estimate_read_rows(query, _create_key_condition(group_key.column, keys), (group_key,))
         order = np.argsort(row_counts, kind="stable")
         prior_costs_s = np.cumsum(key_cost_s + _ROW_COST_S * row_counts[order])
         key_count = int(np.searchsorted(prior_costs_s, max_cost_s / correction))
-        if not key_count:
+        if key_count < min_key_count:
             return None
         keys = counts.keys[0].take(order[:key_count])
         predicate = And((*_list_conjuncts(aggregation.predicate), _create_key_condition(group_key.column, keys)))

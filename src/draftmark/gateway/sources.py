@@ -53,7 +53,8 @@ class ModelSource(ExactSource):
         estimates = await engines.model_executor.estimate_groups(
             schema.table_id, model_set, aggregation, self.confidence, widening
         )
-        self.backlog_entry.release()
+        if self.job.is_background:
+            self.backlog_entry.release()  # Its refinement may take long, and that is not CPU of the gateway.
         query = ModelQuery(aggregation, model_set, self.scope)
         if self.max_error is not None:
             estimates = await engines.refiner.refine_groups(query, estimates, select_groups, self.max_error, self.job)
