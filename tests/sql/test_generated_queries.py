@@ -34,6 +34,7 @@ KEYS = [
 AGGREGATES = [
     "count(*)", "count(lane)", "count(cost + pieces)", "sum(pieces)", "sum(cost)", "avg(pieces)", "avg(weight)",
     "min(cost)", "max(ts)", "min(lane)", "max(5 - 2 * pieces)", "stddev(cost)", "stddev(1 - 3 * pieces)",
+    "stddev_pop(cost)", "var_pop(pieces)",
     "median(weight)", "sum(cost - 2 * weight + 1)", "avg(pieces + cost)", "avg(weight / 2 + 1)", "sum(1)", "avg(2)",
     "sum(abs(pieces))", "sum(coalesce(cost, 1))", "sum(CASE WHEN {} THEN cost ELSE 0 END)", "sum(({})::int)",
     "avg(CASE WHEN {} THEN 1 ELSE 0 END)", "count(CASE WHEN {} THEN lane END)", "sum(CASE WHEN {} THEN 2 END)",

@@ -54,7 +54,7 @@ class _StateTable(NamedTuple):
 
 def _compute_key(key: GroupKey, values: pa.Array) -> pa.Array:
     if isinstance(key, ColumnKey):
-        return values
+        return values.dictionary_encode() if pa.types.is_string(values.type) else values
     numbers = convert_to_numpy(values)
     if values.null_count == 0:
         return pa.array(compute_bucket_labels(key, numbers))
@@ -63,11 +63,15 @@ def _compute_key(key: GroupKey, values: pa.Array) -> pa.Array:
     return pa.array(labels, mask=is_null)
 
 
+def _compact_dictionary(key: pa.Array) -> pa.Array:
+    """Text keys stay dictionary-encoded, so that merging hashes each distinct text only once."""
+    is_sparse = pa.types.is_dictionary(key.type) and len(key.dictionary) > 2 * len(key)
+    return key.dictionary_decode().dictionary_encode() if is_sparse else key
+
+
 def _group_by_keys(keys: list[pa.Array], row_count: int) -> tuple[Groups, list[pa.Array]]:
     codes, row_indices = encode_groups(keys, row_count)
-    group_keys = [key.take(row_indices) for key in keys]
-    group_keys = [key.dictionary_decode() if pa.types.is_dictionary(key.type) else key for key in group_keys]
-    return Groups(codes, len(row_indices) if keys else 1), group_keys
+    return Groups(codes, len(row_indices) if keys else 1), [_compact_dictionary(key.take(row_indices)) for key in keys]
 
 
 def _aggregate_rows(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
@@ -125,6 +129,8 @@ class _Accumulator:
             self.merge_tables()
 
     def merge_tables(self) -> _StateTable:
+        if len(self._tables) == 1:
+            return self._tables[0]
         keys = [pa.concat_arrays(parts) for parts in zip(*(table.keys for table in self._tables), strict=True)]
         groups, keys = _group_by_keys(keys, sum(table.group_count for table in self._tables))
         self._check_group_count(groups.group_count)
@@ -216,4 +222,5 @@ def merge_partials(schema: TableSchema, aggregation: Aggregation, partials: Iter
         else:
             values = finish_state(measure.function, state)
         measures.append(Interval(values, values, values))
-    return GroupEstimates(tuple(table.keys), tuple(measures), table.group_count)
+    keys = [key.dictionary_decode() if pa.types.is_dictionary(key.type) else key for key in table.keys]
+    return GroupEstimates(tuple(keys), tuple(measures), table.group_count)

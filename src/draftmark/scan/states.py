@@ -124,7 +124,9 @@ def compute_percentiles(groups: Groups, values: np.ndarray, counts: np.ndarray, 
     totals = groups.add_values(counts)
     if len(values) == 0:
         return pa.nulls(groups.group_count, pa.float64())
-    order = np.lexsort((values, groups.codes))
+    # One sort of packed (group, rank of the value) pairs is several times faster than np.lexsort.
+    order = np.argsort(values)
+    order = order[np.sort(groups.codes[order] << 32 | np.arange(len(order))) & 0xFFFFFFFF]
     sorted_values, end_ranks = values[order].astype(np.float64), np.cumsum(counts[order])
     positions = fraction * np.maximum(totals - 1, 0)
     lower, upper = (

@@ -25,7 +25,11 @@ def convert_to_numpy(values: pa.Array) -> np.ndarray:
 def get_null_mask(values: pa.Array) -> np.ndarray:
     if values.null_count == 0:
         return np.zeros(len(values), dtype=np.bool_)
-    return values.is_null().to_numpy(zero_copy_only=False)
+    if values.null_count == len(values):
+        return np.ones(len(values), dtype=np.bool_)
+    bitmap = np.frombuffer(values.buffers()[0], np.uint8)[values.offset // 8 : (values.offset + len(values) + 7) // 8]
+    first_bit = values.offset % 8
+    return np.unpackbits(~bitmap, bitorder="little")[first_bit : first_bit + len(values)].view(np.bool_)
 
 
 def _encode_by_hash(values: pa.Array) -> tuple[np.ndarray, int]:

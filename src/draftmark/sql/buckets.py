@@ -100,13 +100,15 @@ def _compute_numeric_labels(key: NumericBucketKey, values: np.ndarray) -> np.nda
     if len(values) == 0:
         return np.empty(0, dtype=np.int64)
     is_integer = values.dtype.kind == "i" and all(isinstance(part, int) for part in (key.width, key.origin, key.scale))
-    magnitude = max(abs(values.min().item()), abs(values.max().item())) * key.scale + abs(key.origin)
-    if (magnitude if is_integer else magnitude / key.width) > (_INT64_MAX if is_integer else 2**53):
+    extremes = [value.item() * key.scale - key.origin for value in (values.min(), values.max())]
+    limit = 2**63 if is_integer else 2**53 * key.width
+    if not -limit <= extremes[0] <= extremes[1] < limit:
         raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f'a bucket index of column "{key.column}" is out of range')
     if not is_integer:
         return np.floor((values.astype(np.float64, copy=False) * key.scale - key.origin) / key.width).astype(np.int64)
     distances = values * key.scale - key.origin
-    return np.sign(distances) * (np.abs(distances) // key.width) if key.is_truncated else distances // key.width
+    quotients = distances // key.width
+    return quotients + ((distances < 0) & (quotients * key.width != distances)) if key.is_truncated else quotients
 
 
 def compute_bucket_labels(key: BucketKey, values: np.ndarray) -> np.ndarray:

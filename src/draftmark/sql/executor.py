@@ -21,12 +21,13 @@ from draftmark.sql.aggregation import (
 from draftmark.sql.arrays import convert_to_numpy
 from draftmark.sql.evaluator import evaluate_expression
 from draftmark.sql.expressions import (
+    TIME_TYPES,
     TRUE,
     Call,
     Expression,
     Slot,
     SqlType,
-    collect_column_names,
+    TableColumn,
     find_calls,
     walk_expression,
 )
@@ -164,7 +165,8 @@ class _Executor:
                 raise DraftmarkError(ErrorCode.NEEDS_EXACT, message)
             check_limit("the row count of a joined subquery", frame.row_count, MAX_JOINED_ROW_COUNT)
             prerequisites.subquery_columns[index] = [column.estimate.to_pylist() for column in frame.columns]
-        for column in sorted({name for call in fields for name in collect_column_names(call)}):
+        nodes = [node for call in fields for node in walk_expression(call)]
+        for column in sorted({node.name for node in nodes if type(node) is TableColumn and node.type in TIME_TYPES}):
             prerequisites.time_ranges[column] = await self._find_time_range(rows, column, prerequisites)
         return prerequisites
 

@@ -38,7 +38,7 @@ MAX_MEASURE_COUNT = 256
 _FUNCTIONS = {
     "count": "count", "sum": "sum", "avg": "avg", "min": "min", "max": "max", "stddev": "stddev",
     "stddev_samp": "stddev", "variance": "variance", "var_samp": "variance", "median": "percentile",
-    "percentile_cont": "percentile",
+    "percentile_cont": "percentile", "stddev_pop": "stddev_pop", "var_pop": "var_pop",
 }  # fmt: skip
 AGGREGATE_NAMES = frozenset(_FUNCTIONS)
 
@@ -118,9 +118,8 @@ class MeasurePlanner:
 
     def expand_aggregate(self, call: Call) -> Expression:
         (operand, condition), (function, fraction) = call.arguments, call.parameter
-        if function == "variance":
-            deviation = self.expand_aggregate(build_aggregate("stddev", operand, condition, None))
-            return build_arithmetic("*", deviation, deviation)
+        if function in ("variance", "var_pop", "stddev_pop"):
+            return self._expand_variance(call)
         if type(operand) is TableColumn:
             return self.add_measure(function, operand, condition, fraction)
         if function == "count":
@@ -142,6 +141,17 @@ class MeasurePlanner:
             raise build_unsupported_error(f"{function}() of an expression that is not linear in one column")
         total = self._expand_sum(call, branches)
         return total if function == "sum" else build_average(total, self._count_values(call))
+
+    def _expand_variance(self, call: Call) -> Expression:
+        deviation = self.expand_aggregate(build_aggregate("stddev", call.arguments[0], call.arguments[1], None))
+        variance = build_arithmetic("*", deviation, deviation)
+        if call.parameter.name == "variance":
+            return variance
+        count = self.expand_aggregate(build_aggregate("count", call.arguments[0], call.arguments[1], None))
+        variance = build_coalesce((variance, Constant(0, SqlType.BIGINT)))
+        one = build_cast(Constant(1, SqlType.BIGINT), call.type)
+        variance = build_arithmetic("*", variance, build_arithmetic("-", one, build_average(one, count)))
+        return variance if call.parameter.name == "var_pop" else create_call("sqrt", (variance,), call.type)
 
     def _count_values(self, call: Call) -> Expression:
         operand, condition = call.arguments

@@ -1,0 +1,78 @@
+from datetime import UTC, datetime, timedelta
+from zoneinfo import ZoneInfo
+
+import numpy as np
+import pytest
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.sql.aggregation import NumericBucketKey, TimeBucketKey, TimeFieldKey
+from draftmark.sql.buckets import TIME_FIELDS, compute_bucket_edges, compute_bucket_labels
+from draftmark.sql.time_zones import DAY_US, HOUR_US, convert_time_zone, normalize_time_zone
+
+# Sao Paulo skipped midnight, Lord Howe shifts by 30 minutes, and Apia skipped a whole day at the end of 2011.
+TIME_ZONES = ["UTC", "America/Chicago", "America/Sao_Paulo", "Australia/Lord_Howe", "Pacific/Apia", "Asia/Kathmandu"]
+LOW_US, HIGH_US = 1_310_000_000_123_456, 1_350_000_000_000_000
+
+
+def assert_edges_match_labels(key, low, high):
+    edges, labels = compute_bucket_edges(key, low, high)
+    assert edges[0] <= low <= high < edges[-1]
+    assert (np.diff(edges) > 0).all()
+    last_values = np.nextafter(edges[1:], -np.inf) if isinstance(low, float) else edges[1:] - 1
+    middle_values = edges[:-1] + (last_values - edges[:-1]) // 2
+    for values in (edges[:-1], middle_values, last_values):
+        np.testing.assert_array_equal(compute_bucket_labels(key, values), labels)
+
+
+@pytest.mark.parametrize("time_zone", TIME_ZONES)
+def test_time_edges_match_labels(time_zone):
+    keys = [
+        *(TimeBucketKey("t", unit, time_zone=time_zone) for unit in ("day", "week", "month", "quarter", "year")),
+        *(TimeFieldKey("t", field, time_zone) for field in TIME_FIELDS.keys() - {"minute"}),
+        TimeBucketKey("t", "fixed", HOUR_US, time_zone=time_zone),
+        TimeBucketKey("t", "fixed", 7 * HOUR_US + 1, -5, time_zone, is_local_label=True),
+        TimeBucketKey("t", "week", time_zone=time_zone, source_time_zone="Europe/London", shift_us=DAY_US),
+    ]
+    for key in keys:
+        assert_edges_match_labels(key, LOW_US, HIGH_US)
+        assert_edges_match_labels(key, -1, -1)
+
+
+@pytest.mark.parametrize("time_zone", TIME_ZONES)
+def test_wall_clock_matches_zoneinfo(time_zone):
+    instants = np.random.default_rng(1).integers(-(3 * 10**15), 5 * 10**15, 3000)
+    epoch = datetime(1970, 1, 1, tzinfo=UTC)
+    times = [(epoch + timedelta(microseconds=instant)).astimezone(ZoneInfo(time_zone)) for instant in instants.tolist()]
+    offsets = [time.utcoffset() // timedelta(microseconds=1) for time in times]
+    np.testing.assert_array_equal(convert_time_zone(instants, time_zone) - instants, offsets)
+    for field, expected in (
+        ("week", [time.isocalendar().week for time in times]),
+        ("day", [time.day for time in times]),
+    ):
+        np.testing.assert_array_equal(compute_bucket_labels(TimeFieldKey("t", field, time_zone), instants), expected)
+
+
+def test_posix_offset_is_positive_west_of_greenwich():
+    assert convert_time_zone(np.array([0]), normalize_time_zone("GMT+02:30"))[0] == -2.5 * HOUR_US
+
+
+@pytest.mark.parametrize(
+    ("key", "low", "high"),
+    [
+        (NumericBucketKey("x", 0.1, -100.0), -3.0, 3.0),
+        (NumericBucketKey("x", 1.0, scale=10.0), -3.0, 3.0),
+        (NumericBucketKey("x", 0.3, 0.7), -50, 50),
+        (NumericBucketKey("x", 10, 3, is_truncated=True), -50, 50),
+        (NumericBucketKey("x", 15, -50, scale=2), -50, 50),
+        (NumericBucketKey("x", 1), 2**62, 2**62 + 100),
+        (NumericBucketKey("x", 1), -(2**63), -(2**63) + 100),
+    ],
+)
+def test_numeric_edges_round_as_labels_do(key, low, high):
+    assert_edges_match_labels(key, low, high)
+
+
+def test_too_many_buckets_are_refused():
+    with pytest.raises(DraftmarkError) as error:
+        compute_bucket_edges(TimeBucketKey("t", "fixed", 1000), 0, DAY_US)
+    assert error.value.code is ErrorCode.LIMIT_EXCEEDED
