@@ -1,9 +1,13 @@
+import io
 import json
 
 import pytest
 from click.testing import CliRunner
 
+from draftmark.bench.datasets import create_generator
+from draftmark.bench.ingest import FORMATS
 from draftmark.cli.main import main
+from draftmark.ingest.decoding import decode_rows
 
 DATASET = ["--generator", "payments", "--rows", "2e4"]
 
@@ -15,11 +19,18 @@ def run_bench(cluster, command, *arguments, exit_code=0):
     return json.loads(result.stdout)
 
 
-def test_ingest_in_every_format_then_verify_and_load(cluster):
-    for index, format_name in enumerate(["arrow", "parquet", "csv", "ndjson"]):
-        row_range = ["--first-row", str(5000 * index), "--row-count", "5000", "--batch-rows", "2000"]
-        report = run_bench(cluster, "ingest", *row_range, "--format", format_name, "--processes", "1")
-        assert report["ingest latency"][1]["max_ms"] is not None
+@pytest.mark.parametrize("format_name", list(FORMATS))
+def test_each_format_decodes_to_the_generated_rows(format_name):
+    generator = create_generator("payments", 1, 1000)
+    rows, body = generator.generate_batch(0, 1000), io.BytesIO()
+    content_type, write_rows = FORMATS[format_name]
+    write_rows(rows, body)
+    assert decode_rows(generator.schema, body.getvalue(), content_type, None).to_pylist() == rows.to_pylist()
+
+
+def test_ingest_then_verify_and_load(cluster):
+    report = run_bench(cluster, "ingest", "--batch-rows", "3000")
+    assert report["ingest latency"][1]["max_ms"] is not None
 
     assert run_bench(cluster, "verify", "--queries", "20", "--threads", "2")["is_verified"]
     report = run_bench(cluster, "verify", "--queries", "5", "--threads", "2", "--seed", "2", exit_code=1)
