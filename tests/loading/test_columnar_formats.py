@@ -116,8 +116,6 @@ def test_small_body_that_expands_past_the_limit_is_refused(monkeypatch):
         assert len(body) < 100_000 and error.value.code is ErrorCode.LIMIT_EXCEEDED
 
 
-# pyarrow cannot pass a malformed CSV row to a handler if it is not UTF-8. It warns, and refuses the row itself.
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 @pytest.mark.parametrize("content_type", [ARROW, PARQUET, "text/csv", "application/x-ndjson"])
 def test_damaged_body_is_refused_or_valid(content_type):
     table = pa.Table.from_pylist(EXPECTED_ROWS, SCHEMA.to_arrow())

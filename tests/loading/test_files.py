@@ -30,6 +30,7 @@ def test_variant_gives_the_same_table_and_rows(tmp_path, name):
     schema, rows = read_file(tmp_path, CSV_VARIANTS[name])
     assert rows == EXPECTED_ROWS
     assert schema.time_column == "event_time"
+    assert "grouping" not in name or schema == SCHEMA
 
 
 def test_format_and_compression_are_recognized_by_content(tmp_path):

@@ -44,6 +44,7 @@ CSV_VARIANTS = {
     "blank lines": "\n" + CLEAN_CSV.replace("\n", "\n\n  \n,,,\n"),
     "title": "Shipments by lane,,,\nExported 2027-01-14\n\n" + CLEAN_CSV,
     "separator hint": "sep=;\n" + SEMICOLON_CSV,
+    "row labels": "".join(f"{label},{line}\n" for label, line in zip(["", 0, 1], CLEAN_CSV.splitlines(), strict=True)),
     "trailing delimiter": CLEAN_CSV.replace("\n", ",\n"),
     "all quoted": "".join('"' + line.replace(",", '","') + '"\n' for line in CLEAN_CSV.splitlines()),
     "offsets": respell_times("2027-01-05T00:00:00-06:00", "2027-01-14 00:00+0530"),
@@ -158,6 +159,13 @@ def test_later_block_determines_the_notation_of_earlier_blocks(monkeypatch):
     rows = decode_text(text)
     assert len(rows) == 101
     assert (rows[0]["event_time"], rows[0]["weight_kg"], rows[100]["lane"]) == (datetime(2027, 2, 1), 1234.0, "C")
+
+
+def test_line_of_spaces_in_a_later_block_loses_and_repeats_no_row(monkeypatch):
+    monkeypatch.setattr(delimited, "BLOCK_BYTES", 256)
+    lines = [f'2027-01-05,"é\n{index}",{index},\n\n' for index in range(200)]
+    rows = decode_text(HEADER + "".join(lines[:150]) + "  \n" + "".join(lines[150:]))
+    assert [(row["lane"], row["piece_count"]) for row in rows] == [(f"é\n{index}", index) for index in range(200)]
 
 
 def test_text_is_kept_as_written():

@@ -26,9 +26,9 @@ _TOP_LANES_SQL = """SELECT lane, COUNT(*) AS shipments, AVG(cost_usd) AS mean_co
 FROM shipments WHERE weight_kg BETWEEN 100 AND 900
 GROUP BY lane"""
 _TOP_LANE_COUNT = 5
-_STATUS_SQL = """SELECT status, SUM(cost_usd) AS revenue
+_SERVICE_SQL = """SELECT service, SUM(cost_usd) AS revenue
 FROM shipments WHERE piece_count >= 2
-GROUP BY status"""
+GROUP BY service"""
 
 
 @click.command()
@@ -80,7 +80,7 @@ def _run_steps(console: Console, cluster: ClusterFile, client: Client, row_count
     if stored_count != row_count:
         raise click.ClickException(f"{row_count:,} rows were acknowledged, but {stored_count:,} are stored")
     console.print(f"All {stored_count:,} acknowledged rows are stored, each once.\n")
-    _compare_answers(console, client, _STATUS_SQL, "ORDER BY revenue DESC")
+    _compare_answers(console, client, _SERVICE_SQL, "ORDER BY revenue DESC")
 
 
 def _stream_rows(console: Console, client: Client, generator: FreightGenerator, first_row: int, end_row: int) -> None:

@@ -1,6 +1,7 @@
 """`draftmark sql`: runs one statement."""
 
 import csv
+import io
 import sys
 from dataclasses import fields
 from datetime import date
@@ -34,8 +35,10 @@ def sql(client: Client, output_format: str, statement: str, **options: object) -
     elif not answer.columns:
         click.echo(answer.command)
     elif output_format == "csv":
-        writer = csv.writer(sys.stdout, lineterminator="\n")
+        output = io.StringIO()
+        writer = csv.writer(output, lineterminator="\n")
         writer.writerows([_format_csv_value(value) for value in row] for row in [answer.columns, *answer.rows])
+        click.echo(output.getvalue().encode(), nl=False)
         click.echo(_describe_answer(answer), err=True)
     else:
         click.echo(_format_table(answer))

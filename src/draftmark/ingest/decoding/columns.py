@@ -70,7 +70,7 @@ def convert_table(
             arrays[column.name] = _flatten_column(inputs.get(column.name), column.type, table.num_rows)
         number_names = [item.name for item in schema.columns if item.type in (ColumnType.BIGINT, ColumnType.DOUBLE)]
         number_names.sort(key=lambda name: schema.get_column(name).type is ColumnType.BIGINT)
-        detect_decimal_mark({name: arrays[name] for name in number_names if arrays[name].type == pa.string()}, notation)
+        detect_decimal_mark((arrays[name] for name in number_names if arrays[name].type == pa.string()), notation)
         for column in schema.columns:
             values = arrays[column.name] = _convert_column(arrays[column.name], column.type, notation)
             if column.name == schema.time_column and values.null_count:

@@ -3,9 +3,10 @@
 import codecs
 import csv
 import io
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import islice
 
 import numpy as np
 import pyarrow as pa
@@ -18,6 +19,7 @@ from draftmark.ingest.decoding.notation import Notation, describe_option
 from draftmark.schema import TableSchema
 
 BLOCK_BYTES = 8 << 20
+_STRICT_BLOCK_CELL_COUNT = 1 << 18
 _SAMPLE_BYTES = 256 << 10
 _SAMPLE_LINE_COUNT = 50
 _DELIMITERS = ",;\t|"
@@ -42,9 +44,10 @@ def read_delimited(open_stream: StreamOpener, schema: TableSchema | None, notati
     notation.is_decimal_point_assumed = header.delimiter != ";"
     row_count = 0
     is_quoting_checked = False
-    for block in _read_blocks(open_stream, header, notation, has_rows=len(sample) > header.end_offset):
+    for block in _read_blocks(open_stream, header, notation):
         if not is_quoting_checked and any(_has_line_break(values) for values in block.columns):
-            _check_quoting(open_stream, header)
+            # Arrow's parser accepts an unclosed quote, by merging the following rows into one value.
+            deque(_read_rows_strictly(open_stream, header), maxlen=0)
             is_quoting_checked = True
         row_numbers = np.arange(row_count + 1, row_count + block.num_rows + 1)
         row_count += block.num_rows
@@ -63,6 +66,11 @@ def _find_header(sample: bytes, schema: TableSchema | None) -> _Header:
     if sample.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) or b"\0" in sample[:4]:
         raise make_input_error("the input is not UTF-8 text; save it as UTF-8, or pass --encoding to draftmark load")
     raw_lines = sample.splitlines(keepends=True)[:_SAMPLE_LINE_COUNT]
+    if schema is not None and raw_lines:
+        # A program's header needs no search, which would take most of the time for a small batch.
+        names = raw_lines[0].decode(errors="replace").rstrip("\r\n").replace('"', "").split(",")
+        if sorted(names) == sorted(column.name for column in schema.columns):
+            return _Header(names, ",", len(raw_lines[0]), is_padded=False)
     lines = [line.decode("utf-8-sig", "replace").rstrip("\r\n") for line in raw_lines]
     if not any(line.strip() for line in lines):
         raise make_input_error("the CSV input is empty; expected a header row")
@@ -108,48 +116,60 @@ def _score_lines(rows: list[list[str]], schema: TableSchema | None) -> list[floa
     return [score if len(fields) == width and 2 * _count_filled(fields) > used_width else 0 for fields in rows]
 
 
-def _read_blocks(open_stream: StreamOpener, header: _Header, notation: Notation, has_rows: bool) -> Iterator[pa.Table]:
-    positions = [str(index) for index in range(len(header.names))]
-    empty_block = pa.schema([(position, pa.binary()) for position in positions]).empty_table()
-    if not has_rows:
-        yield empty_block
-        return
-    invalid_rows = []
+def _read_blocks(open_stream: StreamOpener, header: _Header, notation: Notation) -> Iterator[pa.Table]:
+    """Use Arrow's parser until it fails, then Python's, which skips lines of spaces and names a malformed row.
 
-    def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
-        if not row.text.strip(header.delimiter + " \t\x1a"):
-            return "skip"
-        invalid_rows.append(row)
-        return "error"
-
-    with open_stream() as stream:
-        stream.read(header.end_offset)
-        try:
-            reader = pyarrow.csv.open_csv(
+    Arrow's invalid_row_handler cannot do this: its threads release the callback late, which can abort Python's exit.
+    """
+    block_schema = pa.schema([(str(index), pa.binary()) for index in range(len(header.names))])
+    null_values = ["", notation.null or ""]
+    row_count = 0
+    try:
+        with open_stream() as stream:
+            stream.read(header.end_offset)
+            for batch in pyarrow.csv.open_csv(
                 stream,
-                pyarrow.csv.ReadOptions(use_threads=False, block_size=BLOCK_BYTES, column_names=positions),
+                pyarrow.csv.ReadOptions(use_threads=False, block_size=BLOCK_BYTES, column_names=block_schema.names),
                 pyarrow.csv.ParseOptions(
-                    delimiter=header.delimiter,
-                    newlines_in_values=True,
-                    ignore_empty_lines=len(positions) > 1,
-                    invalid_row_handler=handle_invalid_row,
+                    delimiter=header.delimiter, newlines_in_values=True, ignore_empty_lines=len(header.names) > 1
                 ),
                 pyarrow.csv.ConvertOptions(
-                    column_types=empty_block.schema, null_values=["", notation.null or ""], strings_can_be_null=True
+                    column_types=block_schema, null_values=null_values, strings_can_be_null=True
                 ),
-            )
-            for batch in reader:
+            ):
+                row_count += batch.num_rows
                 yield pa.Table.from_batches([batch])
-        except pa.ArrowInvalid as error:
-            if invalid_rows:
-                row = invalid_rows[0]
-                raise make_input_error(
-                    f"row {row.number} has {row.actual_columns} fields but the header has {row.expected_columns}: "
-                    f"{quote_value(row.text)}"
-                ) from None
-            if "Empty CSV file" not in str(error):
-                raise
-            yield empty_block
+    except pa.ArrowInvalid:
+        rows = islice(_read_rows_strictly(open_stream, header), row_count, None)
+        while block := list(islice(rows, _STRICT_BLOCK_CELL_COUNT // len(header.names))):
+            columns = [pa.array([field.encode("latin-1") for field in fields]) for fields in zip(*block, strict=True)]
+            columns = [
+                pc.if_else(pc.is_in(values, pa.array(null_values, pa.binary())), None, values) for values in columns
+            ]
+            yield pa.table(columns, block_schema)
+    if row_count == 0:
+        yield block_schema.empty_table()  # The header is checked even if there is no row.
+
+
+def _read_rows_strictly(open_stream: StreamOpener, header: _Header) -> Iterator[list[str]]:
+    """Yield the fields of each row as Latin-1, which preserves every byte."""
+    with open_stream() as stream:
+        stream.read(header.end_offset)
+        lines = io.TextIOWrapper(stream, encoding="latin-1", newline="")
+        row_number = 1
+        try:
+            for fields in csv.reader(lines, delimiter=header.delimiter, strict=True):
+                if len(fields) == len(header.names) or (not fields and len(header.names) == 1):
+                    yield fields or [""]
+                    row_number += 1
+                elif "".join(fields).strip(" \t\x1a"):
+                    text = header.delimiter.join(fields).encode("latin-1").decode(errors="replace")
+                    raise make_input_error(
+                        f"row {row_number} has {len(fields)} fields but the header has {len(header.names)}: "
+                        f"{quote_value(text)}"
+                    )
+        except csv.Error as error:
+            raise make_input_error(f"row {row_number} has an unbalanced quote or an oversized field: {error}") from None
 
 
 def _has_line_break(values: pa.ChunkedArray) -> bool:
@@ -158,23 +178,8 @@ def _has_line_break(values: pa.ChunkedArray) -> bool:
     return any(b"\n" in content or b"\r" in content for content in contents)
 
 
-def _check_quoting(open_stream: StreamOpener, header: _Header) -> None:
-    """Refuse an unclosed quote, which Arrow's parser accepts by merging the following rows into one value."""
-    with open_stream() as stream:
-        stream.read(header.end_offset)
-        lines = io.TextIOWrapper(stream, encoding="latin-1", newline="")
-        row_count = 0
-        try:
-            for fields in csv.reader(lines, delimiter=header.delimiter, strict=True):
-                row_count += bool(fields)
-        except csv.Error as error:
-            raise make_input_error(
-                f"row {row_count + 1} has an unbalanced quote or an oversized field: {error}"
-            ) from None
-
-
 def _select_named_columns(block: pa.Table, header: _Header, row_numbers: np.ndarray) -> pa.Table:
-    """Drop the empty, unnamed columns that a trailing delimiter leaves, and remove padding."""
+    """Remove padding, and the unnamed columns that hold nothing or the row labels of pandas and R."""
     columns = []
     for position, (name, values) in enumerate(zip(header.names, block.columns, strict=True), 1):
         if header.is_padded:
@@ -182,12 +187,16 @@ def _select_named_columns(block: pa.Table, header: _Header, row_numbers: np.ndar
             values = pc.if_else(pc.equal(pc.binary_length(values), 0), None, values)
         if name:
             columns.append(values)
-        elif values.null_count < len(values):
+        elif values.null_count < len(values) and not (position == 1 and _is_row_label(values)):
             row_number = row_numbers[pc.index(values.is_valid(), True).as_py()]
             raise make_input_error(
                 f"row {row_number} has a value in column {position}, which has no name in the header"
             )
     return pa.Table.from_arrays(columns, names=[name for name in header.names if name])
+
+
+def _is_row_label(values: pa.ChunkedArray) -> bool:
+    return pc.all(pc.match_substring_regex(values, r"^\d+$")).as_py()
 
 
 def _handle_empty_rows(

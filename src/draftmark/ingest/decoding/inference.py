@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import pyarrow as pa
@@ -9,18 +10,21 @@ import pyarrow.compute as pc
 
 from draftmark.ingest.decoding.columns import decode_utf8, is_string_type, normalize_name
 from draftmark.ingest.decoding.limits import InvalidValueError, make_input_error, quote_value
-from draftmark.ingest.decoding.numbers import NUMBER_PATTERNS, trim_values
+from draftmark.ingest.decoding.notation import Notation
+from draftmark.ingest.decoding.numbers import NUMBER_PATTERNS, detect_decimal_mark, trim_values
 from draftmark.ingest.decoding.timestamps import match_timestamp
 from draftmark.schema import Column, ColumnType, TableSchema
 
-_SAMPLE_SIZE = 200
+_SAMPLE_SIZE = 1_000
 _MAX_COUNTED_VALUES = 100_000
 _MIN_GROUP_CARDINALITY = 32
 _NUMBER_PATTERN = "|".join(NUMBER_PATTERNS.values())
 _AMOUNT_PATTERN = r"^[-(]?[$€£¥]? ?-?[\d.,]*\d ?[$€£¥%)]?$"
+_FRACTION_PATTERNS = {"point": "[.eE]", "comma": "[,eE]", None: "[.,eE]"}
+_DOTTED_DATE_PATTERN = r"^\d+\.\d{1,2}\.\d"
 _MISSING_PATTERN = r"(?i)^(#?n/?a|null|none|[-+]?nan|[-+]?inf|[-+]?infinity|\\N|-)$"
 # Leading zeros or more digits than BIGINT holds mark an identifier, such as a postal code.
-_IDENTIFIER_PATTERN = r"^(0\d+|\d{20,})$"
+_IDENTIFIER_PATTERN = r"^ *(0\d+|\d{20,}) *$"
 
 
 @dataclass
@@ -32,7 +36,7 @@ class _ColumnEvidence:
     has_identifiers: bool = False
     distinct_values: set[object] = field(default_factory=set)
 
-    def add_values(self, name: str, values: pa.Array, is_typed: bool) -> None:
+    def add_values(self, name: str, values: pa.Array, is_typed: bool, decimal: str | None) -> None:
         self.has_nulls |= values.null_count > 0
         values = values.drop_null()
         if pa.types.is_dictionary(values.type):
@@ -40,10 +44,10 @@ class _ColumnEvidence:
         if len(values) == 0:
             return
         if is_string_type(values.type) and len(self.distinct_values) < _MAX_COUNTED_VALUES:
-            self.distinct_values.update(values.slice(0, _MAX_COUNTED_VALUES).to_pylist())
+            self.distinct_values.update(pc.unique(values).to_pylist())
         if is_string_type(values.type):
             try:
-                self._add_strings(trim_values(decode_utf8(values)).drop_null(), is_typed)
+                self._add_strings(decode_utf8(values), is_typed, decimal)
             except InvalidValueError:
                 self.counts[ColumnType.TEXT] += len(values)  # Validation refuses it and names the row.
         elif pa.types.is_boolean(values.type):
@@ -57,21 +61,24 @@ class _ColumnEvidence:
         else:
             raise make_input_error(f'column "{name}" has the unsupported type {values.type}')
 
-    def _add_strings(self, values: pa.Array, is_typed: bool) -> None:
-        values = values.filter(pc.invert(pc.match_substring_regex(values, _MISSING_PATTERN)))
-        if not is_typed:
+    def _add_strings(self, values: pa.Array, is_typed: bool, decimal: str | None) -> None:
+        """A sample decides between the types, and every value between BIGINT, DOUBLE and identifier."""
+        step = max(1, len(values) // _SAMPLE_SIZE)
+        sample = trim_values(values[::step]).drop_null()
+        sample = sample.filter(pc.invert(pc.match_substring_regex(sample, _MISSING_PATTERN)))
+        is_number = pc.match_substring_regex(sample, f"{_NUMBER_PATTERN}|{_AMOUNT_PATTERN}")
+        is_number = pc.and_not(is_number, pc.match_substring_regex(sample, _DOTTED_DATE_PATTERN))
+        if is_number.true_count and not is_typed:
             self.has_identifiers |= pc.match_substring_regex(values, _IDENTIFIER_PATTERN).true_count > 0
-            is_number = pc.match_substring_regex(values, f"{_NUMBER_PATTERN}|{_AMOUNT_PATTERN}")
-            is_number = pc.and_not(is_number, pc.match_substring_regex(values, r"^\d+\.\d{1,2}\.\d"))
-            fraction_count = pc.match_substring_regex(values.filter(is_number), "[.,eE]").true_count
-            self.counts[ColumnType.DOUBLE] += fraction_count
-            self.counts[ColumnType.BIGINT] += is_number.true_count - fraction_count
-            values = values.filter(pc.invert(is_number))
-        sample = values[:: max(1, len(values) // _SAMPLE_SIZE)].to_pylist()
-        match_count = sum(1 for text in sample if not text.isdigit() and match_timestamp(text))
-        timestamp_count = len(values) * match_count // max(len(sample), 1)
-        self.counts[ColumnType.TIMESTAMP] += timestamp_count
-        self.counts[ColumnType.TEXT] += len(values) - timestamp_count
+            has_fraction = (
+                self.counts[ColumnType.DOUBLE]
+                or pc.match_substring_regex(values, _FRACTION_PATTERNS[decimal]).true_count
+            )
+            self.counts[ColumnType.DOUBLE if has_fraction else ColumnType.BIGINT] += step * is_number.true_count
+            sample = sample.filter(pc.invert(is_number))
+        timestamp_count = sum(1 for text in sample.to_pylist() if not text.isdigit() and match_timestamp(text))
+        self.counts[ColumnType.TIMESTAMP] += step * timestamp_count
+        self.counts[ColumnType.TEXT] += step * (len(sample) - timestamp_count)
 
     def choose_type(self) -> ColumnType:
         number_count = self.counts[ColumnType.BIGINT] + self.counts[ColumnType.DOUBLE]
@@ -92,11 +99,18 @@ def infer_schema(table_name: str, blocks: Iterable[tuple[pa.Table, bool]]) -> Ta
     row_count = 0
     for rows, is_typed in blocks:
         row_count += rows.num_rows
+        notation = Notation()
+        if not is_typed:
+            with suppress(InvalidValueError):
+                sample = rows.slice(0, _SAMPLE_SIZE)
+                detect_decimal_mark((decode_utf8(values.combine_chunks()) for values in sample.columns), notation)
         for input_name, values in zip(rows.column_names, rows.columns, strict=True):
             if match_timestamp(input_name) or re.fullmatch(r"[-+]?\d*[.,]\d+|\W*|(?!(19|20)\d\d$)-?\d+", input_name):
                 raise make_input_error(f"{quote_value(input_name)} is not a column name; the file needs a header row")
             name = normalize_name(input_name)
-            evidence.setdefault(name, _ColumnEvidence()).add_values(name, values.combine_chunks(), is_typed)
+            evidence.setdefault(name, _ColumnEvidence()).add_values(
+                name, values.combine_chunks(), is_typed, notation.decimal
+            )
     if not evidence or (row_count == 0):
         raise make_input_error("the input has no rows from which to infer a table")
     columns = tuple(Column(name, item.choose_type()) for name, item in evidence.items())

@@ -78,7 +78,9 @@ def _parse_lines(block: bytes, schema: TableSchema | None, row_offset: int) -> p
             # Invalid UTF-8 passes through, so that the conversion names its column.
             members = _DECODER.decode(line.decode(errors="surrogateescape"))
         except (ValueError, RecursionError) as error:
-            raise make_input_error(f"{row_name} is not valid JSON ({error}): {quote_value(line)}") from None
+            raise make_input_error(
+                f"{row_name} is not valid JSON ({error}); expected one object on each line, got {quote_value(line)}"
+            ) from None
         if not isinstance(members, _Members):
             raise make_input_error(f"{row_name} is not a JSON object; expected one object on each line")
         if keys != (keys := [key for key, _ in members]):

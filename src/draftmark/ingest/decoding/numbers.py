@@ -1,6 +1,6 @@
 """Numbers written as text, with either decimal mark and optional digit grouping."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable
 
 import numpy as np
 import pyarrow as pa
@@ -45,9 +45,9 @@ def trim_values(values: pa.Array) -> pa.Array:
     return pc.if_else(pc.equal(trimmed, ""), None, trimmed)
 
 
-def detect_decimal_mark(columns: Mapping[str, pa.Array], notation: Notation) -> None:
+def detect_decimal_mark(columns: Iterable[pa.Array], notation: Notation) -> None:
     """Set `notation.decimal` from the first column with a value that is a number under only one decimal mark."""
-    for values in columns.values():
+    for values in columns:
         if notation.decimal is not None:
             return
         # A short prefix nearly always decides, which saves matching the whole column.
