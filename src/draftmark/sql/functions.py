@@ -2,6 +2,7 @@
 
 import inspect
 from collections.abc import Callable, Sequence
+from fractions import Fraction
 from functools import partial
 from typing import NamedTuple
 
@@ -84,6 +85,25 @@ def _build_power(time_zone: str, base: Expression, exponent: Expression) -> Expr
     return build_call("power", operands, SqlType.DOUBLE)
 
 
+def _build_width_bucket(
+    time_zone: str, operand: Expression, low: Expression, high: Expression, count: Expression
+) -> Expression:
+    bucket_count = require_constant(count, SqlType.BIGINT, "bucket count of width_bucket()")
+    bounds = [require_constant(bound, SqlType.NUMERIC, "bound of width_bucket()") for bound in (low, high)]
+    if None in (bucket_count, *bounds) or not 0 < bucket_count < 2**31 or bounds[0] >= bounds[1]:
+        raise build_invalid_error("width_bucket() needs a positive bucket count and a low bound below the high bound")
+    operand, build_arithmetic = _require_number(operand, "width_bucket"), operators.build_arithmetic
+    scaled = build_arithmetic("*", operand, Constant(Fraction(bucket_count), SqlType.NUMERIC))
+    distance = build_arithmetic("-", scaled, Constant(bounds[0] * bucket_count, SqlType.NUMERIC))
+    quotient = build_arithmetic("/", distance, Constant(bounds[1] - bounds[0], SqlType.NUMERIC))
+    index = build_cast(_build_integer_part("floor", time_zone, quotient), SqlType.BIGINT)
+    branches = [
+        (build_comparison("<", operand, low), _ZERO),
+        (build_comparison(">=", operand, high), Constant(bucket_count + 1, SqlType.BIGINT)),
+    ]
+    return build_case(branches, build_arithmetic("+", index, Constant(1, SqlType.BIGINT)))
+
+
 def _build_text_function(name: str, time_zone: str, operand: Expression) -> Expression:
     return build_call(name, (require_type(operand, SqlType.TEXT, f"{name}()"),), SqlType.TEXT)
 
@@ -146,6 +166,7 @@ _FUNCTIONS: dict[str, _Builder] = {
     "abs": _build_abs,
     "mod": partial(_build_arithmetic, "%"),
     "power": _build_power,
+    "width_bucket": _build_width_bucket,
     "coalesce": lambda zone, first, *others: operators.build_coalesce((first, *others), zone),
     "nullif": lambda zone, left, right: build_case([(build_comparison("=", left, right, zone), _NULL)], left),
     "greatest": lambda zone, first, *others: operators.build_extreme(">=", (first, *others), zone),

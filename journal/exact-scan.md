@@ -1,0 +1,29 @@
+# The exact scan
+
+## Problem
+
+Exact mode, refinement and audits aggregate Arrow chunks in node threads. The scan must release the GIL, merge across shards and lose no digit of an integer sum.
+
+## Design
+
+Rows get dense group codes, from dictionary indices and small integer ranges directly and otherwise from Arrow's hash table. NumPy's `bincount` and `ufunc.at` then reduce them. Merging partials uses the same code.
+
+- **Not Arrow's `group_by`:** its int64 sum wraps, and its standard deviation and t-digest are not mergeable exact states.
+- **Not DuckDB on nodes:** a second implementation of predicates and buckets could disagree with the models, and DuckDB is the tests' independent oracle.
+- **Integer sums** are two int64 limbs split at 2^40, with the carry moved after each reduction. A split at 2^32 would overflow the high limb at 2^32 rows of extreme values. They become decimal128 only if a total needs it.
+- **Percentiles** are an aggregation by (group, value), so the limit is on distinct values, and an integer column of any length is exact.
+
+## Measurements
+
+Nanoseconds of CPU a row, for 4M freight rows in memory, in three alternating runs on one core of a loaded machine (`experiments/sql_overhead.py`).
+
+| Query | Draftmark | DuckDB |
+|---|---|---|
+| COUNT and SUM | 39, 13, 13 | 5, 4, 3 |
+| By lane | 34, 24, 29 | 44, 41, 41 |
+| By lane, with two filters | 20, 18, 19 | 32, 32, 31 |
+| By hour | 23, 28, 31 | 16, 17, 15 |
+| By lane and carrier | 158, 80, 77 | 51, 69, 52 |
+| Median by lane | 2,052, 744, 943 | 142, 91, 110 |
+
+The median started at 1,720 to 2,495 ns. Keeping text keys dictionary-encoded between merges took it to 1,117 to 1,783 ns, and did nothing measurable for the other queries. Skipping merges of a single table and replacing `lexsort` with one packed sort, together, took it to 980 to 1,056 ns. It remains 8x slower than DuckDB, because every merge hashes all values again. Models answer percentiles on the default path, so this was left.
