@@ -30,7 +30,7 @@ class TableRows:
     is_ordered: bool = False  # The query or an inlined subquery has ORDER BY, which a preview cannot honor.
 
 
-@dataclass(frozen=True)
+@dataclass
 class AggregateScan:
     """Produces a column for each GROUP BY expression, then one for each measure."""
 
@@ -39,6 +39,10 @@ class AggregateScan:
     measures: tuple[MeasureRequest, ...]
     measure_types: tuple[SqlType, ...]
     top_groups: TopGroups | None
+
+    def __post_init__(self) -> None:
+        # These run as they are if the scan has no prerequisites. Otherwise, compiling them validates the filters.
+        self.static_aggregations = self.compile_aggregations(Prerequisites())
 
     def compile_aggregations(self, prerequisites: Prerequisites) -> list[tuple[tuple[KeyCase, ...], Aggregation]]:
         """Return an aggregation for each combination of key cases. They cover disjoint rows and groups."""
@@ -59,11 +63,6 @@ class AggregateScan:
             keys = tuple(dict.fromkeys(case.key for case in cases if case.key is not None))
             aggregations.append((cases, Aggregation(predicate, keys, measures, self.top_groups)))
         return aggregations
-
-    @cached_property
-    def static_aggregations(self) -> list[tuple[tuple[KeyCase, ...], Aggregation]]:
-        """The aggregations to run if the scan has no prerequisites."""
-        return self.compile_aggregations(Prerequisites())
 
     def list_conditions(self) -> list[Expression]:
         case_conditions = [case.condition for cases in self.key_cases for case in cases]
