@@ -63,11 +63,6 @@ def measure_refresh(cluster: ClusterFile, plan: IngestPlan, fault: str) -> dict[
             os.kill(pid, signal.SIGCONT)
         report, status = ingest.result(), client.get("/v1/status").json()
         assert client.post("/v1/query", json=query).json()["rows"][0][0] == len(plan.rows)
-        started_at_s = time.monotonic()
-        if fault == "none":
-            client.post("/v1/query", json={"sql": f"OPTIMIZE TABLE {schema.name}"}).raise_for_status()
-        optimize_s = time.monotonic() - started_at_s
-        assert client.post("/v1/query", json=query).json()["rows"][0][0] == len(plan.rows)
     return {
         "rows/s": round(report["ingest_rows_per_s"]),
         "cores": {entry["role"]: round(entry["cores"], 2) for entry in report["CPU"]},
@@ -77,7 +72,6 @@ def measure_refresh(cluster: ClusterFile, plan: IngestPlan, fault: str) -> dict[
         "view cache": status["view_cache"],
         "model wire bytes / raw bytes": status["view_cache"]["model_wire_bytes_fetched"]
         / (len(plan.rows) * schema.raw_row_bytes),
-        "optimize_s": optimize_s,
     }
 
 
@@ -85,16 +79,26 @@ def measure_refresh(cluster: ClusterFile, plan: IngestPlan, fault: str) -> dict[
 @click.option("--rows-per-s", default=500_000)
 @click.option("--duration-s", default=60)
 @click.option("--batch-rows", default=65_536)
+@click.option("--producers", default=2)
 @click.option("--nodes", default=4)
 @click.option("--coordinator", type=click.Choice(["embedded", "etcd"]), default="etcd")
 @click.option("--fault", type=click.Choice(FAULTS), default="none")
 @click.option("--seed", default=1)
 def main(
-    rows_per_s: int, duration_s: int, batch_rows: int, nodes: int, coordinator: CoordinatorKind, fault: str, seed: int
+    rows_per_s: int,
+    duration_s: int,
+    batch_rows: int,
+    producers: int,
+    nodes: int,
+    coordinator: CoordinatorKind,
+    fault: str,
+    seed: int,
 ) -> None:
     # A long data set keeps the event time of this prefix as dense as in production.
     dataset = DatasetSpec("freight", seed, 1_000_000_000)
-    plan = IngestPlan(dataset, range(rows_per_s * duration_s), batch_rows, rows_per_s=rows_per_s)
+    plan = IngestPlan(
+        dataset, range(rows_per_s * duration_s), batch_rows, rows_per_s=rows_per_s, process_count=producers
+    )
     with tempfile.TemporaryDirectory() as directory:
         # Gateways of one host share downloads, so traffic is only attributable with a single gateway.
         cluster = start_cluster(directory, nodes, 2 if fault == "pause-gateway" else 1, coordinator)

@@ -62,7 +62,9 @@ def test_every_row_is_counted_once_through_training_failover_and_restart(tmp_pat
     run_scenario(tmp_path, scenario)
 
 
-def test_optimize_survives_controller_failover_and_is_visible_on_every_gateway(tmp_path):
+def test_optimize_survives_controller_failover_and_is_visible_on_every_gateway(tmp_path, monkeypatch):
+    monkeypatch.setattr(training_policy, "MIN_SPLIT_PIECE_ROW_COUNT", 1000)
+
     async def scenario(cluster):
         schema = await cluster.create_table()
         await cluster.views.optimize_table(schema, TIMEOUT_S)

@@ -56,6 +56,8 @@ class SimulatedTable:
         for job in self.policy.plan_background([job.rows for job, _ in self.jobs], self.job_kinds):
             assert not any(job.rows.overlaps_range(other.rows) for other, _ in self.jobs)
             assert job.kind is JobKind.COALESCE or not any(map(job.rows.spans_shard, lagging_ids))
+            parts = job.split_rows(len(SHARD_IDS))
+            assert sum(self.count_rows(part.start, part.end) for part in parts) == job.rows.row_count
             read_row_count = 0 if job.kind is JobKind.COALESCE else job.rows.row_count
             self.jobs.append((job, tick + 1e6 * read_row_count / TRAINED_ROWS_PER_S))
             self.processed_rows[job.kind] += job.rows.row_count

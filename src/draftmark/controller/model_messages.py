@@ -35,11 +35,22 @@ class TrainShardRequest(msgspec.Struct, frozen=True):
 class BuildModelRequest(msgspec.Struct, frozen=True):
     task_id: str
     schema: TableSchema
-    rows: RowRange
+    parts: tuple[RowRange, ...]
     kind: ModelKind
     shard_ids: tuple[int, ...]
     is_urgent: bool
     delta_files: tuple[FileReference, ...]  # If given, the model is their concatenation and no rows are read.
+
+    @property
+    def row_count(self) -> int:
+        return sum(part.row_count for part in self.parts)
+
+    def list_shard_rows(self) -> list[ShardRows]:
+        return [
+            ShardRows(shard_id, self.schema, part.start.get_tick(shard_id), part.end.get_tick(shard_id))
+            for part in self.parts
+            for shard_id in filter(part.spans_shard, self.shard_ids)
+        ]
 
 
 class TaskHeartbeat(msgspec.Struct, frozen=True):

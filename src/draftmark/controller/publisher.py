@@ -117,14 +117,17 @@ class Publisher:
         except DraftmarkError:
             if await self._auditor.has_copy(record.manifest):
                 raise
+            recovered = await self._recover_manifest()
+            if await self._auditor.has_copy(record.manifest):  # A holder started while recovery waited for shards.
+                raise
             logger.error("every copy of the manifest is lost; rebuilding all models from rows")
-            await self._recover_manifest()
+            self._tick, self._manifest = recovered
             return
         self._tick, self._manifest = record.tick, decode_view(content, Manifest)
         self._staged = self._published = (self._manifest, record.manifest)
         self._published_tick = record.tick
 
-    async def _recover_manifest(self) -> None:
+    async def _recover_manifest(self) -> tuple[int, Manifest]:
         """List each table's retained rows as one model without a file, which the trainer then rebuilds."""
         deletable_ticks = await read_deletable_ticks(self._context)
         tick, shard_ids = await self._issue_tick()
@@ -138,7 +141,7 @@ class Publisher:
                     rows = RowRange(Cut(after_tick), Cut(tick), count_table_rows(row_counts, table_id))
                     models = (ModelRecord(rows, ModelKind.WINDOW, None),) if rows.row_count else ()
                     tables[table_id] = TableView(models, retained_tick=after_tick)
-        self._tick, self._manifest = tick, Manifest(tables, shard_ids)
+        return tick, Manifest(tables, shard_ids)
 
     async def _issue_tick(self) -> tuple[int, tuple[int, ...]]:
         """Return a new tick and every shard that can hold rows stamped with it."""

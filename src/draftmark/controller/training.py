@@ -194,17 +194,16 @@ class Trainer:
     async def _run_job(
         self, job: TrainingJob, schema: TableSchema, state: _TableState, node_id: str, shard_ids: tuple[int, ...]
     ) -> FileReference | None:
-        rows = job.rows
         request = BuildModelRequest(
             task_id=uuid.uuid4().hex,
             schema=schema,
-            rows=rows,
+            parts=job.split_rows(len(shard_ids)),
             kind=job.output_kind,
-            shard_ids=tuple(filter(rows.spans_shard, shard_ids)),
+            shard_ids=shard_ids,
             is_urgent=job.kind <= JobKind.FIRST_LEVEL,
             delta_files=tuple(model.file for model in job.inputs if model.file and job.kind is JobKind.COALESCE),
         )
-        description = f"{job.kind.name} job of table {schema.name} ({rows.row_count} rows) on {node_id}"
+        description = f"{job.kind.name} job of table {schema.name} ({job.rows.row_count} rows) on {node_id}"
         started_at_s = time.monotonic()
         try:
             address = get_node_address(self._context, node_id)

@@ -17,6 +17,8 @@ MAX_SMALL_DELTA_COUNT = 3
 MAX_DELTA_COUNT = 12
 MAX_SETTLE_AMPLIFICATION = 4  # Rows that an idle table retrains per unsettled row.
 WINDOWS_PER_RETENTION = 8  # Rows outlive their retention by at most 1/8 of it.
+MAX_SPLIT_PIECE_COUNT = 9
+MIN_SPLIT_PIECE_ROW_COUNT = 2_500_000
 
 Run = tuple[ModelRecord, ...]
 
@@ -40,6 +42,17 @@ class TrainingJob:
     @property
     def rows(self) -> RowRange:
         return join_ranges(self.inputs)
+
+    def split_rows(self, shard_count: int) -> tuple[RowRange, ...]:
+        """Split the rows into ranges that each shard trains in parallel, so that few shards can use many cores."""
+        row_count = _count_rows(self.inputs)
+        part_count = max(1, min(MAX_SPLIT_PIECE_COUNT, row_count // MIN_SPLIT_PIECE_ROW_COUNT) // shard_count)
+        parts: list[list[ModelRecord]] = [[] for _ in range(part_count)]
+        position = 0
+        for model in self.inputs:
+            parts[(position + model.rows.row_count // 2) * part_count // row_count].append(model)
+            position += model.rows.row_count
+        return tuple(join_ranges(part) for part in parts if part)
 
 
 @dataclass(frozen=True)

@@ -31,10 +31,15 @@ logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
-_MAX_PARALLEL_SHARD_COUNT = 128  # Bounds the layouts and pieces that one job holds in memory.
+_MAX_PARALLEL_SHARD_COUNT = 128
+_MIN_PARALLEL_SHARD_COUNT = 8
+# Pieces arrive faster than they are added. A settled window's piece is up to about 6 times as large as its sketch.
+_MAX_QUEUED_PIECE_BYTES = 2 << 30
+_PIECE_BYTES_PER_SKETCH_BYTE = 6
 _MAX_PARALLEL_FILE_COUNT = 4
 _THREAD_COUNT = 4
 _DELTA_TIMEOUT_S = 20.0
+_DELTA_HEDGE_AFTER_S = 1.0
 _REPLICA_ROUND_COUNT = 3
 
 
@@ -46,9 +51,9 @@ class ModelBuilder:
         self._executors = {is_urgent: create_training_executor(_THREAD_COUNT) for is_urgent in (False, True)}
 
     async def build_model(self, request: BuildModelRequest) -> FileReference:
-        if request.delta_files or choose_sample_rate(request.rows.row_count) == 1:
+        if request.delta_files or choose_sample_rate(request.row_count) == 1:
             deltas = await (self._download_deltas(request) if request.delta_files else self._fetch_all_rows(request))
-            model = await self._compute(request, merge_verified_deltas, request.schema, deltas, request.rows.row_count)
+            model = await self._compute(request, merge_verified_deltas, request.schema, deltas, request.row_count)
         else:
             model = await self._train_window(request)
         return await self._distributor.store_file(model)
@@ -64,47 +69,46 @@ class ModelBuilder:
 
     async def _fetch_all_rows(self, request: BuildModelRequest) -> list[bytes]:
         results = await gather_or_cancel(
-            fetch_delta(
-                self._shard_client, DeltaRequest(_get_shard_rows(request, shard_id), 1.0), _DELTA_TIMEOUT_S, 1.0
-            )
-            for shard_id in request.shard_ids
+            fetch_delta(self._shard_client, DeltaRequest(rows, 1.0), _DELTA_TIMEOUT_S, _DELTA_HEDGE_AFTER_S)
+            for rows in request.list_shard_rows()
         )
         return [result.content for result in results if result.row_count]
 
     async def _train_window(self, request: BuildModelRequest) -> bytes:
         merger = WindowMerger(request.schema, request.kind is ModelKind.SETTLED)
-        slots = asyncio.Semaphore(_MAX_PARALLEL_SHARD_COUNT)
+        sketch_slots = asyncio.Semaphore(_MAX_PARALLEL_SHARD_COUNT)
+        shard_rows = request.list_shard_rows()
 
-        async def add_sketch(shard_id: int) -> int:
-            async with slots:
-                sketch = await self._train_shard(request, shard_id, None)
+        async def add_sketch(index: int) -> int:
+            async with sketch_slots:
+                sketch = await self._train_shard(shard_rows[index], request.is_urgent, None)
                 if sketch.row_count:
-                    await self._compute(request, merger.add_sketch, shard_id, sketch.content)
-                return sketch.row_count
+                    await self._compute(request, merger.add_sketch, index, sketch.content)
+                return len(sketch.content)
 
-        async def add_piece(shard_id: int) -> None:
-            async with slots:
-                layout = await self._compute(request, merger.get_layout, shard_id)
-                piece = await self._train_shard(request, shard_id, layout)
-                await self._compute(request, merger.add_piece, shard_id, piece.content)
+        async def add_piece(index: int) -> None:
+            async with piece_slots:
+                layout = await self._compute(request, merger.get_layout, index)
+                piece = await self._train_shard(shard_rows[index], request.is_urgent, layout)
+                await self._compute(request, merger.add_piece, index, piece.content)
 
-        row_counts = await gather_or_cancel(map(add_sketch, request.shard_ids))
+        sketch_sizes = await gather_or_cancel(map(add_sketch, range(len(shard_rows))))
         await self._compute(request, merger.plan_layout)
-        await gather_or_cancel(
-            add_piece(shard_id) for shard_id, row_count in zip(request.shard_ids, row_counts, strict=True) if row_count
-        )
+        slot_count = _MAX_QUEUED_PIECE_BYTES // (_PIECE_BYTES_PER_SKETCH_BYTE * max(sketch_sizes))
+        piece_slots = asyncio.Semaphore(min(max(slot_count, _MIN_PARALLEL_SHARD_COUNT), _MAX_PARALLEL_SHARD_COUNT))
+        await gather_or_cancel(add_piece(index) for index, size_bytes in enumerate(sketch_sizes) if size_bytes)
         model = await self._compute(request, merger.build_model)
-        await self._compute(request, verify_row_count, model, request.rows.row_count)
+        await self._compute(request, verify_row_count, model, request.row_count)
         return model
 
-    async def _train_shard(self, request: BuildModelRequest, shard_id: int, layout: bytes | None) -> ShardResult:
+    async def _train_shard(self, rows: ShardRows, is_urgent: bool, layout: bytes | None) -> ShardResult:
         """Run on the first replica that is alive and caught up."""
-        rows, suspects = _get_shard_rows(request, shard_id), self._distributor.suspects
+        shard_id, suspects = rows.shard_id, self._distributor.suspects
         cause = "it has no replicas"
         for round_index in range(_REPLICA_ROUND_COUNT):
             await asyncio.sleep(round_index)
             for node_id in sorted(self._list_replicas(shard_id), key=suspects.__contains__):
-                task = TrainShardRequest(uuid.uuid4().hex, rows, request.is_urgent, layout)
+                task = TrainShardRequest(uuid.uuid4().hex, rows, is_urgent, layout)
                 try:
                     address = get_node_address(self._context, node_id)
                     return await run_remote_task(self._context.rpc_client, address, TRAIN_SHARD, task, task.task_id)
@@ -125,8 +129,3 @@ class ModelBuilder:
         return await asyncio.get_running_loop().run_in_executor(
             self._executors[request.is_urgent], function, *arguments
         )
-
-
-def _get_shard_rows(request: BuildModelRequest, shard_id: int) -> ShardRows:
-    rows = request.rows
-    return ShardRows(shard_id, request.schema, rows.start.get_tick(shard_id), rows.end.get_tick(shard_id))
