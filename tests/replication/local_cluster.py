@@ -107,7 +107,7 @@ class LocalCluster:
         self.acknowledged_values.append(values)
 
     async def close_tick(self) -> int:
-        tick = next(self._numbers)
+        tick = next(self._numbers) * 10_000_000  # Far enough apart that stores evict their recent rows.
         await self.client.call_primary(0, CLOSE_TICK, CloseTickRequest(0, tick, tick), 60.0)
         return tick
 

@@ -15,6 +15,7 @@ from draftmark.node import hosted_replica, replica_host, snapshots
 from draftmark.replication import settings
 from draftmark.replication.override import force_recovery
 from draftmark.storage import wal
+from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal_segment import SegmentWriter
 from tests.replication.local_cluster import wait_until, with_cluster
 
@@ -93,6 +94,25 @@ async def test_dead_follower_does_not_retain_the_log(cluster, monkeypatch, caplo
 
 
 @with_cluster
+async def test_log_is_retained_while_a_snapshot_is_installed(cluster, monkeypatch, caplog):
+    monkeypatch.setattr(replica_host, "MAX_WAL_BYTES", 100_000)
+    install_snapshot = ShardStore.install_snapshot
+
+    async def install_under_load(store: ShardStore, staging_directory: Path) -> None:
+        await write_batches(cluster, 40)
+        await asyncio.sleep(2 * settings.TIMER_INTERVAL_S)
+        await install_snapshot(store, staging_directory)
+
+    await cluster.create_shard("a")
+    await fill_and_compact(cluster)
+    monkeypatch.setattr(ShardStore, "install_snapshot", install_under_load)
+    await cluster.set_target("ab")
+    await cluster.start_nodes("b")
+    await cluster.verify_replicas()
+    assert "installed a snapshot" in caplog.text
+
+
+@with_cluster
 async def test_replica_moves_under_load_and_the_old_copy_is_deleted(cluster):
     await cluster.create_shard("abc")
     await fill_and_compact(cluster)
@@ -118,7 +138,6 @@ async def test_damaged_file_on_the_primary_is_repaired_and_blocks_no_other_repai
     shutil.rmtree(cluster.directory / follower)
     await cluster.start_nodes(follower)
     await cluster.wait_for_replication()
-    cluster.hosts[primary].get_store(0)._buffers.clear()
     with pytest.raises(DraftmarkError, match=r"\.parquet"):
         cluster.read_values(primary, await cluster.close_tick())
     assert await cluster.client.count_under_replicated_shards() == 1

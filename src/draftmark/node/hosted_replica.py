@@ -42,6 +42,7 @@ class NodeResources:
     wal: WriteAheadLog
     max_wal_bytes: int
     failure: asyncio.Future[None]  # Its exception stops the node.
+    max_repair_wal_bytes: int = 0  # Replaces `max_wal_bytes` during a repair, which would otherwise start over.
 
     def report_failure(self, error: BaseException) -> None:
         if not self.failure.done():
@@ -106,10 +107,14 @@ class HostedReplica:
 
     def handle_timer(self) -> None:
         self.replica.handle_timer()
-        if self.replica.primary is not None and not self.replica.primary.has_quorum:
+        node, primary = self._node, self.replica.primary
+        if primary is not None and not primary.has_quorum:
             self._fail_proposals(ErrorCode.UNAVAILABLE, "lost its write quorum")
         self._checkpoint_if_due()
-        keep_for_peers = self._node.wal.size_bytes < self._node.max_wal_bytes
+        wal_bytes = node.wal.size_bytes
+        keep_for_peers = wal_bytes < node.max_wal_bytes or (
+            wal_bytes < node.max_repair_wal_bytes and primary is not None and primary.is_repairing
+        )
         self.replica.compact_log(Position.unpack(self.store.durable_index), keep_for_peers)
 
     def adopt_override(self, record: EpochRecord) -> None:

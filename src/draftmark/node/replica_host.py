@@ -26,7 +26,8 @@ from draftmark.storage.wal_segment import WalRecord, recover_segments
 
 logger = logging.getLogger(__name__)
 
-MAX_WAL_BYTES = 2 << 30  # Or a tenth of the disk. Past it, entries are no longer kept for lagging replicas.
+MAX_WAL_BYTES = 2 << 30  # Or a tenth of the disk. Past it, entries are no longer kept for absent replicas.
+MAX_REPAIR_WAL_BYTES = 16 << 30  # Or the free disk space. The same for live replicas that are catching up.
 _CLEANUP_INTERVAL_S = 2.0
 _HANDOVER_TIMEOUT_S = 0.5
 
@@ -207,6 +208,7 @@ class ReplicaHost:
         while True:
             await asyncio.sleep(_CLEANUP_INTERVAL_S)
             self._snapshots.close_idle_sessions()
+            self._node.max_repair_wal_bytes = min(MAX_REPAIR_WAL_BYTES, shutil.disk_usage(self._directory.path).free)
             if self._unassigned_since_s or any(hosted.needs_rebuild for hosted in self._replicas.values()):
                 self._topology_changed.set()
             base_indices = {shard_id: hosted.state.log.base.log_index for shard_id, hosted in self._replicas.items()}

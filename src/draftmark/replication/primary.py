@@ -40,6 +40,11 @@ class Primary:
         is_settled = state.commit_index >= self._first_index and set(state.record.members) == set(state.target)
         return is_settled and set(state.target) <= set(self._list_caught_up())
 
+    @property
+    def is_repairing(self) -> bool:
+        """Whether a live replica is behind, and so is waiting for a snapshot or for old entries."""
+        return any(progress.is_responsive and not progress.is_caught_up for progress in self._followers.values())
+
     def propose(self, payload: memoryview) -> int:
         state, log = self._state, self._state.log
         if not self.has_quorum:
