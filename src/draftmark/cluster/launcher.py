@@ -14,6 +14,7 @@ from draftmark.coordinator.embedded_server import EmbeddedServer
 
 
 def launch_processes(directory: ClusterDirectory, names: list[str]) -> None:
+    caller_pid = os.getppid()
     layout = directory.read_layout()
     configs: dict[str, ServerConfig] = {}
     for name in names:
@@ -24,6 +25,8 @@ def launch_processes(directory: ClusterDirectory, names: list[str]) -> None:
     if configs:
         preload_modules(configs.values())
     for name in names:
+        if os.getppid() != caller_pid:
+            return  # The caller was killed and its lock is gone, so `cluster down` may have run already.
         for path in (directory.get_log_file(name), directory.get_pid_file(name)):
             path.parent.mkdir(exist_ok=True)
         pid_descriptor = directory.lock_pid_file(name)
