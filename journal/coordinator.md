@@ -21,6 +21,10 @@ paused member. Latencies are from `python -m experiments.control_plane` (etcd 3.
 - **Watches** on a paused member are silent, not broken, and etcd's progress notifications default to ten minutes. The
   client probes the member instead.
 
+End to end, on three nodes: with each member paused in turn for 6 s, all 821 queries were complete, and the slowest took
+118 ms (48 ms when healthy). With two paused, all were refused retryably within about 1 s. An insert sent as they
+resumed was visible 0.2 s later. A member that is partitioned from its peers but reachable by clients was not tested.
+
 ## Load that grows with the node count
 
 Everything that every process mirrors is under one prefix, with one watch, and the tick is outside it. Reads are
