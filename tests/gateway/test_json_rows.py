@@ -1,5 +1,5 @@
 import json
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 from decimal import Decimal
 
 import numpy as np
@@ -49,8 +49,16 @@ def test_all_types_and_nulls_are_lossless(repeat_count):
             "decimal": pa.array([None if value is None else Decimal(value) for value in decimals], pa.decimal128(38)),
             "text": pa.array(texts),
             "float": pa.array([1.5, None, float("inf"), float("nan"), -2.0]),
-            "time": pa.array([datetime(2027, 1, 5, 6, tzinfo=UTC)] * 5),
+            "time": pa.array([datetime(2027, 1, 5, 6, tzinfo=UTC)] * 4 + [None]),
+            "date": pa.array([None] + [date(2027, 1, 5)] * 4),
         }
     ).take(np.tile(np.arange(5), repeat_count))
-    columns = (integers, decimals, texts, [1.5, None, None, None, -2.0], ["2027-01-05T06:00:00Z"] * 5)
+    columns = (
+        integers,
+        decimals,
+        texts,
+        [1.5, None, None, None, -2.0],
+        ["2027-01-05T06:00:00Z"] * 4 + [None],
+        [None] + ["2027-01-05"] * 4,
+    )
     assert decode_rows(table) == [list(row) for row in zip(*columns, strict=True)] * repeat_count

@@ -1,4 +1,4 @@
-"""Answers while every replica of some shards is stopped. This takes a cluster of its own."""
+"""Answers while every replica of a shard is stopped. It takes its own cluster, and the 20 s before `partial`."""
 
 import os
 import signal

@@ -5,7 +5,7 @@ import time
 from collections.abc import Hashable
 from concurrent.futures import ThreadPoolExecutor
 
-from draftmark.gateway.admission import CapacityLimit
+from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT, CapacityLimit
 from draftmark.model.model_set import ModelSet
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Or, Predicate
 
@@ -21,6 +21,7 @@ class ModelExecutor:
     def __init__(self) -> None:
         self._costs_s: dict[Hashable, float] = {}
         self._ordinary_executor = ThreadPoolExecutor(3, "model")
+        self._ordinary_limit = CapacityLimit(MIN_PENDING_QUERY_COUNT, "model queries in threads")
         self._expensive_executor = ThreadPoolExecutor(1, "expensive-model")
         self._expensive_limit = CapacityLimit(16, "expensive model queries")
 
@@ -49,7 +50,8 @@ class ModelExecutor:
             return run_query()
         loop = asyncio.get_running_loop()
         if expected_cost_s is None or expected_cost_s <= MAX_ORDINARY_COST_S:
-            return await loop.run_in_executor(self._ordinary_executor, run_query)
+            with self._ordinary_limit.reserve():
+                return await loop.run_in_executor(self._ordinary_executor, run_query)
         with self._expensive_limit.reserve():
             return await loop.run_in_executor(self._expensive_executor, run_query)
 

@@ -57,6 +57,7 @@ class QueryRunner:
         self._engines = engines
         self._metrics = metrics
         self._result_cache = ResultCache()
+        self._loop_lock = asyncio.Lock()
         self._exact_slots = SlotQueue(8, 256, "exact queries")
 
     async def run_query(self, query: PlannedQuery) -> QueryResult:
@@ -101,6 +102,10 @@ class QueryRunner:
     async def _run_on_models(self, query: PlannedQuery) -> QueryResult:
         request, schema = query.request, query.schema
         view = await self._acquire_view(query)
+        # One coordinator read resumes many queries at once. The lock spreads them over iterations of the event loop,
+        # which accepts only one connection per iteration, and refuses excess requests only between iterations.
+        async with self._loop_lock:
+            await asyncio.sleep(0)
         model_set = None if schema is NO_TABLE else view.get_model_set(schema)
         options = (request.mode, request.confidence, request.max_error, request.timeout_ms, request.time_zone)
         cache_key = (request.sql, options, view.tick, view.status, model_set)
@@ -163,8 +168,8 @@ class QueryRunner:
     ) -> tuple[RowScope, AnswerStatus]:
         assert request.as_of is not None
         tick = parse_watermark(request.as_of)
-        if tick < min_tick:
-            raise DraftmarkError(ErrorCode.INVALID_REQUEST, "as_of is earlier than min_watermark")
+        if tick < max(min_tick, 0):
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, "as_of is earlier than min_watermark, or than 1970")
         view = await self._view_cache.acquire_view(tick, deadline - time.monotonic())
         lagging_shards = _parse_lagging_shards(request.lagging_shards or {}, view, tick)
         scope = dataclasses.replace(RowScope.from_view(view, schema), tick=tick, lagging_shards=lagging_shards)
@@ -201,6 +206,6 @@ def _parse_lagging_shards(watermarks: Mapping[str, str | None], view: ServedView
         if name not in shard_ids:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"lagging_shards names {name!r}, which is not a shard")
         shard_tick = ticks[shard_ids[name]] = None if watermark is None else parse_watermark(watermark)
-        if shard_tick is not None and shard_tick > tick:
-            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"the watermark of {name} is later than as_of")
+        if shard_tick is not None and not 0 <= shard_tick <= tick:
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"the watermark of {name} is not between 1970 and as_of")
     return ticks

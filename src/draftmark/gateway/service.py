@@ -141,8 +141,9 @@ class GatewayService:
 
     async def get_status(self) -> dict[str, Any]:
         """Report the newest servable view. Without a coordinator quorum, report the last one, as not ready."""
-        under_replicated_count = await self._shard_client.count_under_replicated_shards()
+        under_replicated_count = len(self._context.topology.shards)  # Unless observed otherwise.
         try:
+            under_replicated_count = await self._shard_client.count_under_replicated_shards()
             await self._catalog.refresh(1.0)
             view = await self._view_cache.acquire_view(0, 1.0)
         except DraftmarkError:

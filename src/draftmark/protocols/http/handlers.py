@@ -18,12 +18,14 @@ from draftmark.protocols.http.results import encode_arrow, encode_json
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 MAX_QUERY_BODY_BYTES = 2 << 20
 MAX_IN_FLIGHT_INGEST_BYTES = 1 << 30
+MAX_IN_FLIGHT_RESULT_BYTES = 1 << 30
 MAX_IDEMPOTENCY_KEY_LENGTH = 512
 BODY_TIMEOUT_S = 120
 USER_KEY = web.RequestKey("user", User)
 
 _MIN_BATCH_CHARGE_BYTES = 256 << 10  # Bounds the number of small batches in flight.
 _MAX_INLINE_CELL_COUNT = 30_000
+_WRITE_SIZE_BYTES = 1 << 20
 
 _query_decoder = msgspec.json.Decoder(QueryRequest)
 
@@ -33,6 +35,7 @@ class Handlers:
         self._gateway = gateway
         self._registry = registry
         self._ingest_bytes = CapacityLimit(MAX_IN_FLIGHT_INGEST_BYTES, "bytes of batches in flight")
+        self._result_bytes = CapacityLimit(MAX_IN_FLIGHT_RESULT_BYTES, "bytes of results in flight")
         self._decoding_executor = ThreadPoolExecutor(4, "decode")
         self._encoding_executor = ThreadPoolExecutor(4, "encode")
 
@@ -40,7 +43,7 @@ class Handlers:
         self._decoding_executor.shutdown(wait=False, cancel_futures=True)
         self._encoding_executor.shutdown(wait=False, cancel_futures=True)
 
-    async def execute_query(self, request: web.Request) -> web.Response:
+    async def execute_query(self, request: web.Request) -> web.StreamResponse:
         try:
             query = _query_decoder.decode(b"".join(await _read_body(request, MAX_QUERY_BODY_BYTES)))
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -51,10 +54,10 @@ class Handlers:
         else:
             encode_result, content_type = encode_json, "application/json"
         if result.table.num_rows * result.table.num_columns <= _MAX_INLINE_CELL_COUNT:
-            body = encode_result(result)
-        else:
-            body = await asyncio.get_running_loop().run_in_executor(self._encoding_executor, encode_result, result)
-        return web.Response(body=body, content_type=content_type)
+            return web.Response(body=b"".join(encode_result(result)), content_type=content_type)
+        with self._result_bytes.reserve(result.table.get_total_buffer_size()):
+            pieces = await asyncio.get_running_loop().run_in_executor(self._encoding_executor, encode_result, result)
+            return await _stream_response(request, pieces, content_type)
 
     async def insert_rows(self, request: web.Request) -> web.Response:
         require_role(request[USER_KEY], "writer")
@@ -99,6 +102,24 @@ class Handlers:
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
+
+
+async def _stream_response(
+    request: web.Request, pieces: list[bytes | memoryview], content_type: str
+) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Content-Type": content_type})
+    response.content_length = sum(map(len, pieces))
+    try:
+        await response.prepare(request)
+        for piece in pieces:
+            for start in range(0, len(piece), _WRITE_SIZE_BYTES):
+                async with asyncio.timeout(BODY_TIMEOUT_S):
+                    await response.write(piece[start : start + _WRITE_SIZE_BYTES])
+                await asyncio.sleep(0)  # A write to a fast reader never yields to the event loop.
+    except (TimeoutError, ConnectionError):
+        if request.transport:
+            request.transport.abort()
+    return response
 
 
 async def _read_body(

@@ -4,6 +4,7 @@ The kernel formats integers and floats of ordinary magnitude. msgspec encodes th
 and the kernel copies those lines into place.
 """
 
+from datetime import UTC
 from typing import Any
 
 import msgspec
@@ -29,7 +30,7 @@ _compile_kernel: Any = njit(cache=True, nogil=True, error_model="numpy", _nrt=Fa
 def encode_rows(table: pa.Table) -> list[bytes | memoryview]:
     """Return the pieces of `[1,"a"],[2,"b"]`: the rows without the enclosing brackets."""
     if table.num_rows * table.num_columns < _MIN_KERNEL_CELL_COUNT:
-        rows = list(zip(*(column.to_pylist() for column in table.columns), strict=True))
+        rows = list(zip(*map(_list_values, table.columns), strict=True))
         return [_encoder.encode(rows)[1:-1]]
     batches = table.to_batches(max(1, _CHUNK_CELL_COUNT // table.num_columns))
     pieces = [_encode_batch(batch) for batch in batches if batch.num_rows]
@@ -38,6 +39,13 @@ def encode_rows(table: pa.Table) -> list[bytes | memoryview]:
 
 def compile_json_kernel() -> None:
     encode_rows(pa.table({"x": np.zeros(_MIN_KERNEL_CELL_COUNT)}))
+
+
+def _list_values(column: pa.Array | pa.ChunkedArray) -> list[Any]:
+    if not (pa.types.is_timestamp(column.type) or pa.types.is_date(column.type)):
+        return column.to_pylist()
+    values = column.to_numpy(zero_copy_only=False).tolist()  # to_pylist is many times slower for these types.
+    return [value and value.replace(tzinfo=UTC) for value in values] if getattr(column.type, "tz", None) else values
 
 
 def _encode_batch(batch: pa.RecordBatch) -> memoryview:
@@ -58,7 +66,7 @@ def _encode_batch(batch: pa.RecordBatch) -> memoryview:
                 is_ordinary &= column.is_valid().to_numpy(zero_copy_only=False)
             kinds[index] = is_ordinary * np.uint8(kind)
             column = column.take(np.flatnonzero(~is_ordinary))
-        lines.append(_encoder.encode_lines(column.to_pylist()))
+        lines.append(_encoder.encode_lines(_list_values(column)))
     line_cursors = np.cumsum([0, *map(len, lines)])
     output = np.empty(line_cursors[-1] + values.size * _MAX_NUMBER_BYTES + 2 * batch.num_rows, np.uint8)
     size_bytes = _write_rows(

@@ -9,13 +9,14 @@ from draftmark.gateway.api import QueryResult
 from draftmark.protocols.http.json_rows import encode_rows
 
 
-def encode_json(result: QueryResult) -> bytes:
+def encode_json(result: QueryResult) -> list[bytes | memoryview]:
+    """Return the body in pieces: joining those of a large result would hold the GIL for long."""
     head = msgspec.json.encode({"columns": result.table.schema.names})[:-1]
     tail = msgspec.json.encode(_collect_answer_fields(result))[1:]
-    return b"".join([head, b',"rows":[', *encode_rows(result.table), b"],", tail])
+    return [head, b',"rows":[', *encode_rows(result.table), b"],", tail]
 
 
-def encode_arrow(result: QueryResult) -> bytes:
+def encode_arrow(result: QueryResult) -> list[bytes | memoryview]:
     metadata = {
         name: value if isinstance(value, str) else msgspec.json.encode(value)
         for name, value in _collect_answer_fields(result).items()
@@ -24,7 +25,7 @@ def encode_arrow(result: QueryResult) -> bytes:
     sink = pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)
-    return sink.getvalue().to_pybytes()
+    return [memoryview(sink.getvalue()).cast("B")]
 
 
 def _collect_answer_fields(result: QueryResult) -> dict[str, Any]:

@@ -69,7 +69,7 @@ class HttpServer:
         await asyncio.to_thread(compile_json_kernel)
         await self._runner.setup()
         self._listener = await asyncio.get_running_loop().create_server(
-            self._create_protocol, host, port, ssl=ssl_context, backlog=1024
+            self._create_protocol, host, port, ssl=ssl_context, backlog=4096
         )
         return self._listener.sockets[0].getsockname()[1]
 
