@@ -75,7 +75,7 @@ def test_rerun_after_a_bad_row_or_an_interruption_stores_each_row_once(run_comma
 def test_sql_output_keeps_stored_text_inert(run_command, cluster, tmp_path):
     path = tmp_path / "rows.csv"
     path.write_text("lane,x\n=1+1,-5\n\x1b[2J,7\n")
-    run_command("load", "--create", "sql_formats", path)
+    run_command("load", "--create", "SQL_Formats", path)
     sql = "SELECT lane, SUM(x) AS x FROM sql_formats GROUP BY lane ORDER BY 2"
     result = run_command("sql", "--format", "csv", sql)
     assert result.stdout.splitlines()[:2] == ["lane,x,x_low,x_high", "'=1+1,-5,-5,-5"]

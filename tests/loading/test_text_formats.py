@@ -161,6 +161,13 @@ def test_later_block_determines_the_notation_of_earlier_blocks(monkeypatch):
     assert (rows[0]["event_time"], rows[0]["weight_kg"], rows[100]["lane"]) == (datetime(2027, 2, 1), 1234.0, "C")
 
 
+@pytest.mark.parametrize("last_line", ['02.01.2027,A,1,"0,5"', "01.13.2027,A,1,1"])
+def test_later_block_cannot_contradict_an_assumed_notation(monkeypatch, last_line):
+    monkeypatch.setattr(delimited, "BLOCK_BYTES", 256)
+    with pytest.raises(DraftmarkError, match="row 51"):
+        decode_text(HEADER + "01.02.2027,A,1, 1.234\n" * 50 + last_line)
+
+
 def test_line_of_spaces_in_a_later_block_loses_and_repeats_no_row(monkeypatch):
     monkeypatch.setattr(delimited, "BLOCK_BYTES", 256)
     lines = [f'2027-01-05,"é\n{index}",{index},\n\n' for index in range(200)]

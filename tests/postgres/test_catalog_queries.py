@@ -135,6 +135,13 @@ def test_query_is_refused_and_session_continues(connection, sql, error_type, mes
     assert connection.execute("SELECT 1").fetchone() == (1,)
 
 
+def test_clock_functions_are_evaluated(connection):
+    cursor = connection.execute("SELECT now(), current_date, current_timestamp AS t, to_char(now(), 'YYYY') AS y")
+    now, today, timestamp, year = cursor.fetchone()
+    assert [column.name for column in cursor.description[:2]] == ["now", "current_date"]
+    assert (today, timestamp, year) == (now.date(), now, str(now.year))
+
+
 def test_files_are_not_readable(connection, tmp_path):
     path = tmp_path / "private.csv"
     path.write_text("a\n1\n")

@@ -113,10 +113,10 @@ def _compare_answers(console: Console, client: Client, sql: str, order_clause: s
     for name in (name for name in estimate.columns if f"{name}_low" in estimate.columns):
         for row in estimate.to_arrow().to_pylist():
             value, low, high, truth = row[name], row[f"{name}_low"], row[f"{name}_high"], exact_rows[row[key]][name]
-            is_inside = low <= truth * (1 + 1e-9) and truth * (1 - 1e-9) <= high  # Sums differ in rounding.
+            is_inside = low - 1e-9 * abs(truth) <= truth <= high + 1e-9 * abs(truth)  # Sums differ in rounding.
             table.add_row(
                 *(row[key], name, _format_number(value)),
-                *(f"±{(high - low) / 2 / value:.2%}", _format_number(truth), f"{value / truth - 1:+.2%}"),
+                *(f"±{(high - low) / 2 / abs(value):.2%}", _format_number(truth), f"{value / truth - 1:+.2%}"),
                 "[green]yes" if is_inside else "[red]no",
             )
     console.print(f"[cyan]{sql} {order_clause}", table)

@@ -77,7 +77,7 @@ def load(
             files.append(InputFile(path, Notation(**notation)))
     started_s = time.monotonic()
     with _create_progress_bar() as progress:
-        schema = _find_table(client, table_name, create) or infer_schema(table_name, _read_all_blocks(files))
+        schema = _find_table(client, table_name, create) or infer_schema(table_name.lower(), _read_all_blocks(files))
         validated_files = [_validate_file(file, schema, load_id, progress) for file in files]
         if not schema.table_id:
             statement = _format_create_table(schema)
@@ -119,11 +119,14 @@ def _name_file_in_errors(path: Path) -> Iterator[None]:
 
 
 def _find_table(client: Client, table_name: str, may_be_absent: bool) -> TableSchema | None:
+    """Try the name as given, then in lower case, as SQL reads a name without quotes."""
     try:
         return client.get_table(table_name)
     except DraftmarkError as error:
         if error.code is not ErrorCode.UNKNOWN_TABLE:
             raise
+        if table_name != table_name.lower():
+            return _find_table(client, table_name.lower(), may_be_absent)
         if not may_be_absent:
             raise DraftmarkError(error.code, f"{error}; pass --create to infer it from the files") from None
         return None

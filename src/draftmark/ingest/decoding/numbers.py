@@ -71,11 +71,11 @@ def parse_numbers(values: pa.Array, target_type: pa.DataType, notation: Notation
         except pa.ArrowInvalid:
             pass
         else:
-            if notation.decimal is None and find_first(pc.match_substring(values, ".")) is not None:
-                notation.decimal = "point"
+            _record_decimal_point(values, notation)
             return numbers
     values = trim_values(values)
     _check_number_syntax(values, notation, is_integer)
+    _record_decimal_point(values, notation)
     group_mark = "." if notation.decimal == "comma" else ","
     normalized = pc.replace_substring_regex(values, f"^[+]|[{group_mark}{_GROUP_SEPARATORS}]", "")
     normalized = pc.replace_substring(pc.replace_substring(normalized, ",", "."), "\u2212", "-")
@@ -87,6 +87,12 @@ def parse_numbers(values: pa.Array, target_type: pa.DataType, notation: Notation
         index = find_first_failure(normalized, lambda part: part.cast(target_type))
         cause = "is out of range for BIGINT" if normalized[index].as_py().lstrip("-").isdigit() else "is not an integer"
         raise InvalidValueError(index, f"{quote_value(values[index].as_py())} {cause}") from None
+
+
+def _record_decimal_point(values: pa.Array, notation: Notation) -> None:
+    """Once 1.234 has been read by assumption, a decimal comma in a later block must be refused."""
+    if notation.decimal is None and pc.match_substring(values, ".").true_count:
+        notation.decimal = "point"
 
 
 def _has_letters(values: pa.Array) -> bool:

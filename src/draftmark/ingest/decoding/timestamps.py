@@ -96,10 +96,11 @@ def _parse_date(fields: dict[str, str], notation: Notation) -> tuple[int, int, i
         return year, _MONTHS.get(fields["month"].lower()) or int(fields["month"]), int(fields["day"])
     first, second = int(fields["first"]), int(fields["next"])
     # Every locale that separates dates with dots and writes the year last writes the day first.
-    date_order = notation.date_order or ("dmy" if fields["separator"] == "." or first == second else None)
-    if date_order is None:
+    if notation.date_order is None and fields["separator"] == ".":
+        notation.date_order = "dmy"
+    if notation.date_order is None and first != second:
         raise _AmbiguousDateError(f"the order of day and month is ambiguous; {hint}")
-    return (year, second, first) if date_order == "dmy" else (year, first, second)
+    return (year, second, first) if notation.date_order == "dmy" else (year, first, second)
 
 
 def _parse_timestamp(text: str, notation: Notation) -> int:

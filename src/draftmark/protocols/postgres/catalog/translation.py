@@ -85,6 +85,8 @@ class Translator:
             arguments = node.expressions if isinstance(node, exp.Anonymous) else list(node.iter_expressions())
             call = _call_function(name, *arguments)
             return exp.Anonymous(this="unnest", expressions=[call]) if name in _SET_RETURNING_FUNCTIONS else call
+        if name in ("now", "current_date"):  # DuckDB would take the keyword for the column of the same name.
+            return exp.Anonymous(this=name)
         if name in ("json_build_object", "jsonb_build_object") and isinstance(node, exp.Anonymous):
             return exp.Anonymous(this="json_object", expressions=node.expressions)
         if re.match(r"_?pg_|has_\w+_privilege|duckdb_|getvariable", name):
@@ -109,6 +111,8 @@ def _call_function(name: str, *arguments: exp.Expr) -> exp.Expr:
 def _get_function_name(node: exp.Expr) -> str:
     if isinstance(node, exp.Anonymous):
         return node.name.lower()
+    if isinstance(node, exp.CurrentTimestamp):
+        return "now"
     match = re.match(r"\w+", node.sql(dialect="postgres"))
     return match[0].lower() if match else "?column?"
 

@@ -1,0 +1,49 @@
+# Decoding and loading files
+
+## Reruns without duplicates
+
+A load can be killed, and a file can have a bad row near its end. Both are followed by a rerun. The options were
+compared by reasoning; only the last was built.
+
+| Idempotency key | Failure |
+|---|---|
+| Path and batch number | Tomorrow's `export.csv` conflicts with today's. |
+| Each batch's contents | Fixing a row moves later batch boundaries, and two equal batches collapse into one. |
+| A local progress file | It outlives `DROP TABLE`, and the batches in flight still need keys. |
+| Path, file digest and batch number, after validating the whole file | Reads the file twice, and a rerun resends every batch. |
+
+With whole-file validation a bad row stores nothing, so the fixed file needs no relation to the old one. The first
+pass also determines the notation: a file sorted by time has twelve days of ambiguous dates before its first `13/`.
+
+## Ambiguity
+
+A value is read only if the file rules out the other reading. The exceptions are `1.234` in a DOUBLE column of a file
+that is not semicolon-separated, and day-first dotted dates; refusing those would refuse ordinary files. The first
+version did not record such an assumption, so a later block could switch to decimal commas and leave the blocks of one
+request read under two notations. The assumption now binds the rest of the input.
+
+## What testing found
+
+- Seeded byte mutation of Parquet bodies aborted the process: `RowGroupMetaData.column()` lets a C++ exception escape
+  on a damaged level histogram. It was called to sum decompressed sizes. The limit now uses row group totals, and is
+  checked again on each decoded batch. A page that is larger than the footer admits is still decompressed
+  by Arrow before that second check.
+- Running 242 resaved variants of the sample files, one process each, gave two aborts at interpreter exit. The suspect
+  was Arrow's streaming CSV reader releasing the Python `invalid_row_handler` on its own thread. Without the handler,
+  and with Python's `csv` module as the fallback, 242 runs had none.
+- The same runs showed `--create` typing `1,200` as DOUBLE. It now determines the decimal mark first. The variants that
+  still differ are text stored as typed, refusals that name the cause, and `--create` on serial dates (DOUBLE) and
+  numbers with units (TEXT).
+- Arrow casts the text `0xFFFFFFFFFFFFFFFF` to an integer without an error, and its CSV parser accepts an unclosed
+  quote. Both are now refused.
+- pyarrow does not expose the decompressed size of an IPC message, so 25 lines read it from the flatbuffer.
+
+## Speed
+
+The figures are in docs/loading.md. The machine was shared, and the slowest of seven runs was up to three times the
+median. Arrow input costs 40 to 65 ns a row, so 2M rows/s take about an eighth of a core. Number columns are not
+copied. The largest part is re-encoding dictionaries, which makes equal rows equal in every format.
+
+Scoring 50 lines under four delimiters was the largest cost of a 100-row CSV batch. Accepting an exact header at once
+took such batches from 0.01 to 0.03 million rows/s. Inference ran six regular expressions over every value; sampling
+for all but two of them took `load --create` of a 1M-row CSV file from 14.0 s to 8.3 s (one run each).
