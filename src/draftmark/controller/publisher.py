@@ -63,6 +63,7 @@ class Publisher:
         self._trainer = Trainer(context, self._is_prefetched, self._expedite_tick)
         self._demand_changed = Signal()
         self._staging_changed = Signal()
+        self._manifest_changed = Signal()
         self._tick = 0
         self._manifest = Manifest()
         self._staged: tuple[Manifest, FileReference] | None = None
@@ -82,7 +83,8 @@ class Publisher:
                 await asyncio.sleep(_RETRY_DELAY_S)
             await gather_or_cancel(
                 [
-                    self._publish_ticks(),
+                    self._advance_ticks(),
+                    self._publish_views(),
                     self._auditor.run_audits(self._list_files),
                     self._reclaimer.run(
                         lambda: (self._published_tick, self._published[0] if self._published else Manifest())
@@ -94,7 +96,7 @@ class Publisher:
             await self._trainer.close()
             await self._collector.close()
 
-    async def _publish_ticks(self) -> None:
+    async def _advance_ticks(self) -> None:
         topology = self._context.topology
         while True:
             while (delay_s := self._cadence.compute_delay_s(len(topology.shards), time.monotonic())) > 0:
@@ -102,8 +104,18 @@ class Publisher:
             if topology.shards:
                 with _log_retryable_errors():
                     await self._advance_manifest()
-                    await self._publish_manifest()
+                    self._manifest_changed.notify()
                     continue
+            await asyncio.sleep(_RETRY_DELAY_S)
+
+    async def _publish_views(self) -> None:
+        """Run beside `_advance_ticks`, so that a slow gateway does not delay the next tick."""
+        while True:
+            while self._tick == self._published_tick:
+                await self._manifest_changed.wait()
+            with _log_retryable_errors():
+                await self._publish_view(self._tick, self._manifest)
+                continue
             await asyncio.sleep(_RETRY_DELAY_S)
 
     async def _load_view(self) -> None:
@@ -184,18 +196,19 @@ class Publisher:
             table = table.drop_models(cut.tick - schema.retention_us, cut)
         return self._trainer.apply_results(schema, table, cut)
 
-    async def _publish_manifest(self) -> None:
-        if self._staged is None or self._staged[0] != self._manifest:
-            self._staged = (self._manifest, await self._distributor.store_file(encode_view(self._manifest)))
+    async def _publish_view(self, tick: int, manifest: Manifest) -> None:
+        staged = self._staged
+        if staged is None or staged[0] != manifest:
+            self._staged = staged = (manifest, await self._distributor.store_file(encode_view(manifest)))
             self._staging_changed.notify()
             deadline_s = time.monotonic() + PREFETCH_TIMEOUT_S
-            while not self._is_prefetched(self._staged[1].digest) and time.monotonic() < deadline_s:
+            while not self._is_prefetched(staged[1].digest) and time.monotonic() < deadline_s:
                 await self._demand_changed.wait(0.1)
         if VIEW_KEY not in self._revisions:
             entry = await self._context.coordinator.read_entry(VIEW_KEY)
             self._revisions[VIEW_KEY] = entry.revision if entry else 0
-        await self._write_key(VIEW_KEY, encode_view(ViewRecord(self._tick, self._staged[1])))
-        self._published, self._published_tick = self._staged, self._tick
+        await self._write_key(VIEW_KEY, encode_view(ViewRecord(tick, staged[1])))
+        self._published, self._published_tick = staged, tick
 
     async def _write_key(self, key: str, value: bytes) -> None:
         """Compare and swap, so that a write whose outcome was unknown cannot overwrite a later one."""

@@ -232,8 +232,9 @@ class ViewCache:
             self._has_work.clear()
             try:
                 await self._load_next_view()
-            except DraftmarkError as error:
-                logger.warning("loading the view will be retried: %s", error)
+            except Exception as error:
+                is_unexpected = not isinstance(error, DraftmarkError)
+                logger.warning("loading the view will be retried: %s", error, exc_info=is_unexpected)
                 await asyncio.sleep(_RETRY_DELAY_S)
                 self._has_work.set()
 
