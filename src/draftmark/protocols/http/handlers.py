@@ -24,6 +24,7 @@ BODY_TIMEOUT_S = 120
 USER_KEY = web.RequestKey("user", User)
 
 _MIN_BATCH_CHARGE_BYTES = 256 << 10  # Bounds the number of small batches in flight.
+_MAX_SMALL_BATCH_BYTES = 64 << 10
 _MAX_INLINE_CELL_COUNT = 30_000
 _WRITE_SIZE_BYTES = 1 << 20
 
@@ -37,11 +38,13 @@ class Handlers:
         self._ingest_bytes = CapacityLimit(MAX_IN_FLIGHT_INGEST_BYTES, "bytes of batches in flight")
         self._result_bytes = CapacityLimit(MAX_IN_FLIGHT_RESULT_BYTES, "bytes of results in flight")
         self._decoding_executor = ThreadPoolExecutor(4, "decode")
+        # Small batches are decoded mostly under the GIL, and several threads halve their rate by contending for it.
+        self._small_decoding_executor = ThreadPoolExecutor(1, "decode-small")
         self._encoding_executor = ThreadPoolExecutor(4, "encode")
 
     def close(self) -> None:
-        self._decoding_executor.shutdown(wait=False, cancel_futures=True)
-        self._encoding_executor.shutdown(wait=False, cancel_futures=True)
+        for executor in (self._decoding_executor, self._small_decoding_executor, self._encoding_executor):
+            executor.shutdown(wait=False, cancel_futures=True)
 
     async def execute_query(self, request: web.Request) -> web.StreamResponse:
         try:
@@ -73,8 +76,10 @@ class Handlers:
             chunks = await _read_body(request, MAX_BODY_BYTES, reservation.grow_to)
             content_type = request.headers.get("Content-Type", "")
             content_encoding = request.headers.get("Content-Encoding")
+            is_small = sum(map(len, chunks)) <= _MAX_SMALL_BATCH_BYTES
             rows = await asyncio.get_running_loop().run_in_executor(
-                self._decoding_executor, lambda: decode_rows(schema, b"".join(chunks), content_type, content_encoding)
+                self._small_decoding_executor if is_small else self._decoding_executor,
+                lambda: decode_rows(schema, b"".join(chunks), content_type, content_encoding),
             )
             chunks.clear()
             reservation.grow_to(rows.nbytes)
