@@ -41,7 +41,7 @@ request read under two notations. The assumption now binds the rest of the input
 ## Speed
 
 The figures are in docs/loading.md. The machine was shared, and the slowest of seven runs was up to three times the
-median. Arrow input costs 40 to 65 ns a row, so 2M rows/s take about an eighth of a core. Number columns are not
+median. Arrow input costs 40 to 90 ns a row, so 2M rows/s take under a fifth of a core. Number columns are not
 copied. The largest part is re-encoding dictionaries, which makes equal rows equal in every format.
 
 Scoring 50 lines under four delimiters was the largest cost of a 100-row CSV batch. Accepting an exact header at once
