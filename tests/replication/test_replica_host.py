@@ -132,6 +132,9 @@ async def test_damaged_file_on_the_primary_is_repaired_and_blocks_no_other_repai
     await fill_and_compact(cluster)
     primary = cluster.record.primary
     follower = next(node_id for node_id in "cb" if node_id != primary)
+    await cluster.write_rows(1)
+    await cluster.hosts[primary]._replicas[0].refresh_checkpoint()  # Its log now starts after the others' checkpoints.
+    await asyncio.sleep(4 * settings.TIMER_INTERVAL_S)
     for path in list_store_files(cluster.directory / primary):
         flip_byte(path, 100)
     await cluster.stop_nodes(follower)
@@ -174,6 +177,12 @@ async def test_override_keeps_one_copy_and_discards_the_others(cluster, is_sourc
     await cluster.create_shard("abc")
     await write_batches(cluster, 2)
     await cluster.verify_replicas()
+
+    async def has_source_synced() -> bool:
+        status = (await cluster.client.read_replica_statuses()).get((0, "c"))
+        return status is not None and status.durable_index >= status.commit_index
+
+    await wait_until(has_source_synced)
     await cluster.stop_nodes("c")
     await write_batches(cluster, 10)
     del cluster.acknowledged_values[-10:]

@@ -117,6 +117,11 @@ class HostedReplica:
         )
         self.replica.compact_log(Position.unpack(self.store.durable_index), keep_for_peers)
 
+    async def refresh_checkpoint(self) -> None:
+        """Make the checkpoint recent, so that the primary's log reaches back to it whichever replica exports it."""
+        if self._start_checkpoint():
+            await asyncio.wait([self._tasks["checkpoint"]])
+
     def adopt_override(self, record: EpochRecord) -> None:
         self.directory.write_marker(ReplicaMarker(record.generation, is_intact=True))
         self.state.is_intact = True
@@ -133,6 +138,7 @@ class HostedReplica:
             is_fully_replicated=primary is not None and primary.is_fully_replicated,
             last_entry_epoch=state.log.last.epoch,
             last_index=state.log.last_index,
+            durable_index=state.log.durable_index,
             commit_index=state.commit_index,
         )
 
@@ -218,8 +224,14 @@ class HostedReplica:
             # A quiet shard must not retain the segments that it shares with busy ones.
             or self._node.wal.appended_bytes - self._wal_bytes_at_checkpoint >= self._node.max_wal_bytes // 4
         )
-        if is_due and self.store.applied_index > self.store.durable_index and self.store.damage is None:
+        if is_due:
+            self._start_checkpoint()
+
+    def _start_checkpoint(self) -> bool:
+        is_possible = self.store.applied_index > self.store.durable_index and self.store.damage is None
+        if is_possible:
             self._start_task("checkpoint", self._write_checkpoint)
+        return is_possible
 
     async def _write_checkpoint(self) -> None:
         async with self._store_lock:

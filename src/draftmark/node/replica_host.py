@@ -29,6 +29,7 @@ logger = logging.getLogger(__name__)
 MAX_WAL_BYTES = 2 << 30  # Or a tenth of the disk. Past it, entries are no longer kept for absent replicas.
 MAX_REPAIR_WAL_BYTES = 16 << 30  # Or the free disk space. The same for live replicas that are catching up.
 _CLEANUP_INTERVAL_S = 2.0
+_BUSY_WAL_BYTES_PER_S = 16 << 20  # Above it, cleanup runs ten times as often.
 _HANDOVER_TIMEOUT_S = 0.5
 
 
@@ -42,7 +43,7 @@ class ReplicaHost:
         self._replicas: dict[int, HostedReplica] = {}
         self._unassigned_since_s: dict[int, float] = {}
         self._topology_changed = asyncio.Event()
-        self._snapshots = SnapshotServer(self._find_snapshot_source)
+        self._snapshots = SnapshotServer(self._prepare_snapshot_source)
 
     def get_store(self, shard_id: int) -> ShardStore:
         """Return the local store of `shard_id`; raise UNAVAILABLE if this node holds no replica of it."""
@@ -101,7 +102,8 @@ class ReplicaHost:
     async def _list_replicas(self, _: Empty) -> list[ReplicaStatus]:
         return [] if self._node.failure.done() else [hosted.get_status() for hosted in self._replicas.values()]
 
-    def _find_snapshot_source(self, shard_id: int) -> tuple[ShardStore, ReplicaState]:
+    async def _prepare_snapshot_source(self, shard_id: int) -> tuple[ShardStore, ReplicaState]:
+        await self._get_replica(shard_id).refresh_checkpoint()
         return self.get_store(shard_id), self._get_replica(shard_id).state
 
     def _get_replica(self, shard_id: int) -> HostedReplica:
@@ -205,14 +207,21 @@ class ReplicaHost:
                 hosted.dispatch(hosted.handle_timer)
 
     async def _run_cleanup(self) -> None:
+        wal, interval_s = self._node.wal, _CLEANUP_INTERVAL_S
         while True:
-            await asyncio.sleep(_CLEANUP_INTERVAL_S)
+            appended_bytes = wal.appended_bytes
+            await asyncio.sleep(interval_s)
+            is_busy = wal.appended_bytes - appended_bytes > _BUSY_WAL_BYTES_PER_S * interval_s
+            interval_s = _CLEANUP_INTERVAL_S / (10 if is_busy else 1)
             self._snapshots.close_idle_sessions()
             self._node.max_repair_wal_bytes = min(MAX_REPAIR_WAL_BYTES, shutil.disk_usage(self._directory.path).free)
             if self._unassigned_since_s or any(hosted.needs_rebuild for hosted in self._replicas.values()):
                 self._topology_changed.set()
-            base_indices = {shard_id: hosted.state.log.base.log_index for shard_id, hosted in self._replicas.items()}
-            await self._node.wal.delete_segments(base_indices)
+            states = {shard_id: hosted.state for shard_id, hosted in self._replicas.items()}
+            await wal.delete_segments({shard_id: state.log.base.log_index for shard_id, state in states.items()})
+            await wal.drop_page_cache(
+                {shard_id: min(state.replicated_index, state.applied_index) for shard_id, state in states.items()}
+            )
 
 
 async def _hand_over_primaries(hosted_replicas: Iterable[HostedReplica]) -> None:

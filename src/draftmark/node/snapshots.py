@@ -4,7 +4,7 @@ import asyncio
 import os
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -45,13 +45,13 @@ class _Session:
 class SnapshotServer:
     """Keeps the files of one checkpoint pinned per shard and requester."""
 
-    def __init__(self, find_source: Callable[[int], tuple[StateMachine, ReplicaState]]) -> None:
-        self._find_source = find_source
+    def __init__(self, prepare_source: Callable[[int], Awaitable[tuple[StateMachine, ReplicaState]]]) -> None:
+        self._prepare_source = prepare_source
         self._sessions: dict[SnapshotRequest, _Session] = {}
         self._next_send_at_s = 0.0
 
     async def open_snapshot(self, request: SnapshotRequest) -> SnapshotManifest:
-        store, state = self._find_source(request.shard_id)
+        store, state = await self._prepare_source(request.shard_id)
         position, paths = store.export_snapshot()
         files = {_describe_file(path): path for path in paths}
         self._close_session(request)

@@ -22,6 +22,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     is_fully_replicated: bool  # Only a primary reports True.
     last_entry_epoch: int
     last_index: int
+    durable_index: int
     commit_index: int
 
 

@@ -64,14 +64,15 @@ class WriteAheadLog:
 
         Any segment may go, not only the oldest, so a shard without a primary retains only its own few.
         """
-        obsolete = [
-            segment
-            for segment in self._closed_segments
-            if all(index <= base_indices.get(shard_id, index) for shard_id, index in segment.last_indices.items())
-        ]
-        for segment in obsolete:
+        for segment in [segment for segment in self._closed_segments if segment.is_covered(base_indices)]:
             self._closed_segments.remove(segment)
             await asyncio.to_thread(segment.path.unlink)
+
+    async def drop_page_cache(self, consumed_indices: Mapping[int, int]) -> None:
+        """Free the cached pages of segments that nobody will read. Writes to reused pages cost far less CPU."""
+        for segment in [segment for segment in self._closed_segments if segment.is_cached]:
+            if segment.is_covered(consumed_indices):
+                await asyncio.to_thread(segment.drop_page_cache)
 
     def close(self) -> None:
         self._executor.shutdown()

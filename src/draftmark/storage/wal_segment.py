@@ -6,7 +6,7 @@ import mmap
 import os
 import secrets
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -27,6 +27,17 @@ class Segment:
     path: Path
     size_bytes: int
     last_indices: dict[int, int] = field(default_factory=dict)  # The highest log index of each shard in it.
+    is_cached: bool = True
+
+    def is_covered(self, indices: Mapping[int, int]) -> bool:
+        """Return whether no shard of `indices` has an entry here after its index."""
+        return all(index <= indices.get(shard_id, index) for shard_id, index in self.last_indices.items())
+
+    def drop_page_cache(self) -> None:
+        self.is_cached = False
+        if hasattr(os, "posix_fadvise"):
+            with self.path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def add_record(self, record: "WalRecord") -> None:
         index = record.previous.log_index + 1

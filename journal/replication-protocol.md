@@ -1,0 +1,67 @@
+# The replication protocol
+
+The problem: acknowledge on two of three fsyncs, fail over within 5 s, and stay correct when a replica returns with an
+old copy of its disk. Plain Raft assumes that a disk never forgets, so it does not cover the last point. The options
+below were compared by reasoning unless a number is given; only the chosen ones were built.
+
+## Epochs come from the coordinator
+
+A candidate claims an epoch by compare-and-swap, then fences. No vote or term is stored on a node: a restarted replica
+reads the epoch from the coordinator, which is at least as high as any that it promised. That removes the state that an
+old disk would roll back. The lock on the data directory is taken before that read.
+
+A poll precedes the claim, and changes no state, so one cut-off follower deposes nobody. A replica stays a follower
+until it sees its claim in the record, so a stalled coordinator stops no writes.
+
+## Voters are in the epoch record, not in the log
+
+The starting design put membership changes in the log. With disks that forget, that has a hazard: a replica that was
+away for several changes holds an old configuration, whose other members have since deleted their data or have been
+added again, empty. Each remedy anchored the configuration in the coordinator anyway. So the record is the only copy.
+The claim's compare-and-swap gives the candidate the exact voters, and the log and snapshots carry no configuration.
+
+While a change is pending, commits need a quorum of both sets, and the record is written once a quorum of the new set
+holds everything earlier. This lets one step *replace* a voter, so there is never a four-voter stage. It also replaces
+a dead voter of two, which Raft cannot. The cost: a change needs the coordinator, and if a learner dies during a
+change from one voter to two while the coordinator is down, writes wait for the coordinator.
+
+A new shard has no voters, and commits nothing until its first primary has written them. So "all replicas are empty"
+and "all replicas were wiped" are different states.
+
+## Trust
+
+A restarted replica is trusted once it has fsynced through the primary's *last* index at the time when the primary
+first heard its new incarnation. The commit index is not enough: the primary may still count an acknowledgement from
+the earlier incarnation.
+
+A primary without a quorum does not step down. With one follower dead and the other restarted, it can catch the
+restarted one up, where an election would wait for the dead one. A crashed primary plus a dead follower must wait:
+an entry may be on those two only, and the primary's disk may be old. SIGTERM avoids this by handing over first.
+
+## Handover
+
+Pausing writes until the successor has caught up would turn a coordinator stall into a write stall. Instead the
+primary keeps writing while the successor claims, and the fence reply carries the entries that the successor lacks.
+The longest gap in acknowledgements was 0.05 to 0.07 s at SIGTERM, and 0.06 to 0.25 s on the return to the preferred
+replica (which includes the node's restart), with a client that writes every 40 ms.
+
+The first version handed over only on a stalled fsync. A slow *checkpoint* also stops acknowledgements, because applying
+pauses at 128 MiB unflushed. Acknowledgements now carry that state, so the role does not return to such a replica.
+
+## Timers and idle cost
+
+Time is a count of timer events, so a paused process does not blame its peers.
+
+| Timer / heartbeat / election timeout | Result |
+|---|---|
+| 0.25 / 0.5 / 2 s | 0.78% of a core per idle node (200 nodes) |
+| 0.5 / 1 / 3 s | Simulated failover took 3.04 s, past the scenario's 3 s limit |
+| 0.4375 / 0.875 / 2.625 s, and a heartbeat per timer event when busy or degraded | 0.65 to 0.68% (12 nodes); failover in 1.97 to 2.61 s |
+
+The two idle figures are from different cluster sizes on a busy machine, so they are not a clean comparison. The goal
+of 0.5% is missed. A node's loop runs about 17 times a second at about 350 µs each, and two thirds of the profile's
+samples are in the event loop's native code, not in Python. The next step is to stop the heartbeats of an idle shard and
+let the tick records carry liveness; at one tick in 2 s, that would push failover toward 5 s.
+
+A Boolean "I have a quorum" in the heartbeat made a primary that can send but not receive take two timeouts to replace.
+The heartbeat now carries how long the quorum has been silent, and followers subtract it.
