@@ -35,6 +35,10 @@ SERVER_ENVIRONMENT = {
     # glibc keeps freed message buffers instead of faulting them in again; see journal/rpc.md.
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
+    # Arrow and NumPy reuse that heap instead of faulting in huge pages per thread; see journal/ingest-throughput.md.
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+    "NUMPY_MADVISE_HUGEPAGE": "0",
+    "MALLOC_ARENA_MAX": "2",
 }
 _ENTRY_POINTS = {NodeConfig: "draftmark.node.server:run_node", GatewayConfig: "draftmark.protocols.server:run_gateway"}
 _KERNEL_COMPILERS = (
