@@ -22,6 +22,7 @@ from draftmark.cluster.directory import ClusterDirectory
 from draftmark.cluster.status import ClusterStatus, collect_local_status, collect_status
 from draftmark.config import CoordinatorKind, ProcessConfig
 from draftmark.coordinator.context import ProcessContext
+from draftmark.replication.client import ShardClient
 from draftmark.replication.override import force_recovery
 
 ResultT = TypeVar("ResultT")
@@ -161,6 +162,12 @@ def recover_shard(
 ) -> None:
     """Restart a shard that has permanently lost its quorum from one remaining replica."""
     if not accept_data_loss:
+        statuses = _run_with_context(config, lambda context: ShardClient(context).read_replica_statuses())
+        click.echo(f"Reachable replicas of shard {shard_id} (the highest epoch, then index, is the most recent):")
+        for (status_shard_id, node_id), status in sorted(statuses.items()):
+            if status_shard_id == shard_id:
+                condition = "intact" if status.is_intact else "not intact"
+                click.echo(f"{node_id}: epoch {status.last_entry_epoch}, index {status.last_index}, {condition}")
         raise click.UsageError(f"acknowledged rows that {from_node} lacks will be lost; pass --accept-data-loss")
     _run_with_context(config, lambda context: force_recovery(context.coordinator, shard_id, from_node))
     click.echo(f"Shard {shard_id} is recovering from {from_node}.")
