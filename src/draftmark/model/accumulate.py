@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from draftmark.model.columns import NULL_VALUE
-from draftmark.model.jit import LANE_COUNT, add_lanes, compile_helper, compile_hot_kernel, compile_kernel
+from draftmark.model.jit import LANE_COUNT, add_lanes, compile_helper, compile_hot_kernel, compile_kernel, prefetch
 from draftmark.model.search import count_not_above
 from draftmark.model.tiers import (
     BINS,
@@ -26,18 +26,18 @@ from draftmark.model.time_grid import TimeLevels
 from draftmark.model.weights import evaluate_weight
 
 # Rows are processed in blocks, table by table, so that one table at a time is in the L1 cache.
-_BLOCK_ROWS = 1024
+_BLOCK_ROWS = 512
+_PREFETCH_ROWS = 8
 # A float32 cell takes at most this many additions before it is flushed, which bounds its rounding error.
-_FLUSH_ROWS = 64 * _BLOCK_ROWS
+_FLUSH_ROWS = 128 * _BLOCK_ROWS
 
 LOWER_HALF_ROWS, NEIGHBOR_PAIRS, TIED_PAIRS = range(3)
 PROFILE_ROWS, PROFILE_FIRST, PROFILE_LAST = range(3)
 
 
 class Rows(NamedTuple):
-    values: np.ndarray  # [row, column]
+    packed: np.ndarray  # [row, weights then features]
     fine_buckets: np.ndarray  # [row]
-    weight_table: np.ndarray  # [weight, (column, kind)]
     weight_scales: np.ndarray  # [weight]: brings table entries into the range of float32
 
 
@@ -56,7 +56,7 @@ class Block(NamedTuple):
     values: np.ndarray  # [feature, row]
     fine_buckets: np.ndarray  # [row]
     cells: np.ndarray  # [partition, feature, row]
-    indices: np.ndarray  # [2, row]
+    indices: np.ndarray  # [3, row]
     cell_of_bin: np.ndarray  # [partition, feature, bin]
     previous_values: np.ndarray  # [feature, bin]
     tables: np.ndarray  # A zeroed buffer for the tables of a key with many rows.
@@ -69,7 +69,7 @@ def allocate_block(tiers: Tiers, key_tiers: np.ndarray) -> Block:
         np.empty((feature_count, _BLOCK_ROWS)),
         np.empty(_BLOCK_ROWS, np.int32),
         np.empty((PROBE + 1, feature_count, _BLOCK_ROWS), np.int32),
-        np.empty((2, _BLOCK_ROWS), np.int32),
+        np.empty((3, _BLOCK_ROWS), np.int32),
         np.empty((PROBE + 1, feature_count, 256), np.uint8),
         np.empty((feature_count, 256)),
         np.zeros(tiers.offsets["piece_table_count"][key_tiers].max() + LANE_COUNT, np.float32),
@@ -97,31 +97,53 @@ def update_time_step(step_us: int, times: np.ndarray) -> int:
     return step_us
 
 
+@compile_hot_kernel
+def pack_rows(matrix: np.ndarray, weight_table: np.ndarray, features: np.ndarray, packed: np.ndarray) -> None:
+    """Fill packed[row, :] with the row's weights, then its features, so that each family gathers few cache lines."""
+    for start in range(0, len(packed), 256):
+        target = packed[start : start + 256]
+        for position in range(packed.shape[1]):
+            if position < len(weight_table):
+                values, kind = matrix[weight_table[position, 0], start:], weight_table[position, 1]
+                for row in range(len(target)):
+                    target[row, position] = evaluate_weight(kind, values[row])
+            else:
+                values = matrix[features[position - len(weight_table), COLUMN], start:]
+                for row in range(len(target)):
+                    target[row, position] = values[row]
+
+
 @compile_helper
 def _add_totals(
     tiers: Tiers, tier: int, levels: TimeLevels, rows: Rows, members: np.ndarray, block: Block, totals: np.ndarray
 ) -> None:
     """Add the exact totals of `members`, and gather their weights, features and times into `block`."""
-    offsets, weight_count = tiers.offsets[tier], tiers.weight_count
-    stride = len(block.weights) // _BLOCK_ROWS
-    first_fine = levels.first_fine[offsets.bucket_level]
-    for position, row in enumerate(members):
-        values, fine = rows.values[row], rows.fine_buckets[row]
-        bucket = levels.bucket_of_fine[offsets.bucket_level, fine]
-        sums, squares = totals[bucket * weight_count :], totals[offsets.piece_squares :]
-        scaled = block.weights[position * stride :]
-        for weight in range(weight_count):
-            value = evaluate_weight(rows.weight_table[weight, 1], values[np.uint64(rows.weight_table[weight, 0])])
-            sums[weight] += value
-            if tier >= BUCKETS_TIER:
-                squares[weight] += value * value
-                scaled[weight] = max(value * rows.weight_scales[weight], 1e-30 * (value > 0))
-        if tier >= BUCKETS_TIER:
-            totals[offsets.piece_halves + bucket] += fine < (first_fine[bucket] + first_fine[bucket + 1]) >> 1
-        if tier >= FIRST_SHAPED_TIER:
-            block.fine_buckets[position] = fine
-            for feature in range(len(tiers.features)):
-                block.values[feature, position] = values[np.uint64(tiers.features[feature, COLUMN])]
+    offsets, weight_count, packed = tiers.offsets[tier], tiers.weight_count, rows.packed
+    stride, feature_count = len(block.weights) // _BLOCK_ROWS, len(tiers.features) * (tier >= FIRST_SHAPED_TIER)
+    first_fine, bucket_of_fine = levels.first_fine[offsets.bucket_level], levels.bucket_of_fine[offsets.bucket_level]
+    squares, halves, scales = totals[offsets.piece_squares :], totals[offsets.piece_halves :], rows.weight_scales
+    for position in range(len(members)):
+        upcoming = members[min(position + _PREFETCH_ROWS, len(members) - 1)] * packed.shape[1]
+        for index in range(upcoming, upcoming + packed.shape[1] + 7, 8):
+            prefetch(packed, index)
+        row = np.uint32(members[position])
+        values, fine = packed[row], rows.fine_buckets[row]
+        bucket = np.uint64(bucket_of_fine[np.uint16(fine)])
+        first = bucket * np.uint64(weight_count)
+        if tier < BUCKETS_TIER:
+            for weight in range(np.uint64(weight_count)):
+                totals[first + weight] += values[weight]
+            continue
+        first_scaled = np.uint64(position * stride)
+        for weight in range(np.uint64(weight_count)):
+            value = values[weight]
+            totals[first + weight] += value
+            squares[weight] += value * value
+            block.weights[first_scaled + weight] = max(value * scales[weight], min(value * 1e300, 1e-30))
+        halves[bucket] += fine < (first_fine[bucket] + first_fine[bucket + np.uint64(1)]) >> 1
+        block.fine_buckets[position] = fine
+        for feature in range(feature_count):
+            block.values[feature, position] = values[np.uint64(weight_count + feature)]
 
 
 @compile_helper
@@ -165,6 +187,13 @@ def _find_bins(
 
 
 @compile_helper
+def _combine_indices(major: np.ndarray, side: int, minor: np.ndarray, result: np.ndarray) -> None:
+    factor = np.int32(side)
+    for row in range(len(result)):
+        result[row] = np.int32(major[row] * factor) + minor[row]
+
+
+@compile_helper
 def _locate_periods(levels: TimeLevels, level: int, size: int, block: Block, bases: np.ndarray) -> None:
     for row in range(len(bases)):
         bases[row] = levels.bucket_of_fine[level, np.uint32(block.fine_buckets[row])] * size
@@ -181,7 +210,8 @@ def _add_tables(
     tiers: Tiers, tier: int, levels: TimeLevels, knots: np.ndarray, block: Block, row_count: int, tables: np.ndarray
 ) -> None:
     offsets, starts, feature_count = tiers.offsets[tier], tiers.cell_starts[tier], len(tiers.features)
-    bases, indices, cells = block.indices[0, :row_count], block.indices[1, :row_count], block.cells
+    bases, indices, leading = block.indices[0, :row_count], block.indices[1, :row_count], block.indices[2, :row_count]
+    cells = block.cells
     for feature in range(feature_count):
         tests = tables[offsets.piece_bin_tests + 3 * starts[BINS, feature] :]
         _find_bins(tiers, tier, feature, knots, block, row_count, tests)
@@ -198,9 +228,7 @@ def _add_tables(
     ):
         _locate_periods(levels, level, starts[partition, -1], block, bases)
         for feature in range(feature_count * (starts[partition, -1] > 0)):
-            own_cells = cells[partition, feature]
-            for row in range(row_count):
-                indices[row] = bases[row] + own_cells[row]
+            _combine_indices(cells[partition, feature], 1, bases, indices)
             _add_weights(
                 tables[offset + starts[partition, feature] * weight_count :], indices, block.weights, weight_count
             )
@@ -221,8 +249,8 @@ def _add_tables(
     for first in range(feature_count):
         for second in range(first + 1, feature_count):
             side, left, right = starts[PAIR, second + 1] - starts[PAIR, second], cells[PAIR, first], cells[PAIR, second]
-            for row in range(row_count):
-                indices[row] = bases[row] + left[row] * side + right[row]
+            _combine_indices(left, side, right, leading)
+            _combine_indices(leading, 1, bases, indices)
             table = tables[offsets.piece_pairs + tiers.pair_starts[tier, pair] * offsets.pair_weights :]
             _add_weights(table, indices, block.weights, offsets.pair_weights)
             pair += 1
@@ -231,12 +259,14 @@ def _add_tables(
     triple = 0
     for first in range(feature_count * (tiers.triple_starts[tier, -1] > 0)):
         for second in range(first + 1, feature_count):
+            side = starts[TRIPLE, second + 1] - starts[TRIPLE, second]
+            _combine_indices(cells[TRIPLE, first], side, cells[TRIPLE, second], leading)
             for third in range(second + 1, feature_count):
-                middle_side = starts[TRIPLE, second + 1] - starts[TRIPLE, second]
                 side = starts[TRIPLE, third + 1] - starts[TRIPLE, third]
-                left, middle, right = cells[TRIPLE, first], cells[TRIPLE, second], cells[TRIPLE, third]
-                for row in range(row_count):
-                    indices[row] = bases[row] + (left[row] * middle_side + middle[row]) * side + right[row]
+                _combine_indices(leading, side, cells[TRIPLE, third], indices)
+                if offsets.triple_level:
+                    for row in range(row_count):
+                        indices[row] += bases[row]
                 table = tables[offsets.piece_triples + tiers.triple_starts[tier, triple] * offsets.triple_weights :]
                 _add_weights(table, indices, block.weights, offsets.triple_weights)
                 triple += 1
@@ -265,7 +295,7 @@ def accumulate_rows(
         grid = pieces.grids[pieces.grid_starts[key] : pieces.grid_starts[key + 1]]
         knots = grid[: offsets.edges].view(np.float64)
         totals, tables = pieces.totals[pieces.total_starts[key] :], pieces.tables[pieces.table_starts[key] :]
-        is_buffered = len(members) > 8 * _BLOCK_ROWS
+        is_buffered = len(members) > 16 * _BLOCK_ROWS
         if tier >= FIRST_SHAPED_TIER:
             _prepare_key(tiers, tier, grid[offsets.edges :], block)
         for start in range(0, len(members), _BLOCK_ROWS):

@@ -57,7 +57,7 @@ def bound_quantiles(
         high_brackets = np.where(balances[:, 1] >= 1 - fraction - 1e-9, indices, len(values) - 1)[1:].min(0) - 1
         brackets = np.count_nonzero(balances[1:-1, 0] < 0.5 - fraction, axis=0)
         usage = np.bincount(np.concatenate([low_brackets, brackets, high_brackets]), minlength=len(values) - 1)
-        relative_widths = np.diff(values / 2) / (np.abs(values[:-1] / 2) + np.abs(values[1:] / 2))
+        relative_widths = np.diff(values / 2) / (np.abs(values[:-1] / 2) + np.abs(values[1:] / 2) + 1e-300)
         if len(values) > _THRESHOLD_COUNT or not thresholds.split_bracket(usage * relative_widths):
             break
     groups = np.arange(total.shape[1])
@@ -77,15 +77,17 @@ def bound_deviations(
         below, above = thresholds.counts[:, 0], thresholds.counts[:, 1]
         cdfs = np.clip(below / np.maximum(below + above[:, [0, 2, 1]], 1e-12), 0, 1)
         cdfs[:, 2][above[:, 1] == 0] = below[:, 2][above[:, 1] == 0] > 0
+        is_single_value = is_integer & (np.diff(thresholds.values) == 1)
+        before, after = cdfs[:-1], np.where(is_single_value[:, None, None], cdfs[:-1], cdfs[1:])
         # The second moment about the mean is the integral of 2 * distance * (the share beyond that distance).
         distances = thresholds.values[:, None] - is_integer - means[0]
         right, left = np.diff(np.maximum(distances, 0) ** 2, axis=0), -np.diff(np.minimum(distances, 0) ** 2, axis=0)
-        right_bounds = right * (1 - cdfs[1:, 2]), right * (1 - cdfs[:-1, 1])
-        left_bounds = left * cdfs[:-1, 1], left * cdfs[1:, 2]
+        right_bounds = right * (1 - after[:, 2]), right * (1 - before[:, 1])
+        left_bounds = left * before[:, 1], left * after[:, 2]
         moments = (
-            right * np.sqrt((1 - cdfs[:-1, 0]) * (1 - cdfs[1:, 0])) + left * (cdfs[:-1, 0] + cdfs[1:, 0]) / 2
+            right * np.sqrt((1 - before[:, 0]) * (1 - after[:, 0])) + left * (before[:, 0] + after[:, 0]) / 2
         ).sum(0)
-        priorities = ((right + left) * np.abs(np.diff(cdfs[:, 0], axis=0)) / (moments + 1e-300)).clip(0, 1e6).sum(1)
+        priorities = ((right + left) * np.abs(after[:, 0] - before[:, 0]) / (moments + 1e-300)).clip(0, 1e6).sum(1)
         if len(thresholds.values) > _THRESHOLD_COUNT or not thresholds.split_bracket(priorities):
             break
     mean_error = np.maximum(means[0] - means[1], means[2] - means[0])

@@ -110,8 +110,9 @@ def bound_averages(
         total_low, total_high = _bound_partial(total, scales)
         count_low, count_high = _bound_partial(count, scales)
         divisor = max(np.ceil(count_low - _COUNT_TOLERANCE), 1.0)
-        low = total_low / (max(count_high, 1.0) if total_low > 0 else divisor)
-        high = total_high / (divisor if total_high > 0 else max(count_high, 1.0))
+        count_high = max(np.floor(count_high + _COUNT_TOLERANCE), divisor)
+        low = total_low / (count_high if total_low > 0 else divisor)
+        high = total_high / (divisor if total_high > 0 else count_high)
         if count_low >= 8:
             count_variance = estimate**2 * count.variance
             variance = max(
@@ -125,4 +126,5 @@ def bound_averages(
                 min(high, estimate + (noise + misfit) / count_low),
             )
         low, high = min(low, maximum) if low > minimum else minimum, max(high, minimum) if high < maximum else maximum
+        low, high = min(low, high), max(low, high)
         result[0, index], result[1, index], result[2, index] = min(max(estimate, low), high), low, high

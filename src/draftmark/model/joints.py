@@ -9,7 +9,7 @@ import numpy as np
 
 from draftmark.model.jit import compile_helper
 from draftmark.model.leaf_view import Leaf, Records
-from draftmark.model.marginals import FRACTION, JOINT_MASS, MASS, interpolate_cells
+from draftmark.model.marginals import CODE_ERROR, FRACTION, JOINT_MASS, MASS, interpolate_cells
 from draftmark.model.quantize import decode_share
 from draftmark.model.tiers import Tiers
 
@@ -130,8 +130,8 @@ def integrate_pair(
     pair = get_pair_index(features[0], features[1], len(tiers.features))
     drift = decode_share(records.u8[leaf.start + tiers.offsets[leaf.tier].pair_drifts + pair])
     growth = max(shares[0] / first, 1.0) * max(shares[1] / second, 1.0)
-    misfit = (row_terms[2] + column_terms[2] + corner_misfit) * min(growth, 4.0) + 0.002 * interaction
-    misfit += np.sqrt(interaction) * (0.15 * shift + 0.05 * weight_variation)
+    misfit = (row_terms[2] + column_terms[2] + corner_misfit) * min(growth, 4.0)
+    misfit += np.sqrt(interaction) * (CODE_ERROR / 255 + 0.15 * shift + 0.5 * weight_variation)
     misfit += 1.2 * drift * np.sqrt(unresolved * min(spreads[0] * spreads[1], 4 * interaction))
     variance = row_terms[1] + column_terms[1] + interaction * (1.0 if weight_variation > 0 else unresolved)
     return Joint(share, variance, misfit, misfit)
@@ -201,14 +201,16 @@ def integrate_triple(
     blindness = min(
         1.0,
         cut_share / (spreads[0] + spreads[1] + spreads[2] + _TINY)
-        + 0.02 / (min(spreads) * sides[0] + 0.02) ** 1 * (cut_share > 0),
+        + 0.02 / (min(spreads) * sides[0] + 0.02) * (cut_share > 0),
     )
     residual = (joint - implied) * min(interaction / (table_interaction + _TINY), 2.0)
     shift = 0.0
     for own, target in ((first, singles[0]), (second, singles[1]), (third, singles[2])):
         shift += abs(own - target) / np.sqrt(max(own * (1 - own), target * (1 - target)) + _TINY)
     misfit = abs(residual) * (2 * blindness + 0.3 * unresolved + 0.3 * weight_variation)
-    misfit += interaction * 0.25 * blindness + np.sqrt(interaction) * (0.05 * shift + 0.03 * weight_variation)
+    misfit += interaction * 0.25 * blindness + np.sqrt(interaction) * (
+        CODE_ERROR / 255 + 0.05 * shift + 0.2 * weight_variation
+    )
     variance = interaction * (1.0 if weight_variation > 0 else min(1.0, unresolved + 2 * blindness))
     share = min(max(share + residual, min(low, share)), max(high, share))
     return Joint(share, variance, min(misfit, max(share - low, 0.0)), min(misfit, max(high - share, 0.0)))

@@ -49,7 +49,7 @@ class Selection(NamedTuple):
 
 
 class KeyGroups:
-    """Selects, in each model, the keys that any of `boxes` can match, from the coarsest family that tells them apart."""
+    """Selects each model's keys that any of `boxes` can match, from the coarsest family that tells them apart."""
 
     def __init__(
         self,

@@ -57,7 +57,7 @@ def get_value_types(schema: TableSchema) -> list[pa.DataType]:
 
 
 def encode_tuples(codes: Sequence[np.ndarray]) -> tuple[np.ndarray, np.ndarray]:
-    """Return the distinct tuples of `codes` as int32 [position, tuple], in order of appearance, and each one's index."""
+    """Return the distinct tuples of `codes` as int32 [position, tuple], and the index of each input in them."""
     indices = codes[0]
     for column_codes in codes[1:]:
         values, indices = encode_values(pa.array((indices.astype(np.int64) << 32) | column_codes))

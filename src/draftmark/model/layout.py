@@ -19,13 +19,6 @@ class _LayoutHeader(msgspec.Struct, tag="layout"):
     summaries: list[ColumnSummary]
 
 
-class PieceHeader(msgspec.Struct, tag="piece"):
-    """A piece's arrays are `totals` and `tables`, key by key as its layout orders them, and `time_profile`."""
-
-    row_count: int
-    time_step_us: int  # The greatest common divisor of the event times.
-
-
 @dataclass(frozen=True)
 class Layout:
     schema: TableSchema

@@ -16,9 +16,6 @@ from draftmark.model.time_grid import MAX_LEVEL, TimeLevels
 from draftmark.model.time_mass import START, STOP, TimeMass, integrate_time, locate_time
 from draftmark.model.weights import ZERO_WEIGHT
 
-# An anomaly of this many standard deviations of a bucket's row count escapes the drift tests of training.
-_UNDETECTED_SIGMAS = 1.2
-_NARROW_RANGE_BUCKETS = 4.0
 _BORROWED_SHARE, _BORROWED_EXCLUDED, _BORROWED_INCLUDED = range(3)
 
 
@@ -122,12 +119,7 @@ def _add_shaped(
     count_shape: Shape,
     partials: np.ndarray,
 ) -> None:
-    offsets, rows = tiers.offsets[leaf.tier], _get_mass(query, 0)
-    # A range of a few buckets is finer than what training tested, and may consist largely of an undetected anomaly.
-    hidden_rows = 0.0
-    if rows.edge_mass > 0 and count_shape.excluded_limit > 0:
-        narrowness = max(0.0, 1 - rows.estimate / (_NARROW_RANGE_BUCKETS * rows.edge_mass))
-        hidden_rows = min(_UNDETECTED_SIGMAS * np.sqrt(rows.edge_mass) * narrowness, rows.estimate)
+    offsets = tiers.offsets[leaf.tier]
     for index, weight in enumerate(query.weights):
         mass = _get_mass(query, index)
         if mass.high == 0:
@@ -145,7 +137,7 @@ def _add_shaped(
             mass.variance * share * min(share * max(relative_weight, 1.0), 1.0)
             + mass.estimate * shape.variance * dispersion
         )
-        misfit = mass.misfit * min(share + shape.up, 1.0) + hidden_rows * dispersion
+        misfit = mass.misfit * min(share + shape.up, 1.0) + mass.hidden_mass * max(relative_weight, 1.0)
         add_partial(
             partials[index],
             mass.estimate * share,
@@ -173,9 +165,8 @@ def _add_unshaped(query: _Query, borrowed: np.ndarray, is_filtered: bool, partia
             )
         else:
             grain = query.masses[index, 6] if mass.variance > 0 else 0.0
-            add_partial(
-                partials[index], mass.estimate, mass.variance, mass.misfit, mass.misfit, mass.low, mass.high, grain
-            )
+            misfit = mass.misfit + mass.hidden_mass
+            add_partial(partials[index], mass.estimate, mass.variance, misfit, misfit, mass.low, mass.high, grain)
 
 
 @compile_helper
@@ -189,7 +180,7 @@ def _measure_masses(
     table_rows: tuple[float, float],
 ) -> bool:
     """Fill query.masses for `key`. Return whether it may have rows between the table's rows `table_rows`."""
-    leaf, time_share = Leaf(np.int64(keys.tiers[key]), keys.record_starts[key]), 1.0
+    leaf = Leaf(np.int64(keys.tiers[key]), keys.record_starts[key])
     offsets = tiers.offsets[leaf.tier]
     first, last = rows_before[keys.spans[0, key]], rows_before[keys.spans[1, key] + 1]
     time_share = (min(last, table_rows[1]) - max(first, table_rows[0])) / (last - first)

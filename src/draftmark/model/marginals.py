@@ -24,6 +24,11 @@ from draftmark.model.tiers import BINS, CATEGORICAL, HAS_NULLS, KIND, WINDOW, Ti
 
 _ODDS = np.exp((np.arange(256) - 128) / LOGIT_SCALE)
 _MIN_BIN_SHARE = 1e-9
+_LOPSIDED_LOGIT = 3.0
+_SUMMATION_SLACK = 6.0  # Weights are summed in float32, which errs by more than the 16-bit codes do.
+# Rounding to square-root codes moves a share p by up to about CODE_ERROR * sqrt(p * (1 - p) / sum of squared codes).
+# Steady windows round alike, so the errors add linearly.
+CODE_ERROR = 1.4
 
 # Rows of a partition's cell array: the passing fraction of each cell, the first moment of the passing part about
 # the cell's center, the cell's mass, and the part of that mass that meets the other conditions.
@@ -60,8 +65,13 @@ def _get_bin_share(cdf: np.ndarray, index: int) -> float:
 
 
 @compile_helper
+def _get_code_step(code: int) -> float:
+    return 6.0 / CDF_SCALE**3 * code * (CDF_SCALE - np.int64(code))
+
+
+@compile_helper
 def locate_value(records: Records, tiers: Tiers, leaf: Leaf, feature: int, value: float) -> tuple[float, float, float]:
-    """Return the position of `value`, the roughness of the density there, and the bin's largest point mass."""
+    """Return the position of `value`, the roughness of the density there, and the share of its bin that may be one lump."""
     bin_count, first_bin = get_cell_count(tiers, leaf.tier, BINS, feature), tiers.features[feature, HAS_NULLS]
     if value == NULL_VALUE:
         return 0.0, 0.0, 0.0
@@ -83,8 +93,11 @@ def locate_value(records: Records, tiers: Tiers, leaf: Leaf, feature: int, value
         if first_bin <= neighbor < bin_count and knots[neighbor + 1] > knots[neighbor]:
             other = _get_bin_share(cdf, neighbor) * width / (knots[neighbor + 1] / 2 - knots[neighbor] / 2)
             step = max(step, abs(other - mass) / (other + mass + 1e-30))
-    roughness = 0.02 + 0.2 * abs(np.int64(records.u8[shape]) - 128) / LOGIT_SCALE + 0.3 * step
-    return index + share, roughness, decode_share(records.u8[shape + 1])
+    odds, logit = _ODDS[records.u8[shape]], abs(np.int64(records.u8[shape]) - 128) / LOGIT_SCALE
+    # In a lopsided bin, such as a tail, little is known beyond the mass of the half that holds the value.
+    half_share = (odds if flat < 0.5 else 1.0) / (odds + 1)
+    lump = decode_share(records.u8[shape + 1]) + 1.4 * half_share * min(logit / _LOPSIDED_LOGIT, 1.0) ** 3
+    return index + share, 0.02 + 0.2 * logit + 0.3 * step, lump
 
 
 @compile_helper
@@ -107,7 +120,7 @@ def _measure_weight_slope(cdf: np.ndarray, count_cdf: np.ndarray, index: int, fi
 def integrate_bins(
     cdf: np.ndarray, count_cdf: np.ndarray, is_weighted: bool, first_bin: int, locations: np.ndarray, levels: np.ndarray
 ) -> Marginal:
-    """Integrate over all time. `locations` is [range, end, locate_value's result]; fill the CDF `levels[range, end]`."""
+    """Integrate over all time. `locations` is [range, end, locate_value's result]. Fill `levels[range, end]`."""
     share = variance = misfit = inner = outer = 0.0
     for index in range(len(locations)):
         low, high = locations[index, 0, 0], locations[index, 1, 0]
@@ -120,7 +133,7 @@ def integrate_bins(
             bin_index = int(position)
             code, fraction = cdf[np.uint64(bin_index)], position - bin_index
             level = decode_cdf(code)
-            rounding += 6.0 / CDF_SCALE**3 * code * (CDF_SCALE - np.int64(code))
+            rounding += max(_get_code_step(code), _get_code_step(cdf[np.uint64(bin_index + (fraction > 0))]))
             if fraction > 0 and cdf[bin_index + 1] > code:
                 mass, roughness = _get_bin_share(cdf, bin_index), locations[index, end, 1]
                 if is_weighted:
@@ -140,6 +153,7 @@ def integrate_bins(
                     )
                     misfit += mass * min(bound_cut_error(cut, roughness) + point_mass, 1.0)
             levels[index, end] = level
+        rounding *= _SUMMATION_SLACK if is_weighted else 1.0
         touched = decode_cdf(cdf[int(np.ceil(high))]) - decode_cdf(cdf[int(low)])
         if high > low and touched > 0:
             share += max(levels[index, 1] - levels[index, 0], 0.0)
@@ -160,7 +174,7 @@ def project_ranges(
     levels: np.ndarray,
     cells: np.ndarray,
 ) -> int:
-    """Fill the FRACTION, MOMENT and MASS of each cell of a partition from the ranges' CDF `levels`. Return the count."""
+    """Fill the FRACTION, MOMENT and MASS of a partition's cells from the ranges' CDF `levels`. Return the count."""
     cell_count, cdf = (
         get_cell_count(tiers, leaf.tier, partition, feature),
         get_cdf(records, tiers, leaf, feature, weight),
@@ -235,7 +249,8 @@ def interpolate_cells(
         base = max(min(rate, 1 - rate), 1e-9)
         largest = max(0.0 if np.isnan(left) else abs(left), 0.0 if np.isnan(right) else abs(right))
         if np.isnan(left) or np.isnan(right):
-            variation = largest + base * (np.isnan(left) and np.isnan(right))
+            # Rates change fastest toward the far end of a tail.
+            variation = largest * (1.2 + 0.25 / np.sqrt(cut + 1e-3)) + base * (np.isnan(left) and np.isnan(right))
         else:
             variation = abs(left - right)
             for inner, outer in (
@@ -244,7 +259,7 @@ def interpolate_cells(
             ):
                 if not np.isnan(outer):
                     variation = max(variation, min(abs(inner - mass * outer), abs(inner)))
-            variation = 0.5 * variation + 0.1 * largest
+            variation = 0.8 * variation + 0.1 * largest
         misfit += (
             mass
             * base
@@ -310,12 +325,13 @@ def integrate_windows(
     if cell_count > 0:
         project_ranges(records, tiers, leaf, WINDOW, feature, weight, levels, cells)
         joint_masses = cells[JOINT_MASS, :cell_count]
-        joint_masses[:] = 0
+        joint_masses[:], rounding = 0, 0.0
         for window in range(first, last + 1):
             codes, norm = table[window * cell_count : (window + 1) * cell_count], 0
             for cell in range(cell_count):
                 norm += np.int32(codes[cell]) * np.int32(codes[cell])
             scale = masses[1, window] * range_share / max(norm, 1)
+            rounding += masses[1, window] / np.sqrt(max(norm, 255**2))
             for cell in range(cell_count):
                 joint_masses[cell] += scale * (np.int32(codes[cell]) * np.int32(codes[cell]))
         passing = 0.0
@@ -330,13 +346,13 @@ def integrate_windows(
         )
         variance = variance * range_share + cell_variance / range_share
         misfit = misfit * min(max(growth, 1.0), 1 / range_share) + cell_misfit / range_share
-        misfit += 0.004 * np.sqrt(max(share * (1 - share), 0.0) / (last - first + 1) / cell_count)  # 8-bit rounding
+        misfit += CODE_ERROR * rounding * np.sqrt(max(share * (1 - share), 0.0))
     for end in range(1 + (last > first)):
         window = last if end else first
         mass, covered = masses[0, window], masses[1, window] / masses[0, window]
         if not 0 < covered < 1 - 1e-9:
             continue
-        rate = overall.share
+        rate, drift = overall.share, _bound_drift(records, tiers, leaf, feature, weight, window, covered)
         if cell_count > 0:
             rate = _get_window_share(table[window * cell_count : (window + 1) * cell_count], cells[FRACTION])
             if np.isnan(rate):
@@ -348,8 +364,10 @@ def integrate_windows(
             if window + 1 < window_count:
                 other = _get_window_share(table[(window + 1) * cell_count : (window + 2) * cell_count], cells[FRACTION])
                 right = (other - rate) * 2 * mass / (mass + masses[0, window + 1])
-            share += masses[1, window] * masses[2, end] * limit_slope(left, right, rate)
-        drift = _bound_drift(records, tiers, leaf, feature, weight, window, covered)
+            # Neighbors suggest a trend, but only as much of it applies as training measured within this window.
+            trend = masses[1, window] * masses[2, end] * limit_slope(left, right, rate)
+            share += min(max(trend, -0.7 * mass * drift), 0.7 * mass * drift)
+
         misfit += mass * min(drift, 2 * min(rate, 1 - rate) + overall.misfit)
     share = min(max(share, 0.0), 1.0)
     spread = max(share * (1 - share), 0.5 * overall.share * (1 - overall.share))

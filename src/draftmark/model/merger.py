@@ -6,13 +6,14 @@ import numpy as np
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.accumulate import PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS, Pieces
-from draftmark.model.budget import assign_tiers, compute_budget_bytes
+from draftmark.model.budget import assign_tiers
 from draftmark.model.columns import get_time_index
 from draftmark.model.container import decompress_message, pack_arrays
 from draftmark.model.grid import fit_grids
 from draftmark.model.jit import compile_kernel
-from draftmark.model.layout import Layout, PieceHeader, encode_layout
+from draftmark.model.layout import Layout, encode_layout
 from draftmark.model.leaf_model import LeafHeader
+from draftmark.model.pieces import PieceHeader, add_tables
 from draftmark.model.quantize import write_records
 from draftmark.model.shard_fit import allocate_time_profile
 from draftmark.model.sketch import Sketch, compute_starts, decode_sketch, get_numeric_indices, merge_sketches
@@ -79,9 +80,14 @@ class WindowMerger:
         weight_count = len(WeightSet(sketch.summaries))
         tiers = build_tiers(schema, sketch.summaries, weight_count, len(time_splits).bit_length() - 1)
         piece_counts = np.bincount(np.concatenate([np.zeros(1, np.int32), *key_maps]))
-        budget_bytes = compute_budget_bytes(row_count * schema.raw_row_bytes, self._is_settled)
+
         key_tiers = assign_tiers(
-            tiers, sketch.row_counts, piece_counts, sketch.keys.first_combination, schema.raw_row_bytes, budget_bytes
+            tiers,
+            sketch.row_counts,
+            piece_counts,
+            sketch.keys.first_combination,
+            schema.raw_row_bytes,
+            self._is_settled,
         )
         grid_starts = compute_starts(tiers.offsets["grid_bytes"][key_tiers])
         grids = np.zeros(grid_starts[-1], np.uint8)
@@ -117,12 +123,11 @@ class WindowMerger:
     def add_piece(self, shard_id: int, piece: bytes) -> None:
         header, arrays = decompress_message(piece, PieceHeader)
         sums, key_map, profile = self._sums, self._key_maps[shard_id], self._time_profile
-        sections = (
-            (sums.totals, sums.total_starts, arrays["totals"]),
-            (sums.tables, sums.table_starts, arrays["tables"]),
-        )
+        totals, upper, lower = arrays["totals"], arrays["upper_halves"], arrays["lower_halves"]
+        precise_sizes = self._layout.tiers.offsets["piece_windows"][sums.key_tiers[key_map]]
         sketched_rows = self._sketches[shard_id].row_counts[0]
-        is_misshapen = any(_measure_sections(starts, key_map) != len(part) for _, starts, part in sections)
+        expected_sizes = [_measure_sections(starts, key_map) for starts in (sums.total_starts, sums.table_starts)]
+        is_misshapen = [len(totals), len(upper), len(lower)] != [*expected_sizes, precise_sizes.sum()]
         with self._lock:
             if shard_id not in self._pending_shards or header.row_count != sketched_rows or is_misshapen:
                 raise DraftmarkError(
@@ -131,8 +136,8 @@ class WindowMerger:
                     f"or does not match its sketch ({sketched_rows} rows)",
                 )
             self._pending_shards.remove(shard_id)
-            for target, starts, part in sections:
-                _add_sections(target, starts, key_map, part)
+            _add_sections(sums.totals, sums.total_starts, key_map, totals)
+            add_tables(sums.tables, sums.table_starts, key_map, precise_sizes, upper, lower)
             for row, combine in ((PROFILE_ROWS, np.add), (PROFILE_FIRST, np.minimum), (PROFILE_LAST, np.maximum)):
                 profile[row] = combine(profile[row], arrays["time_profile"][row])
             self._time_step_us = int(np.gcd(self._time_step_us, header.time_step_us))

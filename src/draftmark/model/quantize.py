@@ -25,6 +25,8 @@ PREFIX_SCALE = 2.0**32 - 1
 CDF_SCALE = 65535
 LOGIT_SCALE = 12.0
 MAX_BUCKET_MISFIT = 4.0
+_SMOOTH_LOGIT = 0.25
+_ABRUPT_PEAK = 0.4
 DRIFT_CUMULATIVE, DRIFT_PEAK = range(2)
 
 
@@ -119,15 +121,23 @@ def _measure_bin_shapes(
     counts: np.ndarray, tests: np.ndarray, knots: np.ndarray, is_integer: bool, codes: np.ndarray
 ) -> None:
     """Store per bin the log-odds of its lower half against a flat density, and the share of its largest point mass."""
+    excess, weight = 0.0, 1e-9
     for index, count in enumerate(counts):
         width = knots[index + 1] - knots[index]
         flat_share = np.ceil(width / 2) / width if is_integer and 1 < width < np.inf else 0.5
         lower_share = (tests[3 * index + LOWER_HALF_ROWS] + flat_share) / (count + 1)
         logit = np.log(lower_share / max(1 - lower_share, 1e-9) * (1 - flat_share) / flat_share)
         codes[2 * index] = min(max(np.rint(128 + LOGIT_SCALE * logit), 1), 255)
+        if 0 < tests[3 * index + LOWER_HALF_ROWS] < count and index < len(counts) - 1:
+            excess += min(logit**2 - 4 / count, 1.0) * count
+            weight += count
         pair_count = tests[3 * index + NEIGHBOR_PAIRS]
         excess_ties = tests[3 * index + TIED_PAIRS] - (pair_count / width if is_integer and width >= 1 else 0.0)
         codes[2 * index + 1] = _encode_share(np.sqrt(max(excess_ties, 0.0) / max(pair_count, 1.0)))
+    # Where many bins are lopsided the density is lumpy, and a bin that looks even is so only by chance.
+    floor = _encode_share(0.25 * (np.sqrt(max(excess, 0.0) / weight) - _SMOOTH_LOGIT))
+    for index in range(len(counts)):
+        codes[2 * index + 1] = max(codes[2 * index + 1], floor)
 
 
 @compile_helper
@@ -173,15 +183,25 @@ def _measure_drifts(
         first, last = bounds[window], bounds[window + 1]
         counts, window_codes = sums[first:last, 0], codes[2 * window * (feature_count + tiers.weight_count) :]
         row_count = counts.sum()
+        shared_drift = shared_peak = 0.0
         for feature in range(feature_count * (row_count > 0)):
-            largest = peak = 0.0
+            largest = peak = drift_sum = peak_sum = 0.0
             for cell in range(starts[feature], starts[feature + 1]):
                 masses = probes[first:last, cell]
                 share = masses.sum() / row_count
-                cell_largest, cell_peak = _measure_drift(masses, counts, share * (1 - share))
-                largest, peak = max(largest, cell_largest), max(peak, cell_peak)
-            window_codes[2 * feature + DRIFT_CUMULATIVE] = _encode_share(largest / row_count)
+                cell_drift, cell_peak = _measure_drift(masses, counts, share * (1 - share))
+                largest, peak = max(largest, cell_drift), max(peak, cell_peak)
+                drift_sum, peak_sum = drift_sum + cell_drift, peak_sum + cell_peak
+            # Half the sum is the total variation, which bounds the drift of any union of cells.
+            drift, peak = max(largest, drift_sum / 2) / row_count, max(peak, peak_sum / 2)
+            window_codes[2 * feature + DRIFT_CUMULATIVE] = _encode_share(drift)
             window_codes[2 * feature + DRIFT_PEAK] = _encode_share(peak)
+            # An abrupt change in one feature means other rows, which can differ elsewhere within a probe cell.
+            abruptness = min(peak / _ABRUPT_PEAK, 1.0) ** 2
+            shared_drift, shared_peak = max(shared_drift, drift * abruptness), max(shared_peak, peak * abruptness)
+        for feature in range(feature_count):
+            for field, share in ((DRIFT_CUMULATIVE, shared_drift), (DRIFT_PEAK, shared_peak)):
+                window_codes[2 * feature + field] = max(window_codes[2 * feature + field], _encode_share(share))
         for weight in range(1, tiers.weight_count):
             total = sums[first:last, weight].sum()
             if total > 0:

@@ -6,12 +6,21 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.accumulate import Pieces, Rows, accumulate_rows, allocate_block, bucket_times, update_time_step
+from draftmark.model.accumulate import (
+    Pieces,
+    Rows,
+    accumulate_rows,
+    allocate_block,
+    bucket_times,
+    pack_rows,
+    update_time_step,
+)
 from draftmark.model.columns import build_matrix, get_time_index, iterate_batches
 from draftmark.model.container import compress_message
 from draftmark.model.jit import LANE_COUNT
 from draftmark.model.keys import extract_keys, merge_key_sets, sort_by_key
-from draftmark.model.layout import PieceHeader, decode_layout
+from draftmark.model.layout import decode_layout
+from draftmark.model.pieces import PieceHeader, split_tables
 from draftmark.model.sketch import Sketch, encode_sketch, merge_sketches, sketch_batch
 from draftmark.model.time_grid import build_time_levels
 from draftmark.schema import TableSchema
@@ -57,10 +66,15 @@ def fit_piece(schema: TableSchema, layout_message: bytes, chunks: Iterable[pa.Ta
         times, fine_buckets = matrix[get_time_index(schema)], np.empty(batch.num_rows, np.int16)
         bucket_times(times, bucket_starts, profile, fine_buckets)
         time_step_us = update_time_step(time_step_us, times)
-        rows = Rows(np.ascontiguousarray(matrix.T), fine_buckets, layout.weights.table, 1 / layout.weights.maxima)
+        packed = np.empty((batch.num_rows, len(layout.weights) + len(layout.tiers.features)))
+        pack_rows(matrix, layout.weights.table, layout.tiers.features, packed)
+        rows = Rows(packed, fine_buckets, 2 ** -np.floor(np.log2(layout.weights.maxima.clip(1e-300))))
         for family_keys in row_keys:
             order, starts = sort_by_key(key_map.take(family_keys), all_keys.key_count)
             accumulate_rows(layout.tiers, levels, rows, order, starts, pieces, block)
         row_count += batch.num_rows
-    arrays = {"totals": pieces.totals, "tables": pieces.tables[:-LANE_COUNT], "time_profile": profile}
+    precise_sizes = layout.tiers.offsets["piece_windows"][layout.key_tiers]
+    upper, lower = np.empty(table_starts[-1], np.uint16), np.empty(precise_sizes.sum(), np.uint16)
+    split_tables(pieces.tables.view(np.uint32), np.diff(table_starts), precise_sizes, upper, lower)
+    arrays = {"totals": pieces.totals, "upper_halves": upper, "lower_halves": lower, "time_profile": profile}
     return compress_message(PieceHeader(row_count, time_step_us), arrays)

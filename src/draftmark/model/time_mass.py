@@ -18,6 +18,10 @@ from draftmark.model.time_grid import TimeLevels
 
 START, STOP, START_ERROR, STOP_ERROR = range(4)
 _MIN_ROUGHNESS = 0.02
+# A range of a few buckets is finer than what training tested, and may consist largely of an anomaly that stayed
+# within this many standard deviations of its bucket's mass.
+_NARROW_RANGE_BUCKETS = 4.0
+_UNDETECTED_SIGMAS = 1.5
 
 
 class TimeMass(NamedTuple):
@@ -26,7 +30,7 @@ class TimeMass(NamedTuple):
     misfit: float
     low: float
     high: float
-    edge_mass: float  # The mass of the larger bucket that the range cuts.
+    hidden_mass: float  # Misfit that no filter reduces: an anomaly need not have the shape of the other rows.
 
 
 @compile_helper
@@ -79,18 +83,18 @@ def interpolate_prefix(prefixes: np.ndarray, position: float) -> float:
 
 
 @compile_helper
-def _measure_excess(prefixes: np.ndarray, count_prefixes: np.ndarray, bucket: int) -> float:
-    """Return the share of a bucket's mass that exceeds what its rows would have at a neighbor's mean."""
+def _measure_excess(prefixes: np.ndarray, count_prefixes: np.ndarray, bucket: int) -> tuple[float, float]:
+    """Return the share of a bucket's mass above what its rows would have at its lower and higher neighbor's mean."""
     mass = prefixes[bucket] - get_prefix(prefixes, bucket)
     count = count_prefixes[bucket] - get_prefix(count_prefixes, bucket)
-    excess = 0.0
+    largest, smallest = 0.0, 1.0
     for neighbor in (bucket - 1, bucket + 1):
         if 0 <= neighbor < len(prefixes):
             neighbor_count = count_prefixes[neighbor] - get_prefix(count_prefixes, neighbor)
             if neighbor_count > 0:
-                expected = count * (prefixes[neighbor] - get_prefix(prefixes, neighbor)) / neighbor_count
-                excess = max(excess, 1 - expected / mass)
-    return excess
+                excess = 1 - count * (prefixes[neighbor] - get_prefix(prefixes, neighbor)) / (neighbor_count * mass)
+                largest, smallest = max(largest, excess), min(smallest, excess)
+    return largest, min(smallest, largest)
 
 
 @compile_helper
@@ -102,7 +106,7 @@ def integrate_time(records: Records, offsets: Any, leaf: Leaf, weight: int, posi
         return TimeMass(total, 0.0, 0.0, total, total, 0.0)
     first, last = int(start), int(stop)
     low = max(0.0, get_prefix(prefixes, last) - get_prefix(prefixes, first + (start > first))) * scale
-    estimate, high, variance, misfit, edge_mass = low, low, 0.0, 0.0, 0.0
+    estimate, high, variance, misfit, edge_mass, edge_dispersion = low, low, 0.0, 0.0, 0.0, 0.0
     for end in range(1 + (last > first)):
         bucket = last if end else first
         share = min(stop, bucket + 1) - max(start, bucket)
@@ -116,20 +120,30 @@ def integrate_time(records: Records, offsets: Any, leaf: Leaf, weight: int, posi
             records.u8[leaf.start + offsets.bucket_misfits + bucket]
         )
         if weight > 0:
-            excess = _measure_excess(prefixes, get_prefixes(records, offsets, leaf, 0), bucket)
-            roughness += 2 * max(0.0, excess - 2 * np.sqrt(dispersion / mass))
+            step, peak = _measure_excess(prefixes, get_prefixes(records, offsets, leaf, 0), bucket)
+            noise = np.sqrt(dispersion / mass)
+            roughness += 2 * max(0.0, step - 1.5 * noise)
+            misfit += (
+                mass * max(0.0, peak - noise, 1.5 * step**3 - noise) * min(8 * cut, 1.0)
+            )  # A peak may lie entirely on either side.
         position_error = positions[START_ERROR + end] + positions[STOP_ERROR] * (first == last)
         estimate += mass * share
         high += mass
         variance += mass * cut * dispersion
         misfit += mass * (bound_cut_error(cut, roughness) + position_error)
-        edge_mass = max(edge_mass, mass)
+        edge_mass, edge_dispersion = max(edge_mass, mass), max(edge_dispersion, dispersion)
+    hidden_mass = 0.0
+    if estimate < _NARROW_RANGE_BUCKETS * edge_mass:
+        narrowness = 1 - estimate / (_NARROW_RANGE_BUCKETS * edge_mass)
+        hidden_mass = min(
+            _UNDETECTED_SIGMAS * np.sqrt(edge_mass * edge_dispersion) * narrowness, 2 * (estimate + edge_dispersion)
+        )
     rounding = 2 * scale * (high > 0)
     if weight == 0 and rounding < 0.5:
         return TimeMass(
-            estimate if high > low else np.rint(low), variance, misfit, np.rint(low), np.rint(high), edge_mass
+            estimate if high > low else np.rint(low), variance, misfit, np.rint(low), np.rint(high), hidden_mass
         )
-    return TimeMass(estimate, variance, misfit + rounding, max(low - rounding, 0.0), high + rounding, edge_mass)
+    return TimeMass(estimate, variance, misfit + rounding, max(low - rounding, 0.0), high + rounding, hidden_mass)
 
 
 @compile_helper
@@ -153,7 +167,7 @@ def cover_periods(
         after = get_prefix(prefixes, bucket_of_fine[np.uint32(first_fine[period + 1])])
         covered = max(0.0, min(after, stop) - max(before, start)) * inverse
         masses[0, period], masses[1, period] = (after - before) * inverse, covered
-        if (period == first or period == last) and covered > 0:
+        if not first < period < last and covered > 0:
             unresolved += covered * max(0.0, 1 - covered / masses[0, period])
             center = (min(after, stop) + max(before, start) - after - before) / (2 * (after - before))
             masses[2, int(period > first)] = center
