@@ -15,7 +15,7 @@ from draftmark.bench.query import Query
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, format_group_keys, load_truths
 from draftmark.cli.bench_options import Report, output_report, pass_datasets
-from draftmark.model import merger
+from draftmark.model import budget
 from experiments.comparison import CONFIDENCE, compare_methods, score_answers
 from experiments.pair_models import PairModels
 from experiments.samples import Sample, measure_parquet_row_bytes
@@ -83,9 +83,9 @@ def compare_summaries(dataset: DatasetSpec, query_count: int, shard_count: int, 
         sample = Sample(generator, budget_bytes / row_bytes, is_stratified, thread_count)
         add_method(name, sample.row_count * row_bytes, [sample.answer_query(query) for query in queries])
 
-    compute_budget_bytes = merger.compute_budget_bytes
+    compute_budget_bytes = budget.compute_budget_bytes
     with mock.patch.object(
-        merger, "compute_budget_bytes", lambda *args: _CORRECTED_LEAF_SHARE * compute_budget_bytes(*args)
+        budget, "compute_budget_bytes", lambda *args: _CORRECTED_LEAF_SHARE * compute_budget_bytes(*args)
     ):
         leaf_bytes, leaf_answers = answer_from_leaves()
     sample_bytes = max(budget_bytes - leaf_bytes, (1 - _CORRECTED_LEAF_SHARE) * budget_bytes)
