@@ -1,0 +1,1 @@
+"""A black-box fault test on real processes. See docs/fault-testing.md."""

@@ -1,0 +1,110 @@
+"""`python -m tests.faults --help`"""
+
+import asyncio
+import contextlib
+import random
+import sys
+from dataclasses import replace
+from pathlib import Path
+
+import click
+
+from tests.faults.dataset import Dataset
+from tests.faults.history import HistoryWriter, read_history
+from tests.faults.report import Report, build_report
+from tests.faults.run import RunOptions, run_fault_test
+from tests.faults.scenarios import SCENARIOS
+from tests.faults.workload import open_workload
+
+_PATH = click.Path(path_type=Path)
+_EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_output_option = click.option("--output-directory", type=_PATH, required=True, help="Must not exist.")
+_seed_option = click.option("--seed", type=click.IntRange(0), default=1)
+_row_count_option = click.option("--mean-row-count", type=click.IntRange(1), default=1500, help="Rows per batch.")
+
+
+@click.group()
+def main() -> None:
+    """Record what clients see while a cluster fails, and check it against the promises."""
+
+
+@main.command("run")
+@_output_option
+@_seed_option
+@_row_count_option
+@click.option("--nodes", "node_count", type=click.IntRange(3), default=5)
+@click.option("--coordinator", type=click.Choice(["etcd", "embedded"]), default="etcd")
+@click.option("--scenario", "scenarios", type=click.Choice(list(SCENARIOS)), multiple=True, help="Default: all.")
+def run_scenarios(output_directory: Path, seed: int, scenarios: tuple[str, ...], **options: object) -> None:
+    """Start a local cluster, inject faults under load and check the history."""
+    output_directory.mkdir(parents=True)
+    scenarios = scenarios or tuple(random.Random(seed).sample(list(SCENARIOS), len(SCENARIOS)))
+    _exit_with_report(run_fault_test(output_directory, RunOptions(seed, scenarios, **options)))
+
+
+@main.command("plant")
+@_output_option
+@_seed_option
+@click.argument("names", nargs=-1)
+def run_planted_bugs(output_directory: Path, seed: int, names: tuple[str, ...]) -> None:
+    """Run with each named bug, or with all in turn. Fail unless each violates a safety rule."""
+    from tests.faults.planted_bugs import PLANTED_BUGS  # The other commands must not import the product.
+
+    if not set(names) <= PLANTED_BUGS.keys():
+        raise click.BadParameter(f"expected names from {', '.join(PLANTED_BUGS)}")
+    missed_names = []
+    for name in names or PLANTED_BUGS:
+        (output_directory / name).mkdir(parents=True)
+        options = RunOptions(seed, PLANTED_BUGS[name].scenarios, PLANTED_BUGS[name].node_count)
+        report = run_fault_test(output_directory / name, replace(options, planted_bug=name))
+        rules = sorted(report.violations.keys() - {"progress", "unexpected_error", "coverage"})
+        click.echo(f"{report.text}\n{name}: {'caught by ' + ', '.join(rules) if rules else 'MISSED'}\n")
+        missed_names += [] if rules else [name]
+    sys.exit(bool(missed_names))
+
+
+@main.command("record")
+@_seed_option
+@_row_count_option
+@click.option("--url", "urls", multiple=True, required=True, help="A gateway of a cluster without the test's tables.")
+@click.option("--token-file", type=_EXISTING_FILE, required=True)
+@click.option("--ca-file", type=_EXISTING_FILE)
+@click.option("--stop-file", type=_PATH, required=True, help="The load ends once this file exists.")
+@click.argument("history_path", type=_PATH)
+def record_history(
+    seed: int,
+    mean_row_count: int,
+    urls: tuple[str, ...],
+    token_file: Path,
+    ca_file: Path | None,
+    stop_file: Path,
+    history_path: Path,
+) -> None:
+    """Apply load to a running cluster, while something else injects the faults."""
+
+    async def wait_for_stop_file() -> None:
+        while not stop_file.exists():
+            await asyncio.sleep(0.5)
+
+    async def apply_load(history: HistoryWriter) -> None:
+        token, dataset = token_file.read_text().strip(), Dataset(seed, mean_row_count)
+        async with open_workload(list(urls), token, dataset, history, ca_file) as workload:
+            await workload.run_during(wait_for_stop_file)
+
+    with contextlib.closing(HistoryWriter(history_path)) as history:
+        asyncio.run(apply_load(history))
+
+
+@main.command("check")
+@click.argument("paths", type=_EXISTING_FILE, nargs=-1, required=True)
+def check_history(paths: tuple[Path, ...]) -> None:
+    """Check a recorded history. Further files may list the faults."""
+    _exit_with_report(build_report(read_history(*paths)))
+
+
+def _exit_with_report(report: Report) -> None:
+    click.echo(report.text)
+    sys.exit(bool(report.violations))
+
+
+main()

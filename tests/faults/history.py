@@ -1,0 +1,83 @@
+"""What the clients sent and received, and when faults were in force: one JSON object per line.
+
+All times are seconds on one client's monotonic clock, offset to start at Unix time.
+"""
+
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from tests.faults.dataset import Dataset, Statement
+
+NO_RESPONSE = 0
+_CLOCK_OFFSET_S = time.time() - time.monotonic()
+
+
+def read_clock() -> float:
+    return time.monotonic() + _CLOCK_OFFSET_S
+
+
+class Header(msgspec.Struct, tag=True):
+    dataset: Dataset
+    gateway_count: int
+
+
+class Exchange(msgspec.Struct, kw_only=True, tag=True):
+    gateway_index: int
+    sent_s: float
+    received_s: float
+    http_status: int
+    body: dict[str, Any]
+
+
+class Insert(Exchange):
+    table: str
+    batch_id: int
+    is_conflict: bool = False  # The key of `batch_id`, which was acknowledged earlier, with other rows.
+
+
+class Query(Exchange):
+    statement: Statement
+    options: dict[str, Any]  # The request's fields other than `sql`.
+    is_final: bool = False  # Sent after the faults and the ingest ended.
+
+
+class Fault(msgspec.Struct, tag=True):
+    name: str
+    started_s: float
+    ended_s: float
+    is_tolerated: bool  # Every shard and the coordinator keep a quorum, so service must continue.
+    gateway_indices: tuple[int, ...] = ()  # The gateways that it affects directly.
+
+
+Event = Header | Insert | Query | Fault
+
+
+class History:
+    def __init__(self, events: Iterable[Event]) -> None:
+        events = list(events)
+        (self.header,) = (event for event in events if isinstance(event, Header))
+        self.inserts = [event for event in events if isinstance(event, Insert)]
+        self.queries = [event for event in events if isinstance(event, Query)]
+        self.faults = [event for event in events if isinstance(event, Fault)]
+        self.answers = [query for query in self.queries if query.http_status == 200]
+        self.started_s = min((event.sent_s for event in (*self.inserts, *self.queries)), default=0.0)
+
+
+class HistoryWriter:
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("wb", buffering=0)
+
+    def record_event(self, event: Event) -> None:
+        self._file.write(msgspec.json.encode(event) + b"\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def read_history(*paths: Path) -> History:
+    decoder = msgspec.json.Decoder(Event)
+    return History(event for path in paths for event in decoder.decode_lines(path.read_bytes()))

@@ -1,0 +1,111 @@
+"""Controls a local cluster as an operator would: by the `draftmark` command, signals and its data directories."""
+
+import asyncio
+import contextlib
+import json
+import os
+import signal
+import sys
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from tests.faults.power_loss import discard_unsynced_bytes
+
+REPLICATION_TIMEOUT_S = 90.0
+_REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+
+
+class RecoveryError(Exception):
+    """The cluster did not come back after a fault."""
+
+
+class LocalCluster:
+    def __init__(self, output_directory: Path, planted_bug: str | None) -> None:
+        self.directory = output_directory / "cluster"
+        self.sync_log_path = output_directory / "syncs.log"
+        hook_directory = output_directory / "hooks"
+        hook_directory.mkdir()
+        lines = ["from tests.faults.power_loss import log_sync_calls", f"log_sync_calls({str(self.sync_log_path)!r})"]
+        if planted_bug:
+            lines += ["from tests.faults.planted_bugs import plant_bug", f"plant_bug({planted_bug!r})"]
+        (hook_directory / "sitecustomize.py").write_text("\n".join(lines))
+        search_paths = filter(None, [str(hook_directory), str(_REPOSITORY_DIRECTORY), os.environ.get("PYTHONPATH")])
+        self._environment = os.environ | {"PYTHONPATH": os.pathsep.join(search_paths)}
+
+    def read_cluster_file(self) -> dict[str, Any]:
+        return json.loads((self.directory / "cluster.json").read_text())
+
+    def list_names(self, role: str) -> list[str]:
+        """`role` is "node", "gateway" or "coordinator"."""
+        return [f"{role}-{index}" for index in range(len(self.read_cluster_file()[f"{role}s"]))]
+
+    def send_signal(self, names: list[str], signal_number: int) -> list[psutil.Process]:
+        cluster_file, processes = self.read_cluster_file(), []
+        for name in names:
+            role, index = name.split("-")
+            try:
+                process = psutil.Process(cluster_file[f"{role}s"][int(index)]["pid"])
+                if Path(process.cwd()) != self.directory:  # The pid was reused.
+                    raise psutil.NoSuchProcess(process.pid)
+            except psutil.NoSuchProcess:
+                raise RecoveryError(f"{name} exited by itself") from None
+            processes.append(process)
+        for process in processes:
+            process.send_signal(signal_number)
+        return processes
+
+    async def kill_processes(self, names: list[str], is_power_loss: bool = False) -> None:
+        for process in self.send_signal(names, signal.SIGKILL):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+                    await asyncio.sleep(0.01)
+        for name in set(names) & set(self.list_names("node")) if is_power_loss else ():
+            await asyncio.to_thread(discard_unsynced_bytes, self.directory / name, self.sync_log_path)
+
+    async def start_process(self, name: str) -> None:
+        await self.run_command("restart-node", name)
+
+    async def start_missing_processes(self) -> None:
+        await self.run_command("up")
+
+    async def read_status(self) -> dict[str, Any]:
+        return json.loads(await self.run_command("status", "--json", is_failure_allowed=True))
+
+    async def wait_until_healthy(self) -> str:
+        """Return the controller's node id, once the status says that it is safe to stop a node."""
+        deadline_s = asyncio.get_running_loop().time() + REPLICATION_TIMEOUT_S
+        while not (status := await self.read_status())["is_healthy"]:
+            if asyncio.get_running_loop().time() > deadline_s:
+                raise RecoveryError(f"the cluster is not healthy after {REPLICATION_TIMEOUT_S} s: {status}")
+            await asyncio.sleep(0.5)
+        return status["controller"]
+
+    async def run_command(self, command: str, *arguments: str, is_failure_allowed: bool = False) -> bytes:
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-c", "from draftmark.cli.main import main; main()"),
+            *("cluster", command, "--directory", str(self.directory), *arguments),
+            env=self._environment,
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        output, error_output = await process.communicate()
+        if process.returncode and not is_failure_allowed:
+            raise RecoveryError(f"`cluster {command}` exited with {process.returncode}: {error_output.decode()}")
+        return output
+
+
+@contextlib.asynccontextmanager
+async def open_local_cluster(
+    output_directory: Path, node_count: int, gateway_count: int, coordinator: str, planted_bug: str | None
+) -> AsyncIterator[LocalCluster]:
+    cluster = LocalCluster(output_directory.resolve(), planted_bug)
+    await cluster.run_command(
+        "up", f"--nodes={node_count}", f"--gateways={gateway_count}", f"--coordinator={coordinator}"
+    )
+    try:
+        yield cluster
+    finally:
+        await cluster.run_command("down")

@@ -1,0 +1,52 @@
+"""One run of the fault test on a local cluster."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass
+from pathlib import Path
+
+from tests.faults.dataset import Dataset
+from tests.faults.history import HistoryWriter, read_history
+from tests.faults.local_cluster import RecoveryError, open_local_cluster
+from tests.faults.report import Report, build_report
+from tests.faults.scenarios import FaultInjector
+from tests.faults.workload import open_workload
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    seed: int
+    scenarios: tuple[str, ...]
+    node_count: int = 5
+    gateway_count: int = 3
+    coordinator: str = "etcd"
+    mean_row_count: int = 1500
+    planted_bug: str | None = None
+
+
+def run_fault_test(output_directory: Path, options: RunOptions) -> Report:
+    """Leave the history and the cluster's data and logs in `output_directory`, which must be empty."""
+    history_path = output_directory / "history.jsonl"
+    with contextlib.closing(HistoryWriter(history_path)) as history:
+        recovery_errors = asyncio.run(_record_history(output_directory, options, history))
+    return build_report(read_history(history_path), recovery_errors)
+
+
+async def _record_history(output_directory: Path, options: RunOptions, history: HistoryWriter) -> list[str]:
+    recovery_errors = []
+
+    async def inject_faults() -> None:
+        try:
+            await FaultInjector(cluster, history, options.seed).run_scenarios(list(options.scenarios))
+        except RecoveryError as error:
+            recovery_errors.append(str(error))
+
+    async with open_local_cluster(
+        output_directory, options.node_count, options.gateway_count, options.coordinator, options.planted_bug
+    ) as cluster:
+        cluster_file = cluster.read_cluster_file()
+        urls = [gateway["http_url"] for gateway in cluster_file["gateways"]]
+        dataset = Dataset(options.seed, options.mean_row_count)
+        async with open_workload(urls, cluster_file["token"], dataset, history) as workload:
+            await workload.run_during(inject_faults)
+    return recovery_errors

@@ -1,0 +1,157 @@
+"""The faults that a local run injects. Each starts on a healthy cluster and ends with every process started."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import signal
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
+from pathlib import Path
+
+from tests.faults.history import Fault, HistoryWriter, read_clock
+from tests.faults.local_cluster import LocalCluster
+from tests.faults.power_loss import list_files, mark_files_synced
+
+QUIET_INTERVAL_S = 2.0
+_ROLES = ("node", "gateway", "coordinator")
+_DURATION_RANGE_S = (5.0, 12.0)
+_LONG_DURATION_S = 36.0  # Past both the 20 s after which answers are partial and the 30 s after which they are stale.
+
+
+class FaultInjector:
+    def __init__(self, cluster: LocalCluster, history: HistoryWriter, seed: int) -> None:
+        self._cluster = cluster
+        self._history = history
+        self._random = random.Random(seed)
+        self._controller = ""
+
+    async def run_scenarios(self, names: list[str]) -> None:
+        with self._record_fault("none", [], is_tolerated=True):
+            await asyncio.sleep(2 * QUIET_INTERVAL_S)
+        for name in names:
+            self._controller = await self._cluster.wait_until_healthy()
+            await SCENARIOS[name](self, name)
+            await asyncio.sleep(QUIET_INTERVAL_S)
+        await self._cluster.wait_until_healthy()
+
+    async def kill_processes(
+        self, name: str, role: str, count: int = 1, is_long: bool = False, is_power_loss: bool = False
+    ) -> None:
+        targets = self._choose_targets(role, count)
+        with self._record_fault(name, targets, self._is_tolerated(role, count)):
+            await self._cluster.kill_processes(targets, is_power_loss)
+            await asyncio.sleep(1 if role == "all" else self._choose_duration_s(is_long))
+            await self._cluster.start_missing_processes()
+
+    async def pause_processes(self, name: str, role: str, count: int = 1, is_long: bool = False) -> None:
+        targets = self._choose_targets(role, count)
+        with self._record_fault(name, targets, self._is_tolerated(role, count)):
+            self._cluster.send_signal(targets, signal.SIGSTOP)
+            await asyncio.sleep(self._choose_duration_s(is_long))
+            self._cluster.send_signal(targets, signal.SIGCONT)
+
+    async def restart_node(self, name: str) -> None:
+        (node,) = self._choose_targets("node", 1)
+        with self._record_fault(name, [node], is_tolerated=True):
+            await self._cluster.start_process(node)
+
+    async def damage_directory(self, name: str, damage: Callable[[Path, random.Random], None]) -> None:
+        (node,) = self._choose_targets("node", 1)
+        with self._record_fault(name, [node], is_tolerated=True):
+            await self._cluster.kill_processes([node])
+            await asyncio.to_thread(damage, self._cluster.directory / node, self._random)
+            await self._cluster.start_missing_processes()
+
+    async def restore_old_directory(self, name: str, has_lagging_peer: bool = False) -> None:
+        """With `has_lagging_peer`, the restored node and a lagging one form a majority that lacks acknowledged rows."""
+        node, lagging_node, *other_nodes = self._choose_targets("node", len(self._cluster.list_names("node")))
+        data_directory, copy_directory = self._cluster.directory / node, self._cluster.directory.parent / "old-copy"
+        with self._record_fault(name, [node], is_tolerated=not has_lagging_peer):
+            for process in self._cluster.send_signal([node], signal.SIGSTOP):
+                while process.status() != "stopped":
+                    await asyncio.sleep(0.01)
+            await asyncio.to_thread(shutil.copytree, data_directory, copy_directory)
+            self._cluster.send_signal([node], signal.SIGCONT)
+            if has_lagging_peer:
+                await self._cluster.kill_processes([lagging_node])
+            await asyncio.sleep(_DURATION_RANGE_S[1])
+            await self._cluster.kill_processes([node, *other_nodes] if has_lagging_peer else [node])
+            await asyncio.to_thread(shutil.rmtree, data_directory)
+            copy_directory.rename(data_directory)
+            mark_files_synced(data_directory, self._cluster.sync_log_path)
+            if has_lagging_peer:
+                await self._cluster.start_process(node)
+                await self._cluster.start_process(lagging_node)
+                await asyncio.sleep(_DURATION_RANGE_S[1])
+            await self._cluster.start_missing_processes()
+
+    def _choose_targets(self, role: str, count: int) -> list[str]:
+        if role == "controller":
+            return [self._controller]
+        if role == "all":
+            return [name for role in _ROLES for name in self._cluster.list_names(role)]
+        if role == "host":
+            return [name for role in _ROLES for name in self._choose_targets(role, 1)]
+        names = self._cluster.list_names(role)
+        return self._random.sample(names, min(count, len(names)))
+
+    def _is_tolerated(self, role: str, count: int) -> bool:
+        if role in ("coordinator", "host") and len(self._cluster.list_names("coordinator")) == 1:
+            return False
+        return count == 1 and role != "all"
+
+    def _choose_duration_s(self, is_long: bool) -> float:
+        return _LONG_DURATION_S if is_long else self._random.uniform(*_DURATION_RANGE_S)
+
+    @contextlib.contextmanager
+    def _record_fault(self, name: str, targets: list[str], is_tolerated: bool) -> Iterator[None]:
+        gateways = self._cluster.list_names("gateway")
+        indices = tuple(index for index, gateway in enumerate(gateways) if gateway in targets)
+        label = f"{name} {','.join(target.split('-')[1] for target in targets)}" if 0 < len(targets) <= 3 else name
+        started_s = read_clock()
+        try:
+            yield
+        finally:
+            self._history.record_event(Fault(label, started_s, read_clock(), is_tolerated, indices))
+
+
+def _delete_directory(directory: Path, _: random.Random) -> None:
+    shutil.rmtree(directory)
+
+
+def _corrupt_files(directory: Path, generator: random.Random) -> None:
+    """Invert one byte of a third of the files, and truncate a tenth."""
+    for path in list_files(directory):
+        content, draw = bytearray(path.read_bytes()), generator.random()
+        if content and draw < 0.43:
+            offset = generator.randrange(len(content))
+            content[offset] ^= 0xFF
+            path.write_bytes(content[:offset] if draw < 0.1 else content)
+
+
+_kill, _pause = FaultInjector.kill_processes, FaultInjector.pause_processes
+SCENARIOS: dict[str, Callable[[FaultInjector, str], Awaitable[None]]] = {
+    "kill-node": partial(_kill, role="node"),
+    "kill-controller": partial(_kill, role="controller"),
+    "kill-gateway": partial(_kill, role="gateway"),
+    "kill-coordinator": partial(_kill, role="coordinator"),
+    "kill-coordinator-quorum": partial(_kill, role="coordinator", count=2),
+    "kill-two-nodes": partial(_kill, role="node", count=2, is_long=True),
+    "kill-all": partial(_kill, role="all"),
+    "power-loss-node": partial(_kill, role="node", is_power_loss=True),
+    "power-loss-all": partial(_kill, role="all", is_power_loss=True),
+    "pause-node": partial(_pause, role="node"),
+    "pause-controller": partial(_pause, role="controller"),
+    "pause-gateway": partial(_pause, role="gateway"),
+    "pause-coordinator": partial(_pause, role="coordinator"),
+    "pause-coordinator-quorum": partial(_pause, role="coordinator", count=2, is_long=True),
+    "pause-two-nodes": partial(_pause, role="node", count=2, is_long=True),
+    "pause-host": partial(_pause, role="host"),
+    "pause-all": partial(_pause, role="all"),
+    "restart-node": FaultInjector.restart_node,
+    "empty-disk": partial(FaultInjector.damage_directory, damage=_delete_directory),
+    "corrupt-disk": partial(FaultInjector.damage_directory, damage=_corrupt_files),
+    "old-disk": FaultInjector.restore_old_directory,
+    "old-disk-lagging-peer": partial(FaultInjector.restore_old_directory, has_lagging_peer=True),
+}

@@ -1,0 +1,210 @@
+"""The checker accepts a small correct history, and names the rule that each altered one violates."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.faults.checker import SafetyChecker
+from tests.faults.dataset import BUCKET_COUNT, LANES, TABLES, Dataset, Statement
+from tests.faults.history import Event, Fault, Header, History, HistoryWriter, Insert, Query, read_history
+from tests.faults.report import build_report
+
+DATASET = Dataset(seed=3, mean_row_count=2000)
+TABLE = TABLES[0]
+RETRYABLE_ERROR = {"error": {"code": "unavailable", "message": "", "retryable": True}}
+
+
+def format_watermark(tick: int) -> str:
+    return f"2027-01-01T00:00:{tick:02d}.000000Z"
+
+
+def create_exchange(sent_s: float, body: dict, http_status: int = 200) -> dict:
+    return dict(gateway_index=0, sent_s=sent_s, received_s=sent_s + 0.5, http_status=http_status, body=body)
+
+
+def create_insert(sent_s: float, batch_id: int, first_tick: int, last_tick: int, table: str = TABLE) -> Insert:
+    body = {
+        "row_count": DATASET.summarize_batch(table, batch_id).row_count,
+        "first_watermark": format_watermark(first_tick),
+        "watermark": format_watermark(last_tick),
+    }
+    return Insert(table=table, batch_id=batch_id, **create_exchange(sent_s, body))
+
+
+def create_answer(
+    sent_s: float,
+    tick: int,
+    batch_ids: list[int],
+    kind: str = "batches",
+    table: str = TABLE,
+    options: dict | None = None,
+    **labels: object,
+) -> Query:
+    """Return an answer that covers `batch_ids`. One that is repeated counts twice."""
+    summaries = {batch_id: DATASET.summarize_batch(table, batch_id) for batch_id in batch_ids}
+    totals = sum(summaries[batch_id].totals for batch_id in batch_ids).sum(axis=1)
+    if kind == "batches":
+        rows = [
+            [batch_id, *np.repeat([summary.row_count, summary.checksum], 3) * batch_ids.count(batch_id)]
+            for batch_id, summary in summaries.items()
+        ]
+    elif kind == "totals":
+        rows = [[lane, count, count, count] for lane, (count, _) in zip(LANES, totals, strict=True)]
+    else:
+        factors = [1.0, 1.0, 1.0] if options else [1.01, 0.99, 1.03]
+        rows = [
+            [lane, *np.outer([count, cost, cost / count], factors).ravel()]
+            for lane, (count, cost) in zip(LANES, totals, strict=True)
+        ]
+    body = {
+        "rows": [[cell.item() if isinstance(cell, np.generic) else cell for cell in row] for row in rows],
+        "watermark": format_watermark(tick),
+        "status": "partial" if "lagging_shards" in labels else "complete",
+        "lagging_shards": {},
+        "confidence": 0.95,
+    }
+    options = options or {"mode": "exact" if kind == "batches" else "model"}
+    statement = Statement(kind, table, 0, BUCKET_COUNT)
+    return Query(statement=statement, options=options, **create_exchange(sent_s, body | labels))
+
+
+def create_history(*events: Event) -> History:
+    """Batch 0 is at tick 1, batch 1 spans ticks 3 to 5, and batch 2 is at tick 8."""
+    inserts = [create_insert(1, 0, 1, 1), create_insert(3, 1, 3, 5), create_insert(8, 2, 8, 8)]
+    return History([Header(DATASET, gateway_count=1), *inserts, *events])
+
+
+def list_violated_rules(*events: Event) -> list[str]:
+    return sorted(SafetyChecker(create_history(*events)).check_history().violations)
+
+
+def get_as_of_options(tick: int, **options: object) -> dict:
+    return {"mode": "exact", "as_of": format_watermark(tick), **options}
+
+
+def alter_answer(answer: Query, alter_rows: Callable[[list[list]], object]) -> Query:
+    alter_rows(answer.body["rows"])
+    return answer
+
+
+def create_resend(http_status: int, body: dict, is_conflict: bool = False) -> Insert:
+    return Insert(table=TABLE, batch_id=0, is_conflict=is_conflict, **create_exchange(9, body, http_status))
+
+
+LAGGING = {"shard-1": format_watermark(2)}
+VALID_HISTORIES = {
+    "complete answers": [create_answer(10, 9, [0, 1, 2], kind) for kind in ("batches", "totals", "filtered")],
+    "a batch that spans the watermark is absent": [create_answer(6, 4, [0], "totals")],
+    "a batch that spans the watermark is present": [create_answer(6, 4, [0, 1], "totals")],
+    "an old watermark labelled stale": [create_answer(60, 2, [0], "totals", status="stale")],
+    "an old watermark within 30 s": [create_answer(33, 2, [0], "totals")],
+    "a lagging shard": [create_answer(60, 9, [0], "totals", lagging_shards=LAGGING)],
+    "concurrent answers": [create_answer(10, 9, [0, 1, 2]), create_answer(10.4, 2, [0], "totals")],
+    "as_of goes back": [create_answer(10, 9, [0, 1, 2]), create_answer(11, 2, [0], options=get_as_of_options(2))],
+    "retries": [create_insert(9, 0, 1, 1), create_resend(503, RETRYABLE_ERROR), create_resend(409, {}, True)],
+}
+INVALID_HISTORIES = {
+    "a lost batch": (["missing_rows"], [create_answer(10, 9, [0, 2])]),
+    "a batch missing from the models": (["missing_rows"], [create_answer(10, 9, [0, 2], "totals")]),
+    "a doubled batch": (["duplicate_rows"], [create_answer(10, 9, [0, 1, 1, 2])]),
+    "a batch doubled in the models": (["unexpected_rows"], [create_answer(10, 9, [0, 1, 1, 2], "totals")]),
+    "a batch before its first_watermark": (["unexpected_rows"], [create_answer(9, 6, [0, 1, 2], "totals")]),
+    "a batch that was never sent": (["unexpected_rows"], [create_answer(10, 9, [0, 1, 2, 3])]),
+    "a write into a served watermark": (["missing_rows"], [create_answer(6, 9, [0, 1], "totals")]),
+    "an unlisted group": (["missing_rows"], [alter_answer(create_answer(10, 9, [0, 1, 2], "totals"), list.pop)]),
+    "other rows": (
+        ["changed_rows"],
+        [alter_answer(create_answer(10, 9, [0, 1, 2]), lambda rows: rows[0].__setitem__(slice(4, 7), [1, 1, 1]))],
+    ),
+    "a partial answer without older rows": (
+        ["missing_rows"],
+        [create_answer(60, 9, [1, 2], "totals", lagging_shards=LAGGING)],
+    ),
+    "a partial answer that differs from its exact check": (
+        ["missing_rows"],
+        [
+            create_answer(60, 9, [0], "totals", lagging_shards=LAGGING),
+            create_answer(
+                61, 9, [0, 2], "totals", options=get_as_of_options(9, lagging_shards=LAGGING), lagging_shards=LAGGING
+            ),
+        ],
+    ),
+    "two results at one watermark": (
+        ["repeatability"],
+        [create_answer(10 + index, 4, ids, options=get_as_of_options(4)) for index, ids in enumerate([[0], [0, 1]])],
+    ),
+    "an old watermark labelled complete": (["freshness"], [create_answer(34, 2, [0], "totals")]),
+    "exact mode does not wait": (["freshness"], [create_answer(9, 6, [0, 1])]),
+    "a regressing watermark": (["watermark_order"], [create_answer(10, 9, [0, 1, 2]), create_answer(11, 8, [0, 1, 2])]),
+    "a regressing shard": (
+        ["watermark_order"],
+        [create_answer(10, 8, [0, 1, 2]), create_answer(11, 9, [0], "totals", lagging_shards=LAGGING)],
+    ),
+    "a lagging shard labelled complete": (
+        ["labels"],
+        [create_answer(10, 9, [0], "totals", lagging_shards=LAGGING, status="complete")],
+    ),
+    "as_of is ignored": (["labels"], [create_answer(10, 9, [0, 1, 2], options=get_as_of_options(2))]),
+    "a retry with other watermarks": (["idempotency"], [create_insert(9, 0, 9, 9)]),
+    "an acknowledged conflict": (["idempotency"], [create_resend(200, {}, is_conflict=True)]),
+    "reversed watermarks": (["acknowledgement"], [create_insert(9, 3, 12, 11)]),
+    "a retry refused for good": (["unexpected_error"], [create_resend(409, {"error": {"retryable": False}})]),
+    "intervals that miss": (["coverage"], [create_answer(10, 9, [0, 2], "filtered")]),
+}
+
+
+@pytest.mark.parametrize("name", VALID_HISTORIES)
+def test_valid_history_passes(name: str) -> None:
+    assert list_violated_rules(*VALID_HISTORIES[name]) == []
+
+
+@pytest.mark.parametrize("name", INVALID_HISTORIES)
+def test_invalid_history_violates_its_rule(name: str) -> None:
+    expected_rules, events = INVALID_HISTORIES[name]
+    assert list_violated_rules(*events) == expected_rules
+
+
+def create_served_events() -> list[Event]:
+    events: list[Event] = [create_insert(8, 0, 8, 8, TABLES[1]), Fault("kill-node", 7, 25, is_tolerated=True)]
+    events += [create_answer(10 + index, 9, [0, 1, 2], "filtered") for index in range(10)]
+    for table, batch_ids in zip(TABLES, ([0, 1, 2], [0]), strict=True):
+        for kind in ("batches", "totals"):
+            events.append(answer := create_answer(30, 9, batch_ids, kind, table))
+            answer.is_final = True
+    return events
+
+
+def test_history_with_progress_passes_after_a_round_trip(tmp_path: Path) -> None:
+    history, writer = create_history(*create_served_events()), HistoryWriter(tmp_path / "history.jsonl")
+    for event in (history.header, *history.inserts, *history.queries, *history.faults):
+        writer.record_event(event)
+    writer.close()
+    assert build_report(read_history(tmp_path / "history.jsonl")).violations == {}
+
+
+def test_refusing_everything_fails() -> None:
+    events = [Header(DATASET, 1), create_resend(503, RETRYABLE_ERROR), Fault("kill-node", 7, 25, is_tolerated=True)]
+    assert list(build_report(History(events)).violations) == ["progress"]
+
+
+@pytest.mark.parametrize(
+    ("events", "expected_message"),
+    [
+        (
+            [Query(statement=Statement("totals", TABLE), options={"mode": "model"}, **create_exchange(9, {}, 0))] * 2,
+            "outcomes of estimates",
+        ),
+        (
+            [Insert(table=TABLE, batch_id=3, **create_exchange(9, {}, 0)), create_insert(31, 3, 20, 20)],
+            "a batch took 22.5 s",
+        ),
+        ([Insert(table=TABLE, batch_id=3, **create_exchange(40, {}, 0))], "3 of 4 batches acknowledged"),
+        ([Fault("kill-all", 26, 28, is_tolerated=False)], "no new batch was visible"),
+    ],
+)
+def test_missing_progress_is_reported(events: list[Event], expected_message: str) -> None:
+    violations = build_report(create_history(*create_served_events(), *events)).violations
+    assert list(violations) == ["progress"]
+    assert [expected_message in message for message in violations["progress"]] == [True]
