@@ -34,11 +34,17 @@ waiting queries and acknowledged writes on their long poll. On 7 idle nodes, a 1
 
 **Publishing runs beside the next tick.** At first one loop did both. With a gateway saturated by ingest and the host at a
 load average of 68 on 32 cores, waiting for the gateway took 1.2 to 2.4 s of each cycle, so ticks grew to 5 to 10M rows
-and took longer still. The gain of the split was not isolated from that noise.
+and took longer still. No gain from the split could be shown in that noise: p99 was 10.2 s and 22.7 s before it, and 10 s
+and 21.3 s after it.
+
+**Deltas are hedged late.** In those runs, a shard's delta took 0.25 µs of user time a row, but up to 5.4 s of wall time for
+630,000 rows: 3.3 s of system time (probably page faults on fresh VM memory) and 1.8 s waiting for a core. Hedging after
+1.6 s then ran the same delta on all three replicas. The delay is now 2.5 s plus 2 µs a row. Two runs gave a p99 of 10.1 s
+and 7.8 s, so this gain is not proven either; both changes need measuring on an idle host.
 
 ## Measurements
 
-`docs/watermarks.md` has the runs at 500,000 rows/s, made before publishing was split from ticks. The worse runs, all on
+`docs/watermarks.md` has the runs at 500,000 rows/s; all but the controller kill predate these two changes. The worse runs, all on
 a host shared with other benchmarks:
 
 | Run | Load average | Acknowledged to visible, p50 / p99 |

@@ -21,6 +21,7 @@ logger = logging.getLogger(__name__)
 
 LAG_TIMEOUT_S = 20.0
 _RETURN_TIMEOUT_S = 3.0
+_HEDGE_AFTER_S = 2.5  # The primary has just answered, so it is more likely overloaded than paused.
 _RETRY_DELAY_S = 0.2
 _MIN_ROWS_PER_S = 500_000
 _MAX_PARALLEL_TABLE_COUNT = 8
@@ -135,7 +136,9 @@ class DeltaCollector:
         self, request: DeltaRequest, row_count: int, timeout_s: float
     ) -> ShardResult | DraftmarkError:
         try:
-            return await fetch_delta(self._shard_client, request, timeout_s, 1 + row_count / (2 * _MIN_ROWS_PER_S))
+            return await fetch_delta(
+                self._shard_client, request, timeout_s, _HEDGE_AFTER_S + row_count / _MIN_ROWS_PER_S
+            )
         except DraftmarkError as error:
             logger.warning("shard %d built no delta of %s: %s", request.rows.shard_id, request.rows.schema.name, error)
             return error
