@@ -6,9 +6,10 @@ import pyarrow as pa
 import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest import admission, dispatcher, outbox
+from draftmark.ingest import admission, dispatcher, outbox, pacing
 from draftmark.ingest import writer as writer_module
 from draftmark.ingest.admission import IngestAdmission
+from draftmark.ingest.pacing import RoundPacer
 from draftmark.storage.commands import AppendRows, decode_entry
 from draftmark.storage.shard_state import LEASE_US
 from tests.store.helpers import SCHEMA, generate_rows, normalize_rows, open_cluster, wait_until
@@ -254,3 +255,20 @@ def test_ingest_is_throttled_only_when_models_lag(get_open_tick, get_published_t
         gate.release_batch(1)
         gate.record_acknowledgement(get_open_tick(second), second)
     assert expected_range[0] <= admitted_count <= expected_range[1]
+
+
+def test_rounds_wait_only_for_batches_that_can_arrive():
+    pacer = RoundPacer()
+    pacer.observe_concurrency(1)
+    pacer.record_round(start_s=0.0, chunk_count=1, size_bytes=100, message_count=1000)
+    assert pacer.is_round_full(1, 100)
+
+    pacer.observe_concurrency(8)
+    pacer.record_round(start_s=1.0, chunk_count=1, size_bytes=100, message_count=1000)
+    assert pacer.deadline_s == 1.25
+    assert not pacer.is_round_full(7, 700)
+    assert pacer.is_round_full(8, 800)
+    assert pacer.is_round_full(1, pacing.MAX_ROUND_BYTES)
+
+    pacer.record_round(start_s=1.25, chunk_count=1, size_bytes=100, message_count=1000)
+    assert pacer.is_round_full(1, 100)
