@@ -14,6 +14,11 @@ Thread CPU per query, in process, eight at a time, with the models of that hour:
 about ten system calls a query. A bare 4 ms sleep costs 0.16 ms of CPU on this VM, and the rest is probably cold caches.
 Measure CPU per query under load.
 
+Model queries under 5 ms run on the event loop and the others in threads. Raising that to 20 ms to save GIL handoffs
+gained little CPU (18.2, 17.8, 16.9, 16.9 ms a query against 19.1, 17.6, 17.1, 18.6, at 50 queries/s) and no latency (p99
+207, 169, 750, 210 ms against 200, 113, 109, 268), so it stays. Audits were suspected of the occasional p99 of several
+hundred ms. During 22 of them, a 5 ms sleep on the loop never took over 14 ms; the outliers remain unexplained.
+
 ## JSON
 
 18,000 rows of one text, three integer and six float columns:
