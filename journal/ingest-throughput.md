@@ -48,3 +48,21 @@ call hands over the GIL.
 node held 1.15 times the mean. Acknowledgements took 282 ms at p50 and 1.8 s at p99; visibility took 1.9 s and 16.5 s.
 Exact totals were equal before and after SIGKILL of every node, and the restart took 11 s. Without training, an earlier
 run took 4.4 µs a row (8.8 cores). 5M rows/s on 32 idle cores has not been measured.
+
+After the allocator change, 140M rows offered at 2M rows/s took 5.8 µs a row with training and 11.8 GB of private
+memory. That is 11.6 cores at 2M rows/s, but the run reached only 1.74M rows/s, at a load average of 78. Visibility
+took 2.5 s at p50 and 5.4 s at p99.
+
+## Batch sizes
+
+Closed loop on 8 nodes and 2 gateways, Arrow, with delta models but no training, one run each:
+
+| Rows a batch | Connections | Rows/s | Gateway ns a row | Node ns a row |
+|---|---|---|---|---|
+| 10,000 | 24 | 0.79M | 3,581 | 3,421 |
+| 65,536 | 24 | 2.70M | 511 | 2,145 |
+| 1,000,000 | 6 | 4.11M | 364 | 1,764 |
+
+Up to 65,536 rows, the gateway's cost is mostly fixed per batch, and the next bottleneck is the number of Arrow calls in
+validation. One decoding thread instead of four gave 557,000 against 467,000 rows/s for 10,000-row batches, side by
+side. That is not applied to bodies of this size, because its cost for CSV and NDJSON has not been measured.
