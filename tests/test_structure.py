@@ -1,0 +1,42 @@
+"""Imports between packages point one way."""
+
+import ast
+from pathlib import Path
+
+import draftmark
+
+ROOT = Path(draftmark.__file__).parent
+LAYERS = [
+    "sql",
+    "scan",
+    "model",
+    "rpc",
+    "coordinator",
+    "replication",
+    "storage",
+    "ingest",
+    "controller",
+    "node",
+    "gateway",
+    "protocols",
+    "client",
+    "cluster",
+    "bench",
+    "cli",
+]
+RANKS = {name: rank for rank, name in enumerate(LAYERS)}
+
+
+def list_imported_packages(path):
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.ImportFrom) and (node.module or "").startswith("draftmark."):
+            yield node.module.split(".")[1]
+
+
+def test_packages_import_only_lower_layers():
+    violations = []
+    for path in ROOT.rglob("*.py"):
+        if path != ROOT / "__init__.py":
+            rank = RANKS[path.relative_to(ROOT).parts[0]] if path.parent != ROOT else -1
+            violations += [(str(path), name) for name in list_imported_packages(path) if RANKS.get(name, -1) > rank]
+    assert violations == []
