@@ -27,11 +27,12 @@ def test_lost_shard_is_never_silently_omitted(tmp_path):
                 assert answer["rows"][0][0] == ROW_COUNT
                 time.sleep(0.5)
             assert answer["lagging_shards"]
-            exact = session.run_query(sql, mode="exact")
-            assert exact["status"] == "partial" and None in exact["lagging_shards"].values()
-            assert 0 < exact["rows"][0][0] < ROW_COUNT
-            fields = {"as_of": exact["watermark"], "lagging_shards": exact["lagging_shards"]}
-            assert session.run_query(sql, mode="exact", **fields)["rows"] == exact["rows"]
+            error = session.post_query(sql, mode="exact").json()["error"]  # It must not count fewer rows than before.
+            assert error["retryable"] and "lagging_shards" in error["message"]
+            omitted_shards = dict.fromkeys(answer["lagging_shards"])
+            exact = session.run_query(sql, mode="exact", as_of=answer["watermark"], lagging_shards=omitted_shards)
+            assert exact["status"] == "partial" and exact["lagging_shards"] == omitted_shards
+            assert exact["rows"][0][0] < ROW_COUNT
             response = session.post_query(sql, mode="exact", as_of=exact["watermark"], timeout_ms=3000)
             assert response.json()["error"]["retryable"]
     finally:

@@ -159,8 +159,13 @@ class QueryRunner:
         scope = RowScope.from_view(view, schema)
         if view.lagging_shards and schema is not NO_TABLE:
             timeout_s = min(_PROBE_TIMEOUT_S, (deadline - time.monotonic()) / 2)
-            unreachable = dict.fromkeys(await self._engines.scanner.find_unreachable_shards(scope, timeout_s))
-            scope = dataclasses.replace(scope, lagging_shards={**view.lagging_shards, **unreachable})
+            # Omitting such a shard would take back rows that earlier answers covered.
+            if shard_ids := await self._engines.scanner.find_unreachable_shards(scope, timeout_s):
+                raise DraftmarkError(
+                    ErrorCode.UNAVAILABLE,
+                    f"no replica of shard-{shard_ids[0]} can be scanned; retry, use mode "
+                    '"model", or omit the shard by passing as_of and null for it in lagging_shards',
+                )
         return scope, view.status
 
     async def _choose_past_scope(
