@@ -58,7 +58,7 @@ class SafetyChecker:
 
     def _check_errors(self) -> None:
         """Every request is valid, so only a retryable error may refuse it."""
-        for exchange in (*self._history.inserts, *self._history.queries):
+        for exchange in (*self._history.inserts, *self._history.queries, *self._history.commands):
             expected_status = 409 if getattr(exchange, "is_conflict", False) else 200
             if exchange.http_status in (expected_status, NO_RESPONSE):
                 continue

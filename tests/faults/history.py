@@ -45,6 +45,10 @@ class Query(Exchange):
     is_final: bool = False  # Sent after the faults and the ingest ended.
 
 
+class Command(Exchange):
+    sql: str
+
+
 class Fault(msgspec.Struct, tag=True):
     name: str
     started_s: float
@@ -53,7 +57,7 @@ class Fault(msgspec.Struct, tag=True):
     gateway_indices: tuple[int, ...] = ()  # The gateways that it affects directly.
 
 
-Event = Header | Insert | Query | Fault
+Event = Header | Insert | Query | Command | Fault
 
 
 class History:
@@ -62,6 +66,7 @@ class History:
         (self.header,) = (event for event in events if isinstance(event, Header))
         self.inserts = [event for event in events if isinstance(event, Insert)]
         self.queries = [event for event in events if isinstance(event, Query)]
+        self.commands = [event for event in events if isinstance(event, Command)]
         self.faults = [event for event in events if isinstance(event, Fault)]
         self.answers = [query for query in self.queries if query.http_status == 200]
         self.started_s = min((event.sent_s for event in (*self.inserts, *self.queries)), default=0.0)

@@ -74,7 +74,7 @@ class PlantedBug(NamedTuple):
 
 PLANTED_BUGS = {
     "acknowledge-before-fsync": PlantedBug(acknowledge_before_fsync, ("power-loss-all",), 3),
-    "no-fencing": PlantedBug(skip_fencing, ("pause-host",) * 3, 3),
+    "no-fencing": PlantedBug(skip_fencing, ("deposed-primary",), 3),
     "old-disk-votes": PlantedBug(let_old_disk_vote, ("old-disk-lagging-peer",), 3),
     "duplicated-retry": PlantedBug(store_retry_twice, ("kill-gateway",), 3),
     "dropped-shard": PlantedBug(drop_lagging_shards, ("pause-two-nodes",), 5),

@@ -30,6 +30,7 @@ def build_report(history: History, recovery_errors: Sequence[str] = ()) -> Repor
     lines = [
         f"{row_count:,} rows in {batch_count:,} batches",
         f"inserts by HTTP status: {_format_counts(Counter(insert.http_status for insert in history.inserts))}",
+        f"OPTIMIZE by HTTP status: {_format_counts(Counter(command.http_status for command in history.commands))}",
         f"{len(history.queries):,} queries: {_format_counts(outcomes)}",
         *(
             f"coverage, {name}: {verdict.covered_counts[name] / cell_count:.2%} of {cell_count:,} cells"

@@ -56,12 +56,45 @@ class FaultInjector:
         with self._record_fault(name, [node], is_tolerated=True):
             await self._cluster.start_process(node)
 
-    async def damage_directory(self, name: str, damage: Callable[[Path, random.Random], None]) -> None:
+    async def damage_directory(
+        self, name: str, damage: Callable[[Path, random.Random], None], is_power_loss: bool = False
+    ) -> None:
+        """With `is_power_loss`, every process loses power first."""
         (node,) = self._choose_targets("node", 1)
-        with self._record_fault(name, [node], is_tolerated=True):
-            await self._cluster.kill_processes([node])
+        with self._record_fault(name, [node], is_tolerated=not is_power_loss):
+            await self._cluster.kill_processes(
+                self._choose_targets("all", 1) if is_power_loss else [node], is_power_loss
+            )
             await asyncio.to_thread(damage, self._cluster.directory / node, self._random)
             await self._cluster.start_missing_processes()
+
+    async def replace_replicas(self, name: str) -> None:
+        """A node stays away until its replicas are rebuilt elsewhere, and then returns with its old ones."""
+        await self._cluster.run_command("settings", "--set=replica_replacement_delay_s=5")
+        await self.kill_processes(name, "node", is_long=True)
+        await self._cluster.run_command("settings", "--set=replica_replacement_delay_s=300")
+
+    async def add_node(self, name: str) -> None:
+        """Kill the controller while a new shard takes over keys and replicas move."""
+        with self._record_fault(name, [], is_tolerated=False):
+            await self._cluster.run_command("add-node")
+            await asyncio.sleep(self._random.uniform(0, 2))
+            await self._cluster.kill_processes([self._controller])
+            await asyncio.sleep(self._choose_duration_s(is_long=False))
+            await self._cluster.start_missing_processes()
+
+    async def resume_deposed_primary(self, name: str) -> None:
+        """A node resumes with unanswered writes after its failover, and their senders resume after it can reply."""
+        nodes, gateways = self._choose_targets("node", 1), self._cluster.list_names("gateway")
+        with self._record_fault(name, nodes, is_tolerated=False):
+            for targets, signal_number, delay_s in (
+                (nodes, signal.SIGSTOP, 1.0),
+                (gateways, signal.SIGSTOP, 3.5),
+                (nodes, signal.SIGCONT, 0.5),
+                (gateways, signal.SIGCONT, 0.0),
+            ):
+                self._cluster.send_signal(targets, signal_number)
+                await asyncio.sleep(delay_s)
 
     async def restore_old_directory(self, name: str, has_lagging_peer: bool = False) -> None:
         """With `has_lagging_peer`, the restored node and a lagging one form a majority that lacks acknowledged rows."""
@@ -152,6 +185,11 @@ SCENARIOS: dict[str, Callable[[FaultInjector, str], Awaitable[None]]] = {
     "restart-node": FaultInjector.restart_node,
     "empty-disk": partial(FaultInjector.damage_directory, damage=_delete_directory),
     "corrupt-disk": partial(FaultInjector.damage_directory, damage=_corrupt_files),
+    "power-loss-empty-disk": partial(FaultInjector.damage_directory, damage=_delete_directory, is_power_loss=True),
+    "power-loss-corrupt-disk": partial(FaultInjector.damage_directory, damage=_corrupt_files, is_power_loss=True),
+    "replace-replicas": FaultInjector.replace_replicas,
+    "add-node": FaultInjector.add_node,
+    "deposed-primary": FaultInjector.resume_deposed_primary,
     "old-disk": FaultInjector.restore_old_directory,
     "old-disk-lagging-peer": partial(FaultInjector.restore_old_directory, has_lagging_peer=True),
 }

@@ -12,16 +12,17 @@ from typing import Any
 import aiohttp
 
 from tests.faults.dataset import BUCKET_COUNT, TABLES, Dataset, Statement, format_create_table
-from tests.faults.history import NO_RESPONSE, Header, HistoryWriter, Insert, Query, read_clock
+from tests.faults.history import NO_RESPONSE, Command, Header, HistoryWriter, Insert, Query, read_clock
 
-WRITERS_PER_TABLE = 4
-WRITE_INTERVAL_S = 0.25
+WRITERS_PER_TABLE = 32  # Enough that the load continues while some wait for a paused gateway.
+WRITE_INTERVAL_S = 2.0
+OPTIMIZE_INTERVAL_S = 45.0
 ESTIMATE_INTERVAL_S = 0.025
 EXACT_INTERVAL_S = 1.0
 REQUEST_TIMEOUT_S = 8.0
 DRAIN_TIMEOUT_S = 90.0
-_FINAL_REQUEST_TIMEOUT_S = 30.0
-_RETRY_DELAY_S = 0.1
+_LONG_REQUEST_TIMEOUT_S = 30.0
+_RETRY_DELAY_S = 0.2
 _RECENT_BATCH_COUNT = 600
 _MAX_FINAL_AUDIT_COUNT = 8
 _MAX_BATCH_ID = 2**40
@@ -46,9 +47,7 @@ class Workload:
         """Apply load until `inject_faults` returns, retry the open batches, then read everything back."""
         self._history.record_event(Header(self._dataset, len(self.urls)))
         for table in TABLES:
-            result = await self._post(
-                0, "/v1/query", _FINAL_REQUEST_TIMEOUT_S, json={"sql": format_create_table(table)}
-            )
+            result = await self._post(0, "/v1/query", _LONG_REQUEST_TIMEOUT_S, json={"sql": format_create_table(table)})
             assert result["http_status"] == 200, f"CREATE TABLE {table} failed: {result}"
         writers = [asyncio.create_task(self._write_batches(table)) for table in TABLES * WRITERS_PER_TABLE]
         timers = [
@@ -58,6 +57,7 @@ class Workload:
                 (EXACT_INTERVAL_S, self._query_batches),
                 (EXACT_INTERVAL_S, self._audit_random_estimate),
                 (EXACT_INTERVAL_S, self._resend_old_batch),
+                (OPTIMIZE_INTERVAL_S, self._optimize_table),
             )
         ]
         try:
@@ -82,11 +82,13 @@ class Workload:
             self._requests.add(asyncio.create_task(send()))
 
     async def _write_batches(self, table: str) -> None:
-        while not self._is_stopping:
+        while True:
+            await asyncio.sleep(self._random.uniform(0, 2 * WRITE_INTERVAL_S))
+            if self._is_stopping:
+                return
             batch_id = self._batch_counts[table]
             self._batch_counts[table] += 1
             await self._write_batch(table, batch_id)
-            await asyncio.sleep(self._random.uniform(0, 2 * WRITE_INTERVAL_S))
 
     async def _write_batch(self, table: str, batch_id: int) -> None:
         """Retry through the other gateways. One batch in ten is first abandoned early, and one is sent twice."""
@@ -108,6 +110,11 @@ class Workload:
             is_conflict = self._random.random() < 0.3
             body = self._dataset.encode_batch(original.table, original.batch_id + is_conflict)
             await self._insert(self._choose_gateway(), original.table, original.batch_id, body, is_conflict=is_conflict)
+
+    async def _optimize_table(self) -> None:
+        sql = f"OPTIMIZE TABLE {self._random.choice(TABLES)}"
+        fields = await self._post(self._choose_gateway(), "/v1/query", _LONG_REQUEST_TIMEOUT_S, json={"sql": sql})
+        self._history.record_event(Command(sql=sql, **fields))
 
     async def _query_estimate(self) -> None:
         table = self._random.choice(TABLES)
@@ -169,7 +176,7 @@ class Workload:
         return insert
 
     async def _query(self, index: int, statement: Statement, options: dict[str, Any], is_final: bool = False) -> Query:
-        timeout_s = _FINAL_REQUEST_TIMEOUT_S if is_final else REQUEST_TIMEOUT_S
+        timeout_s = _LONG_REQUEST_TIMEOUT_S if is_final else REQUEST_TIMEOUT_S
         fields = await self._post(index, "/v1/query", timeout_s, json={"sql": statement.format_sql(), **options})
         query = Query(statement=statement, options=options, is_final=is_final, **fields)
         self._history.record_event(query)
