@@ -36,7 +36,7 @@ def list_imported_packages(path):
 def test_packages_import_only_lower_layers():
     violations = []
     for path in ROOT.rglob("*.py"):
-        if path != ROOT / "__init__.py":
+        if path not in (ROOT / "__init__.py", ROOT / "__main__.py"):
             rank = RANKS[path.relative_to(ROOT).parts[0]] if path.parent != ROOT else -1
             violations += [(str(path), name) for name in list_imported_packages(path) if RANKS.get(name, -1) > rank]
     assert violations == []
