@@ -47,7 +47,8 @@ def start_processes(directory: ClusterDirectory, layout: Layout, names: Collecti
         [sys.executable, "-P", "-m", "draftmark.cluster.launcher", str(directory.path)],
         input="\n".join(names),
         env=SERVER_ENVIRONMENT | os.environ,
-        capture_output=True,
+        stdout=2,  # The notice of a first compilation goes to our standard error.
+        stderr=subprocess.PIPE,
         text=True,
     )
     directory.write_cluster_file(layout)

@@ -41,27 +41,17 @@ SERVER_ENVIRONMENT = {
     "MALLOC_ARENA_MAX": "2",
 }
 _ENTRY_POINTS = {NodeConfig: "draftmark.node.server:run_node", GatewayConfig: "draftmark.protocols.server:run_gateway"}
-_KERNEL_COMPILERS = (
-    "draftmark.model.warmup:compile_kernels",
-    "draftmark.ingest.warmup:compile_ingest_kernels",
-    "draftmark.protocols.http.json_rows:compile_json_kernel",
-)
 
 
 def get_process_name(config: ServerConfig) -> str:
     return config.node_id if isinstance(config, NodeConfig) else config.gateway_id
 
 
-def compile_all_kernels() -> None:
-    for name in _KERNEL_COMPILERS:
-        pkgutil.resolve_name(name)()
-
-
 def preload_modules(configs: Iterable[ServerConfig]) -> None:
     """Load the code and kernels that `configs` need, so that forked processes share those pages."""
     for config_type in {type(config) for config in configs}:
         pkgutil.resolve_name(_ENTRY_POINTS[config_type])
-    compile_all_kernels()
+    pkgutil.resolve_name("draftmark.cluster.kernels:compile_all_kernels")()  # Imports numba, which is slow.
     pa.array([0])  # The first conversion imports pandas if it is installed.
     gc.collect()
     gc.freeze()  # A collection would otherwise write to every shared page that holds an object.

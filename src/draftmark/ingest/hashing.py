@@ -6,15 +6,15 @@ Digests and slots are stored in the log and the coordinator, so these functions 
 import numpy as np
 import pyarrow as pa
 import xxhash
-from numba import njit
 
+from draftmark.kernel_cache import create_kernel_decorator
 from draftmark.storage.column_buffers import combine_column, view_buffer, view_column
 
 SLOT_COUNT = 1 << 16
 _NULL_HASH = 0x6A09E667F3BCC908
 
 
-@njit(cache=True, nogil=True, inline="always")
+@create_kernel_decorator(inline="always")
 def mix_bits(value: int | np.integer) -> np.uint64:
     """The SplitMix64 finalizer, a bijection on 64-bit integers."""
     bits = np.uint64(value) + np.uint64(0x9E3779B97F4A7C15)
@@ -23,7 +23,7 @@ def mix_bits(value: int | np.integer) -> np.uint64:
     return bits ^ (bits >> np.uint64(31))
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def _hash_text(indices: np.ndarray, is_valid: np.ndarray, offsets: np.ndarray, text: np.ndarray) -> np.ndarray:
     entry_hashes = np.empty(len(offsets) - 1, np.int64)
     for entry in range(len(entry_hashes)):
@@ -41,7 +41,7 @@ def _hash_text(indices: np.ndarray, is_valid: np.ndarray, offsets: np.ndarray, t
     return hashes
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def _replace_nulls(values: np.ndarray, is_valid: np.ndarray) -> np.ndarray:
     result = np.empty(len(values), np.int64)
     for row in range(len(values)):
@@ -49,7 +49,7 @@ def _replace_nulls(values: np.ndarray, is_valid: np.ndarray) -> np.ndarray:
     return result
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def _reduce_to_slots(hashes: np.ndarray) -> np.ndarray:
     slots = np.empty(len(hashes), np.uint16)
     for row in range(len(hashes)):

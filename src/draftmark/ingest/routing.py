@@ -9,9 +9,9 @@ from collections.abc import Iterable
 
 import msgspec
 import numpy as np
-from numba import njit
 
 from draftmark.ingest.hashing import SLOT_COUNT, mix_bits
+from draftmark.kernel_cache import create_kernel_decorator
 
 # Ratios of the fullest shard's load to the mean: balancing starts above the first and stops at the second.
 MAX_IMBALANCE = 1.5
@@ -102,13 +102,13 @@ def _find_emptiest_shard(loads: np.ndarray, shard_ids: np.ndarray, skipped_shard
     return int(shard_ids[eligible_loads[shard_ids].argmin()])
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def add_slot_counts(slot_row_counts: np.ndarray, slots: np.ndarray) -> None:
     for slot in slots:
         slot_row_counts[slot] += 1
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def _hash_slots(slots: np.ndarray, is_excluded: np.ndarray) -> np.ndarray:
     """Return each slot's shard index. At least one shard must not be excluded."""
     indices = np.empty(len(slots), np.int32)
@@ -128,7 +128,7 @@ def _hash_slots(slots: np.ndarray, is_excluded: np.ndarray) -> np.ndarray:
     return indices
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def _route_rows(slots: np.ndarray, offsets: np.ndarray, targets: np.ndarray, seed: int) -> np.ndarray:
     shard_ids = np.empty(len(slots), np.int32)
     for row in range(len(slots)):

@@ -6,9 +6,11 @@ from draftmark.model.columns import NULL_VALUE
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.model.search import count_below, count_not_above
 from draftmark.model.tiers import BINS, CATEGORICAL, HAS_NULLS, INTEGER, KIND, PROBE, WINDOW, Tiers
+from draftmark.model.time_grid import find_largest
 
 # The weight of the arcsine scale, which gives tails finer bins, against equal masses.
 _TAIL_EMPHASIS = 0.7
+_MAX_KNOT_COUNT = 256
 
 
 @compile_helper
@@ -38,18 +40,27 @@ def _propose_split(
     return (1e-9 * (1 + last - first), midpoint) if low < midpoint < high else (-1.0, high)
 
 
+@compile_helper
+def _fill_levels(levels: np.ndarray) -> None:
+    for index in range(len(levels)):
+        share = index / max(len(levels) - 1, 1)
+        levels[index] = _TAIL_EMPHASIS * np.arccos(1 - 2 * share) / np.pi + (1 - _TAIL_EMPHASIS) * share
+
+
 @compile_kernel
-def _split_bins(values: np.ndarray, minimum: float, maximum: float, bin_count: int, is_integer: bool) -> np.ndarray:
+def _split_bins(
+    values: np.ndarray, levels: np.ndarray, minimum: float, maximum: float, bin_count: int, is_integer: bool
+) -> np.ndarray:
     """Return the lower knots of `bin_count` bins in order of creation, then the upper knot. Unused bins are empty."""
-    shares = np.linspace(0, 1, len(values) + 1)
-    levels = _TAIL_EMPHASIS * np.arccos(1 - 2 * shares) / np.pi + (1 - _TAIL_EMPHASIS) * shares
     end = _get_successor(maximum, is_integer)
-    lows, highs = np.full(bin_count + 1, end), np.full(bin_count, end)
-    priorities, splits = np.full(bin_count, -1.0), np.empty(bin_count)
+    lows, highs = np.empty(bin_count + 1), np.empty(bin_count + 1)
+    priorities, splits = np.empty(bin_count), np.empty(bin_count)
+    for index in range(bin_count + 1):
+        lows[index] = highs[index] = end
     lows[0] = minimum
     priorities[0], splits[0] = _propose_split(values, levels, minimum, end, is_integer)
     for count in range(1, bin_count):
-        chosen = np.argmax(priorities)
+        chosen = find_largest(priorities, count)
         if priorities[chosen] < 0:
             break
         lows[count], highs[count], highs[chosen] = splits[chosen], highs[chosen], splits[chosen]
@@ -85,6 +96,7 @@ def fit_grids(
     A partition into k cells uses the first k knots created. Text bins are in order of frequency, so its last cell
     holds all the rare values. The NULL bin comes first and is a cell of its own.
     """
+    levels, ranks = np.empty(0), np.empty(_MAX_KNOT_COUNT, np.int64)
     for key, tier in enumerate(key_tiers):
         grid = grids[grid_starts[key] : grid_starts[key + 1]]
         if len(grid) == 0:
@@ -94,7 +106,8 @@ def fit_grids(
             null_count, kind = tiers.features[feature, HAS_NULLS], tiers.features[feature, KIND]
             starts = tiers.cell_starts[tier]
             bin_count = starts[BINS, feature + 1] - starts[BINS, feature] - null_count
-            ranks = np.arange(bin_count + 1)
+            for index in range(bin_count + 1):
+                ranks[index] = index
             if kind != CATEGORICAL:
                 column = sketch_columns[feature]
                 values = quantiles[quantile_starts[key] : quantile_starts[key + 1], column]
@@ -104,7 +117,10 @@ def fit_grids(
                 values = values[count_not_above(values, NULL_VALUE) :]
                 own_knots = knots[tiers.knot_starts[tier, feature] :]
                 own_knots[0] = NULL_VALUE
-                lows = _split_bins(values, minimum, maximum, bin_count, kind == INTEGER)
+                if len(levels) != len(values) + 1:
+                    levels = np.empty(len(values) + 1)
+                    _fill_levels(levels)
+                lows = _split_bins(values, levels, minimum, maximum, bin_count, kind == INTEGER)
                 _sort_knots(lows, own_knots[null_count:], ranks)
             for partition in range(WINDOW, PROBE + 1):
                 cell_count = starts[partition, feature + 1] - starts[partition, feature] - null_count

@@ -7,14 +7,16 @@ from numba import njit, types
 from numba.core import cgutils
 from numba.extending import intrinsic, register_jitable
 
+from draftmark.kernel_cache import create_kernel_decorator
+
 LANE_COUNT = 16
 
 # Without reference counting, passing and slicing arrays costs nothing, but no array can be allocated.
 # The fast-math flags allow vectorized sums but keep infinities, which encode NULL.
 _HOT_OPTIONS = {"error_model": "numpy", "fastmath": {"reassoc", "contract", "nsz"}, "_nrt": False}
 
-compile_kernel: Any = njit(cache=True, nogil=True, error_model="numpy", no_cfunc_wrapper=True)
-compile_hot_kernel: Any = njit(cache=True, nogil=True, no_cfunc_wrapper=True, **_HOT_OPTIONS)
+compile_kernel: Any = create_kernel_decorator(error_model="numpy", no_cfunc_wrapper=True)
+compile_hot_kernel: Any = create_kernel_decorator(no_cfunc_wrapper=True, **_HOT_OPTIONS)
 # For functions that only kernels call: they get no Python wrapper and no copy per literal argument.
 compile_helper: Any = register_jitable(forceinline=True, no_cfunc_wrapper=True, **_HOT_OPTIONS)
 # Without reference counting a function cannot return a slice, so helpers that do are inlined into their callers.

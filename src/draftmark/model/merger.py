@@ -14,7 +14,7 @@ from draftmark.model.jit import compile_kernel
 from draftmark.model.layout import Layout, encode_layout
 from draftmark.model.leaf_model import LeafHeader
 from draftmark.model.pieces import PieceHeader, add_tables
-from draftmark.model.quantize import write_records
+from draftmark.model.records import write_records
 from draftmark.model.shard_fit import allocate_time_profile
 from draftmark.model.sketch import Sketch, compute_starts, decode_sketch, get_numeric_indices, merge_sketches
 from draftmark.model.tiers import COLUMN, build_tiers

@@ -22,6 +22,16 @@ class TimeLevels(NamedTuple):
 
 
 @compile_helper
+def find_largest(values: np.ndarray, count: int) -> int:
+    """Return np.argmax(values[:count]), which compiles several times slower."""
+    largest = 0
+    for index in range(count):
+        if values[index] > values[largest]:
+            largest = index
+    return largest
+
+
+@compile_helper
 def _find_split(low: float, high: float, median: float) -> float:
     """Return the multiple of the largest unit that lies inside (low, high) and is nearest to `median`, else `low`."""
     for unit in _UNITS_US:
@@ -32,13 +42,13 @@ def _find_split(low: float, high: float, median: float) -> float:
 
 
 @compile_kernel
-def _split_buckets(times: np.ndarray, bucket_limit: int) -> np.ndarray:
-    """Return bucket starts in order of creation. `times` are sorted quantiles, the extremes included."""
-    lows, highs, masses = np.full(bucket_limit, times[0]), np.full(bucket_limit, times[-1] + 1), np.zeros(bucket_limit)
-    masses[0] = len(times)
+def _split_buckets(times: np.ndarray, lows: np.ndarray, highs: np.ndarray, masses: np.ndarray) -> None:
+    """Split the first bucket into up to len(lows). `times` are sorted quantiles, the extremes included."""
     count = 1
-    while count < bucket_limit and masses[:count].max() > 0:
-        bucket = np.argmax(masses[:count])
+    while count < len(lows):
+        bucket = find_largest(masses, count)
+        if masses[bucket] <= 0:
+            break
         low, high = lows[bucket], highs[bucket]
         first, last = count_below(times, low), count_below(times, high)
         median = times[(first + last) // 2] if last - first > 3 else (low + high) / 2
@@ -51,14 +61,15 @@ def _split_buckets(times: np.ndarray, bucket_limit: int) -> np.ndarray:
         lows[count], highs[count], masses[count] = split, high, masses[bucket] * (1 - left_share)
         highs[bucket], masses[bucket] = split, masses[bucket] * left_share
         count += 1
-    return lows[:count]
 
 
 def fit_time_grid(times: np.ndarray, row_count: int) -> np.ndarray:
     """Return a power-of-two number of bucket starts in order of creation; infinite starts pad with empty buckets."""
     level = int(np.clip(np.log2(max(row_count, 1) / _ROWS_PER_BUCKET), 3, MAX_LEVEL))
-    splits = _split_buckets(times, 1 << level)
-    return np.pad(splits, (0, (1 << (len(splits) - 1).bit_length()) - len(splits)), constant_values=np.inf)
+    lows, highs, masses = np.full((3, 1 << level), np.inf)
+    lows[0], highs[0], masses[0] = times[0], times[-1] + 1, len(times)
+    _split_buckets(times, lows, highs, masses)
+    return lows[: 1 << (int(np.isfinite(lows).sum()) - 1).bit_length()]
 
 
 def build_time_levels(splits: np.ndarray) -> TimeLevels:

@@ -11,7 +11,8 @@ column of only NULLs has the negated row count and nothing else, for any type.
 """
 
 import numpy as np
-from numba import njit
+
+from draftmark.kernel_cache import create_kernel_decorator
 
 RUN_HEADER_BYTES = 16
 COLUMN_OVERHEAD_BYTES = 128  # An upper bound on the headers and padding of one column.
@@ -19,31 +20,31 @@ DECIMAL_SCALES = (1, 10, 100, 1000, 10_000)
 _SCALE_SAMPLE_COUNT = 16
 
 
-@njit(cache=True, nogil=True, inline="always")
+@create_kernel_decorator(inline="always")
 def _align_size(size: int) -> int:
     return (size + 7) & ~7
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def _write_integer(output: np.ndarray, position: int, value: int) -> int:
     output[position : position + 8].view(np.int64)[0] = value
     return position + 8
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def _read_integer(data: np.ndarray, position: int) -> int:
     if position + 8 > len(data):
         raise ValueError("row block is truncated")
     return data[position : position + 8].view(np.int64)[0]
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def _copy_with_offset(source: np.ndarray, destination: np.ndarray, offset: int) -> None:
     for index in range(len(destination)):
         destination[index] = np.int64(source[index]) + offset
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def _write_run(output: np.ndarray, position: int, values: np.ndarray) -> int:
     base = high = values[0]
     for index in range(len(values)):
@@ -68,7 +69,7 @@ def _write_run(output: np.ndarray, position: int, values: np.ndarray) -> int:
     return position + _align_size(size)
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def _read_run(data: np.ndarray, position: int, values: np.ndarray) -> int:
     base = _read_integer(data, position)
     width = _read_integer(data, position + 8)
@@ -90,7 +91,7 @@ def _read_run(data: np.ndarray, position: int, values: np.ndarray) -> int:
     return position + _align_size(size)
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
+@create_kernel_decorator(error_model="numpy")
 def _is_scale_lossless(bits: np.ndarray, scale: int) -> bool:
     doubles = bits.view(np.float64)
     mismatch_count = 0
@@ -101,7 +102,7 @@ def _is_scale_lossless(bits: np.ndarray, scale: int) -> bool:
     return mismatch_count == 0
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def scale_doubles(bits: np.ndarray) -> int:
     """Replace the bits of doubles by their products with the smallest lossless scale, and return it, or return 0."""
     for scale in DECIMAL_SCALES:
@@ -112,13 +113,13 @@ def scale_doubles(bits: np.ndarray) -> int:
     return 0
 
 
-@njit(cache=True, nogil=True, error_model="numpy")
+@create_kernel_decorator(error_model="numpy")
 def _unscale_doubles(values: np.ndarray, scale: int) -> None:
     for index in range(len(values)):
         values[index] = np.float64(values[index] / scale).view(np.int64)
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def _write_values(output: np.ndarray, position: int, values: np.ndarray, flags: np.ndarray, is_double: bool) -> int:
     """Write a column up to its dictionary. Values under NULL are replaced, so that they do not widen the run."""
     first_valid = 0
@@ -134,7 +135,7 @@ def _write_values(output: np.ndarray, position: int, values: np.ndarray, flags: 
     return _write_run(output, _write_run(output, position, flags), values)
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def _gather_flags(is_valid: np.ndarray, rows: np.ndarray, flags: np.ndarray) -> None:
     if len(is_valid) == 0:
         flags[:] = 1
@@ -143,7 +144,7 @@ def _gather_flags(is_valid: np.ndarray, rows: np.ndarray, flags: np.ndarray) -> 
         flags[index] = is_valid[rows[index]]
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def encode_numbers(
     values: np.ndarray, is_valid: np.ndarray, is_double: bool, row_order: np.ndarray, bounds: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
@@ -164,7 +165,7 @@ def encode_numbers(
     return output, offsets
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def encode_text(
     indices: np.ndarray,
     is_valid: np.ndarray,
@@ -216,7 +217,7 @@ def encode_text(
     return output, offsets
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def decode_column(
     data: np.ndarray, row_count: int, is_text: bool
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]:
@@ -269,7 +270,7 @@ def decode_column(
     return values, flags, text_offsets[: entry_count + 1], text_bytes[: text_offsets[entry_count]]
 
 
-@njit(cache=True, nogil=True)
+@create_kernel_decorator()
 def sort_by_label(labels: np.ndarray, label_count: int) -> tuple[np.ndarray, np.ndarray]:
     """Return the stable order of rows by their label in [0, label_count), and where each label starts in it."""
     bounds = np.zeros(label_count + 1, np.int64)

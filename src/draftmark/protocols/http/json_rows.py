@@ -10,7 +10,8 @@ from typing import Any
 import msgspec
 import numpy as np
 import pyarrow as pa
-from numba import njit
+
+from draftmark.kernel_cache import create_kernel_decorator
 
 _MIN_KERNEL_CELL_COUNT = 2000
 _CHUNK_CELL_COUNT = 65_536  # Bounds how long one call of msgspec holds the GIL.
@@ -24,7 +25,7 @@ _ENCODED, _INTEGER, _FLOAT = 0, 1, 2
 _COMMA, _MINUS, _POINT, _ZERO, _OPEN, _CLOSE, _NEWLINE = b",-.0[]\n"
 
 _encoder = msgspec.json.Encoder(decimal_format="number")
-_compile_kernel: Any = njit(cache=True, nogil=True, error_model="numpy", _nrt=False, forceinline=True)  # type: ignore[call-overload]
+_compile_kernel: Any = create_kernel_decorator(error_model="numpy", _nrt=False, forceinline=True)
 
 
 def encode_rows(table: pa.Table) -> list[bytes | memoryview]:
