@@ -1,0 +1,354 @@
+"""Tables with plausible but awkward structure, each with the queries that an analyst would aim at that structure."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.schema import Column, ColumnType, TableSchema
+from experiments.coverage_attack.queries import START_TIME, Query, QueryFactory, Sampler, format_time_range
+
+Columns = dict[str, np.ndarray | pa.Array]
+Random = np.random.Generator
+_DEFAULT_HOURS = 240
+_INCIDENT_HOURS = np.arange(7.3, _DEFAULT_HOURS, 23.7).tolist()
+_INCIDENT_DURATION_HOURS = 1 / 6
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """`generate_columns` maps sorted event hours to columns. A column "ts" is the time column."""
+
+    generate_columns: Callable[[Random, np.ndarray], Columns]
+    group_columns: tuple[str, ...] = ("account",)
+    classes: dict[str, QueryFactory] = field(default_factory=dict)
+    duration_hours: float = _DEFAULT_HOURS
+
+    def generate_table(self, row_count: int, seed: int) -> tuple[TableSchema, pa.Table]:
+        random = np.random.default_rng(seed)
+        rows = pa.table(self.generate_columns(random, np.sort(random.uniform(0, self.duration_hours, row_count))))
+        types = {"int64": ColumnType.BIGINT, "double": ColumnType.DOUBLE, "timestamp[us]": ColumnType.TIMESTAMP}
+        columns = tuple(Column(each.name, types.get(str(each.type), ColumnType.TEXT)) for each in rows.schema)
+        time_column = "ts" if "ts" in rows.column_names else None
+        schema = TableSchema("events", columns, time_column=time_column, group_columns=self.group_columns)
+        return schema, rows.cast(schema.to_arrow())
+
+
+def _convert_hours(hours: np.ndarray) -> np.ndarray:
+    return np.datetime64(START_TIME, "us") + (hours * 3.6e9).astype("timedelta64[us]")
+
+
+def _encode_text(prefix: str, codes: np.ndarray) -> pa.Array:
+    return pa.DictionaryArray.from_arrays(codes.astype(np.int32), [f"{prefix}{i}" for i in range(codes.max() + 1)])
+
+
+def _draw_zipf(random: Random, value_count: int, size: int, exponent: float = 1.0) -> np.ndarray:
+    weights = np.arange(1.0, value_count + 1) ** -exponent
+    return random.choice(value_count, size, p=weights / weights.sum())
+
+
+def _generate_incidents(random: Random, hours: np.ndarray) -> Columns:
+    """A service log with ten-minute outages, which change latency and status but not the request rate."""
+    size, start = len(hours), np.take(_INCIDENT_HOURS, np.searchsorted(_INCIDENT_HOURS, hours) - 1, mode="clip")
+    accounts = _draw_zipf(random, 200, size)
+    is_failing = (hours >= start) & (hours < start + _INCIDENT_DURATION_HOURS) & (random.random(size) < 0.7)
+    statuses = np.where(is_failing, 3, _draw_zipf(random, 4, size, 3))
+    statuses[(accounts == 17) & (hours > 100) & (hours < 103)] = 4
+    return {
+        "ts": _convert_hours(hours),
+        "account": _encode_text("a", accounts),
+        "status": _encode_text("s", statuses),
+        "latency": random.lognormal(3 + 2 * is_failing, 0.7),
+        "bytes": np.where(is_failing, 120, random.lognormal(8, 1.2, size)).astype(np.int64),
+    }
+
+
+def _query_incident(conditions: list[str], min_hours: float, max_hours: float) -> QueryFactory:
+    def draw_query(s: Sampler) -> Query:
+        hour_count = s.random.uniform(min_hours, max_hours)
+        first_hour = s.choose_item(_INCIDENT_HOURS) - hour_count * s.random.uniform(-0.1, 0.9)
+        return Query(s.draw_measures(), (format_time_range(first_hour, hour_count), s.choose_item(conditions)))
+
+    return draw_query
+
+
+def _generate_periodic(random: Random, hours: np.ndarray) -> Columns:
+    """Jobs that run hourly or nightly, bursty accounts, and larger values in the first five minutes of each hour."""
+    size = len(hours)
+    accounts = _draw_zipf(random, 100, size)
+    hours = np.select(
+        [accounts % 4 == 1, accounts % 4 == 2, accounts % 4 == 3],
+        [
+            np.floor(hours) + random.uniform(0, 0.03, size),
+            hours // 24 * 24 + accounts % 24 + random.uniform(0, 0.3, size),
+            random.uniform(0, _DEFAULT_HOURS, (100, 60))[accounts, (hours // 4).astype(int)] + random.random(size) / 20,
+        ],
+        hours,
+    )
+    is_batch = hours % 1 < 1 / 12
+    return {
+        "ts": _convert_hours(hours),
+        "account": _encode_text("a", accounts),
+        "kind": _encode_text("k", np.where(is_batch, 2, random.integers(0, 2, size))),
+        "load": random.gamma(4, 1 + 2 * is_batch),
+        "temperature": 10 * np.sin(hours * 2 * np.pi / 24) + random.normal(0, 1, size),
+    }
+
+
+def _generate_cycles(random: Random, hours: np.ndarray) -> Columns:
+    """A steady rate, with values and a dependence that follow the minute of the hour or the shift."""
+    size, is_early = len(hours), hours % 1 < 0.25
+    price = random.normal(0, 1, size)
+    return {
+        "ts": _convert_hours(hours),
+        "account": _encode_text("a", _draw_zipf(random, 50, size)),
+        "phase": _encode_text("p", np.where(random.random(size) < 0.2 + 0.6 * is_early, 0, 1)),
+        "price": 50 + 10 * price,
+        "volume": 100 + 20 * (np.where(hours % 8 < 4, 0.8, -0.8) * price + random.normal(0, 0.6, size)),
+        "power": random.gamma(9, 1 + 0.5 * is_early),
+    }
+
+
+def _generate_dependence(random: Random, hours: np.ndarray) -> Columns:
+    """Near-functional columns, a product of two columns, and a parity of three."""
+    size = len(hours)
+    net, quantity, a, b = random.lognormal(3, 1, size), random.integers(1, 20, size), *random.normal(0, 1, (2, size))
+    return {
+        "ts": _convert_hours(hours),
+        "account": _encode_text("a", _draw_zipf(random, 100, size)),
+        "net": net,
+        "gross": net * 1.19,
+        "quantity": quantity,
+        "total": net * quantity,
+        "a": a,
+        "b": b,
+        "parity": np.sign(a * b * (quantity - 9.5)) * random.gamma(3, 1, size),
+    }
+
+
+def _generate_prices(random: Random, hours: np.ndarray) -> Columns:
+    """Catalog prices, tips with round values, sparse codes, and a fee that depends on the code without any order."""
+    size = len(hours)
+    products = _draw_zipf(random, 3000, size, 0.8)
+    codes = _draw_zipf(random, 400, size, 0.7)
+    tips = random.lognormal(2, 0.8, size)
+    return {
+        "ts": _convert_hours(hours),
+        "account": _encode_text("a", _draw_zipf(random, 100, size)),
+        "price": (np.ceil(random.lognormal(3.5, 1.2, 3000)) - 0.01)[products],
+        "tip": np.where(random.random(size) < 0.3, np.round(tips), np.round(tips, 2)),
+        "code": random.choice(100_000, 400, replace=False)[codes],
+        "fee": random.lognormal(1, 1, 400)[codes] * random.uniform(0.9, 1.1, size),
+    }
+
+
+def _generate_tails(random: Random, hours: np.ndarray) -> Columns:
+    """Infinite variance, signed amounts, mistyped values, and a column that is mostly NULL."""
+    size = len(hours)
+    weights = random.gamma(5, 10, size)
+    weights[random.integers(size, size=3)] = [1e9, 99_999_999, -1e7]
+    return {
+        "ts": _convert_hours(hours),
+        "account": _encode_text("a", _draw_zipf(random, 300, size)),
+        "channel": _encode_text("c", _draw_zipf(random, 6, size)),
+        "claim": random.pareto(1.1, size),
+        "profit": random.standard_t(1.5, size),
+        "weight": weights,
+        "refund": pa.array(random.lognormal(3, 2, size), mask=random.random(size) > 0.005),
+    }
+
+
+def _generate_texts(random: Random, hours: np.ndarray) -> Columns:
+    """Releases that follow each other in time, and countries with their own prices and accounts."""
+    size = len(hours)
+    accounts = _draw_zipf(random, 100, size)
+    countries = np.where(random.random(size) < 0.3, accounts, _draw_zipf(random, 120, size, 1.3))
+    versions = (np.maximum(hours - random.exponential(1, size), 0) // 6).astype(int)
+    return {
+        "ts": _convert_hours(hours),
+        "account": _encode_text("a", accounts),
+        "country": _encode_text("c", countries),
+        "version": _encode_text("v", versions),
+        "spend": random.lognormal(random.normal(2, 1, 120)[countries], 0.5),
+        "duration": random.gamma(2, random.uniform(1, 3, 40)[versions]),
+    }
+
+
+def _generate_coarse_times(random: Random, hours: np.ndarray) -> Columns:
+    """Sources that round time to hours or days, a backfill, and a counter."""
+    size = len(hours)
+    accounts = _draw_zipf(random, 100, size)
+    times = np.select([accounts % 3 == 1, accounts % 3 == 2], [hours // 1, hours // 24 * 24], hours)
+    is_backfill = (hours > 200) & (hours < 210)
+    times = np.where(is_backfill, random.uniform(-500, 0, size), times)
+    return {
+        "ts": _convert_hours(times),
+        "account": _encode_text("a", accounts),
+        "sequence": np.arange(size),
+        "amount": random.lognormal(2 + is_backfill, 1),
+        "shipped": _convert_hours(times + random.gamma(2, 3, size)),
+    }
+
+
+def _generate_flat(random: Random, hours: np.ndarray) -> Columns:
+    """Clusters in a table without a time column and without group columns."""
+    clusters = _draw_zipf(random, 60, len(hours))
+    points = random.normal(0, 10, (3, 60))[:, clusters] + random.normal(0, 0.3, (3, len(hours)))
+    return {"city": _encode_text("c", clusters), "x": points[0], "y": points[1], "z": np.exp(points[2] / 10)}
+
+
+def _generate_keys(random: Random, hours: np.ndarray) -> Columns:
+    """Four group columns whose combinations have their own level."""
+    size = len(hours)
+    keys = [_draw_zipf(random, count, size) for count in (30, 8, 5, 3)]
+    levels = random.normal(0, 0.5, (30, 8, 5, 3))[tuple(keys)]
+    return {
+        "ts": _convert_hours(hours),
+        "account": _encode_text("a", keys[0]),
+        "region": keys[1] * 1000,
+        "device": _encode_text("d", keys[2]),
+        "plan": pa.array(keys[3], mask=keys[3] == 2),
+        "amount": random.lognormal(levels, 0.5),
+        "clicks": random.poisson(np.exp(1 - levels)),
+    }
+
+
+def _generate_wide(random: Random, hours: np.ndarray) -> Columns:
+    """Thirty measures of three latent factors, one of which follows the hour of the day."""
+    size = len(hours)
+    factors = random.normal(0, 1, (3, size))
+    factors[0] += np.sin(hours * 2 * np.pi / 24)
+    columns = {"ts": _convert_hours(hours), "account": _encode_text("a", _draw_zipf(random, 50, size))}
+    for index in range(30):
+        values = random.normal(0, 0.6, 3) @ factors + random.normal(0, 0.5, size)
+        columns[f"x{index}"] = [values, np.exp(values), np.round(values * 3).astype(np.int64)][index % 3]
+    return columns
+
+
+def _generate_year(random: Random, hours: np.ndarray) -> Columns:
+    """A year of orders. Each account is busiest at its local noon, and larger express orders come at 18:00 UTC."""
+    size = len(hours)
+    accounts = _draw_zipf(random, 100, size)
+    hours = hours // 24 * 24 + random.normal(accounts * 7, 4) % 24
+    is_evening = (hours % 24 >= 18) & (hours % 24 < 21)
+    return {
+        "ts": _convert_hours(hours),
+        "account": _encode_text("a", accounts),
+        "service": _encode_text("s", random.random(size) < 0.2 + 0.4 * is_evening),
+        "amount": random.lognormal(3 + 0.4 * is_evening, 0.6),
+        "delay": random.gamma(3, 2 + np.sin(hours * 2 * np.pi / 24)),
+    }
+
+
+def _generate_daily_values(random: Random, hours: np.ndarray) -> Columns:
+    """A year of meter readings at a steady rate, whose values follow the hour of the day."""
+    size, daylight = len(hours), np.sin(hours * 2 * np.pi / 24)
+    return {
+        "ts": _convert_hours(hours),
+        "account": _encode_text("a", _draw_zipf(random, 100, size)),
+        "tariff": _encode_text("t", (hours % 24 < 6) & (random.random(size) < 0.9)),
+        "usage": random.gamma(6, 1 + 0.4 * daylight),
+        "temperature": 15 + 6 * daylight + random.normal(0, 3, size),
+    }
+
+
+def _generate_small_keys(random: Random, hours: np.ndarray) -> Columns:
+    """Thousands of small accounts that share a schedule and a price step which the largest account lacks."""
+    size = len(hours)
+    accounts = np.where(random.random(size) < 0.6, 0, random.integers(1, 1500, size))
+    is_small = accounts > 0
+    hours = np.where(is_small & (random.random(size) < 0.3), hours // 6 * 6 + random.random(size), hours)
+    prices = random.lognormal(3 + 0.15 * is_small * (hours % 50 > 37), 0.6)
+    return {
+        "ts": _convert_hours(hours),
+        "account": _encode_text("a", accounts),
+        "price": prices,
+        "discount": np.abs(np.sin(prices / 4)) + random.normal(0, 0.2, size),
+        "score": random.beta(0.5, 3, size),
+    }
+
+
+def _generate_sentinels(random: Random, hours: np.ndarray) -> Columns:
+    """Sensors that report the largest float32 or int32 for a failed reading."""
+    size = len(hours)
+    is_failed = random.random(size) < 2e-5
+    return {
+        "ts": _convert_hours(hours),
+        "account": _encode_text("a", _draw_zipf(random, 50, size)),
+        "quality": _encode_text("q", np.where(is_failed, 3, _draw_zipf(random, 3, size))),
+        "pressure": np.where(is_failed, 3.4e38, random.gamma(20, 5, size)),
+        "pulses": np.where(is_failed, 2**31 - 1, random.poisson(30, size)),
+        "voltage": random.normal(230, 5, size),
+    }
+
+
+def _query_band(first: str, second: str) -> QueryFactory:
+    """Filter two almost equal columns at nearby quantiles, in opposite directions."""
+
+    def draw_query(s: Sampler) -> Query:
+        level, gap = s.random.uniform(0.05, 0.9), 10 ** s.random.uniform(-2.5, -1)
+        conditions = f"{first} > {s.get_quantile(first, level)}", f"{second} < {s.get_quantile(second, level + gap)}"
+        return Query(s.draw_measures(), conditions + s.draw_context())
+
+    return draw_query
+
+
+def _query_columns(measure: str, *filters: Callable[[Sampler], str]) -> QueryFactory:
+    return lambda s: Query(s.draw_measures(measure), tuple(draw(s) for draw in filters) + s.draw_context())
+
+
+def _draw_code(s: Sampler) -> str:
+    return s.draw_equality("code")
+
+
+def _filter_column(column: str) -> Callable[[Sampler], str]:
+    return lambda s: s.draw_filter(column)
+
+
+_OUTAGE_FILTERS = ["status = 's3'", "latency > 100", "latency < 30", "bytes < 500"]
+SCENARIOS = {
+    "incidents": Scenario(
+        _generate_incidents,
+        classes={
+            "outage_minutes": _query_incident(_OUTAGE_FILTERS, 0.1, 0.5),
+            "outage_hours": _query_incident(_OUTAGE_FILTERS, 1, 6),
+            "outage_unfiltered": _query_incident(["account <> ''", "account = 'a0'", "account = 'a9'"], 0.1, 1),
+        },
+    ),
+    "periodic": Scenario(_generate_periodic),
+    "cycles": Scenario(_generate_cycles),
+    "dependence": Scenario(
+        _generate_dependence,
+        classes={
+            "band": _query_band("net", "gross"),
+            "parity": _query_columns("parity", *map(_filter_column, ("a", "b", "quantity"))),
+            "product": _query_columns("total", *map(_filter_column, ("net", "quantity", "total"))),
+        },
+    ),
+    "prices": Scenario(
+        _generate_prices,
+        classes={
+            "code": _query_columns("fee", _draw_code),
+            "code_and_fee": _query_columns("fee", _draw_code, _filter_column("fee")),
+            "round_tip": _query_columns("tip", lambda s: f"tip {s.choose_item('<=>')} {s.random.integers(1, 30)}"),
+        },
+    ),
+    "small_keys": Scenario(_generate_small_keys),
+    "sentinels": Scenario(
+        _generate_sentinels,
+        classes={
+            "valid_pressure": _query_columns("pressure", lambda s: "pressure < 1e6"),
+            "valid_pulses": _query_columns("pulses", lambda s: "pulses < 1000000"),
+            "valid_quality": _query_columns("pressure", lambda s: "quality <> 'q3'"),
+        },
+    ),
+    "year": Scenario(_generate_year, duration_hours=8760),
+    "daily_values": Scenario(_generate_daily_values, duration_hours=8760),
+    "tails": Scenario(_generate_tails),
+    "texts": Scenario(_generate_texts),
+    "coarse_times": Scenario(_generate_coarse_times),
+    "flat": Scenario(_generate_flat, ()),
+    "keys": Scenario(_generate_keys, ("account", "region", "device", "plan")),
+    "wide": Scenario(_generate_wide),
+}
