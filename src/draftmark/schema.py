@@ -8,6 +8,8 @@ import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
 
+MAX_NAME_BYTES = 63
+
 
 class ColumnType(StrEnum):
     TIMESTAMP = "timestamp"

@@ -1,7 +1,11 @@
 """Reading local files, and inferring a table from them."""
 
 import gzip
+from datetime import date, datetime
+from decimal import Decimal
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from draftmark.errors import DraftmarkError
@@ -18,7 +22,7 @@ def read_file(directory, contents, **options):
     path = directory / "input"
     path.write_bytes(contents.encode() if isinstance(contents, str) else contents)
     file = InputFile(path, Notation(**options))
-    schema = infer_schema("shipments", ((rows, False) for rows, _ in file.read_blocks(None)))
+    schema = infer_schema("shipments", ((rows, file.format_name == "Parquet") for rows, _ in file.read_blocks(None)))
     row_count = file.validate_rows(schema, lambda _: None)
     rows = [row for table in file.read_rows(schema) for row in table.to_pylist()]
     assert len(rows) == row_count
@@ -55,6 +59,33 @@ def test_inference_reads_every_row(tmp_path):
     assert (schema.group_columns, rows[1]["zip"]) == (("lane",), "00001")
 
 
+def test_parquet_boolean_date_and_decimal_columns_lose_no_value(tmp_path):
+    columns = {
+        "is_paid": pa.array([True]),
+        "order_date": pa.array([date(2027, 1, 5)]),
+        "amount": pa.array([Decimal("0.10")], pa.decimal128(12, 2)),
+        "order_id": pa.array([Decimal(2**60 + 1)], pa.decimal128(38, 0)),
+        "discount": pa.nulls(1, pa.float64()),
+    }
+    sink = pa.BufferOutputStream()
+    pq.write_table(pa.table(columns), sink)
+    schema, rows = read_file(tmp_path, sink.getvalue().to_pybytes())
+    assert list(rows[0].values()) == ["true", datetime(2027, 1, 5), 0.1, 2**60 + 1, None]
+    assert schema.get_column("discount").type is ColumnType.DOUBLE
+
+
+def test_identifier_beyond_bigint_is_text(tmp_path):
+    _, rows = read_file(tmp_path, "id,amount\n1234567890123456789,1\n9876543210987654321,2\n")
+    assert [row["id"] for row in rows] == ["1234567890123456789", "9876543210987654321"]
+
+
+def test_long_header_is_truncated_to_a_valid_column_name(tmp_path):
+    _, rows = read_file(tmp_path, f"{'ä' * 40},amount\nyes,1\n")
+    assert rows == [{"ä" * 31: "yes", "amount": 1}]
+    with pytest.raises(DraftmarkError, match="more than once"):
+        read_file(tmp_path, f"{'a' * 63}x,{'a' * 63}y\nyes,no\n")
+
+
 @pytest.mark.parametrize(
     ("text", "message"),
     [
@@ -63,6 +94,7 @@ def test_inference_reads_every_row(tmp_path):
         (CLEAN_CSV + "2027-01-05,A,1,heavy\n", 'row 3, column "weight_kg"'),
         (CLEAN_CSV + "2027-01-05,A,NA,1\n" * 5, "--null"),
         ("a,b\n1,2\n,\n3,4\n", "row 2 has no values.*--empty-rows"),
+        ("lane,cost\nA,$12.50\n", 'row 1, column "cost".*currency'),
         ("PK\x03\x04", "Excel workbook"),
     ],
 )

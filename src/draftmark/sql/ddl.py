@@ -6,7 +6,7 @@ import msgspec
 from sqlglot.tokens import Token, TokenType
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import MAX_NAME_BYTES, Column, ColumnType, TableSchema
 from draftmark.sql import statements
 from draftmark.sql.expressions import build_invalid_error, build_unsupported_error
 from draftmark.sql.literals import parse_boolean, parse_duration
@@ -15,7 +15,6 @@ from draftmark.sql.tokens import check_limit, fold_identifier
 
 MAX_COLUMN_COUNT = 256
 MAX_GROUP_COLUMN_COUNT = 4
-MAX_NAME_BYTES = 63
 
 _TYPE_NAMES = {
     ColumnType.TEXT: "text,varchar,character varying,string",

@@ -19,7 +19,7 @@ from draftmark.ingest.decoding.limits import (
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.numbers import detect_decimal_mark, find_first, find_first_failure, parse_numbers
 from draftmark.ingest.decoding.timestamps import parse_timestamps
-from draftmark.schema import ARROW_TYPES, ColumnType, TableSchema
+from draftmark.schema import ARROW_TYPES, MAX_NAME_BYTES, ColumnType, TableSchema
 
 _MIN_TIMESTAMP_US = -62_135_596_800_000_000  # 0001-01-01 00:00:00
 _MAX_TIMESTAMP_US = 253_402_300_799_999_999  # 9999-12-31 23:59:59.999999
@@ -28,8 +28,9 @@ _STRING_TYPES = (pa.string(), pa.large_string(), pa.string_view(), pa.binary(), 
 
 
 def normalize_name(name: str) -> str:
-    """Return the form in which "Weight (kg)" and "weight_kg" are equal."""
-    return re.sub(r"[\W_]+", "_", name.casefold()).strip("_")
+    """Return the form in which "Weight (kg)" and "weight_kg" are equal, truncated to the limit on column names."""
+    normalized = re.sub(r"[\W_]+", "_", name.casefold()).strip("_")
+    return normalized.encode()[:MAX_NAME_BYTES].decode(errors="ignore").rstrip("_")
 
 
 def match_columns(schema: TableSchema, input_names: Sequence[str]) -> list[str]:

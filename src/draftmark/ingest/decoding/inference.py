@@ -24,7 +24,19 @@ _FRACTION_PATTERNS = {"point": "[.eE]", "comma": "[,eE]", None: "[.,eE]"}
 _DOTTED_DATE_PATTERN = r"^\d+\.\d{1,2}\.\d"
 _MISSING_PATTERN = r"(?i)^(#?n/?a|null|none|[-+]?nan|[-+]?inf|[-+]?infinity|\\N|-)$"
 # Leading zeros or more digits than BIGINT holds mark an identifier, such as a postal code.
-_IDENTIFIER_PATTERN = r"^ *(0\d+|\d{20,}) *$"
+_IDENTIFIER_PATTERN = r"^ *(0\d+|9[3-9]\d{17}|\d{20,}) *$"
+
+
+def _map_arrow_type(data_type: pa.DataType) -> ColumnType | None:
+    if pa.types.is_boolean(data_type):
+        return ColumnType.TEXT
+    if pa.types.is_integer(data_type) or (pa.types.is_decimal(data_type) and data_type.scale <= 0):
+        return ColumnType.BIGINT
+    if pa.types.is_floating(data_type) or pa.types.is_decimal(data_type):
+        return ColumnType.DOUBLE
+    if pa.types.is_timestamp(data_type) or pa.types.is_date(data_type):
+        return ColumnType.TIMESTAMP
+    return None
 
 
 @dataclass
@@ -41,24 +53,16 @@ class _ColumnEvidence:
         values = values.drop_null()
         if pa.types.is_dictionary(values.type):
             values = values.dictionary_decode()
-        if len(values) == 0:
-            return
-        if is_string_type(values.type) and len(self.distinct_values) < _MAX_COUNTED_VALUES:
-            self.distinct_values.update(pc.unique(values).to_pylist())
         if is_string_type(values.type):
+            if len(self.distinct_values) < _MAX_COUNTED_VALUES:
+                self.distinct_values.update(pc.unique(values).to_pylist())
             try:
                 self._add_strings(decode_utf8(values), is_typed, decimal)
             except InvalidValueError:
                 self.counts[ColumnType.TEXT] += len(values)  # Validation refuses it and names the row.
-        elif pa.types.is_boolean(values.type):
-            self.counts[ColumnType.TEXT] += len(values)
-        elif pa.types.is_integer(values.type):
-            self.counts[ColumnType.BIGINT] += len(values)
-        elif pa.types.is_floating(values.type) or pa.types.is_decimal(values.type):
-            self.counts[ColumnType.DOUBLE] += len(values)
-        elif pa.types.is_timestamp(values.type) or pa.types.is_date(values.type):
-            self.counts[ColumnType.TIMESTAMP] += len(values)
-        else:
+        elif column_type := _map_arrow_type(values.type):
+            self.counts[column_type] += max(len(values), 1)  # The declared type also decides for a column of NULLs.
+        elif len(values):
             raise make_input_error(f'column "{name}" has the unsupported type {values.type}')
 
     def _add_strings(self, values: pa.Array, is_typed: bool, decimal: str | None) -> None:

@@ -116,6 +116,8 @@ def _check_number_syntax(values: pa.Array, notation: Notation, is_integer: bool)
     value = values.slice(index, 1)
     if pc.match_substring_regex(value, _NON_FINITE_PATTERN).true_count:
         cause = "is not finite; NaN and infinities cannot be stored"
+    elif pc.match_substring_regex(value, r"[$€£¥%]").true_count:
+        cause = "is not a number; remove its currency or percent sign, or declare the column as TEXT"
     elif any(pc.match_substring_regex(value, pattern).true_count for pattern in NUMBER_PATTERNS.values()):
         cause = f"is not a number with a decimal {notation.decimal}, which this input uses elsewhere"
     else:
