@@ -76,3 +76,9 @@ def test_too_many_buckets_are_refused():
     with pytest.raises(DraftmarkError) as error:
         compute_bucket_edges(TimeBucketKey("t", "fixed", 1000), 0, DAY_US)
     assert error.value.code is ErrorCode.LIMIT_EXCEEDED
+
+
+def test_grouping_by_raw_timestamps_names_the_alternatives():
+    with pytest.raises(DraftmarkError, match=r"mode 'exact'.*t::date") as error:
+        compute_bucket_edges(TimeBucketKey("t", "fixed", 1), 0, DAY_US)
+    assert error.value.code is ErrorCode.NEEDS_EXACT

@@ -119,6 +119,12 @@ def compute_bucket_labels(key: BucketKey, values: np.ndarray) -> np.ndarray:
 
 
 def _check_bucket_count(key: BucketKey, bucket_count: int) -> None:
+    if bucket_count > MAX_BUCKET_COUNT and key == TimeBucketKey(key.column, "fixed", 1):
+        raise DraftmarkError(
+            ErrorCode.NEEDS_EXACT,
+            f"grouping by the values of TIMESTAMP column \"{key.column}\" needs mode 'exact'; models group by "
+            f"{key.column}::date or date_trunc(unit, {key.column})",
+        )
     if bucket_count > MAX_BUCKET_COUNT:
         raise DraftmarkError(
             ErrorCode.LIMIT_EXCEEDED,
