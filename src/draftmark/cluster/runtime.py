@@ -52,7 +52,7 @@ def preload_modules(configs: Iterable[ServerConfig]) -> None:
     for config_type in {type(config) for config in configs}:
         pkgutil.resolve_name(_ENTRY_POINTS[config_type])
     pkgutil.resolve_name("draftmark.cluster.kernels:compile_all_kernels")()  # Imports numba, which is slow.
-    pa.array([0])  # The first conversion imports pandas if it is installed.
+    pa.array([0])  # The first conversion imports pandas.
     gc.collect()
     gc.freeze()  # A collection would otherwise write to every shared page that holds an object.
 
