@@ -11,7 +11,6 @@ from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy, get_null_m
 
 # An integer sum is high * 2^40 + low. With at most 2^22 addends at a time, low cannot overflow, and high holds any sum
 # of 2^40 rows.
-MAX_ADDEND_COUNT = 1 << 22
 _LOW_BIT_COUNT = 40
 _LOW_MASK = (1 << _LOW_BIT_COUNT) - 1
 
