@@ -8,9 +8,10 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.accumulate import PROFILE_ROWS
 from draftmark.model.base_model import Model, ModelHeader
 from draftmark.model.container import Arrays
+from draftmark.model.leaf_view import RecordLayouts, build_record_layouts
 from draftmark.model.sketch import compute_starts
 from draftmark.model.tiers import COLUMN, FIRST_SHAPED_TIER, TOTALS_TIER, build_tiers
-from draftmark.model.time_grid import build_time_levels
+from draftmark.model.time_grid import TimeLevels, build_time_levels
 from draftmark.model.weights import ZERO_WEIGHT
 
 
@@ -33,14 +34,22 @@ class Timeline(NamedTuple):
     step_us: float
 
 
+class LeafArrays(NamedTuple):
+    """All that kernels read of a model."""
+
+    records: np.ndarray
+    layouts: RecordLayouts
+    levels: TimeLevels
+    timeline: Timeline
+    keys: KeyTable
+    weight_maxima: np.ndarray
+
+
 class LeafModel(Model):
     def __init__(self, header: LeafHeader, arrays: Arrays, size_bytes: int) -> None:
         super().__init__(header, arrays, size_bytes)
         splits, key_tiers, profile = arrays["time_splits"], arrays["key_tiers"], arrays["time_profile"]
-        self.levels = build_time_levels(splits)
-        self.timeline = Timeline(
-            np.sort(splits), profile, compute_starts(profile[PROFILE_ROWS]), float(header.time_step_us)
-        )
+        timeline = Timeline(np.sort(splits), profile, compute_starts(profile[PROFILE_ROWS]), float(header.time_step_us))
         self.tiers = build_tiers(self.schema, self.summaries, len(self.weights), len(splits).bit_length() - 1)
         self.records = arrays["records"]
         record_starts = compute_starts(self.tiers.offsets["record_bytes"].take(key_tiers, mode="clip"))
@@ -55,6 +64,11 @@ class LeafModel(Model):
         self.key_table = KeyTable(key_tiers, record_starts, arrays["row_counts"], arrays["key_spans"], sources)
         self.feature_of_column = np.zeros(len(self.summaries) + 1, np.int64)
         self.feature_of_column[self.tiers.features[:, COLUMN]] = np.arange(len(self.tiers.features))
+        layouts, levels = build_record_layouts(self.tiers), build_time_levels(splits)
+        self.arrays = LeafArrays(self.records, layouts, levels, timeline, self.key_table, self.weights.maxima)
+        self.max_table_size = max(
+            np.diff(starts).max(initial=1) for starts in (layouts.pair_starts, layouts.triple_starts)
+        )
         self._totals: dict[int, np.ndarray] = {}
 
     def get_total_limits(self, weight: int) -> np.ndarray:

@@ -4,40 +4,44 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from draftmark.model.jit import compile_helper, compile_kernel
+from draftmark.model.cells import FRACTION, MAX_CELL_COUNT, project_ranges
+from draftmark.model.jit import compile_helper
 from draftmark.model.joints import (
     Joint,
+    TableFit,
     bound_by_marginals,
     bound_by_pairs,
     get_pair_index,
     get_triple_index,
     integrate_pair,
     integrate_triple,
-    mix_epochs,
 )
-from draftmark.model.leaf_view import Leaf, Records, get_dispersion, get_prefixes, get_total
-from draftmark.model.marginals import (
-    FRACTION,
-    get_cdf,
-    integrate_bins,
-    integrate_windows,
-    project_ranges,
-)
-from draftmark.model.tiers import HAS_NULLS, PAIR, TRIPLE, Tiers
-from draftmark.model.time_grid import TimeLevels
-from draftmark.model.time_mass import cover_periods
+from draftmark.model.leaf_view import Leaf, add_table, get_cdf, get_codes, get_dispersion, get_total
+from draftmark.model.marginals import CUT_DTYPE, integrate_bins
+from draftmark.model.quantize import decode_share
+from draftmark.model.spans import CODE_LANE_COUNT
+from draftmark.model.tiers import RESOLUTIONS
+from draftmark.model.time_grid import MAX_LEVEL, TimeLevels
+from draftmark.model.time_mass import COVERED, Coverage, cover_periods
+from draftmark.model.windows import integrate_windows
 
-_SHARE, _VARIANCE, _MISFIT = range(3)
+# A dimension's feature, its ranges first to last in the cell being integrated, and their marginal.
+_DIMENSION_DTYPE = np.dtype(
+    [(name, np.int64) for name in ("feature", "first", "last")]
+    + [(name, np.float64) for name in ("share", "variance", "misfit")]
+)
+_PAIR_DTYPE = np.dtype([(name, np.float64) for name in ("share", "variance", "down", "up")])
+_MAX_PERIOD_COUNT = 1 << max(resolution.window_level for resolution in RESOLUTIONS)
+_LOST_SHARE_MARGIN = 1.2  # The rows that a fourth filter removes are bounded from one pair, which has its own noise.
 
 
 class Workspace(NamedTuple):
-    features: np.ndarray  # [dimension]
-    choices: np.ndarray  # [dimension, (first, last)]: the ranges of the cell being integrated
-    locations: np.ndarray  # [range, end, locate_value's result]
-    levels: np.ndarray  # [range, end]
+    positions: np.ndarray  # [level, (START, STOP, START_ERROR, STOP_ERROR)] of the current time range
+    dimensions: np.ndarray  # _DIMENSION_DTYPE; 0 is time, which has no entry of its own
+    cuts: np.ndarray  # CUT_DTYPE [2 * range + end]
     active: np.ndarray  # The dimensions that exclude some rows.
-    marginals: np.ndarray  # [dimension, (_SHARE, _VARIANCE, _MISFIT)]
-    cells: np.ndarray  # [3, row of a cell array, cell]
+    cells: np.ndarray  # [position in `active`, row of a cell array, cell]
+    pairs: np.ndarray  # _PAIR_DTYPE [one of the first three positions in `active`, a later position]
     masses: np.ndarray  # cover_periods' result
     table: np.ndarray
 
@@ -53,231 +57,227 @@ class Shape(NamedTuple):
     included_limit: float
 
 
-@compile_kernel
-def allocate_workspace(tiers: Tiers, features: np.ndarray, range_count: int) -> Workspace:
-    table_size = 1
-    for starts in (tiers.pair_starts, tiers.triple_starts):
-        for index in range(starts.shape[1] - 1):
-            table_size = max(table_size, starts[-1, index + 1] - starts[-1, index])
+def allocate_workspace(features: np.ndarray, range_count: int, table_size: int) -> Workspace:
+    dimensions = np.empty(len(features), _DIMENSION_DTYPE)
+    dimensions["feature"] = features
     return Workspace(
-        features,
-        np.zeros((len(features), 2), np.int64),
-        np.empty((range_count, 2, 3)),
-        np.empty((range_count, 2)),
+        np.empty((MAX_LEVEL + 1, 4)),
+        dimensions,
+        np.empty(2 * range_count, CUT_DTYPE),
         np.empty(len(features), np.int64),
-        np.empty((len(features), 3)),
-        np.empty((3, 4, 80)),
-        np.empty((3, 2 + (1 << tiers.offsets[-1].window_level))),
-        np.empty(table_size),
+        np.empty((len(features), 4, MAX_CELL_COUNT)),
+        np.empty((3, len(features)), _PAIR_DTYPE),
+        np.empty((3, _MAX_PERIOD_COUNT + 1)),
+        np.empty(table_size + CODE_LANE_COUNT),
     )
 
 
 @compile_helper
-def _project(
-    records: Records, tiers: Tiers, leaf: Leaf, partition: int, weight: int, work: Workspace, dimension: int, axis: int
-) -> int:
-    levels = work.levels[work.choices[dimension, 0] : work.choices[dimension, 1]]
-    return project_ranges(records, tiers, leaf, partition, work.features[dimension], weight, levels, work.cells[axis])
+def _get_active(work: Workspace, position: int) -> Any:
+    return work.dimensions[work.active[position]]
 
 
 @compile_helper
-def _get_weight_variation(records: Records, offsets: Any, leaf: Leaf, weight: int, table_weights: int) -> float:
+def _project_active(leaf: Leaf, weight: int, work: Workspace, count: int, is_triple: bool) -> None:
+    """Project the ranges of the first `count` active dimensions on their pair cells or triple cells."""
+    for position in range(count):
+        dimension = _get_active(work, position)
+        feature, cuts = leaf.features[dimension.feature], work.cuts[2 * dimension.first : 2 * dimension.last]
+        if is_triple:
+            edges = get_codes(leaf, feature.triple_edges, feature.triple_cell_count + 1)
+        else:
+            edges = get_codes(leaf, feature.pair_edges, feature.pair_cell_count + 1)
+        project_ranges(get_cdf(leaf, feature, weight), edges, cuts, work.cells[position])
+
+
+@compile_helper
+def _mix_epochs(leaf: Leaf, start: int, size: int, coverage: Coverage, work: Workspace) -> None:
+    """Fill work.table with the shares of the epochs' tables from byte `start` on, weighted by their covered mass."""
+    for epoch in range(coverage.first, coverage.last + 1):
+        codes = get_codes(leaf, start + epoch * size, size)
+        add_table(codes, work.masses[COVERED, epoch], epoch == coverage.first, work.table)
+
+
+@compile_helper
+def _measure_table_fit(leaf: Leaf, weight: int, table_weights: int, coverage: Coverage) -> TableFit:
     if weight < table_weights:
-        return 0.0
-    mean = get_total(records, offsets, leaf, weight) / get_total(records, offsets, leaf, 0)
-    return np.sqrt(max(get_dispersion(records, offsets, leaf, weight) / mean - 1, 1e-12))
+        return TableFit(coverage.unresolved, 0.0)
+    mean = get_total(leaf, weight) / get_total(leaf, 0)
+    return TableFit(coverage.unresolved, np.sqrt(max(get_dispersion(leaf, weight) / mean - 1, 1e-12)))
+
+
+@compile_helper
+def get_table_size(starts: np.ndarray) -> int:
+    """Return the cell count of all of a tier's pair tables, or triple tables, under one weight in one epoch."""
+    return starts[len(starts) - 1]
+
+
+@compile_helper
+def locate_table(starts: np.ndarray, table: int, weight: int, table_weights: int, level: int) -> int:
+    """Return the offset of a table's first epoch in its section of the record."""
+    return (weight * (weight < table_weights) * get_table_size(starts) + starts[table]) << level
 
 
 @compile_helper
 def _join_pair(
-    records: Records, tiers: Tiers, leaf: Leaf, weight: int, coverage: Any, work: Workspace, first: int, second: int
+    leaf: Leaf, weight: int, coverage: Coverage, fit: TableFit, work: Workspace, first: int, second: int
 ) -> Joint:
-    """Return the joint share of the dimensions first < second. `coverage` is that of the pair epochs."""
-    offsets, starts = tiers.offsets[leaf.tier], tiers.pair_starts[leaf.tier]
-    shares = work.marginals[first, _SHARE], work.marginals[second, _SHARE]
-    if starts[-1] == 0:
-        return bound_by_marginals(shares[0], shares[1])
-    features = work.features[first], work.features[second]
-    sides = (
-        _project(records, tiers, leaf, PAIR, weight, work, first, 0),
-        _project(records, tiers, leaf, PAIR, weight, work, second, 1),
-    )
-    position = (
-        weight * (weight < offsets.pair_weights) * starts[-1]
-        + starts[get_pair_index(features[0], features[1], len(tiers.features))]
-    )
-    table = work.table[: sides[0] * sides[1]]
-    mix_epochs(
-        records.u8[leaf.start + offsets.pairs + (position << offsets.pair_level) :], coverage, work.masses, table
-    )
-    variation = _get_weight_variation(records, offsets, leaf, weight, offsets.pair_weights)
-    return integrate_pair(
-        records, tiers, leaf, features, shares, sides, work.cells[0], work.cells[1], table, coverage[2], variation
-    )
+    """Return the joint share of the active dimensions at two positions, whose pair cells are projected."""
+    if work.active[first] > work.active[second]:
+        first, second = second, first
+    offsets, row, column = leaf.offsets, _get_active(work, first), _get_active(work, second)
+    if get_table_size(leaf.pair_starts) == 0:
+        return bound_by_marginals(row.share, column.share)
+    features = leaf.features[row.feature], leaf.features[column.feature]
+    pair = get_pair_index(row.feature, column.feature, len(leaf.features))
+    start = offsets.pairs + locate_table(leaf.pair_starts, pair, weight, offsets.pair_weights, offsets.pair_level)
+    _mix_epochs(leaf, start, features[0].pair_cell_count * features[1].pair_cell_count, coverage, work)
+    shares, drift = (row.share, column.share), decode_share(leaf.record[offsets.pair_drifts + pair])
+    return integrate_pair(features, shares, work.cells[first], work.cells[second], work.table, fit, drift)
 
 
 @compile_helper
-def _join_triple(
-    records: Records,
-    tiers: Tiers,
-    time_levels: TimeLevels,
-    leaf: Leaf,
-    weight: int,
-    positions: np.ndarray,
-    work: Workspace,
-    pairs: Any,
-) -> Joint:
-    offsets, starts = tiers.offsets[leaf.tier], tiers.triple_starts[leaf.tier]
-    a, b, c = work.active[0], work.active[1], work.active[2]
-    singles = work.marginals[a, _SHARE], work.marginals[b, _SHARE], work.marginals[c, _SHARE]
-    if starts[-1] == 0:
+def _join_pairs(leaf: Leaf, levels: TimeLevels, weight: int, work: Workspace, count: int) -> None:
+    """Fill work.pairs for `count` active dimensions."""
+    coverage = cover_periods(levels, leaf, weight, leaf.offsets.pair_level, work.positions, work.masses)
+    fit = _measure_table_fit(leaf, weight, leaf.offsets.pair_weights, coverage)
+    _project_active(leaf, weight, work, count if get_table_size(leaf.pair_starts) else 0, np.bool_(False))
+    for second in range(1, count):
+        for first in range(min(second, 3)):
+            pair = work.pairs[first, second]
+            pair.share, pair.variance, pair.down, pair.up = _join_pair(leaf, weight, coverage, fit, work, first, second)
+
+
+@compile_helper
+def _join_triple(leaf: Leaf, levels: TimeLevels, weight: int, work: Workspace) -> Joint:
+    """Return the joint share of the first three active dimensions, without the errors of their pairs."""
+    offsets, a, b, c = leaf.offsets, _get_active(work, 0), _get_active(work, 1), _get_active(work, 2)
+    singles = a.share, b.share, c.share
+    pairs = work.pairs[1, 2].share, work.pairs[0, 2].share, work.pairs[0, 1].share
+    if get_table_size(leaf.triple_starts) == 0:
         return bound_by_pairs(singles, pairs)
-    sides = (
-        _project(records, tiers, leaf, TRIPLE, weight, work, a, 0),
-        _project(records, tiers, leaf, TRIPLE, weight, work, b, 1),
-        _project(records, tiers, leaf, TRIPLE, weight, work, c, 2),
+    _project_active(leaf, weight, work, np.int64(3), np.bool_(True))
+    fractions = (
+        work.cells[0, FRACTION][: leaf.features[a.feature].triple_cell_count],
+        work.cells[1, FRACTION][: leaf.features[b.feature].triple_cell_count],
+        work.cells[2, FRACTION][: leaf.features[c.feature].triple_cell_count],
     )
-    triple = get_triple_index(work.features[a], work.features[b], work.features[c], len(tiers.features))
-    position = weight * (weight < offsets.triple_weights) * starts[-1] + starts[triple]
-    prefixes, table = get_prefixes(records, offsets, leaf, weight), work.table[: sides[0] * sides[1] * sides[2]]
-    coverage = cover_periods(time_levels, offsets.bucket_level, offsets.triple_level, prefixes, positions, work.masses)
-    mix_epochs(
-        records.u8[leaf.start + offsets.triples + (position << offsets.triple_level) :], coverage, work.masses, table
-    )
-    fractions = work.cells[0, FRACTION], work.cells[1, FRACTION], work.cells[2, FRACTION]
-    variation = _get_weight_variation(records, offsets, leaf, weight, offsets.triple_weights)
-    return integrate_triple(singles, pairs, sides, fractions, table, coverage[2], variation)
+    triple = get_triple_index(a.feature, b.feature, c.feature, len(leaf.features))
+    start = locate_table(leaf.triple_starts, triple, weight, offsets.triple_weights, offsets.triple_level)
+    coverage = cover_periods(levels, leaf, weight, offsets.triple_level, work.positions, work.masses)
+    size = len(fractions[0]) * len(fractions[1]) * len(fractions[2])
+    _mix_epochs(leaf, offsets.triples + start, size, coverage, work)
+    fit = _measure_table_fit(leaf, weight, offsets.triple_weights, coverage)
+    return integrate_triple(singles, pairs, fractions, work.table, fit)
 
 
 @compile_helper
-def _propagate_error(joint: Joint, share: float, others: float, variance: float, misfit: float) -> Joint:
-    """Add to `joint` the error of one of its factors, `share`. `others` is the joint share of the other factors."""
-    sensitivity = max(joint.share / max(share, 1e-12), (others - joint.share) / max(1 - share, 1e-12))
-    sensitivity = min(max(sensitivity, others), 1.0)
-    return Joint(
-        joint.share,
-        joint.variance + variance * sensitivity**2,
-        joint.down + misfit * sensitivity,
-        joint.up + misfit * sensitivity,
-    )
+def _add_error(joint: Joint, sensitivity: float, variance: float, misfit: float) -> Joint:
+    misfit *= sensitivity
+    return Joint(joint.share, joint.variance + variance * sensitivity**2, joint.down + misfit, joint.up + misfit)
 
 
 @compile_helper
-def _join_dimensions(
-    records: Records,
-    tiers: Tiers,
-    time_levels: TimeLevels,
-    leaf: Leaf,
-    weight: int,
-    positions: np.ndarray,
-    work: Workspace,
-    count: int,
-) -> Joint:
-    """Join `count` >= 2 active dimensions: up to three from their tables, the least selective rest within bounds."""
-    offsets, active, marginals = tiers.offsets[leaf.tier], work.active, work.marginals
-    for position in range(3 * (count > 3)):
-        for other in range(position + 1, count):
-            if marginals[active[other], _SHARE] < marginals[active[position], _SHARE]:
-                active[position], active[other] = active[other], active[position]
-    for position in (0, 1, 0):
-        if count > 3 and active[position] > active[position + 1]:
-            active[position], active[position + 1] = active[position + 1], active[position]
-    prefixes = get_prefixes(records, offsets, leaf, weight)
-    coverage = cover_periods(time_levels, offsets.bucket_level, offsets.pair_level, prefixes, positions, work.masses)
-    a, b = active[0], active[1]
-    joint = _join_pair(records, tiers, leaf, weight, coverage, work, a, b)
-    others = marginals[b, _SHARE], marginals[a, _SHARE], 0.0
-    lift, lost_share = 1.0, 0.0
-    if count > 2:
-        for dimension in active[3:count]:
-            share, strongest, least_lost = marginals[dimension, _SHARE], marginals[dimension, _SHARE], 1.0
-            for anchor in active[:3]:
-                pair = _join_pair(
-                    records, tiers, leaf, weight, coverage, work, min(anchor, dimension), max(anchor, dimension)
-                )
-                conditional = pair.share / max(marginals[anchor, _SHARE], 1e-12)
-                strongest = conditional if abs(conditional - share) > abs(strongest - share) else strongest
-                least_lost = min(
-                    least_lost, marginals[anchor, _SHARE] - pair.share + pair.down + marginals[dimension, _MISFIT]
-                )
-            lift, lost_share = lift * strongest, lost_share + 1.2 * least_lost
-        c = active[2]
-        pairs = (
-            _join_pair(records, tiers, leaf, weight, coverage, work, b, c),
-            _join_pair(records, tiers, leaf, weight, coverage, work, a, c),
-            joint,
+def _get_other_pair(work: Workspace, position: int) -> Any:
+    """Return the pair of the first three active dimensions that omits the one at `position`."""
+    return work.pairs[int(position == 0), 2 - (position == 2)]
+
+
+@compile_helper
+def _propagate_errors(leaf: Leaf, work: Workspace, joint: Joint, count: int) -> Joint:
+    """Add to the `joint` of the first `count` active dimensions, 2 or 3, the errors of its pairs and marginals."""
+    for position in range(count):
+        dimension = _get_active(work, position)
+        if count == 2:
+            others = _get_active(work, 1 - position).share
+        else:
+            pair = _get_other_pair(work, position)
+            others, sensitivity = pair.share, 1.0
+            if get_table_size(leaf.pair_starts):
+                sensitivity = min(max(joint.share / max(others, 1e-12), dimension.share), 1.0)
+            joint = _add_error(joint, sensitivity, pair.variance, max(pair.down, pair.up))
+        sensitivity = max(
+            joint.share / max(dimension.share, 1e-12), (others - joint.share) / max(1 - dimension.share, 1e-12)
         )
-        others = pairs[0].share, pairs[1].share, pairs[2].share
-        joint = _join_triple(records, tiers, time_levels, leaf, weight, positions, work, others)
-        for index in range(3):
-            pair, third = pairs[index], marginals[active[index], _SHARE]
-            sensitivity = (
-                min(max(joint.share / max(pair.share, 1e-12), third), 1.0) if tiers.pair_starts[leaf.tier, -1] else 1.0
-            )
-            misfit = max(pair.down, pair.up) * sensitivity
-            joint = Joint(
-                joint.share, joint.variance + pair.variance * sensitivity**2, joint.down + misfit, joint.up + misfit
-            )
-    for index in range(min(count, 3)):
-        marginal = marginals[active[index]]
-        joint = _propagate_error(joint, marginal[_SHARE], others[index], marginal[_VARIANCE], marginal[_MISFIT])
-    share = joint.share * lift
-    return Joint(
-        share, joint.variance, joint.down + max(0.0, share - joint.share + lost_share), joint.up + joint.share - share
-    )
+        joint = _add_error(joint, min(max(sensitivity, others), 1.0), dimension.variance, dimension.misfit)
+    return joint
 
 
 @compile_helper
-def integrate_shape(
-    records: Records,
-    tiers: Tiers,
-    time_levels: TimeLevels,
-    leaf: Leaf,
-    weight: int,
-    positions: np.ndarray,
-    range_share: float,
-    work: Workspace,
-) -> Shape:
-    """Integrate the ranges in work.choices over a time range that holds `range_share` > 0 of the key's mass."""
-    offsets, active_count, excluded_limit, included_limit = tiers.offsets[leaf.tier], 0, 0.0, 1.0
-    coverage = (-1, -1, 0.0)
-    for dimension in range(1, len(work.features)):
-        feature, first, last = work.features[dimension], work.choices[dimension, 0], work.choices[dimension, 1]
-        cdf, count_cdf = get_cdf(records, tiers, leaf, feature, weight), get_cdf(records, tiers, leaf, feature, 0)
-        levels, first_bin = work.levels[first:last], tiers.features[feature, HAS_NULLS]
-        marginal = integrate_bins(cdf, count_cdf, weight > 0, first_bin, work.locations[first:last], levels)
+def _select_anchors(work: Workspace, count: int) -> None:
+    """Move the three most selective of `count` active dimensions to the front, in column order."""
+    active = work.active
+    for position in range(3):
+        for other in range(position + 1, count):
+            if _get_active(work, other).share < _get_active(work, position).share:
+                active[position], active[other] = active[other], active[position]
+    for step in range(3):
+        position = step & 1
+        if active[position] > active[position + 1]:
+            active[position], active[position + 1] = active[position + 1], active[position]
+
+
+@compile_helper
+def _apply_other_dimensions(work: Workspace, joint: Joint, count: int) -> Joint:
+    """Restrict the anchors' `joint` by each later dimension, through its pair with the anchor that it follows most."""
+    share, lost_share = joint.share, 0.0
+    for position in range(3, count):
+        dimension = _get_active(work, position)
+        strongest, least_lost = dimension.share, 1.0
+        for anchor in range(3):
+            pair, anchor_share = work.pairs[anchor, position], _get_active(work, anchor).share
+            conditional = pair.share / max(anchor_share, 1e-12)
+            if abs(conditional - dimension.share) > abs(strongest - dimension.share):
+                strongest = conditional
+            least_lost = min(least_lost, anchor_share - pair.share + pair.down + dimension.misfit)
+        share, lost_share = share * strongest, lost_share + _LOST_SHARE_MARGIN * least_lost
+    removed = joint.share - share
+    return Joint(share, joint.variance, joint.down + max(0.0, lost_share - removed), joint.up + removed)
+
+
+@compile_helper
+def join_dimensions(leaf: Leaf, levels: TimeLevels, weight: int, work: Workspace, count: int) -> Joint:
+    """Join `count` active dimensions: up to three from their tables, the least selective rest within bounds."""
+    if count == 0:
+        return Joint(1.0, 0.0, 0.0, 0.0)
+    if count == 1:
+        dimension = _get_active(work, 0)
+        return Joint(dimension.share, dimension.variance, dimension.misfit, dimension.misfit)
+    if count > 3:
+        _select_anchors(work, count)
+    _join_pairs(leaf, levels, weight, work, count)
+    pair = work.pairs[0, 1]
+    joint = (
+        _join_triple(leaf, levels, weight, work) if count > 2 else Joint(pair.share, pair.variance, pair.down, pair.up)
+    )
+    return _apply_other_dimensions(work, _propagate_errors(leaf, work, joint, min(count, 3)), count)
+
+
+@compile_helper
+def integrate_marginals(
+    leaf: Leaf, levels: TimeLevels, weight: int, range_share: float, work: Workspace
+) -> tuple[int, float, float]:
+    """Integrate each dimension's ranges over a time range that holds `range_share` > 0 of the key's mass.
+
+    Return the number of active dimensions, and a Shape's excluded_limit and included_limit.
+    """
+    active_count, excluded_limit, included_limit, coverage = 0, 0.0, 1.0, Coverage(-1, -1, 0.0)
+    for index in range(1, len(work.dimensions)):
+        dimension = work.dimensions[index]
+        feature, cuts = leaf.features[dimension.feature], work.cuts[2 * dimension.first : 2 * dimension.last]
+        marginal = integrate_bins(leaf, feature, weight, cuts)
         if marginal.low >= 1:
             continue
         if marginal.high > 0 and range_share < 1 - 1e-9:
-            if coverage[0] < 0:
-                prefixes = get_prefixes(records, offsets, leaf, weight)
-                coverage = cover_periods(
-                    time_levels, offsets.bucket_level, offsets.window_level, prefixes, positions, work.masses
-                )
+            if coverage.first < 0:
+                coverage = cover_periods(levels, leaf, weight, leaf.offsets.window_level, work.positions, work.masses)
             marginal = integrate_windows(
-                records,
-                tiers,
-                leaf,
-                feature,
-                weight,
-                marginal,
-                levels,
-                coverage,
-                range_share,
-                work.masses,
-                work.cells[0],
+                leaf, feature, weight, marginal, cuts, coverage, work.masses, range_share, work.cells[0]
             )
         if marginal.high == 0:
-            return Shape(0.0, 0.0, 0.0, 0.0, 1.0, 0.0)
+            return 0, 1.0, 0.0
         excluded_limit, included_limit = excluded_limit + 1 - marginal.low, min(included_limit, marginal.high)
-        row = work.marginals[dimension]
-        row[_SHARE], row[_VARIANCE], row[_MISFIT] = marginal.share, marginal.variance, marginal.misfit
-        work.active[active_count] = dimension
+        dimension.share, dimension.variance, dimension.misfit = marginal.share, marginal.variance, marginal.misfit
+        work.active[active_count] = index
         active_count += 1
-    if active_count == 0:
-        return Shape(1.0, 0.0, 0.0, 0.0, 0.0, 1.0)
-    if active_count == 1:
-        row = work.marginals[work.active[0]]
-        return Shape(row[_SHARE], row[_VARIANCE], row[_MISFIT], row[_MISFIT], excluded_limit, included_limit)
-    joint = _join_dimensions(records, tiers, time_levels, leaf, weight, positions, work, active_count)
-    return Shape(joint.share, joint.variance, joint.down, joint.up, excluded_limit, included_limit)
+    return active_count, excluded_limit, included_limit
