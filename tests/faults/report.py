@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 from tests.faults.checker import SafetyChecker
@@ -27,8 +28,11 @@ def build_report(history: History, recovery_errors: Sequence[str] = ()) -> Repor
         f"{'as_of' if 'as_of' in query.options else query.options['mode']} {query.body.get('status', 'failed')}"
         for query in history.queries
     )
+    send_times_s = sorted(query.sent_s for query in history.queries if not query.is_final)
+    max_gap_s = max((later - earlier for earlier, later in pairwise(send_times_s)), default=0.0)
     lines = [
         f"{row_count:,} rows in {batch_count:,} batches",
+        f"longest gap between queries: {max_gap_s:.1f} s (over 1 s means that the client itself stalled)",
         f"inserts by HTTP status: {_format_counts(Counter(insert.http_status for insert in history.inserts))}",
         f"OPTIMIZE by HTTP status: {_format_counts(Counter(command.http_status for command in history.commands))}",
         f"{len(history.queries):,} queries: {_format_counts(outcomes)}",
