@@ -26,6 +26,7 @@ from draftmark.model.weights import Weight
 
 # With fewer candidates than this, pruning them by time costs more than it saves.
 _MIN_PRUNED_CANDIDATES = 200
+_ALL_GROUPS = np.zeros(0, np.bool_)
 
 
 @dataclass(frozen=True)
@@ -149,21 +150,8 @@ class Integrator:
             assert isinstance(model, LeafModel)
             if is_included is not None:
                 selection = selection.take(is_included.take(selection.groups))
-            integrate_leaves(
-                model.records,
-                model.tiers,
-                model.levels,
-                model.timeline,
-                model.key_table,
-                model.feature_of_column,
-                model.weights.maxima,
-                task.region,
-                selection.keys + self._get_first_key(task),
-                selection.groups,
-                task.weights,
-                slots,
-                partials,
-            )
+            keys = selection.keys + np.int32(self._get_first_key(task))
+            integrate_leaves(model, task.region, task.weights, keys, selection.groups, _ALL_GROUPS, slots, partials)
 
     def _integrate_points(self, boxes: Sequence[Box], weights: Sequence[Weight]) -> tuple[np.ndarray, list[_Task]]:
         """Return the partials of all point models, and the remaining tasks."""
