@@ -194,7 +194,7 @@ def test_new_batches_avoid_an_unwritable_shard_until_it_answers(run_with_cluster
 def test_arrival_placement_keeps_a_large_batch_on_the_gateways_host(run_with_cluster, monkeypatch):
     monkeypatch.setattr(writer_module, "CHUNK_BYTES", 50_000)
     monkeypatch.setattr(outbox, "MAX_ENTRY_BYTES", 50_000)
-    monkeypatch.setattr(dispatcher, "MAX_ROUND_BYTES", 50_000)
+    monkeypatch.setattr(pacing, "MAX_ROUND_BYTES", 50_000)
 
     async def scenario(cluster, writer):
         await writer.write_batch(ARRIVAL_SCHEMA, generate_rows(0, 50_000), "key")
@@ -257,6 +257,16 @@ def test_ingest_is_throttled_only_when_models_lag(get_open_tick, get_published_t
     assert expected_range[0] <= admitted_count <= expected_range[1]
 
 
+@pytest.mark.parametrize(("message_count", "scale"), [(250, 1), (500, 2), (1000, 4), (5000, 4)])
+def test_rounds_grow_with_the_message_count(message_count, scale):
+    pacer = RoundPacer()
+    pacer.observe_concurrency(8)
+    pacer.record_round(start_s=0.0, chunk_count=1, size_bytes=100, message_count=message_count)
+    assert pacer.deadline_s == scale * pacing.MAX_DELAY_S
+    assert not pacer.is_round_full(1, scale * pacing.MAX_ROUND_BYTES - 1)
+    assert pacer.is_round_full(1, scale * pacing.MAX_ROUND_BYTES)
+
+
 def test_rounds_wait_only_for_batches_that_can_arrive():
     pacer = RoundPacer()
     pacer.observe_concurrency(1)
@@ -264,7 +274,7 @@ def test_rounds_wait_only_for_batches_that_can_arrive():
     assert pacer.is_round_full(1, 100)
 
     pacer.observe_concurrency(8)
-    pacer.record_round(start_s=1.0, chunk_count=1, size_bytes=100, message_count=1000)
+    pacer.record_round(start_s=1.0, chunk_count=1, size_bytes=100, message_count=100)
     assert pacer.deadline_s == 1.25
     assert not pacer.is_round_full(7, 700)
     assert pacer.is_round_full(8, 800)

@@ -30,6 +30,7 @@ _MAJORITY_TIMEOUT_S = 2.0
 _MAJORITY_HEDGE_AFTER_S = 0.01
 _LEADER_CONTACT_MAX_AGE_S = 0.1
 _WATCH_PROBE_INTERVAL_S = 2.0
+_KEYS_PER_RETRY_DELAY_S = 1500
 _KEYS_PER_PROBE_INTERVAL_S = 400  # Watchers grow with the keys of the topology; this caps their total probe rate.
 _WATCH_PROBE_TIMEOUT_S = 1.0
 
@@ -167,7 +168,8 @@ class EtcdCoordinator:
                     logger.info("watch of %s on %s failed: %r", prefix, member.url, error)
             except DraftmarkError as error:
                 logger.info("watch of %s failed: %s", prefix, error)
-            await asyncio.sleep(random.uniform(0.05, 0.25))
+            # Watchers grow with the key count. Reconnecting all at once would keep a slow member overloaded.
+            await asyncio.sleep(random.uniform(0.05, max(0.25, len(snapshot) / _KEYS_PER_RETRY_DELAY_S)))
 
     async def close(self) -> None:
         await self._pool.close()
@@ -232,12 +234,13 @@ class EtcdCoordinator:
     async def _read_stream(self, member: Member, stream: aiohttp.StreamReader, key_count: int) -> bytes:
         """Wait for data. The stream of a paused member is only silent, so probe the member meanwhile."""
         probe = msgspec.json.encode({"key": NAMESPACE, "serializable": True})
+        interval_s = max(_WATCH_PROBE_INTERVAL_S, key_count / _KEYS_PER_PROBE_INTERVAL_S)
         while True:
             try:
-                async with asyncio.timeout(max(_WATCH_PROBE_INTERVAL_S, key_count / _KEYS_PER_PROBE_INTERVAL_S)):
+                async with asyncio.timeout(interval_s):
                     return await stream.readany()
             except TimeoutError:
-                async with asyncio.timeout(_WATCH_PROBE_TIMEOUT_S):
+                async with asyncio.timeout(max(_WATCH_PROBE_TIMEOUT_S, interval_s / 4)):
                     await self._pool.post_request(member, _RANGE_PATH, probe, needs_leader=False)
 
 

@@ -12,7 +12,7 @@ from functools import partial
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.outbox import ShardOutbox
-from draftmark.ingest.pacing import MAX_DELAY_S, MAX_ROUND_BYTES, RoundPacer
+from draftmark.ingest.pacing import MAX_DELAY_S, RoundPacer
 from draftmark.ingest.splitting import Chunk, split_chunks
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
@@ -68,7 +68,7 @@ class Dispatcher:
         self._executor.shutdown(wait=False)
 
     def get_outbox(self, shard_id: int) -> ShardOutbox:
-        """Commands queued directly in an outbox go with the shard's next message, or within BACKGROUND_FLUSH_S."""
+        """Commands queued directly in an outbox go with the shard's next message, or in a background flush."""
         if shard_id not in self._outboxes:
             self._outboxes[shard_id] = ShardOutbox(shard_id, self._shard_client)
         return self._outboxes[shard_id]
@@ -124,7 +124,7 @@ class Dispatcher:
     def _take_round(self) -> dict[TableSchema, list[_PendingChunk]]:
         groups: dict[TableSchema, list[_PendingChunk]] = {}
         size_bytes = 0
-        while self._pending and size_bytes < MAX_ROUND_BYTES:
+        while self._pending and size_bytes < self._pacer.max_round_bytes:
             pending = self._pending.popleft()
             size_bytes += pending.chunk.size_bytes
             if not pending.future.done():
@@ -154,7 +154,7 @@ class Dispatcher:
         while True:
             await asyncio.sleep(BACKGROUND_FLUSH_S / 2)
             for outbox in self._outboxes.values():
-                outbox.flush_commands(min_age_s=BACKGROUND_FLUSH_S / 2)
+                outbox.flush_commands(min_age_s=BACKGROUND_FLUSH_S / 2 + self._pacer.delay_s)
 
 
 def _record_ticks(shard_id: int, members: list[_PendingChunk], future: asyncio.Future[Result]) -> None:

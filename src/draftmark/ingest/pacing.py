@@ -9,11 +9,17 @@ DELAY_PER_MESSAGE_S = 0.008
 MAX_DELAY_S = 0.25
 FULL_MESSAGE_BYTES = 512 << 10  # At this size, a message's fixed cost is small.
 MAX_ROUND_BYTES = 16 << 20
+# Past this many messages, both limits grow in proportion, so that a gateway's message rate stays bounded; see
+# journal/scale.md.
+_REFERENCE_MESSAGE_COUNT = 250
+_MAX_SCALE = 4
 
 
 class RoundPacer:
     def __init__(self) -> None:
         self.deadline_s = 0.0  # The next round starts by then, or at once if its first chunk arrives later.
+        self.delay_s = 0.0
+        self.max_round_bytes = MAX_ROUND_BYTES
         self._expected_chunk_count = 1
         self._peak_batch_count = 1
         self._full_round_bytes = 0
@@ -28,5 +34,8 @@ class RoundPacer:
         is_full = self.is_round_full(chunk_count, size_bytes)
         self._expected_chunk_count = self._peak_batch_count if is_full else chunk_count
         self._peak_batch_count = 1
-        self._full_round_bytes = min(message_count * FULL_MESSAGE_BYTES, MAX_ROUND_BYTES)
-        self.deadline_s = start_s + min(message_count * DELAY_PER_MESSAGE_S, MAX_DELAY_S)
+        scale = min(max(message_count / _REFERENCE_MESSAGE_COUNT, 1), _MAX_SCALE)
+        self.max_round_bytes = int(scale * MAX_ROUND_BYTES)
+        self._full_round_bytes = min(message_count * FULL_MESSAGE_BYTES, self.max_round_bytes)
+        self.delay_s = min(message_count * DELAY_PER_MESSAGE_S, scale * MAX_DELAY_S)
+        self.deadline_s = start_s + self.delay_s
