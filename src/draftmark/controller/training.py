@@ -69,6 +69,7 @@ class Trainer:
         self._announced_at_s: dict[str, float] = {}
         self._cancelled_tasks: set[asyncio.Task[FileReference | None]] = set()
         self._suspects = SuspectNodes()
+        self._connected_node_ids: set[str] = set()  # Their last first-level job succeeded.
         self._max_exact_row_count = bisect.bisect(range(1, 1 << 40), False, key=lambda n: choose_sample_rate(n) < 1)
 
     async def close(self) -> None:
@@ -124,7 +125,7 @@ class Trainer:
             state = self._tables[schema.table_id]
             if free_counts[job.kind]:
                 free_counts[job.kind] -= 1
-                node_id = self._choose_node()
+                node_id = self._choose_node(job.kind)
                 task = asyncio.create_task(self._run_job(job, schema, state, node_id, manifest.shard_ids))
                 state.jobs.append(_RunningJob(job, node_id, task))
 
@@ -176,8 +177,11 @@ class Trainer:
             self._cancelled_tasks.add(running.task)
             running.task.add_done_callback(self._cancelled_tasks.discard)
 
-    def _choose_node(self) -> str:
-        """Prefer an idle node other than the controller's, whose event loop sets the pace of the watermark."""
+    def _choose_node(self, kind: JobKind) -> str:
+        """Prefer an idle node other than the controller's, whose event loop sets the pace of the watermark.
+
+        First-level jobs are frequent, so they reuse the nodes that already have a connection to every shard.
+        """
         job_counts = Counter(running.node_id for running in self._list_jobs())
         own_id = self._context.node_config.node_id
         return min(
@@ -187,6 +191,7 @@ class Trainer:
                 node.is_draining,
                 node.node_id == own_id,
                 job_counts[node.node_id],
+                (node.node_id in self._connected_node_ids) != (kind is JobKind.FIRST_LEVEL),
                 random.random(),
             ),
         ).node_id
@@ -215,11 +220,14 @@ class Trainer:
         level = logging.DEBUG if job.kind is JobKind.COALESCE else logging.INFO
         logger.log(level, "%s built %d bytes in %.2f s", description, file.size_bytes, time.monotonic() - started_at_s)
         state.failure_counts[job.kind] = 0
+        if job.kind is JobKind.FIRST_LEVEL:
+            self._connected_node_ids.add(node_id)
         if job.kind is JobKind.REBUILD or job.output_kind is ModelKind.SETTLED:
             self._expedite_tick()
         return file
 
     def _record_failure(self, job: TrainingJob, state: _TableState, node_id: str, error: DraftmarkError) -> None:
+        self._connected_node_ids.discard(node_id)
         if error.retryable:
             self._suspects.add(node_id)
             return

@@ -121,9 +121,10 @@ class ModelBuilder:
         raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no replica trained shard {shard_id}: {cause}")
 
     def _list_replicas(self, shard_id: int) -> list[str]:
-        """Target replicas come first: each node is the first of one shard, which spreads the load."""
+        """The primary comes first: primaries are spread evenly, and a failover has replaced an unreachable one."""
         shard, epoch = self._context.topology.shards.get(shard_id), self._context.topology.epochs.get(shard_id)
-        return list(dict.fromkeys((shard.replicas if shard else ()) + (epoch.members if epoch else ())))
+        node_ids = dict.fromkeys((shard.replicas if shard else ()) + (epoch.members if epoch else ()))
+        return sorted(node_ids, key=lambda node_id: epoch is None or node_id != epoch.primary)
 
     async def _compute(self, request: BuildModelRequest, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         return await asyncio.get_running_loop().run_in_executor(
