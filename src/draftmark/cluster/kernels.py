@@ -12,6 +12,7 @@ import pkgutil
 import subprocess
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 from unittest import mock
 
@@ -43,17 +44,15 @@ class _CacheMissListener(event.Listener):
 
 def compile_all_kernels() -> None:
     """Load each kernel from the cache, or compile it. Starts no thread, so the caller may fork afterwards."""
-    try:
-        with event.install_listener("numba:compile", _CacheMissListener()):
-            _run_warmup_functions()
-    except _CacheMissError:
-        if directory := find_cache_directory():
-            print(f"Compiling kernels into {directory}; this happens once and takes about a minute.", flush=True)
-            if _count_processes() > 1:
-                subprocess.run([sys.executable, "-P", "-m", __name__], stderr=subprocess.DEVNULL)
-        else:
-            print("Compiling kernels; set NUMBA_CACHE_DIR to a writable directory to do so only once.", flush=True)
-        _run_warmup_functions()
+    with suppress(_CacheMissError), event.install_listener("numba:compile", _CacheMissListener()):
+        return _run_warmup_functions()
+    if directory := find_cache_directory():
+        print(f"Compiling kernels into {directory}; this happens once and takes about a minute.", flush=True)
+        if _count_processes() > 1:
+            subprocess.run([sys.executable, "-P", "-m", __name__], stderr=subprocess.DEVNULL)
+    else:
+        print("Compiling kernels; set NUMBA_CACHE_DIR to a writable directory to do so only once.", flush=True)
+    _run_warmup_functions()
 
 
 def _run_warmup_functions() -> None:

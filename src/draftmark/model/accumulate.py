@@ -1,309 +1,284 @@
-"""The kernels that add rows to their keys' pieces. This is the hot path of training."""
+"""The kernel that adds rows to their keys' pieces. This is the hot path of training."""
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.columns import NULL_VALUE
-from draftmark.model.jit import LANE_COUNT, add_lanes, compile_helper, compile_hot_kernel, compile_kernel, prefetch
-from draftmark.model.search import count_not_above
-from draftmark.model.tiers import (
-    BINS,
-    BUCKETS_TIER,
-    CATEGORICAL,
-    COLUMN,
-    COUNT_TIER,
-    FIRST_SHAPED_TIER,
-    HAS_NULLS,
-    KIND,
-    PAIR,
-    PROBE,
-    TRIPLE,
-    WINDOW,
-    Tiers,
+from draftmark.model.binning import KeyGrid, allocate_key_grid, find_cells, flush_bin_tests, load_key_grid
+from draftmark.model.intrinsics import VECTOR_SIZE, add_vector, allocate_vectors
+from draftmark.model.jit import compile_helper, compile_hot_kernel, prefetch
+from draftmark.model.packing import Rows
+from draftmark.model.pieces import Pieces, get_product_level
+from draftmark.model.table_plan import (
+    AXES,
+    BUFFER_START,
+    CELL_SIZE,
+    LEVEL,
+    PERIOD_CELLS,
+    PIECE_START,
+    SECTION,
+    STRIDES,
+    TABLE_START,
+    TablePlan,
+    pad_to_vectors,
 )
-from draftmark.model.time_grid import TimeLevels
+from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, FIRST_SHAPED_TIER, PROBE, Tiers
+from draftmark.model.time_grid import PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS, TimeLevels  # noqa: F401
 from draftmark.model.weights import evaluate_weight
 
-# Rows are processed in blocks, table by table, so that one table at a time is in the L1 cache.
-_BLOCK_ROWS = 512
-_PREFETCH_ROWS = 8
+# Rows are processed in blocks that fit the L1 cache. A power of two would map all columns to the same cache sets.
+_BLOCK_ROWS = 272
+_PREFETCH_ROWS = 16
 # A float32 cell takes at most this many additions before it is flushed, which bounds its rounding error.
-_FLUSH_ROWS = 128 * _BLOCK_ROWS
-
-LOWER_HALF_ROWS, NEIGHBOR_PAIRS, TIED_PAIRS = range(3)
-PROFILE_ROWS, PROFILE_FIRST, PROFILE_LAST = range(3)
-
-
-class Rows(NamedTuple):
-    packed: np.ndarray  # [row, weights then features]
-    fine_buckets: np.ndarray  # [row]
-    weight_scales: np.ndarray  # [weight]: brings table entries into the range of float32
-
-
-class Pieces(NamedTuple):
-    key_tiers: np.ndarray
-    grid_starts: np.ndarray
-    grids: np.ndarray
-    total_starts: np.ndarray
-    totals: np.ndarray
-    table_starts: np.ndarray
-    tables: np.ndarray  # Padded with LANE_COUNT entries.
+_FLUSH_ROWS = 256 * _BLOCK_ROWS
+# Updates of one cell wait for each other, so this many tables are updated in one loop.
+_TABLE_GROUP_SIZE = 4
 
 
 class Block(NamedTuple):
-    weights: np.ndarray  # float32 [row * padded weight count]
-    values: np.ndarray  # [feature, row]
-    fine_buckets: np.ndarray  # [row]
-    cells: np.ndarray  # [partition, feature, row]
-    indices: np.ndarray  # [3, row]
-    cell_of_bin: np.ndarray  # [partition, feature, bin]
-    previous_values: np.ndarray  # [feature, bin]
-    tables: np.ndarray  # A zeroed buffer for the tables of a key with many rows.
+    values: np.ndarray  # [packed column, row]
+    weights: np.ndarray  # [weight, row]
+    weight_vectors: np.ndarray  # float32 [row * padded weight count], scaled
+    probe_vectors: np.ndarray  # float32 [row * padded feature count]
+    cells: np.ndarray  # [partition * feature count + feature, row]
+    periods: np.ndarray  # [partition, row]: the index at which the row's period begins in a buffer
+    indices: np.ndarray  # [table in a group, row]
 
 
-def allocate_block(tiers: Tiers, key_tiers: np.ndarray) -> Block:
-    feature_count = len(tiers.features)
-    return Block(
-        np.zeros(_BLOCK_ROWS * LANE_COUNT * -(-tiers.weight_count // LANE_COUNT), np.float32),
-        np.empty((feature_count, _BLOCK_ROWS)),
-        np.empty(_BLOCK_ROWS, np.int32),
-        np.empty((PROBE + 1, feature_count, _BLOCK_ROWS), np.int32),
-        np.empty((3, _BLOCK_ROWS), np.int32),
-        np.empty((PROBE + 1, feature_count, 256), np.uint8),
-        np.empty((feature_count, 256)),
-        np.zeros(tiers.offsets["piece_table_count"][key_tiers].max() + LANE_COUNT, np.float32),
+class Buffers(NamedTuple):
+    """The sums of the current key since the last flush."""
+
+    weights: np.ndarray
+    counts: np.ndarray
+    products: np.ndarray  # [period * feature * padded feature count]
+
+
+class Workspace(NamedTuple):
+    block: Block
+    buffers: Buffers
+    key_grid: KeyGrid
+
+
+def allocate_workspace(tiers: Tiers, plan: TablePlan, key_tiers: np.ndarray, packed_width: int) -> Workspace:
+    feature_count, used_tiers = len(tiers.features), np.flatnonzero(np.bincount(key_tiers))
+    weight_vector_count = pad_to_vectors(tiers.weight_count) // VECTOR_SIZE
+    probe_vector_count = pad_to_vectors(feature_count) // VECTOR_SIZE
+    block = Block(
+        np.empty((packed_width, _BLOCK_ROWS)),
+        np.empty((tiers.weight_count, _BLOCK_ROWS)),
+        allocate_vectors(_BLOCK_ROWS * weight_vector_count),
+        allocate_vectors(_BLOCK_ROWS * probe_vector_count),
+        np.zeros(((PROBE + 1) * feature_count, _BLOCK_ROWS), np.int32),
+        np.empty((PROBE + 1, _BLOCK_ROWS), np.int32),
+        np.empty((_TABLE_GROUP_SIZE, _BLOCK_ROWS), np.uint32),
     )
-
-
-@compile_hot_kernel
-def bucket_times(times: np.ndarray, starts: np.ndarray, profile: np.ndarray, fine_buckets: np.ndarray) -> None:
-    """Find each time's finest bucket, and update the buckets' row counts and extremes in `profile`."""
-    for row, time in enumerate(times):
-        bucket = count_not_above(starts[1:], time)
-        fine_buckets[row] = bucket
-        profile[PROFILE_ROWS, bucket] += 1
-        profile[PROFILE_FIRST, bucket] = min(profile[PROFILE_FIRST, bucket], time)
-        profile[PROFILE_LAST, bucket] = max(profile[PROFILE_LAST, bucket], time)
-
-
-@compile_kernel
-def update_time_step(step_us: int, times: np.ndarray) -> int:
-    for time in times:
-        if step_us == 1:
-            break
-        if step_us == 0 or np.int64(time) % step_us:
-            step_us = np.gcd(step_us, np.int64(time))
-    return step_us
-
-
-@compile_hot_kernel
-def pack_rows(matrix: np.ndarray, weight_table: np.ndarray, features: np.ndarray, packed: np.ndarray) -> None:
-    """Fill packed[row, :] with the row's weights, then its features, so that each family gathers few cache lines."""
-    for start in range(0, len(packed), 256):
-        target = packed[start : start + 256]
-        for position in range(packed.shape[1]):
-            if position < len(weight_table):
-                values, kind = matrix[weight_table[position, 0], start:], weight_table[position, 1]
-                for row in range(len(target)):
-                    target[row, position] = evaluate_weight(kind, values[row])
-            else:
-                values = matrix[features[position - len(weight_table), COLUMN], start:]
-                for row in range(len(target)):
-                    target[row, position] = values[row]
+    weights_size, counts_size = plan.buffer_sizes[used_tiers].max(0)
+    offsets, pair_count = tiers.offsets[used_tiers], max(tiers.pair_starts.shape[1] - 1, 1)
+    period_count = (offsets["piece_windows"] - offsets["piece_products"]).max() // pair_count
+    buffers = Buffers(
+        allocate_vectors(weights_size // VECTOR_SIZE),
+        np.zeros(counts_size, np.int32),
+        allocate_vectors(period_count * feature_count * probe_vector_count),
+    )
+    return Workspace(block, buffers, allocate_key_grid(feature_count))
 
 
 @compile_helper
-def _add_totals(
-    tiers: Tiers, tier: int, levels: TimeLevels, rows: Rows, members: np.ndarray, block: Block, totals: np.ndarray
-) -> None:
-    """Add the exact totals of `members`, and gather their weights, features and times into `block`."""
-    offsets, weight_count, packed = tiers.offsets[tier], tiers.weight_count, rows.packed
-    stride, feature_count = len(block.weights) // _BLOCK_ROWS, len(tiers.features) * (tier >= FIRST_SHAPED_TIER)
-    first_fine, bucket_of_fine = levels.first_fine[offsets.bucket_level], levels.bucket_of_fine[offsets.bucket_level]
-    squares, halves, scales = totals[offsets.piece_squares :], totals[offsets.piece_halves :], rows.weight_scales
-    for position in range(len(members)):
-        upcoming = members[min(position + _PREFETCH_ROWS, len(members) - 1)] * packed.shape[1]
-        for index in range(upcoming, upcoming + packed.shape[1] + 7, 8):
+def _gather_rows(rows: Rows, order: np.ndarray, start: int, row_count: int, block: Block) -> None:
+    packed, values = rows.packed, block.values
+    width = packed.shape[1]
+    for position in range(row_count):
+        upcoming = order[np.uint64(min(start + position + _PREFETCH_ROWS, len(order) - 1))] * width
+        for index in range(upcoming, upcoming + width, 8):
             prefetch(packed, index)
-        row = np.uint32(members[position])
-        values, fine = packed[row], rows.fine_buckets[row]
-        bucket = np.uint64(bucket_of_fine[np.uint16(fine)])
-        first = bucket * np.uint64(weight_count)
-        if tier < BUCKETS_TIER:
-            for weight in range(np.uint64(weight_count)):
-                totals[first + weight] += values[weight]
-            continue
-        first_scaled = np.uint64(position * stride)
-        for weight in range(np.uint64(weight_count)):
-            value = values[weight]
-            totals[first + weight] += value
-            squares[weight] += value * value
-            block.weights[first_scaled + weight] = max(value * scales[weight], min(value * 1e300, 1e-30))
-        halves[bucket] += fine < (first_fine[bucket] + first_fine[bucket + np.uint64(1)]) >> 1
-        block.fine_buckets[position] = fine
-        for feature in range(feature_count):
-            block.values[feature, position] = values[np.uint64(weight_count + feature)]
+        row = np.uint32(order[np.uint64(start + position)])
+        for column in range(np.uint64(len(values))):
+            values[column, position] = packed[row, column]
+    for weight in range(len(block.weights)):
+        source, kind, target = (
+            values[rows.weight_sources[weight, 0]],
+            rows.weight_sources[weight, 1],
+            block.weights[weight],
+        )
+        for position in range(row_count):
+            target[position] = evaluate_weight(kind, source[position])
 
 
 @compile_helper
-def _add_weights(table: np.ndarray, indices: np.ndarray, weights: np.ndarray, weight_count: int) -> None:
-    """Add each row's first `weight_count` weights to table[index, :]. The padding lanes of a row hold zeros."""
-    stride = len(weights) // _BLOCK_ROWS
-    if weight_count == 1:
-        for index in indices:
-            table[np.uint32(index)] += np.float32(1)
-        return
-    for lane in range(0, stride, LANE_COUNT):
-        for row in range(len(indices)):
-            add_lanes(table, indices[row] * weight_count + lane, weights, row * stride + lane)
-
-
-@compile_helper
-def _find_bins(
-    tiers: Tiers, tier: int, feature: int, knots: np.ndarray, block: Block, row_count: int, tests: np.ndarray
-) -> None:
-    """Find each row's bin, and count what shows the density within a bin: rows in its lower half, and ties."""
-    values, bins = block.values[feature], block.cells[BINS, feature]
-    if tiers.features[feature, KIND] == CATEGORICAL:
-        for row in range(row_count):
-            bins[row] = 0 if values[row] == NULL_VALUE else np.int32(values[row]) + tiers.features[feature, HAS_NULLS]
-        return
-    own_knots = knots[tiers.knot_starts[tier, feature] : tiers.knot_starts[tier, feature + 1]]
-    previous_values = block.previous_values[feature]
-    bins[:row_count] = 0
-    length = len(own_knots) - 1
-    while length > 1:  # All rows take the same binary search step together, which hides its latency.
-        half = length >> 1
-        for row in range(row_count):
-            bins[row] += half * (own_knots[np.uint32(bins[row] + half)] <= values[row])
-        length -= half
+def _add_totals(tiers: Tiers, tier: int, levels: TimeLevels, block: Block, row_count: int, totals: np.ndarray) -> None:
+    offsets, weights, fine_buckets = tiers.offsets[tier], block.weights, block.values[-1]
+    first_fine, bucket_of_fine = levels.first_fine[offsets.bucket_level], levels.bucket_of_fine[offsets.bucket_level]
+    weight_count, halves = np.uint64(len(weights)), totals[offsets.piece_halves :]
     for row in range(row_count):
-        index, value = np.uint32(bins[row]), values[row]
-        tests[3 * index + LOWER_HALF_ROWS] += np.float32(value < own_knots[index] / 2 + own_knots[index + 1] / 2)
-        tests[3 * index + NEIGHBOR_PAIRS] += np.float32(previous_values[index] < np.inf)
-        tests[3 * index + TIED_PAIRS] += np.float32(previous_values[index] == value)
-        previous_values[index] = value
+        fine = np.uint32(fine_buckets[row])
+        bucket = np.uint32(bucket_of_fine[fine])
+        for weight in range(weight_count):
+            totals[bucket * weight_count + weight] += weights[weight, row]
+        if tier >= BUCKETS_TIER:
+            halves[bucket] += fine < (first_fine[bucket] + first_fine[bucket + np.uint32(1)]) >> 1
+    for weight in range(len(weights) * (tier >= BUCKETS_TIER)):
+        square_sum = 0.0
+        for row in range(row_count):
+            square_sum += weights[weight, row] * weights[weight, row]
+        totals[offsets.piece_squares + weight] += square_sum
 
 
 @compile_helper
-def _combine_indices(major: np.ndarray, side: int, minor: np.ndarray, result: np.ndarray) -> None:
-    factor = np.int32(side)
-    for row in range(len(result)):
-        result[row] = np.int32(major[row] * factor) + minor[row]
+def _fill_weight_vectors(scales: np.ndarray, block: Block, row_count: int) -> None:
+    """Scale the weights into the range of float32, in which a positive one stays positive, and transpose them."""
+    vectors, stride = block.weight_vectors, np.uint64(len(block.weight_vectors) // _BLOCK_ROWS)
+    scaled = block.indices[0].view(np.float32)
+    for weight in range(np.uint64(len(scales))):
+        values, scale = block.weights[weight], scales[weight]
+        for row in range(row_count):
+            scaled[row] = max(values[row] * scale, 1e-30) if values[row] > 0 else 0.0
+        for row in range(np.uint64(row_count)):
+            vectors[row * stride + weight] = scaled[row]
 
 
 @compile_helper
-def _locate_periods(levels: TimeLevels, level: int, size: int, block: Block, bases: np.ndarray) -> None:
-    for row in range(len(bases)):
-        bases[row] = levels.bucket_of_fine[level, np.uint32(block.fine_buckets[row])] * size
+def _compute_indices(table: np.ndarray, block: Block, indices: np.ndarray, row_count: int) -> None:
+    periods, start, cells = block.periods[table[SECTION]], table[TABLE_START], block.cells
+    first, second, third = cells[table[AXES]], cells[table[AXES + 1]], cells[table[AXES + 2]]
+    first_stride, second_stride, third_stride = table[STRIDES], table[STRIDES + 1], table[STRIDES + 2]
+    for row in range((row_count + VECTOR_SIZE - 1) & -VECTOR_SIZE):
+        offset = first[row] * first_stride + second[row] * second_stride + third[row] * third_stride
+        indices[row] = periods[row] + start + offset
 
 
 @compile_helper
-def get_product_level(offsets: Any) -> int:
-    """Return the time level at which products of probe cells test whether a pair's dependence drifts."""
-    return min(offsets.bucket_level, offsets.window_level + 2)
-
-
-@compile_helper
-def _add_tables(
-    tiers: Tiers, tier: int, levels: TimeLevels, knots: np.ndarray, block: Block, row_count: int, tables: np.ndarray
-) -> None:
-    offsets, starts, feature_count = tiers.offsets[tier], tiers.cell_starts[tier], len(tiers.features)
-    bases, indices, leading = block.indices[0, :row_count], block.indices[1, :row_count], block.indices[2, :row_count]
-    cells = block.cells
-    for feature in range(feature_count):
-        tests = tables[offsets.piece_bin_tests + 3 * starts[BINS, feature] :]
-        _find_bins(tiers, tier, feature, knots, block, row_count, tests)
-        bins = cells[BINS, feature, :row_count]
-        _add_weights(tables[starts[BINS, feature] * tiers.weight_count :], bins, block.weights, tiers.weight_count)
-        for partition in range(WINDOW, PROBE + 1):
-            cell_of_bin, target = block.cell_of_bin[partition, feature], cells[partition, feature]
-            for row in range(row_count * (starts[partition, -1] > 0)):
-                target[row] = cell_of_bin[np.uint32(bins[row])]
-
-    for partition, level, offset, weight_count in (
-        (PROBE, offsets.bucket_level, offsets.piece_probes, np.int64(1)),
-        (WINDOW, offsets.window_level, offsets.piece_windows, np.int64(tiers.weight_count)),
-    ):
-        _locate_periods(levels, level, starts[partition, -1], block, bases)
-        for feature in range(feature_count * (starts[partition, -1] > 0)):
-            _combine_indices(cells[partition, feature], 1, bases, indices)
-            _add_weights(
-                tables[offset + starts[partition, feature] * weight_count :], indices, block.weights, weight_count
-            )
-
-    if tiers.pair_starts[tier, -1] == 0:
-        return
-    _locate_periods(levels, get_product_level(offsets), tiers.pair_starts.shape[1] - 1, block, indices)
-    pair = 0
-    for first in range(feature_count):
-        for second in range(first + 1, feature_count):
-            products, left, right = tables[offsets.piece_products + pair :], cells[PROBE, first], cells[PROBE, second]
+def _add_tables(plan: TablePlan, tier: int, levels: TimeLevels, block: Block, row_count: int, buffers: Buffers) -> None:
+    indices, vectors, fine_buckets = block.indices, block.weight_vectors, block.values[-1]
+    for partition in range(PROBE + 1):
+        section, periods = plan.sections[tier, partition], block.periods[partition]
+        start, period_size = section[BUFFER_START], section[PERIOD_CELLS] * section[CELL_SIZE]
+        if section[LEVEL] == 0:
             for row in range(row_count):
-                products[np.uint32(indices[row])] += np.float32(left[row] * right[row])
-            pair += 1
-
-    _locate_periods(levels, offsets.pair_level, tiers.pair_starts[tier, -1], block, bases)
-    pair = 0
-    for first in range(feature_count):
-        for second in range(first + 1, feature_count):
-            side, left, right = starts[PAIR, second + 1] - starts[PAIR, second], cells[PAIR, first], cells[PAIR, second]
-            _combine_indices(left, side, right, leading)
-            _combine_indices(leading, 1, bases, indices)
-            table = tables[offsets.piece_pairs + tiers.pair_starts[tier, pair] * offsets.pair_weights :]
-            _add_weights(table, indices, block.weights, offsets.pair_weights)
-            pair += 1
-
-    _locate_periods(levels, offsets.triple_level, tiers.triple_starts[tier, -1], block, bases)
-    triple = 0
-    for first in range(feature_count * (tiers.triple_starts[tier, -1] > 0)):
-        for second in range(first + 1, feature_count):
-            side = starts[TRIPLE, second + 1] - starts[TRIPLE, second]
-            _combine_indices(cells[TRIPLE, first], side, cells[TRIPLE, second], leading)
-            for third in range(second + 1, feature_count):
-                side = starts[TRIPLE, third + 1] - starts[TRIPLE, third]
-                _combine_indices(leading, side, cells[TRIPLE, third], indices)
-                if offsets.triple_level:
-                    for row in range(row_count):
-                        indices[row] += bases[row]
-                table = tables[offsets.piece_triples + tiers.triple_starts[tier, triple] * offsets.triple_weights :]
-                _add_weights(table, indices, block.weights, offsets.triple_weights)
-                triple += 1
+                periods[row] = start
+        else:
+            period_of_fine = levels.bucket_of_fine[section[LEVEL]]
+            for row in range(row_count):
+                periods[row] = start + period_of_fine[np.uint32(fine_buckets[row])] * period_size
+    table, stride = 0, len(vectors) // _BLOCK_ROWS
+    while table < plan.table_stops[tier, 1]:
+        has_weights = table < plan.table_stops[tier, 0]
+        group_size = min(_TABLE_GROUP_SIZE, plan.table_stops[tier, 0 if has_weights else 1] - table)
+        for member in range(group_size):
+            _compute_indices(plan.tables[tier, table + member], block, indices[member], row_count)
+        table += group_size
+        if has_weights:
+            for lane in range(0, stride, VECTOR_SIZE):
+                for row in range(row_count):
+                    for member in range(_TABLE_GROUP_SIZE):
+                        if member < group_size:
+                            add_vector(buffers.weights, indices[member, row] + lane, vectors, row * stride + lane, 1.0)
+        else:
+            for row in range(row_count):
+                for member in range(_TABLE_GROUP_SIZE):
+                    if member < group_size:
+                        buffers.counts[indices[member, row]] += 1
 
 
 @compile_helper
-def _prepare_key(tiers: Tiers, tier: int, edges: np.ndarray, block: Block) -> None:
-    starts = tiers.cell_starts[tier]
-    for feature in range(len(tiers.features)):
-        block.previous_values[feature, : starts[BINS, feature + 1] - starts[BINS, feature]] = np.inf
-        for partition in range(WINDOW, PROBE + 1):
-            own_edges = edges[tiers.edge_starts[tier, partition, feature] :]
-            for cell in range(starts[partition, feature + 1] - starts[partition, feature]):
-                block.cell_of_bin[partition, feature, own_edges[cell] : own_edges[cell + 1]] = cell
+def _add_products(period_of_fine: np.ndarray, block: Block, row_count: int, products: np.ndarray) -> None:
+    """Add the upper triangle of the outer product of each row's probe cells."""
+    vectors, feature_count, fine_buckets = block.probe_vectors, len(block.cells) // (PROBE + 1), block.values[-1]
+    stride = len(vectors) // _BLOCK_ROWS
+    for feature in range(feature_count):
+        cells = block.cells[PROBE * feature_count + feature]
+        for row in range(row_count):
+            vectors[np.uint64(row * stride + feature)] = cells[row]
+    for lane in range(0, stride, VECTOR_SIZE):
+        for row in range(row_count):
+            first = period_of_fine[np.uint32(fine_buckets[row])] * feature_count * stride + lane
+            for feature in range(min(feature_count, lane + VECTOR_SIZE) - 1):
+                factor = vectors[np.uint64(row * stride + feature)]
+                add_vector(products, first + feature * stride, vectors, row * stride + lane, factor)
+
+
+@compile_helper
+def _flush_section(
+    section: np.ndarray, first_period: int, last_period: int, weight_count: int, buffers: Buffers, tables: np.ndarray
+) -> None:
+    first, stop = first_period * section[PERIOD_CELLS], (last_period + 1) * section[PERIOD_CELLS]
+    cell_size, target = section[CELL_SIZE], tables[section[PIECE_START] :]
+    if cell_size == 1:
+        counts = buffers.counts[section[BUFFER_START] :]
+        for cell in range(np.uint64(first), np.uint64(stop)):
+            target[cell] += np.float32(counts[cell])
+            counts[cell] = 0
+        return
+    weights = buffers.weights[section[BUFFER_START] :]
+    for cell in range(first, stop):
+        source_start, target_start = np.uint64(cell * cell_size), np.uint64(cell * weight_count)
+        if weights[source_start] > 0:
+            for weight in range(np.uint64(weight_count)):
+                target[target_start + weight] += weights[source_start + weight]
+            for lane in range(0, cell_size, VECTOR_SIZE):
+                add_vector(weights, cell * cell_size + lane, weights, cell * cell_size + lane, -1.0)
+
+
+@compile_helper
+def _flush_products(
+    feature_count: int, first_period: int, last_period: int, source: np.ndarray, target: np.ndarray
+) -> None:
+    stride, position = (
+        feature_count + -feature_count % VECTOR_SIZE,
+        first_period * feature_count * (feature_count - 1) // 2,
+    )
+    for period in range(first_period, last_period + 1):
+        for first in range(feature_count):
+            start = (period * feature_count + first) * stride
+            for second in range(first + 1, feature_count):
+                target[np.uint64(position)] += source[np.uint64(start + second)]
+                position += 1
+        for index in range(period * feature_count * stride, (period + 1) * feature_count * stride):
+            source[np.uint64(index)] = 0
 
 
 @compile_hot_kernel
 def accumulate_rows(
-    tiers: Tiers, levels: TimeLevels, rows: Rows, order: np.ndarray, starts: np.ndarray, pieces: Pieces, block: Block
+    tiers: Tiers,
+    plan: TablePlan,
+    levels: TimeLevels,
+    rows: Rows,
+    order: np.ndarray,
+    starts: np.ndarray,
+    pieces: Pieces,
+    workspace: Workspace,
 ) -> None:
     """Add the rows order[starts[key]:starts[key + 1]] to each key's piece."""
+    block, buffers, key_grid = workspace
     for key, tier in enumerate(pieces.key_tiers):
         if tier == COUNT_TIER or starts[key] == starts[key + 1]:
             continue
-        offsets, members = tiers.offsets[tier], order[starts[key] : starts[key + 1]]
-        grid = pieces.grids[pieces.grid_starts[key] : pieces.grid_starts[key + 1]]
-        knots = grid[: offsets.edges].view(np.float64)
+        offsets, has_pairs = tiers.offsets[tier], tiers.pair_starts[tier, -1] > 0
         totals, tables = pieces.totals[pieces.total_starts[key] :], pieces.tables[pieces.table_starts[key] :]
-        is_buffered = len(members) > 16 * _BLOCK_ROWS
+        product_periods = levels.bucket_of_fine[get_product_level(offsets)]
         if tier >= FIRST_SHAPED_TIER:
-            _prepare_key(tiers, tier, grid[offsets.edges :], block)
-        for start in range(0, len(members), _BLOCK_ROWS):
-            stop = min(start + _BLOCK_ROWS, len(members))
-            _add_totals(tiers, tier, levels, rows, members[start:stop], block, totals)
-            if tier >= FIRST_SHAPED_TIER:
-                _add_tables(tiers, tier, levels, knots, block, stop - start, block.tables if is_buffered else tables)
-            if is_buffered and (stop % _FLUSH_ROWS == 0 or stop == len(members)):
-                for index in range(offsets.piece_table_count):
-                    tables[index] += block.tables[index]
-                    block.tables[index] = 0
+            load_key_grid(tiers, tier, pieces.grids[pieces.grid_starts[key] :], key_grid)
+        first_fine, last_fine = len(product_periods), 0
+        for start in range(starts[key], starts[key + 1], _BLOCK_ROWS):
+            row_count = min(_BLOCK_ROWS, starts[key + 1] - start)
+            _gather_rows(rows, order, start, row_count, block)
+            _add_totals(tiers, tier, levels, block, row_count, totals)
+            if tier < FIRST_SHAPED_TIER:
+                continue
+            _fill_weight_vectors(rows.weight_scales, block, row_count)
+            find_cells(tiers, tier, key_grid, block.values, row_count, block.cells)
+            _add_tables(plan, tier, levels, block, row_count, buffers)
+            if has_pairs:
+                _add_products(product_periods, block, row_count, buffers.products)
+            for row in range(row_count):
+                fine = np.int64(block.values[-1, row])
+                first_fine, last_fine = min(first_fine, fine), max(last_fine, fine)
+            if start + row_count < starts[key + 1] and (start + row_count - starts[key]) % _FLUSH_ROWS:
+                continue
+            for section in plan.sections[tier]:
+                periods = levels.bucket_of_fine[section[LEVEL]]
+                _flush_section(section, periods[first_fine], periods[last_fine], tiers.weight_count, buffers, tables)
+            if has_pairs:
+                first, last = product_periods[first_fine], product_periods[last_fine]
+                _flush_products(len(tiers.features), first, last, buffers.products, tables[offsets.piece_products :])
+            flush_bin_tests(tiers, tier, key_grid, tables[offsets.piece_bin_tests :])
+            first_fine, last_fine = len(product_periods), 0

@@ -1,8 +1,10 @@
 """The byte budget of a window, and its division among the keys."""
 
+from typing import NamedTuple
+
 import numpy as np
 
-from draftmark.model.tiers import COUNT_TIER, FIRST_SHAPED_TIER, TOTALS_TIER, Tiers
+from draftmark.model.tiers import BINS, COUNT_TIER, FIRST_SHAPED_TIER, PROBE, TOTALS_TIER, WINDOW, Tiers
 
 _MIN_BUDGET_BYTES = 256 << 10
 # A settled model takes _REFERENCE_SHARE of _REFERENCE_RAW_BYTES, and grows with the square root of the raw bytes.
@@ -22,6 +24,14 @@ _BACKGROUND_PIECE_SHARE = 0.15
 # The whole table is on every shard, so past this size its pieces get only a quarter of that share.
 _SMALL_PIECES_BYTES = 32e6
 _KEY_OVERHEAD_BYTES = 24
+_SIZE_CLASSES_PER_DOUBLING = 4
+
+
+class PieceSizes(NamedTuple):
+    """One entry for each key of each shard."""
+
+    keys: np.ndarray
+    row_counts: np.ndarray
 
 
 def compute_budget_bytes(raw_bytes: float, is_settled: bool) -> float:
@@ -32,10 +42,58 @@ def compute_budget_bytes(raw_bytes: float, is_settled: bool) -> float:
     return max(_MIN_BUDGET_BYTES, budget_bytes)
 
 
+def _estimate_piece_bytes(tiers: Tiers, row_counts: np.ndarray) -> np.ndarray:
+    """Return the uncompressed bytes [tier, row count] of the cells that a piece's rows fill. The others cost little."""
+    offsets, feature_count, cell_counts = tiers.offsets, len(tiers.features), tiers.cell_starts[:, :, -1]
+    pair_count, triple_count = tiers.pair_starts.shape[1] - 1, tiers.triple_starts.shape[1] - 1
+    product_count = offsets["piece_windows"] - offsets["piece_products"]
+    sections = (  # (bytes, cells, cells that one row updates)
+        (8 * offsets["piece_total_count"], 1 << offsets["bucket_level"], 1),
+        (4 * offsets["piece_probes"], cell_counts[:, BINS], feature_count),
+        (
+            4 * (offsets["piece_products"] - offsets["piece_probes"]),
+            cell_counts[:, PROBE] << offsets["bucket_level"],
+            feature_count,
+        ),
+        (4 * product_count, product_count, pair_count),
+        (
+            2 * (offsets["piece_pairs"] - offsets["piece_windows"]),
+            cell_counts[:, WINDOW] << offsets["window_level"],
+            feature_count,
+        ),
+        (
+            2 * (offsets["piece_triples"] - offsets["piece_pairs"]),
+            tiers.pair_starts[:, -1] << offsets["pair_level"],
+            pair_count,
+        ),
+        (
+            2 * (offsets["piece_table_count"] - offsets["piece_triples"]),
+            tiers.triple_starts[:, -1] << offsets["triple_level"],
+            triple_count,
+        ),
+    )
+    sizes = np.zeros((len(offsets), len(row_counts)))
+    for size_bytes, cell_count, update_count in sections:
+        sizes -= size_bytes[:, None] * np.expm1(np.outer(-update_count / np.maximum(cell_count, 1), row_counts))
+    return np.maximum.accumulate(sizes)
+
+
+def _find_affordable_tiers(tiers: Tiers, pieces: PieceSizes, allowances: np.ndarray) -> np.ndarray:
+    """Return each key's finest tier whose pieces together stay within its allowance."""
+    size_classes = np.rint(np.log2(np.maximum(pieces.row_counts, 1)) * _SIZE_CLASSES_PER_DOUBLING).astype(np.int64)
+    class_row_counts = 2 ** (np.arange(size_classes.max(initial=0) + 1) / _SIZE_CLASSES_PER_DOUBLING)
+    keys, affordable = pieces.keys, np.zeros(len(allowances), np.int64)
+    for tier, class_bytes in enumerate(_estimate_piece_bytes(tiers, class_row_counts)):
+        is_affordable = (np.bincount(keys, class_bytes[size_classes], len(allowances)) <= allowances)[keys]
+        keys, size_classes = keys[is_affordable], size_classes[is_affordable]
+        affordable[keys] = tier
+    return affordable
+
+
 def assign_tiers(
     tiers: Tiers,
     row_counts: np.ndarray,
-    piece_counts: np.ndarray,
+    pieces: PieceSizes,
     first_combination: int,
     raw_row_bytes: int,
     is_settled: bool,
@@ -44,21 +102,17 @@ def assign_tiers(
 
     The whole table always gets a shape, and each value of a group column its exact totals, even past the budget.
     """
-    offsets = tiers.offsets
-    record_bytes = np.maximum.accumulate(offsets["record_bytes"])
-    piece_bytes = np.maximum.accumulate(
-        8 * offsets["piece_total_count"] + 2 * (offsets["piece_windows"] + offsets["piece_table_count"])
-    )
+    record_bytes = np.maximum.accumulate(tiers.offsets["record_bytes"])
     raw_bytes = row_counts * float(raw_row_bytes)
     lowest = np.where(np.arange(len(row_counts)) < first_combination, TOTALS_TIER, COUNT_TIER)
     lowest[0] = FIRST_SHAPED_TIER
     piece_allowances = raw_bytes * (_SETTLED_PIECE_SHARE if is_settled else _BACKGROUND_PIECE_SHARE)
     piece_allowances[0] = max(piece_allowances[0] / 4, min(piece_allowances[0], _SMALL_PIECES_BYTES))
     highest = np.minimum(
-        np.searchsorted(record_bytes, raw_bytes * _MAX_RECORD_SHARE, "right"),
-        np.searchsorted(piece_bytes, piece_allowances / np.maximum(piece_counts, 1), "right"),
+        np.searchsorted(record_bytes, raw_bytes * _MAX_RECORD_SHARE, "right") - 1,
+        _find_affordable_tiers(tiers, pieces, piece_allowances),
     )
-    highest = np.maximum(highest - 1, np.maximum(lowest, TOTALS_TIER))
+    highest = np.maximum(highest, np.maximum(lowest, TOTALS_TIER))
     allowances = row_counts**_ALLOWANCE_EXPONENT
     allowances[first_combination:] *= _COMBINATION_ALLOWANCE
     allowances[0] *= 8  # Totals and time series, a third of all queries, read only this key.

@@ -1,18 +1,15 @@
-"""Conversion of rows to a float64 matrix, and the per-column summaries that every model carries."""
+"""The per-column summaries that every model carries."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 
 from draftmark.schema import Column, ColumnType, TableSchema
 
 MAX_TEXT_CARDINALITY = 254
 NULL_VALUE = -np.inf
-BATCH_VALUE_COUNT = 10_000_000
 
 
 class ColumnSummary(msgspec.Struct, frozen=True):
@@ -30,67 +27,10 @@ class ColumnSummary(msgspec.Struct, frozen=True):
     text_counts: dict[str, int] | None = None
 
 
-def iterate_batches(chunks: Iterable[pa.Table]) -> Iterator[pa.Table]:
-    """Regroup `chunks` into non-empty contiguous tables of about BATCH_VALUE_COUNT values."""
-    pending: list[pa.Table] = []
-    value_count = 0
-    for chunk in chunks:
-        step = BATCH_VALUE_COUNT // chunk.num_columns
-        for start in range(0, chunk.num_rows, step):
-            pending.append(chunk.slice(start, step))
-            value_count += pending[-1].num_rows * chunk.num_columns
-            if value_count > BATCH_VALUE_COUNT * 0.75:
-                yield pa.concat_tables(pending).combine_chunks()
-                pending, value_count = [], 0
-    if pending:
-        yield pa.concat_tables(pending).combine_chunks()
-
-
-def encode_values(array: pa.Array) -> tuple[pa.Array, np.ndarray]:
-    """Return the distinct values that occur in `array`, NULL included, and each element's int32 index into them."""
-    if not pa.types.is_dictionary(array.type):
-        encoded = pc.dictionary_encode(array, null_encoding="encode")
-        return encoded.dictionary, encoded.indices.to_numpy()
-    candidates = pa.concat_arrays([array.dictionary, pa.nulls(1, array.dictionary.type)])
-    indices = array.indices.fill_null(len(array.dictionary)).to_numpy()
-    is_used = np.zeros(len(candidates), np.bool_)
-    is_used[indices] = True
-    values, used_codes = encode_values(candidates.filter(is_used))
-    codes = np.zeros(len(candidates), np.int32)
-    codes[is_used] = used_codes
-    return values, codes.take(indices)
-
-
-def _convert_numbers(array: pa.Array) -> np.ndarray:
-    if pa.types.is_timestamp(array.type):
-        array = array.view(pa.int64())
-    return array.cast(pa.float64(), safe=False).fill_null(NULL_VALUE).to_numpy()
-
-
-def _limit_text_counts(counts: Counter[str]) -> dict[str, int] | None:
+def limit_text_counts(counts: Counter[str]) -> dict[str, int] | None:
     if len(counts) > MAX_TEXT_CARDINALITY:
         return None
     return dict(sorted(counts.items(), key=lambda item: (-item[1], item[0])))
-
-
-def summarize_columns(schema: TableSchema, batch: pa.Table) -> list[ColumnSummary]:
-    summaries = []
-    for column in schema.columns:
-        array = batch[column.name].chunk(0)
-        summary = ColumnSummary(column.name, column.type, array.null_count)
-        if column.type is not ColumnType.TEXT:
-            if array.null_count < len(array):
-                extremes = pc.min_max(array.view(pa.int64()) if column.type is ColumnType.TIMESTAMP else array)
-                minimum, maximum = (float(extremes[end].as_py()) for end in ("min", "max"))
-                summary = msgspec.structs.replace(summary, minimum=minimum, maximum=maximum)
-        elif column.name not in schema.group_columns:
-            values, codes = encode_values(array)
-            if len(values) - values.null_count <= MAX_TEXT_CARDINALITY:
-                counts = Counter(dict(zip(values.to_pylist(), np.bincount(codes).tolist(), strict=True)))
-                counts.pop(None, None)
-                summary = msgspec.structs.replace(summary, text_counts=_limit_text_counts(counts))
-        summaries.append(summary)
-    return summaries
 
 
 def get_summary(summaries: Sequence[ColumnSummary], index: int, column: Column, row_count: int) -> ColumnSummary:
@@ -113,7 +53,7 @@ def merge_summaries(schema: TableSchema, parts: Sequence[tuple[Sequence[ColumnSu
             counts: Counter[str] = Counter()
             for member in members:
                 counts.update(member.text_counts)
-            text_counts = _limit_text_counts(counts)
+            text_counts = limit_text_counts(counts)
         merged.append(
             ColumnSummary(
                 column.name,
@@ -134,19 +74,3 @@ def get_time_index(schema: TableSchema) -> int:
 
 def allocate_matrix(schema: TableSchema, row_count: int) -> np.ndarray:
     return np.zeros((len(schema.columns) + (schema.time_column is None), row_count))
-
-
-def build_matrix(schema: TableSchema, summaries: Sequence[ColumnSummary], batch: pa.Table) -> np.ndarray:
-    """Return float64 [column, row]. NULL is NULL_VALUE; text is its code in `text_counts`, or 0 without one."""
-    matrix = allocate_matrix(schema, batch.num_rows)
-    for index, summary in enumerate(summaries):
-        array = batch[summary.name].chunk(0)
-        if summary.type is not ColumnType.TEXT:
-            matrix[index] = _convert_numbers(array)
-        elif summary.text_counts is not None:
-            values, codes = encode_values(array)
-            positions = pc.index_in(values, pa.array(list(summary.text_counts), pa.string()))
-            _convert_numbers(positions).take(codes, out=matrix[index], mode="clip")
-        elif array.null_count:
-            matrix[index, array.is_null().to_numpy(zero_copy_only=False)] = NULL_VALUE
-    return matrix

@@ -19,6 +19,8 @@ FORMAT_VERSION = 1
 _MAGIC = b"DMMF"
 _PREFIX = struct.Struct("<4sIQ")
 _ALIGNMENT = 64
+_COPY_BYTES = 4 << 20
+_MIN_BLOCK_BYTES = 2048
 
 Header = TypeVar("Header")
 Arrays = dict[str, np.ndarray]
@@ -35,7 +37,7 @@ class _Index(msgspec.Struct, Generic[Header]):
     arrays: list[_ArrayEntry]
 
 
-def pack_arrays(header: msgspec.Struct, arrays: Mapping[str, np.ndarray]) -> bytes:
+def _list_parts(header: msgspec.Struct, arrays: Mapping[str, np.ndarray]) -> list[Any]:
     entries = [(name, array.dtype.str, array.shape) for name, array in arrays.items()]
     index = msgspec.msgpack.encode({"header": header, "arrays": entries})
     parts: list[Any] = [_PREFIX.pack(_MAGIC, FORMAT_VERSION, len(index)), index]
@@ -44,7 +46,16 @@ def pack_arrays(header: msgspec.Struct, arrays: Mapping[str, np.ndarray]) -> byt
         padding = -size_bytes % _ALIGNMENT
         parts += [bytes(padding), np.ascontiguousarray(array).reshape(-1).view(np.uint8)]
         size_bytes += padding + array.nbytes
-    return b"".join(parts)
+    return parts
+
+
+def pack_arrays(header: msgspec.Struct, arrays: Mapping[str, np.ndarray]) -> bytes:
+    # Joining releases the GIL only if all parts are bytes, which smaller copies make them.
+    return b"".join(
+        bytes(part[start : start + _COPY_BYTES])
+        for part in _list_parts(header, arrays)
+        for start in range(0, len(part), _COPY_BYTES)
+    )
 
 
 def unpack_arrays(buffer: Any, header_type: Any) -> tuple[Any, Arrays]:
@@ -67,7 +78,14 @@ def unpack_arrays(buffer: Any, header_type: Any) -> tuple[Any, Arrays]:
 
 
 def compress_message(header: msgspec.Struct, arrays: Mapping[str, np.ndarray]) -> bytes:
-    return zstandard.compress(pack_arrays(header, arrays), 1)
+    parts = _list_parts(header, arrays)
+    compressor = zstandard.ZstdCompressor(1).compressobj(sum(map(len, parts)))
+    blocks = []
+    for part in parts:
+        blocks.append(compressor.compress(part))
+        if len(part) >= _MIN_BLOCK_BYTES:  # Ending the block gives the next array its own entropy code.
+            blocks.append(compressor.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK))
+    return b"".join([*blocks, compressor.flush()])
 
 
 def decompress_message(message: bytes, header_type: Any) -> tuple[Any, Arrays]:

@@ -8,24 +8,18 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 import pyarrow as pa
 
-from draftmark.model.columns import (
-    NULL_VALUE,
-    allocate_matrix,
-    build_matrix,
-    get_time_index,
-    iterate_batches,
-    merge_summaries,
-    summarize_columns,
-)
+from draftmark.model.batches import READ_BLOCK_ROWS, Batch, Columns, gather_rows, iterate_batches, read_values
+from draftmark.model.columns import NULL_VALUE, allocate_matrix, get_time_index, merge_summaries
 from draftmark.model.container import Arrays, compress_message, decompress_message, pack_arrays
-from draftmark.model.jit import compile_hot_kernel
-from draftmark.model.keys import extract_keys, merge_key_sets
+from draftmark.model.jit import compile_kernel
+from draftmark.model.keys import RowKeys, extract_keys, merge_key_sets, sum_by_key
 from draftmark.model.point_model import PointHeader, PointModel
 from draftmark.model.weights import POSITIVE, WeightSet, evaluate_weight
 from draftmark.schema import TableSchema
 
 _MIN_SAMPLE_RATE = 0.006
 _MIN_POINT_COUNT = 8192
+_SUM_BLOCK_ROWS = 272
 
 
 def choose_sample_rate(row_count: int) -> float:
@@ -33,48 +27,69 @@ def choose_sample_rate(row_count: int) -> float:
     return min(1.0, max(_MIN_SAMPLE_RATE, _MIN_POINT_COUNT / max(row_count, 1)))
 
 
-@compile_hot_kernel
-def _add_key_totals(values: np.ndarray, kind: int, row_keys: np.ndarray, totals: np.ndarray) -> None:
-    table_total = 0.0
-    for value in values:
-        table_total += evaluate_weight(kind, value)
-    totals[0] = table_total
-    for keys in row_keys[1:]:
-        for row in range(len(values)):
-            totals[np.uint32(keys[row])] += evaluate_weight(kind, values[row])
+@compile_kernel
+def _sum_weights(columns: Columns, weights: np.ndarray, row_keys: RowKeys, key_count: int) -> np.ndarray:
+    """Return totals[weight, key] of the first `key_count` keys."""
+    tuple_count = len(row_keys.tuple_row_counts)
+    sums, totals = np.zeros((tuple_count, len(weights))), np.zeros((len(weights), key_count))
+    block = np.empty((len(weights), _SUM_BLOCK_ROWS))
+    for start in range(0, columns.row_count, _SUM_BLOCK_ROWS):
+        row_tuples = row_keys.row_tuples[start : start + _SUM_BLOCK_ROWS]
+        for weight in range(len(weights)):
+            values, kind = block[weight, : len(row_tuples)], weights[weight, 1]
+            read_values(columns, weights[weight, 0], start, values)
+            for row in range(len(values)):
+                values[row] = evaluate_weight(kind, values[row])
+        for row in range(len(row_tuples)):
+            index = np.uint32(row_tuples[row])
+            for weight in range(len(weights)):
+                sums[index, weight] += block[weight, row]
+    for keys in row_keys.tuple_keys:
+        for index in range(tuple_count * (keys[0] < key_count)):
+            for weight in range(len(weights)):
+                totals[weight, keys[index]] += sums[index, weight]
+    return totals
 
 
-@compile_hot_kernel
-def _raise_sizes(values: np.ndarray, kind: int, threshold: float, sizes: np.ndarray) -> None:
-    for row in range(len(values)):
-        sizes[row] = max(sizes[row], evaluate_weight(kind, values[row]) / threshold)
+@compile_kernel
+def _raise_sizes(columns: Columns, weights: np.ndarray, grains: np.ndarray, sizes: np.ndarray) -> None:
+    """Raise each row's size to the largest ratio of one of its sum weights to that weight's grain."""
+    buffer = np.empty(READ_BLOCK_ROWS)
+    for start in range(0, columns.row_count, READ_BLOCK_ROWS):
+        values, own_sizes = buffer[: columns.row_count - start], sizes[start:]
+        for weight in range(len(weights)):
+            kind, grain = weights[weight, 1], grains[weight]
+            if kind >= POSITIVE:
+                read_values(columns, weights[weight, 0], start, values)
+                for row in range(len(values)):
+                    own_sizes[row] = max(own_sizes[row], evaluate_weight(kind, values[row]) / grain)
 
 
-def _sample_batch(schema: TableSchema, batch: pa.Table, sample_rate: float, random: np.random.Generator) -> PointModel:
+def _sample_batch(batch: Batch, sample_rate: float, random: np.random.Generator) -> tuple[PointHeader, Arrays]:
     """Draw a Poisson sample in which outliers are likelier, so that no point's contribution exceeds its grain."""
-    summaries = summarize_columns(schema, batch)
-    weights = WeightSet(summaries)
-    keys, row_keys = extract_keys(schema, batch)
-    matrix = build_matrix(schema, summaries, batch)
-    totals, grains = np.zeros((len(weights), keys.first_combination)), np.ones(len(weights))
-    sizes = np.ones(batch.num_rows)
+    summaries = batch.summarize_columns()
+    weights, columns = WeightSet(summaries), batch.get_columns(summaries)
+    keys, row_keys = extract_keys(batch)
+    totals = _sum_weights(columns, weights.table, row_keys, keys.first_combination)
     outlier_ratio = max(3.0, len(weights) / 2)
-    for index, (column, kind) in enumerate(weights.weights):
-        _add_key_totals(matrix[column], kind, row_keys[: len(schema.group_columns) + 1], totals[index])
-        if kind >= POSITIVE:
-            grains[index] = min(outlier_ratio * totals[index, 0] / batch.num_rows, weights.maxima[index])
-            _raise_sizes(matrix[column], kind, grains[index], sizes)
+    grains = np.minimum(outlier_ratio * totals[:, 0] / batch.row_count, weights.maxima)
+    grains[weights.table[:, 1] < POSITIVE] = 1
+    sizes = np.ones(batch.row_count)
+    _raise_sizes(columns, weights.table, grains, sizes)
     sizes *= sample_rate
-    selected = np.flatnonzero(random.random(batch.num_rows) < sizes)
+    selected = np.flatnonzero(random.random(batch.row_count) < sizes)
+    values = allocate_matrix(batch.schema, len(selected))
+    gather_rows(columns, np.arange(len(summaries)), selected, values)
+    row_counts = sum_by_key(row_keys.tuple_keys, row_keys.tuple_row_counts, keys.key_count)
     arrays = {
         "totals": totals,
         "grains": grains / sample_rate * (sample_rate < 1),
-        "combination_counts": np.bincount(row_keys[-1], minlength=keys.key_count)[keys.first_combination :],
-        "values": matrix[:, selected],
-        "point_keys": row_keys[1:, selected],
+        "combination_counts": row_counts[keys.first_combination :],
+        "values": values,
+        "point_keys": row_keys.tuple_keys[1:, row_keys.row_tuples[selected]],
         "multiplicities": (1 / np.minimum(sizes[selected], 1)).astype(np.float32),
     }
-    return PointModel(PointHeader(schema, summaries, batch.num_rows), keys.to_arrays() | arrays, 0)
+    return PointHeader(batch.schema, summaries, batch.row_count), keys.to_arrays() | arrays
 
 
 def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[PointHeader, Arrays]:
@@ -116,8 +131,10 @@ def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[Po
 def build_delta(schema: TableSchema, chunks: Iterable[pa.Table], sample_rate: float, seed: int) -> bytes:
     """Return one shard's delta. Intervals assume that `seed` differs between shards and between ticks."""
     random = np.random.default_rng(seed)
-    models = [_sample_batch(schema, batch, sample_rate, random) for batch in iterate_batches(chunks)]
-    return compress_message(*_merge_models(schema, models))
+    samples = [_sample_batch(batch, sample_rate, random) for batch in iterate_batches(schema, chunks)]
+    if len(samples) != 1:
+        samples = [_merge_models(schema, [PointModel(*sample, 0) for sample in samples])]
+    return compress_message(*samples[0])
 
 
 def merge_deltas(schema: TableSchema, deltas: Iterable[bytes]) -> bytes:

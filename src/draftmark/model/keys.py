@@ -7,14 +7,18 @@ row belongs to one key of each family. Keys are numbered consecutively, family b
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from draftmark.model.columns import encode_values
+from draftmark.model.batches import Batch
 from draftmark.model.container import Arrays
-from draftmark.model.jit import compile_kernel
+from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.schema import ColumnType, TableSchema
+
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 @dataclass(frozen=True)
@@ -43,6 +47,14 @@ class KeySet:
         return arrays
 
 
+class RowKeys(NamedTuple):
+    """Rows with the same values in all group columns share a tuple, and so all their keys."""
+
+    row_tuples: np.ndarray  # int32 [row]
+    tuple_keys: np.ndarray  # int32 [family, tuple]
+    tuple_row_counts: np.ndarray  # [tuple]
+
+
 def load_key_set(schema: TableSchema, arrays: Arrays) -> KeySet:
     dictionaries = []
     for index, value_type in enumerate(get_value_types(schema)):
@@ -56,14 +68,61 @@ def get_value_types(schema: TableSchema) -> list[pa.DataType]:
     return [pa.string() if column.type is ColumnType.TEXT else pa.int64() for column in columns]
 
 
+def _encode_values(array: pa.Array) -> tuple[pa.Array, np.ndarray]:
+    """Return the distinct values of `array`, NULL included, and each element's int32 index into them."""
+    encoded = pc.dictionary_encode(array, null_encoding="encode")
+    return encoded.dictionary, encoded.indices.to_numpy()
+
+
+@compile_helper
+def _find_slot(slots: np.ndarray, pairs: np.ndarray, pair: int) -> int:
+    """Return the slot of an open-addressing table that holds 1 + the index of `pair` in `pairs`, or an empty one."""
+    slot = np.int64((np.uint64(pair) * _HASH_MULTIPLIER) >> np.uint64(32)) & (len(slots) - 1)
+    while slots[np.uint64(slot)] and pairs[np.uint32(slots[np.uint64(slot)] - 1)] != pair:
+        slot = (slot + 1) & (len(slots) - 1)
+    return slot
+
+
+@compile_kernel
+def _encode_pairs(left: np.ndarray, right: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Number the distinct pairs. Return each input's number, and each number's first input and input count."""
+    indices, pairs = np.empty(len(left), np.int32), np.empty(len(left), np.int64)
+    first_inputs, counts = np.empty(len(left), np.int64), np.empty(len(left), np.int64)
+    row = pair_count = 0
+    slot_count = 1024
+    while row < len(left):
+        slot_count *= 4
+        slots = np.zeros(slot_count, np.int32)
+        for index in range(pair_count):
+            slots[_find_slot(slots, pairs, pairs[index])] = index + 1
+        while row < len(left) and 4 * pair_count < slot_count:
+            pair = (np.int64(left[row]) << 32) ^ np.uint32(right[row])
+            slot = _find_slot(slots, pairs, pair)
+            if slots[slot] == 0:
+                pairs[pair_count], first_inputs[pair_count], counts[pair_count] = pair, row, 0
+                slots[slot] = pair_count = pair_count + 1
+            indices[row] = slots[slot] - 1
+            counts[np.uint32(slots[slot] - 1)] += 1
+            row += 1
+    return indices, first_inputs[:pair_count], counts[:pair_count]
+
+
+def _number_tuples(codes: Sequence[np.ndarray]) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    def view_codes(array: np.ndarray) -> np.ndarray:  # Other array types would compile the kernel again.
+        view = np.ascontiguousarray(array, np.int32).view()
+        view.flags.writeable = False
+        return view
+
+    indices = codes[0]
+    for column_codes in codes[1:] or codes:
+        indices, first_inputs, counts = _encode_pairs(view_codes(indices), view_codes(column_codes))
+    return indices, first_inputs, counts
+
+
 def encode_tuples(codes: Sequence[np.ndarray]) -> tuple[np.ndarray, np.ndarray]:
     """Return the distinct tuples of `codes` as int32 [position, tuple], and the index of each input in them."""
-    indices = codes[0]
-    for column_codes in codes[1:]:
-        values, indices = encode_values(pa.array((indices.astype(np.int64) << 32) | column_codes))
-    representatives = np.empty(len(values), np.int64)
-    representatives[indices] = np.arange(len(indices))
-    return np.array([column_codes.take(representatives) for column_codes in codes], np.int32), indices
+    indices, first_inputs, _ = _number_tuples(codes)
+    return np.array([column_codes.take(first_inputs) for column_codes in codes], np.int32), indices
 
 
 def _build_key_set(dictionaries: list[pa.Array], codes: list[np.ndarray]) -> tuple[KeySet, list[np.ndarray]]:
@@ -76,15 +135,28 @@ def _build_key_set(dictionaries: list[pa.Array], codes: list[np.ndarray]) -> tup
     return KeySet(dictionaries, combinations.take(order, axis=1)), [ranks.take(indices)]
 
 
-def extract_keys(schema: TableSchema, batch: pa.Table) -> tuple[KeySet, np.ndarray]:
-    """Return the keys of `batch` and each row's key as int32 [family, row]."""
-    encoded = [encode_values(batch[name].chunk(0)) for name in schema.group_columns]
+def _get_codes(array: pa.Array) -> np.ndarray:
+    if not isinstance(array, pa.DictionaryArray):
+        return _encode_values(array)[1]
+    return (array.indices.fill_null(-1) if array.null_count else array.indices).to_numpy()
+
+
+def extract_keys(batch: Batch) -> tuple[KeySet, RowKeys]:
+    arrays = [batch.arrays[name] for name in batch.schema.group_columns]
+    row_tuples, first_rows, row_counts = _number_tuples(
+        [*map(_get_codes, arrays)] or [np.zeros(batch.row_count, np.int32)]
+    )
+    tuple_values = [array.take(first_rows) for array in arrays]
+    encoded = [
+        _encode_values(values.dictionary_decode() if isinstance(values, pa.DictionaryArray) else values)
+        for values in tuple_values
+    ]
     codes = [column_codes for _, column_codes in encoded]
     key_set, combination_indices = _build_key_set([values for values, _ in encoded], codes)
-    row_keys = np.zeros((len(key_set.family_starts) - 1, batch.num_rows), np.int32)
+    tuple_keys = np.zeros((len(key_set.family_starts) - 1, len(first_rows)), np.int32)
     for family, indices in enumerate(codes + combination_indices, 1):
-        np.add(indices, key_set.family_starts[family], out=row_keys[family])
-    return key_set, row_keys
+        np.add(indices, key_set.family_starts[family], out=tuple_keys[family])
+    return key_set, RowKeys(row_tuples, tuple_keys, row_counts)
 
 
 def _split_like(indices: np.ndarray, sizes: Sequence[int]) -> list[np.ndarray]:
@@ -93,7 +165,7 @@ def _split_like(indices: np.ndarray, sizes: Sequence[int]) -> list[np.ndarray]:
 
 def merge_dictionaries(value_type: pa.DataType, dictionaries: Sequence[pa.Array]) -> tuple[pa.Array, list[np.ndarray]]:
     """Return the union of `dictionaries`, in order of appearance, and the new index of each one's values."""
-    values, codes = encode_values(pa.concat_arrays([pa.array([], value_type), *dictionaries]))
+    values, codes = _encode_values(pa.concat_arrays([pa.array([], value_type), *dictionaries]))
     return values, _split_like(codes, [len(dictionary) for dictionary in dictionaries])
 
 
@@ -117,6 +189,31 @@ def merge_key_sets(schema: TableSchema, key_sets: Sequence[KeySet]) -> tuple[Key
         for index in range(len(key_sets))
     ]
     return merged, key_maps
+
+
+@compile_kernel
+def sum_by_key(tuple_keys: np.ndarray, tuple_values: np.ndarray, key_count: int) -> np.ndarray:
+    sums = np.zeros(key_count, tuple_values.dtype)
+    for keys in tuple_keys:
+        for index in range(len(keys)):
+            sums[keys[index]] += tuple_values[index]
+    return sums
+
+
+@compile_kernel
+def sort_rows(row_keys: RowKeys, family: int, order: np.ndarray, key_count: int) -> np.ndarray:
+    """Fill `order` with the rows in stable order of their key in `family`, and return where each key starts."""
+    keys, starts = row_keys.tuple_keys[family], np.zeros(key_count + 2, np.int64)
+    for index in range(len(keys)):
+        starts[keys[index] + 2] += row_keys.tuple_row_counts[index]
+    for key in range(key_count):
+        starts[key + 2] += starts[key + 1]
+    cursors = starts[1:]
+    for row in range(len(order)):
+        key = np.uint32(keys[np.uint32(row_keys.row_tuples[row])])
+        order[np.uint64(cursors[key])] = row
+        cursors[key] += 1
+    return starts[:-1]
 
 
 @compile_kernel

@@ -5,20 +5,26 @@ import threading
 import numpy as np
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.accumulate import PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS, Pieces
-from draftmark.model.budget import assign_tiers
+from draftmark.model.budget import PieceSizes, assign_tiers
 from draftmark.model.columns import get_time_index
 from draftmark.model.container import decompress_message, pack_arrays
 from draftmark.model.grid import fit_grids
 from draftmark.model.jit import compile_kernel
 from draftmark.model.layout import Layout, encode_layout
 from draftmark.model.leaf_model import LeafHeader
-from draftmark.model.pieces import PieceHeader, add_tables
+from draftmark.model.piece_codec import PieceHeader, add_tables, join_streams
+from draftmark.model.pieces import Pieces
 from draftmark.model.records import write_records
-from draftmark.model.shard_fit import allocate_time_profile
 from draftmark.model.sketch import Sketch, compute_starts, decode_sketch, get_numeric_indices, merge_sketches
 from draftmark.model.tiers import COLUMN, build_tiers
-from draftmark.model.time_grid import build_time_levels, fit_time_grid
+from draftmark.model.time_grid import (
+    PROFILE_FIRST,
+    PROFILE_LAST,
+    PROFILE_ROWS,
+    allocate_time_profile,
+    build_time_levels,
+    fit_time_grid,
+)
 from draftmark.model.weights import WeightSet
 from draftmark.schema import TableSchema
 
@@ -79,12 +85,15 @@ class WindowMerger:
 
         weight_count = len(WeightSet(sketch.summaries))
         tiers = build_tiers(schema, sketch.summaries, weight_count, len(time_splits).bit_length() - 1)
-        piece_counts = np.bincount(np.concatenate([np.zeros(1, np.int32), *key_maps]))
+        pieces = PieceSizes(
+            np.concatenate([np.zeros(0, np.int32), *key_maps]),
+            np.concatenate([np.zeros(0), *(self._sketches[shard_id].row_counts for shard_id in shard_ids)]),
+        )
 
         key_tiers = assign_tiers(
             tiers,
             sketch.row_counts,
-            piece_counts,
+            pieces,
             sketch.keys.first_combination,
             schema.raw_row_bytes,
             self._is_settled,
@@ -123,11 +132,10 @@ class WindowMerger:
     def add_piece(self, shard_id: int, piece: bytes) -> None:
         header, arrays = decompress_message(piece, PieceHeader)
         sums, key_map, profile = self._sums, self._key_maps[shard_id], self._time_profile
-        totals, upper, lower = arrays["totals"], arrays["upper_halves"], arrays["lower_halves"]
-        precise_sizes = self._layout.tiers.offsets["piece_windows"][sums.key_tiers[key_map]]
+        totals, streams = arrays["totals"], join_streams(arrays)
         sketched_rows = self._sketches[shard_id].row_counts[0]
         expected_sizes = [_measure_sections(starts, key_map) for starts in (sums.total_starts, sums.table_starts)]
-        is_misshapen = [len(totals), len(upper), len(lower)] != [*expected_sizes, precise_sizes.sum()]
+        is_misshapen = [len(totals), header.table_entry_count] != expected_sizes
         with self._lock:
             if shard_id not in self._pending_shards or header.row_count != sketched_rows or is_misshapen:
                 raise DraftmarkError(
@@ -137,7 +145,7 @@ class WindowMerger:
                 )
             self._pending_shards.remove(shard_id)
             _add_sections(sums.totals, sums.total_starts, key_map, totals)
-            add_tables(sums.tables, sums.table_starts, key_map, precise_sizes, upper, lower)
+            add_tables(self._layout.tiers, sums, key_map, streams)
             for row, combine in ((PROFILE_ROWS, np.add), (PROFILE_FIRST, np.minimum), (PROFILE_LAST, np.maximum)):
                 profile[row] = combine(profile[row], arrays["time_profile"][row])
             self._time_step_us = int(np.gcd(self._time_step_us, header.time_step_us))

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from draftmark.model.accumulate import LOWER_HALF_ROWS, NEIGHBOR_PAIRS, TIED_PAIRS, get_product_level
 from draftmark.model.jit import compile_helper
+from draftmark.model.pieces import LOWER_HALF_ROWS, NEIGHBOR_PAIRS, TIED_PAIRS, get_product_level
 from draftmark.model.quantize import DRIFT_CUMULATIVE, DRIFT_PEAK, LOGIT_SCALE, MAX_BUCKET_MISFIT, encode_share
 from draftmark.model.tiers import PROBE, Tiers
 from draftmark.model.time_grid import TimeLevels

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from draftmark.model.accumulate import Pieces
 from draftmark.model.jit import compile_kernel
 from draftmark.model.misfits import measure_bin_shapes, measure_bucket_misfits, measure_drifts, measure_pair_drifts
+from draftmark.model.pieces import Pieces
 from draftmark.model.quantize import PREFIX_SCALE, encode_cdf, encode_tables
 from draftmark.model.tiers import (
     BINS,

@@ -5,12 +5,21 @@ from dataclasses import dataclass
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 
-from draftmark.model.columns import NULL_VALUE, ColumnSummary, build_matrix, merge_summaries, summarize_columns
+from draftmark.model.batches import READ_BLOCK_ROWS, Batch, Columns, gather_rows, read_values
+from draftmark.model.columns import NULL_VALUE, ColumnSummary, merge_summaries
 from draftmark.model.container import compress_message, decompress_message
-from draftmark.model.jit import compile_kernel
-from draftmark.model.keys import KeySet, extract_keys, load_key_set, merge_key_sets, sort_by_key
+from draftmark.model.jit import compile_helper, compile_kernel
+from draftmark.model.keys import (
+    KeySet,
+    RowKeys,
+    extract_keys,
+    load_key_set,
+    merge_key_sets,
+    sort_by_key,
+    sort_rows,
+    sum_by_key,
+)
 from draftmark.schema import ColumnType, TableSchema
 
 # A key sends one quantile per this many rows at most. Few combinations get a leaf, so they send fewer.
@@ -38,47 +47,70 @@ def get_numeric_indices(schema: TableSchema) -> list[int]:
     return [index for index, column in enumerate(schema.columns) if column.type is not ColumnType.TEXT]
 
 
+@compile_helper
+def _count_quantiles(key: int, row_count: int, first_combination: int) -> float:
+    target = 8 * np.sqrt(row_count)
+    rows_per_quantile = _ROWS_PER_QUANTILE if key < first_combination else _ROWS_PER_COMBINATION_QUANTILE
+    return min(target / 3, row_count / rows_per_quantile) if key > 0 else target
+
+
 @compile_kernel
 def _select_quantiles(
     order: np.ndarray, starts: np.ndarray, masses: np.ndarray, row_counts: np.ndarray, first_combination: int
 ) -> tuple[np.ndarray, np.ndarray]:
-    """Sample each key's candidates systematically by `masses`. Return the selection and its count per key."""
+    """Sample each key's candidates systematically by `masses`, or evenly if it is empty.
+
+    Return the selection and its count per key.
+    """
     selected = np.empty(len(order), np.int32)
     counts = np.zeros(len(row_counts), np.int64)
     selected_count = 0
     for key in range(len(row_counts)):
-        members = order[starts[key] : starts[key + 1]]
+        members, first_count = order[starts[key] : starts[key + 1]], selected_count
         if len(members) == 0:
             continue
-        rows_per_quantile = _ROWS_PER_QUANTILE if key < first_combination else _ROWS_PER_COMBINATION_QUANTILE
-        target = 8 * np.sqrt(row_counts[key])
-        if key > 0:
-            target = min(target / 3, row_counts[key] / rows_per_quantile)
-        total = 0.0
-        for member in members:
-            total += masses[member]
+        target = _count_quantiles(key, row_counts[key], first_combination)
         position = (key * 0.6180339887 + row_counts[key] * 0.41421356) % 1.0
-        for member in members:
-            position += masses[member] * target / total
-            if position >= 1:
-                position %= 1.0
-                selected[selected_count] = member
+        if len(masses) == 0:
+            for rank in range(len(members)):
+                index = int((position + rank) * max(len(members) / target, 1.0))
+                if index >= len(members):
+                    break
+                selected[selected_count] = members[index]
                 selected_count += 1
-                counts[key] += 1
+        else:
+            total = 0.0
+            for member in members:
+                total += masses[member]
+            for member in members:
+                position += masses[member] * target / total
+                if position >= 1:
+                    position -= np.floor(position)
+                    selected[selected_count] = member
+                    selected_count += 1
+        counts[key] = selected_count - first_count
     return selected[:selected_count], counts
 
 
 @compile_kernel
-def _find_extremes(values: np.ndarray, row_keys: np.ndarray, key_count: int) -> np.ndarray:
-    extremes = np.full((key_count, 2, values.shape[1]), np.inf)
-    for family in range(len(row_keys)):
-        for row in range(len(values)):
-            key = row_keys[family, row]
-            for column in range(values.shape[1]):
-                value = values[row, column]
-                extremes[key, 0, column] = min(extremes[key, 0, column], np.inf if value == NULL_VALUE else value)
-                extremes[key, 1, column] = min(extremes[key, 1, column], -value)
-    return extremes
+def _find_extremes(columns: Columns, column_indices: np.ndarray, row_keys: RowKeys, extremes: np.ndarray) -> None:
+    """Lower extremes[key, (minimum, negated maximum), position in column_indices]."""
+    tuple_count = len(row_keys.tuple_row_counts)
+    ranges, buffer = np.empty((tuple_count, 2)), np.empty(READ_BLOCK_ROWS)
+    for position, column in enumerate(column_indices):
+        for index in range(tuple_count):
+            ranges[index, 0], ranges[index, 1] = np.inf, -np.inf
+        for start in range(0, columns.row_count, READ_BLOCK_ROWS):
+            values, row_tuples = buffer[: columns.row_count - start], row_keys.row_tuples[start:]
+            read_values(columns, column, start, values)
+            for row in range(len(values)):
+                index, value = np.uint32(row_tuples[row]), values[row]
+                ranges[index, 0] = min(ranges[index, 0], np.inf if value == NULL_VALUE else value)
+                ranges[index, 1] = max(ranges[index, 1], value)
+        for keys in row_keys.tuple_keys:
+            for index, key in enumerate(keys):
+                extremes[key, 0, position] = min(extremes[key, 0, position], ranges[index, 0])
+                extremes[key, 1, position] = min(extremes[key, 1, position], -ranges[index, 1])
 
 
 def _sort_quantiles(quantiles: np.ndarray, counts: np.ndarray) -> None:
@@ -93,16 +125,22 @@ def compute_starts(counts: np.ndarray) -> np.ndarray:
     return np.concatenate([[0], np.cumsum(counts, dtype=np.int64)])
 
 
-def sketch_batch(schema: TableSchema, batch: pa.Table) -> Sketch:
-    summaries = summarize_columns(schema, batch)
-    keys, row_keys = extract_keys(schema, batch)
-    numeric_summaries = [summaries[index] for index in get_numeric_indices(schema)]
-    values = np.ascontiguousarray(build_matrix(schema, numeric_summaries, batch)[: len(numeric_summaries)].T)
-    order, starts = sort_by_key(row_keys.ravel(), keys.key_count)
-    row_counts = np.diff(starts)
-    selected, counts = _select_quantiles(order, starts, np.ones(len(order)), row_counts, keys.first_combination)
-    extremes = _find_extremes(values, row_keys, keys.key_count)
-    return Sketch(summaries, keys, row_counts, extremes, compute_starts(counts), values[selected % batch.num_rows])
+def sketch_batch(batch: Batch) -> Sketch:
+    summaries = batch.summarize_columns()
+    columns, column_indices = batch.get_columns(()), np.array(get_numeric_indices(batch.schema), np.int64)
+    keys, row_keys = extract_keys(batch)
+    row_counts = sum_by_key(row_keys.tuple_keys, row_keys.tuple_row_counts, keys.key_count)
+    extremes = np.full((keys.key_count, 2, len(column_indices)), np.inf)
+    _find_extremes(columns, column_indices, row_keys, extremes)
+    order, counts, selections = np.empty(batch.row_count, np.int32), np.zeros(keys.key_count, np.int64), []
+    for family in range(len(row_keys.tuple_keys)):
+        starts = sort_rows(row_keys, family, order, keys.key_count)
+        selected, family_counts = _select_quantiles(order, starts, np.zeros(0), row_counts, keys.first_combination)
+        selections.append(selected)
+        counts += family_counts
+    quantiles = np.empty((len(column_indices), counts.sum()))
+    gather_rows(columns, column_indices, np.concatenate(selections, dtype=np.int64), quantiles)
+    return Sketch(summaries, keys, row_counts, extremes, compute_starts(counts), quantiles.T)
 
 
 def merge_sketches(schema: TableSchema, sketches: Sequence[Sketch]) -> tuple[Sketch, list[np.ndarray]]:
@@ -121,7 +159,7 @@ def merge_sketches(schema: TableSchema, sketches: Sequence[Sketch]) -> tuple[Ske
         candidates.append(sketch.quantiles)
     order, starts = sort_by_key(np.concatenate(owners), keys.key_count)
     selected, counts = _select_quantiles(order, starts, np.concatenate(masses), row_counts, keys.first_combination)
-    quantiles, quantile_starts = np.concatenate(candidates)[selected], compute_starts(counts)
+    quantiles, quantile_starts = np.ascontiguousarray(np.concatenate(candidates)[selected]), compute_starts(counts)
     _sort_quantiles(quantiles, counts)
     summaries = merge_summaries(schema, [(sketch.summaries, int(sketch.row_counts[0])) for sketch in sketches])
     return Sketch(summaries, keys, row_counts, extremes, quantile_starts, quantiles), key_maps

@@ -15,6 +15,8 @@ MAX_LEVEL = 12
 _ROWS_PER_BUCKET = 32
 _UNITS_US = np.array([86_400e6, 3_600e6, 1_800e6, 900e6, 300e6, 60e6, 30e6, 10e6, 5e6, 1e6, 1e5, 1e4, 1e3, 1.0])
 
+PROFILE_ROWS, PROFILE_FIRST, PROFILE_LAST = range(3)
+
 
 class TimeLevels(NamedTuple):
     bucket_of_fine: np.ndarray  # [level, finest bucket]: the bucket that contains it
@@ -70,6 +72,11 @@ def fit_time_grid(times: np.ndarray, row_count: int) -> np.ndarray:
     lows[0], highs[0], masses[0] = times[0], times[-1] + 1, len(times)
     _split_buckets(times, lows, highs, masses)
     return lows[: 1 << (int(np.isfinite(lows).sum()) - 1).bit_length()]
+
+
+def allocate_time_profile(bucket_count: int) -> np.ndarray:
+    """Return the row count and the extreme times of each finest bucket, for no rows."""
+    return np.repeat([[0.0], [np.inf], [-np.inf]], bucket_count, axis=1)
 
 
 def build_time_levels(splits: np.ndarray) -> TimeLevels:

@@ -1,0 +1,119 @@
+"""The wire form of a shard's pieces.
+
+Totals stay float64. A float32 table entry is split into its upper 16 bits, which are close to its logarithm, and its
+lower 16 bits. Window, pair and triple tables end up as 8-bit codes, so they send only the rounded upper half. An empty
+cell sends only its count. In other cells each weight's ratio to the count is sent relative to the previous cell's.
+Bytes of one kind share a stream, which zstd's entropy coder then compresses.
+"""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from draftmark.model.container import Arrays
+from draftmark.model.jit import compile_helper, compile_kernel
+from draftmark.model.pieces import Pieces
+from draftmark.model.tiers import Tiers
+
+_COUNTS, _RATIOS, _LOWER_HALVES = range(3)
+_STREAM_NAMES = [f"{kind}_{byte}" for kind in ("counts", "ratios", "lower_halves") for byte in ("low", "high")]
+_UPPER_HALF_ROUNDING = 0x8000
+_UPPER_HALF_MASK = 0x7FFF
+
+
+class PieceHeader(msgspec.Struct, tag="piece"):
+    """The arrays are `totals` and the table streams, in the layout's key order, and `time_profile`."""
+
+    row_count: int
+    table_entry_count: int
+    time_step_us: int  # The greatest common divisor of the event times.
+
+
+def encode_tables(tiers: Tiers, pieces: Pieces) -> Arrays:
+    """Return the streams of pieces.tables."""
+    streams, lengths = np.empty((len(_STREAM_NAMES), len(pieces.tables)), np.uint8), np.zeros(3, np.int64)
+    _write_streams(tiers, pieces, streams, lengths)
+    return {name: streams[index, : lengths[index // 2]] for index, name in enumerate(_STREAM_NAMES)}
+
+
+def join_streams(arrays: Arrays) -> tuple[np.ndarray, ...]:
+    """Return the 16-bit words of each kind of stream, followed by a zero."""
+    words = []
+    for low, high in zip(_STREAM_NAMES[::2], _STREAM_NAMES[1::2], strict=True):
+        pairs = np.zeros((len(arrays[low]) + 1, 2), np.uint8)
+        pairs[:-1, 0], pairs[:-1, 1] = arrays[low], arrays[high]
+        words.append(pairs.view("<u2").ravel())
+    return tuple(words)
+
+
+@compile_helper
+def _list_sections(offsets: Any, weight_count: int) -> Any:
+    """Return the (start, stop, entries per cell) of each section of a key's tables."""
+    return (
+        (np.int64(0), offsets.piece_bin_tests, np.int64(weight_count)),
+        (offsets.piece_bin_tests, offsets.piece_windows, np.int64(1)),
+        (offsets.piece_windows, offsets.piece_pairs, np.int64(weight_count)),
+        (offsets.piece_pairs, offsets.piece_triples, offsets.pair_weights),
+        (offsets.piece_triples, offsets.piece_table_count, offsets.triple_weights),
+    )
+
+
+@compile_helper
+def _write_word(streams: np.ndarray, kind: int, position: int, word: int) -> int:
+    streams[2 * kind, np.uint64(position)], streams[2 * kind + 1, np.uint64(position)] = word & 0xFF, word >> 8 & 0xFF
+    return position + 1
+
+
+@compile_kernel
+def _write_streams(tiers: Tiers, pieces: Pieces, streams: np.ndarray, lengths: np.ndarray) -> None:
+    ratios, all_bits = np.zeros(tiers.weight_count, np.int64), pieces.tables.view(np.uint32)
+    count_position = ratio_position = lower_position = 0
+    for key, tier in enumerate(pieces.key_tiers):
+        first = pieces.table_starts[key]
+        for start, stop, cell_size in _list_sections(tiers.offsets[tier], tiers.weight_count):
+            is_precise = start < tiers.offsets[tier].piece_windows
+            rounding = 0 if is_precise else _UPPER_HALF_ROUNDING
+            for cell in range(first + start, first + stop, max(cell_size, 1)):
+                count = (np.int64(all_bits[np.uint64(cell)]) + rounding) >> 16
+                count_position = _write_word(streams, _COUNTS, count_position, count)
+                if count == 0:
+                    continue
+                for weight in range(1, cell_size):
+                    upper = (np.int64(all_bits[np.uint64(cell + weight)]) + rounding) >> 16
+                    change = (upper - count - ratios[weight]) << 49 >> 49  # A signed 15-bit number.
+                    word = ((change << 1) ^ (change >> 63)) + 1 if upper else 0
+                    ratio_position = _write_word(streams, _RATIOS, ratio_position, word)
+                    ratios[weight] = upper - count if upper else ratios[weight]
+                for weight in range(cell_size * is_precise):
+                    lower_position = _write_word(streams, _LOWER_HALVES, lower_position, all_bits[cell + weight])
+    lengths[_COUNTS], lengths[_RATIOS], lengths[_LOWER_HALVES] = count_position, ratio_position, lower_position
+
+
+@compile_helper
+def _read_word(words: np.ndarray, position: int) -> int:
+    return np.int64(words[np.uint64(min(position, len(words) - 1))])
+
+
+@compile_kernel
+def add_tables(tiers: Tiers, sums: Pieces, keys: np.ndarray, streams: tuple[np.ndarray, ...]) -> None:
+    """Add the tables in `streams`, from join_streams, to the sections of `keys` in sums.tables."""
+    ratios, tables = np.zeros(tiers.weight_count, np.int64), sums.tables
+    counts, changes, lower_halves = streams
+    count_position = ratio_position = lower_position = 0
+    for key in keys:
+        first, offsets = sums.table_starts[key], tiers.offsets[sums.key_tiers[key]]
+        for start, stop, cell_size in _list_sections(offsets, tiers.weight_count):
+            is_precise = start < offsets.piece_windows
+            for cell in range(first + start, first + stop, max(cell_size, 1)):
+                upper = count = _read_word(counts, count_position)
+                count_position += 1
+                for weight in range(cell_size * (count > 0)):
+                    if weight > 0:
+                        word = _read_word(changes, ratio_position) - 1
+                        ratio_position += 1
+                        upper = (count + ratios[weight] + ((word >> 1) ^ -(word & 1))) & _UPPER_HALF_MASK
+                        upper, ratios[weight] = (upper, upper - count) if word >= 0 else (0, ratios[weight])
+                    lower = _read_word(lower_halves, lower_position) if is_precise else 0
+                    lower_position += is_precise
+                    tables[np.uint64(cell + weight)] += np.uint32(upper << 16 | lower).view(np.float32)
