@@ -11,11 +11,15 @@ from draftmark.errors import DraftmarkError, ErrorCode
 MIN_PENDING_QUERY_COUNT = 64
 MAX_PENDING_QUERY_COUNT = 2048
 MAX_BACKLOG_S = 0.2
+MIN_OVERLOAD_PENDING_QUERY_COUNT = 6
+MAX_OVERLOAD_BACKLOG_S = 0.08
 
 _SAMPLE_INTERVAL_S = 0.25
+# The gateway is overloaded after this many consecutive samples with a refusal. One stall does not cause that many.
+_OVERLOAD_SAMPLE_COUNT = 3
 # The gateway is contended if this many queries found another one pending within the window.
-_CONTENTION_OVERLAP_COUNT = 10
-_CONTENTION_WINDOW_S = 2.0
+_CONTENTION_OVERLAP_COUNT = 4
+_CONTENTION_WINDOW_S = 3.0
 
 
 class CapacityLimit:
@@ -89,6 +93,9 @@ class QueryAdmission:
 
     Every query awaits its view before it computes. The loop thus admits all requests that are in its sockets before it
     answers any of them, and the pending count is the length of the backlog.
+
+    That bound leaves room for bursts. Under sustained overload the backlog never drains, so its length is pure delay:
+    the bound then drops to what the gateway answers in MAX_OVERLOAD_BACKLOG_S, until a sample has no refusal.
     """
 
     def __init__(self) -> None:
@@ -96,7 +103,10 @@ class QueryAdmission:
         self._overlap_times: deque[float] = deque(maxlen=_CONTENTION_OVERLAP_COUNT)
         self._sample_time = time.monotonic()
         self._sample_cpu_s = time.thread_time()
+        self._sample_process_cpu_s = time.process_time()
         self._sample_query_count = 0
+        self._has_sample_refusal = False
+        self._refusing_sample_count = 0
         self.utilization = 0.0  # The event loop's CPU time per second, over the last sample.
 
     def admit_query(self) -> Reservation:
@@ -106,6 +116,7 @@ class QueryAdmission:
             self._sample_load(now)
         if self._pending.used:
             self._overlap_times.append(now)
+        self._has_sample_refusal |= self._pending.used >= self._pending.capacity
         reservation = self._pending.reserve()
         self._sample_query_count += 1
         return reservation
@@ -118,7 +129,17 @@ class QueryAdmission:
     def _sample_load(self, now: float) -> None:
         cpu_s = time.thread_time()
         used_s = max(cpu_s - self._sample_cpu_s, 1e-6)
-        self.utilization = used_s / (now - self._sample_time)
-        capacity = int(MAX_BACKLOG_S * self._sample_query_count / used_s)
-        self._pending.capacity = min(max(capacity, MIN_PENDING_QUERY_COUNT), MAX_PENDING_QUERY_COUNT)
+        elapsed_s = now - self._sample_time
+        self.utilization = used_s / elapsed_s
+        is_refusing = self._has_sample_refusal and elapsed_s < _CONTENTION_WINDOW_S
+        self._refusing_sample_count = self._refusing_sample_count + 1 if is_refusing else 0
+        if self._refusing_sample_count >= _OVERLOAD_SAMPLE_COUNT:
+            capacity = max(
+                MAX_OVERLOAD_BACKLOG_S * self._sample_query_count / elapsed_s, MIN_OVERLOAD_PENDING_QUERY_COUNT
+            )
+        else:
+            cost_s = max(time.process_time() - self._sample_process_cpu_s, used_s)  # Includes the model threads.
+            capacity = max(MAX_BACKLOG_S * self._sample_query_count / cost_s, MIN_PENDING_QUERY_COUNT)
+        self._pending.capacity = min(int(capacity), MAX_PENDING_QUERY_COUNT)
         self._sample_time, self._sample_cpu_s, self._sample_query_count = now, cpu_s, 0
+        self._sample_process_cpu_s, self._has_sample_refusal = time.process_time(), False

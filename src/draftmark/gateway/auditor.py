@@ -24,6 +24,7 @@ WIDENINGS_PREFIX = "widenings/"  # Followed by "TABLE_ID/CLASS"; the value is a 
 MIN_INTERVAL_S = 1.0
 MAX_AUDIT_COST_S = 60.0
 
+_MAX_BUDGET_SHARD_COUNT = 16  # Larger clusters have more gateways, and each of them audits.
 _SAMPLED_GROUP_COUNT = 32
 _PREFERRED_AUDIT_COST_S = 1.0
 _CONCURRENT_SHARD_COUNT = 2
@@ -96,7 +97,7 @@ class Auditor:
 
     def _compute_idle_s(self, scan_duration_s: float) -> float:
         topology = self._context.topology
-        budget_rate = topology.settings.audit_cores_per_shard * len(topology.shards)
+        budget_rate = topology.settings.audit_cores_per_shard * min(len(topology.shards), _MAX_BUDGET_SHARD_COUNT)
         return max(MIN_INTERVAL_S, scan_duration_s / budget_rate if budget_rate > 0 else 0)
 
     async def _audit_answer(self, answer: ServedAnswer, job: ScanJob) -> None:
@@ -107,7 +108,7 @@ class Auditor:
         if not len(indices) or self._context.topology.settings.audit_cores_per_shard <= 0:
             return
         for max_cost_s in (_PREFERRED_AUDIT_COST_S, MAX_AUDIT_COST_S):
-            plan = self._planner.plan_scan(query, estimates, indices, max_cost_s, max_cost_s)
+            plan = self._planner.plan_scan(query, estimates, indices, max_cost_s)
             if plan:
                 break
         else:

@@ -10,7 +10,10 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.watermark import FloorTracker
 from draftmark.tasks import cancel_tasks
 
-READ_INTERVAL_S = 0.005
+READ_INTERVAL_S = 0.002
+# A read costs up to 1.7 ms of CPU, so while queries are frequent enough to share reads, more of them share each.
+SHARED_READ_INTERVAL_S = 0.015
+_SHARING_WINDOW_S = 0.25
 _MAX_PENDING_READ_COUNT = 256
 
 
@@ -23,13 +26,16 @@ class FloorReader:
         self._next_read: asyncio.Task[int | DraftmarkError] | None = None  # It has not been sent yet.
         self._pending_reads: set[asyncio.Task[int | DraftmarkError]] = set()
         self._sent_at_s = 0.0
+        self._shared_at_s = 0.0
 
     async def close(self) -> None:
         await cancel_tasks(self._pending_reads)
 
     async def read_floor(self) -> int:
         """Return a tick that is at least every watermark that any gateway served before this call."""
-        if self._next_read is None:
+        if self._next_read is not None:
+            self._shared_at_s = time.monotonic()
+        else:
             if len(self._pending_reads) >= _MAX_PENDING_READ_COUNT:
                 raise DraftmarkError(ErrorCode.UNAVAILABLE, "a majority of the coordinator does not answer")
             self._next_read = asyncio.create_task(self._send_shared_read())
@@ -46,7 +52,9 @@ class FloorReader:
             await self._read_majority(revision)
 
     async def _send_shared_read(self) -> int | DraftmarkError:
-        await asyncio.sleep(self._sent_at_s + READ_INTERVAL_S - time.monotonic())
+        now_s = time.monotonic()
+        interval_s = SHARED_READ_INTERVAL_S if now_s - self._shared_at_s < _SHARING_WINDOW_S else READ_INTERVAL_S
+        await asyncio.sleep(self._sent_at_s + interval_s - now_s)
         self._next_read, self._sent_at_s = None, time.monotonic()
         try:
             return await self._read_majority(0)

@@ -3,9 +3,12 @@
 import asyncio
 import contextlib
 import logging
+import mmap
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
+
+import numpy as np
 
 from draftmark.controller.view import Manifest, decode_view
 from draftmark.coordinator.context import ProcessContext
@@ -102,7 +105,9 @@ class ModelCache:
 
     async def _load_model(self, reference: FileReference) -> None:
         try:
-            self._models[reference.digest] = await self._run_in_thread(open_model, await self._read_file(reference))
+            self._models[reference.digest] = await self._run_in_thread(
+                _open_resident_model, await self._read_file(reference)
+            )
         except Exception as error:
             is_unexpected = not isinstance(error, DraftmarkError)
             logger.warning("loading model file %s failed: %s", reference.digest, error, exc_info=is_unexpected)
@@ -133,6 +138,12 @@ class ModelCache:
 
     async def _run_in_thread(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+
+
+def _open_resident_model(content: memoryview) -> Model:
+    """Fault in the pages here, without the GIL, so that the first queries of the view do not."""
+    np.frombuffer(content, np.uint8)[:: mmap.PAGESIZE].max(initial=0)
+    return open_model(content)
 
 
 def _collect_digests(manifests: Collection[LoadedManifest]) -> set[str]:

@@ -115,7 +115,7 @@ class QueryRunner:
         # Without timeout_ms, the wait for min_watermark has a timeout of its own.
         start_time = time.monotonic() if request.min_watermark and not request.timeout_ms else query.arrival_time
         timeout_s = get_timeout_s(request, DEFAULT_TIMEOUT_S if query.plan.aggregations else DEFAULT_EXACT_TIMEOUT_S)
-        job = ScanJob(start_time + timeout_s, is_background=timeout_s > DEFAULT_TIMEOUT_S)
+        job = ScanJob(start_time + timeout_s, is_background=timeout_s > DEFAULT_TIMEOUT_S, start_time=start_time)
         scope = RowScope.from_view(view, schema)
         confidence = query.plan.adjust_confidence(request.confidence)
         max_error = request.max_error if request.mode == "auto" else None

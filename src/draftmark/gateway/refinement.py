@@ -13,35 +13,36 @@ from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.estimates import find_wide_groups, replace_groups
 from draftmark.gateway.metrics import GatewayMetrics
-from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner
+from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner, list_placement_keys
 from draftmark.gateway.scanner import ScanJob
 from draftmark.gateway.select_driver import MAX_INLINE_GROUP_COUNT
 from draftmark.sql.aggregation import GroupEstimates
 from draftmark.sql.executor import GroupSelector
 
-MAX_UTILIZATION = 0.7
+MAX_UTILIZATION = 0.9
 
 _BURST_S = 2.0
 _MIN_HEDGE_AFTER_S = 0.01
 _MAX_CONCURRENT_COUNT = 8
 _MAX_ROUND_COUNT = 3
+_MAX_BUDGET_SHARE = 0.25  # Of the remaining budget, for one scan: as it runs low, only the cheapest scans are made.
 _RESPONSE_SHARE = 0.15  # The part of the timeout that is left for sorting, encoding and the network.
-_PLANNED_SHARE = 0.5  # The part of the remaining time that a scan is planned to take.
+_PLANNED_SHARE = 0.6  # The part of the remaining time that a scan is planned to take.
 
 
 @dataclass(frozen=True)
 class _Allowance:
     """What one query may spend. Costs are scan time summed over shards; the budget is that of the whole gateway."""
 
-    timeout_s: float
-    max_unkeyed_cost_s: float  # For a scan that no value of the first group column narrows.
+    timeout_s: float  # From the query's arrival.
+    max_broad_cost_s: float  # For a query that names no values of the first group column.
     max_group_count: float
     parallelism: int
     budget_rate: float
 
 
-_CONTENDED = _Allowance(timeout_s=0.04, max_unkeyed_cost_s=0.02, max_group_count=200, parallelism=1, budget_rate=0.05)
-_IDLE = _Allowance(math.inf, max_unkeyed_cost_s=0.15, max_group_count=math.inf, parallelism=2, budget_rate=2.0)
+_CONTENDED = _Allowance(timeout_s=0.09, max_broad_cost_s=0.02, max_group_count=1000, parallelism=1, budget_rate=0.4)
+_IDLE = _Allowance(math.inf, max_broad_cost_s=0.12, max_group_count=math.inf, parallelism=2, budget_rate=2.0)
 _UNRATIONED = _Allowance(math.inf, math.inf, math.inf, parallelism=4, budget_rate=math.inf)
 
 
@@ -64,8 +65,15 @@ class Refiner:
         allowance = _UNRATIONED if job.is_background else self._grant_allowance()
         if allowance is None or estimates.group_count > allowance.max_group_count:
             return estimates
+        is_broad = list_placement_keys(query.scope.schema, query.aggregation.predicate) is None
+        if (
+            is_broad
+            and allowance is _CONTENDED
+            and self._planner.predict_full_cost_s(query) > allowance.max_broad_cost_s
+        ):
+            return estimates
         now = time.monotonic()
-        deadline = now + min((job.deadline - now) * (1 - _RESPONSE_SHARE), allowance.timeout_s)
+        deadline = min(now + (job.deadline - now) * (1 - _RESPONSE_SHARE), job.start_time + allowance.timeout_s)
         # Exact values can reorder a top-N and bring in new wide groups, hence the rounds.
         for _ in range(_MAX_ROUND_COUNT):
             if estimates.group_count > MAX_INLINE_GROUP_COUNT:
@@ -77,9 +85,10 @@ class Refiner:
             parallelism = min(len(query.scope.shard_ids), allowance.parallelism)
             max_cost_s = (deadline - time.monotonic()) * _PLANNED_SHARE * parallelism
             if not job.is_background:
-                max_cost_s = min(max_cost_s, self._budget_s)
-            max_unkeyed_cost_s = min(max_cost_s, allowance.max_unkeyed_cost_s)
-            plan = self._planner.plan_scan(query, estimates, indices, max_cost_s, max_unkeyed_cost_s, job.is_background)
+                max_cost_s = min(max_cost_s, _MAX_BUDGET_SHARE * self._budget_s)
+            if is_broad:
+                max_cost_s = min(max_cost_s, allowance.max_broad_cost_s)
+            plan = self._planner.plan_scan(query, estimates, indices, max_cost_s, job.is_background)
             if plan is None:
                 self._metrics.refinements.labels("too_costly").inc()
                 break

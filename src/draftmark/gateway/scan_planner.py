@@ -1,5 +1,6 @@
 """Chooses the cheapest exact scan that recomputes some groups of a model answer, and predicts its cost."""
 
+import asyncio
 import time
 from dataclasses import dataclass
 
@@ -8,10 +9,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.ingest.writer import BatchWriter
 from draftmark.model.model_set import ModelSet
 from draftmark.scan.predicates import collect_columns
+from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
     Aggregation,
     And,
@@ -66,7 +69,6 @@ class ScanPlanner:
         estimates: GroupEstimates,
         indices: np.ndarray,
         max_cost_s: float,
-        max_unkeyed_cost_s: float,
         may_omit_groups: bool = False,
     ) -> ScanPlan | None:
         """Return a scan of all groups, else one of the groups at `indices`, else None if neither is affordable.
@@ -76,24 +78,22 @@ class ScanPlanner:
         schema = query.scope.schema
         aggregation = replace(query.aggregation, top_groups=None)
         key_column = schema.group_columns[0] if schema.group_columns else None
-        named_keys = _extract_key_values(aggregation.predicate, key_column) if key_column else None
-        placement_keys = None if named_keys is None else list(named_keys)
+        placement_keys = list_placement_keys(schema, aggregation.predicate)
 
         def create_plan(row_count: float) -> ScanPlan:
             prior_cost_s = self._compute_prior_cost_s(query, row_count, placement_keys)
             correction = self._get_correction(schema.table_id, placement_keys is not None)
             return ScanPlan(aggregation, prior_cost_s, prior_cost_s * correction, placement_keys)
 
-        limit_s = max_unkeyed_cost_s if placement_keys is None else max_cost_s
-        if (plan := create_plan(query.scope.row_count)).cost_s <= limit_s:
+        if (plan := create_plan(query.scope.row_count)).cost_s <= max_cost_s:
             return plan
         # Counting the rows to read takes a model query, which is skipped if even the best pruning would not do.
         is_pruning_enough = (
-            create_plan(_MIN_READ_SHARE * query.scope.row_count * (not placement_keys)).cost_s <= limit_s
+            create_plan(_MIN_READ_SHARE * query.scope.row_count * (not placement_keys)).cost_s <= max_cost_s
         )
         if (
             is_pruning_enough
-            and (plan := create_plan(_estimate_read_rows(query, And(), ())[1].sum())).cost_s <= limit_s
+            and (plan := create_plan(_estimate_read_rows(query, And(), ())[1].sum())).cost_s <= max_cost_s
         ):
             return plan
         if key_column is None or ColumnKey(key_column) not in aggregation.group_keys:
@@ -103,13 +103,28 @@ class ScanPlanner:
         return self._plan_key_scan(query, aggregation, key_index, keys, max_cost_s, 1 if may_omit_groups else len(keys))
 
     async def execute_plan(self, scope: RowScope, plan: ScanPlan, job: ScanJob) -> GroupEstimates:
-        shard_ids = None
-        if plan.placement_keys is not None:
-            shard_ids = await self._writer.find_shards(scope.schema, plan.placement_keys, scope.tick)
         previous_duration_s = job.duration_s
-        exact = await self._scanner.aggregate_rows(scope, plan.aggregation, job, shard_ids)
+        exact = await self.aggregate_rows(scope, plan.aggregation, plan.placement_keys, job)
         self.record_cost(scope, plan, job.duration_s - previous_duration_s)
         return exact
+
+    async def aggregate_rows(
+        self, scope: RowScope, aggregation: Aggregation, placement_keys: list[str | int | None] | None, job: ScanJob
+    ) -> GroupEstimates:
+        """Scan the shards that can hold `placement_keys`, or all shards if it is None."""
+        shard_ids = None
+        if placement_keys is not None and scope.schema.placement == "key":
+            try:
+                async with asyncio.timeout(job.deadline - time.monotonic()):
+                    shard_ids = await self._writer.find_shards(scope.schema, placement_keys, scope.tick)
+            except TimeoutError:
+                raise DraftmarkError(ErrorCode.TIMEOUT, "timeout_ms expired while reading the routing maps") from None
+        return await self._scanner.aggregate_rows(scope, aggregation, job, shard_ids)
+
+    def predict_full_cost_s(self, query: ModelQuery) -> float:
+        """Return the cost of scanning every row of the table, without evaluating a model."""
+        prior_cost_s = self._compute_prior_cost_s(query, query.scope.row_count, None)
+        return prior_cost_s * self._get_correction(query.scope.schema.table_id, False)
 
     def record_cost(self, scope: RowScope, plan: ScanPlan, cost_s: float) -> None:
         key = (scope.schema.table_id, plan.placement_keys is not None)
@@ -158,6 +173,12 @@ class ScanPlanner:
         if log_ratio > 0:
             log_ratio *= 0.5 ** ((time.monotonic() - update_time) / _CORRECTION_HALF_LIFE_S)
         return float(np.exp(log_ratio))
+
+
+def list_placement_keys(schema: TableSchema, predicate: Predicate) -> list[str | int | None] | None:
+    """Return the values of the first group column to which `predicate` restricts rows, or None if it does not."""
+    keys = _extract_key_values(predicate, schema.group_columns[0]) if schema.group_columns else None
+    return None if keys is None else list(keys)
 
 
 def _estimate_key_overhead_rows(scope: RowScope) -> float:

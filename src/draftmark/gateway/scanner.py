@@ -63,6 +63,7 @@ class ScanJob:
     is_background: bool = True
     hedge_after_s: float | None = None
     max_concurrent_shards: int = 256
+    start_time: float = 0.0  # When the timeout began to count.
     row_count: int = 0
     duration_s: float = 0.0  # Summed over shards.
 

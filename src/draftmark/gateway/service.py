@@ -46,6 +46,7 @@ DEFAULT_DDL_TIMEOUT_S = 600.0
 MAX_STATEMENT_COUNT = 4096  # In progress, including those that wait for a watermark or a scan.
 
 _CATALOG_TIMEOUT_S = 5.0
+_METRICS_AGE_S_PER_NODE = 0.01  # Metrics ask at most 100 nodes a second for the status of their replicas.
 _MAX_INLINE_SQL_LENGTH = 4096
 
 
@@ -61,10 +62,11 @@ class GatewayService:
         self._writer = BatchWriter(context, self._shard_client, lambda: self._view_cache.latest_view.tick)
         self._admission = QueryAdmission()
         self._statement_limit = CapacityLimit(MAX_STATEMENT_COUNT, "statements in progress")
+        self._replica_status = (0, -math.inf)  # The under-replicated shard count, and when it was requested.
         scanner = ShardScanner(context, self._shard_client)
         planner = ScanPlanner(scanner, self._writer)
         refiner = Refiner(planner, self._admission, self.metrics)
-        self._engines = Engines(scanner, ModelExecutor(), refiner, Auditor(context, planner))
+        self._engines = Engines(scanner, planner, ModelExecutor(), refiner, Auditor(context, planner))
         self._query_runner = QueryRunner(self._view_cache, self._engines, self.metrics)
 
     @asynccontextmanager
@@ -141,9 +143,14 @@ class GatewayService:
 
     async def get_status(self) -> dict[str, Any]:
         """Report the newest servable view. Without a coordinator quorum, report the last one, as not ready."""
+        return await self._build_status(0.0)
+
+    async def _build_status(self, max_replica_status_age_s: float) -> dict[str, Any]:
         under_replicated_count = len(self._context.topology.shards)  # Unless observed otherwise.
         try:
-            under_replicated_count = await self._shard_client.count_under_replicated_shards()
+            if (now := time.monotonic()) - self._replica_status[1] >= max_replica_status_age_s:
+                self._replica_status = (await self._shard_client.count_under_replicated_shards(), now)
+            under_replicated_count = self._replica_status[0]
             await self._catalog.refresh(1.0)
             view = await self._view_cache.acquire_view(0, 1.0)
         except DraftmarkError:
@@ -165,7 +172,7 @@ class GatewayService:
         }
 
     async def update_metrics(self) -> None:
-        self.metrics.status = await self.get_status()
+        self.metrics.status = await self._build_status(_METRICS_AGE_S_PER_NODE * len(self._context.topology.nodes))
 
     def is_ready(self) -> bool:
         return self._catalog.has_lease()

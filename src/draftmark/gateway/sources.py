@@ -8,7 +8,7 @@ from draftmark.gateway.admission import Reservation
 from draftmark.gateway.auditor import Auditor, ServedAnswer
 from draftmark.gateway.model_executor import ModelExecutor
 from draftmark.gateway.refinement import Refiner
-from draftmark.gateway.scan_planner import ModelQuery
+from draftmark.gateway.scan_planner import ModelQuery, ScanPlanner, list_placement_keys
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.gateway.served_view import ServedView
 from draftmark.node.scan_service import Preview
@@ -21,6 +21,7 @@ class Engines:
     """The long-lived objects that sources share."""
 
     scanner: ShardScanner
+    planner: ScanPlanner
     model_executor: ModelExecutor
     refiner: Refiner
     auditor: Auditor
@@ -33,7 +34,8 @@ class ExactSource:
     job: ScanJob
 
     async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
-        return await self.engines.scanner.aggregate_rows(self.scope, aggregation, self.job)
+        placement_keys = list_placement_keys(self.scope.schema, aggregation.predicate)
+        return await self.engines.planner.aggregate_rows(self.scope, aggregation, placement_keys, self.job)
 
     async def preview_rows(self, columns: tuple[str, ...], predicate: Predicate, limit: int) -> pa.Table:
         return await self.engines.scanner.preview_rows(self.scope, Preview(columns, predicate, limit), self.job)
