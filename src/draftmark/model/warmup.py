@@ -18,13 +18,13 @@ def compile_kernels() -> None:
         "a": ColumnType.BIGINT,
         "b": ColumnType.BIGINT,
         "x": ColumnType.DOUBLE,
+        "label": ColumnType.TEXT,
     }
     columns = tuple(Column(name, column_type) for name, column_type in column_types.items())
     schema = TableSchema("warmup", columns, time_column="time", group_columns=("a", "b"))
     numbers = np.arange(256)
-    chunks = [
-        pa.table([numbers, numbers % 2, numbers % 3, numbers / 7], names=list(column_types)).cast(schema.to_arrow())
-    ]
+    arrays = [numbers, numbers % 2, numbers % 3, numbers / 7, (numbers % 5).astype(str)]
+    chunks = [pa.table(arrays, names=list(column_types)).cast(schema.to_arrow())]
     merger = WindowMerger(schema, is_settled=True)
     merger.add_sketch(0, sketch_rows(schema, chunks))
     merger.plan_layout()
