@@ -7,10 +7,10 @@ import numpy as np
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.integration import Integrator
-from draftmark.model.key_groups import KeyGroups
 from draftmark.model.partials import LIMIT_HIGH
 from draftmark.model.regions import Box
 from draftmark.model.table_index import TableIndex
+from draftmark.model.top_groups import TopGroupSearch
 from draftmark.model.weights import COUNT_WEIGHT, ZERO_WEIGHT, Weight
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, Aggregation, And, ColumnKey, Predicate
 
@@ -58,7 +58,7 @@ class Evaluation:
         cell_space = index.build_cell_space(aggregation.group_keys, box_lists[And()])
         grouped = [name for name in index.dictionaries if ColumnKey(name) in aggregation.group_keys]
         all_boxes = [box for boxes in box_lists.values() for box in boxes]
-        key_groups = KeyGroups(index.dictionaries, index.models, grouped, all_boxes)
+        key_groups = index.get_key_groups(grouped, all_boxes)
         _check_group_count(key_groups.group_count * cell_space.cell_count, _MAX_CANDIDATE_GROUPS)
         self.integrator = integrator = Integrator(index.models, key_groups, cell_space, index.schema.group_columns)
 
@@ -66,11 +66,10 @@ class Evaluation:
         if top and len(weight_lists) == cell_space.cell_count == 1 and 0 < 4 * top.group_count < key_groups.group_count:
             positive, negative, count = positions[top.measure_index]
             function = aggregation.measures[top.measure_index].function
-            # A sum that can be NULL sorts first wherever it occurs, so no group can be pruned.
-            if positive != ZERO_WEIGHT and (function == "count" or (function == "sum" and count == 0)):
-                top_partials, is_complete = integrator.integrate_top_groups(
-                    all_boxes, weight_lists[And()], (positive, negative), top.group_count
-                )
+            if positive != ZERO_WEIGHT and function in ("count", "sum"):
+                search = TopGroupSearch(integrator, all_boxes, weight_lists[And()])
+                search.run(positive, negative, count if function == "sum" else 0, top.group_count)
+                top_partials, is_complete = search.partials, search.is_complete
         partials = {
             each: integrator.integrate_boxes(box_lists[each], weights) if is_complete is None else top_partials
             for each, weights in weight_lists.items()

@@ -19,11 +19,22 @@ compile_kernel: Any = create_kernel_decorator(error_model="numpy", no_cfunc_wrap
 compile_hot_kernel: Any = create_kernel_decorator(no_cfunc_wrapper=True, **_HOT_OPTIONS)
 # For functions that only kernels call: they get no Python wrapper and no copy per literal argument.
 compile_helper: Any = register_jitable(forceinline=True, no_cfunc_wrapper=True, **_HOT_OPTIONS)
-# Without reference counting a function cannot return a slice, so helpers that do are inlined into their callers.
+# A function cannot return a tuple that holds a record, so helpers that do are inlined before type inference.
 inline_helper: Any = njit(inline="always")
+compile_intrinsic: Any = intrinsic
 
 
-@intrinsic
+def emit_llvm_call(builder: Any, name: str, return_type: Any, *arguments: Any) -> Any:
+    function_type = ir.FunctionType(return_type, [argument.type for argument in arguments])
+    return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), arguments)
+
+
+def emit_prefetch(builder: Any, pointer: Any) -> None:
+    flags = (ir.IntType(32)(flag) for flag in (0, 3, 1))  # Read, keep in all levels, data.
+    emit_llvm_call(builder, "llvm.prefetch.p0", ir.VoidType(), builder.bitcast(pointer, cgutils.voidptr_t), *flags)
+
+
+@compile_intrinsic
 def add_lanes(typing_context: Any, target: Any, target_index: Any, source: Any, source_index: Any) -> Any:
     """Add LANE_COUNT float32 values of `source` to `target` as one vector, without bounds checks."""
 
@@ -39,16 +50,12 @@ def add_lanes(typing_context: Any, target: Any, target_index: Any, source: Any, 
     return types.void(target, types.int64, source, types.int64), generate_code
 
 
-@intrinsic
+@compile_intrinsic
 def prefetch(typing_context: Any, array: Any, index: Any) -> Any:
     """Start loading the cache line of a contiguous array's flat `index`, which may be out of bounds."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         data = context.make_array(signature.args[0])(context, builder, arguments[0]).data
-        pointer = builder.bitcast(builder.gep(data, [arguments[1]]), ir.IntType(8).as_pointer())
-        flag_type = ir.IntType(32)
-        function_type = ir.FunctionType(ir.VoidType(), [pointer.type, flag_type, flag_type, flag_type])
-        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
-        builder.call(function, [pointer, flag_type(0), flag_type(3), flag_type(1)])  # Read, keep in all levels, data.
+        emit_prefetch(builder, builder.gep(data, [arguments[1]]))
 
     return types.void(array, types.int64), generate_code

@@ -16,6 +16,7 @@ from draftmark.model.marginals import locate_value
 from draftmark.model.partials import Slots, add_partial, find_slot
 from draftmark.model.shapes import Shape, Workspace, allocate_workspace, integrate_marginals, join_dimensions
 from draftmark.model.spans import convert_to_spans, prefetch_item
+from draftmark.model.tasks import Task
 from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, RESOLUTIONS
 from draftmark.model.time_mass import START, STOP, TimeMass, integrate_time, locate_time
 from draftmark.model.weights import ZERO_WEIGHT
@@ -23,6 +24,7 @@ from draftmark.model.weights import ZERO_WEIGHT
 _MASS_DTYPE = np.dtype([(name, np.float64) for name in (*TimeMass._fields, "total", "dispersion")])
 _SHAPE_DTYPE = np.dtype([(name, np.float64) for name in Shape._fields])  # With limits as masses, not shares.
 _OWN, _LENDER = range(2)
+_ALL_GROUPS = np.zeros(0, np.bool_)
 _PREFETCH_DISTANCE = 3  # In keys.
 _MIN_RELATIVE_WEIGHT = 0.25  # The rows near a cut may weigh more than the mean of the passing rows suggests.
 
@@ -33,7 +35,7 @@ class _Query(NamedTuple):
     keys: np.ndarray
     groups: np.ndarray  # [position in `keys`]
     is_included: np.ndarray  # [group]; empty includes all
-    is_limit_only: bool
+    is_screening: bool
 
 
 class _State(NamedTuple):
@@ -50,26 +52,22 @@ def _count_combinations(region: Region) -> int:
     for dimension in range(1, len(region.columns)):
         first, last = starts[dimension : dimension + 2]
         if last - first > 1:
-            count *= 1 + np.count_nonzero(cells[first + 1 : last] != cells[first : last - 1])
+            count *= 1 + int(np.count_nonzero(cells[first + 1 : last] != cells[first : last - 1]))
     return count
 
 
 def integrate_leaves(
-    model: LeafModel,
-    region: Region,
-    weights: np.ndarray,
-    keys: np.ndarray,
-    groups: np.ndarray,
-    is_included: np.ndarray,
+    task: Task[LeafModel],
     slots: Slots,
     partials: np.ndarray,
-    is_limit_only: bool = False,
+    is_included: np.ndarray = _ALL_GROUPS,
+    is_screening: bool = False,
 ) -> None:
-    """Add the integral of `region` over `keys` to partials[slot of the key's group and the cell, weight].
+    """Add the task's integral to partials[slot of each key's group and cell, weight], for the included groups.
 
-    Keys whose group is false in `is_included` are skipped, unless that is empty. With `is_limit_only`, only the hard
-    limits in `partials` are valid.
+    With `is_screening`, features are not joined: the hard limits are unchanged, but the estimates are upper bounds.
     """
+    model, region, weights, keys = task.model, task.region, task.weights, task.selection.keys
     combination_count = _count_combinations(region)
     state = _State(
         np.empty(len(keys), np.int32),
@@ -79,7 +77,7 @@ def integrate_leaves(
         np.empty((len(RESOLUTIONS), 1 + MAX_OFFSET_COUNT), np.int32),
     )
     work = allocate_workspace(model.feature_of_column[region.columns], len(region.lows), model.max_table_size)
-    query = _Query(region, weights, keys, groups, is_included, is_limit_only)
+    query = _Query(region, weights, keys, task.selection.groups, is_included, is_screening)
     _integrate_keys(model.arrays, query, state, work, slots, partials)
 
 
@@ -142,7 +140,7 @@ def _estimate_unbucketed(model: LeafArrays, key: int, weight: int, time_share: f
     """Return the mass of a key that has only totals, or only a row count, when `time_share` of its span is queried."""
     keys = model.keys
     if weight == 0:
-        total = low = high = np.float64(keys.row_counts[key])
+        total = low = high = float(keys.row_counts[key])
     elif keys.tiers[key] == COUNT_TIER:
         source = np.int64(keys.sources[key])
         lender_total = get_total(_open_key(model, source), weight)
@@ -196,7 +194,7 @@ def _integrate_shapes(
             count, excluded, included = integrate_marginals(
                 leaf, model.levels, weight, mass.estimate / mass.total, work
             )
-            joint = join_dimensions(leaf, model.levels, weight, work, 0 if query.is_limit_only else count)
+            joint = join_dimensions(leaf, model.levels, weight, work, count, query.is_screening)
             shape = Shape(
                 joint.share if included > 0 else 0.0, joint.variance, joint.down, joint.up, excluded, included
             )
@@ -271,7 +269,7 @@ def _integrate_keys(
     model, query, state, work, slots, partials = convert_to_spans(
         (model_arrays, query_arrays, state_arrays, workspace, slot_arrays, output)
     )
-    region, is_filtered, located_key = query.region, len(work.dimensions) > 1, -1
+    region, is_filtered, located_key = query.region, len(work.dimensions) > 1, np.int64(-1)
     for index in range(1, len(work.dimensions)):
         _select_run(region, index, region.starts[index], work.dimensions[index])
     for time_range in range(region.starts[1]):

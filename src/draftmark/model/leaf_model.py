@@ -6,6 +6,7 @@ import numpy as np
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.accumulate import PROFILE_ROWS
+from draftmark.model.axes import Region
 from draftmark.model.base_model import Model, ModelHeader
 from draftmark.model.container import Arrays
 from draftmark.model.leaf_view import RecordLayouts, build_record_layouts
@@ -81,6 +82,12 @@ class LeafModel(Model):
             limits[keys] = self.records.view(np.float64)[positions]
             self._totals[weight] = limits
         return self._totals[weight]
+
+    def count_rows_near(self, region: Region) -> float:
+        """Return roughly how many rows lie between the start of the first time range and the end of the last."""
+        timeline, times = self.arrays.timeline, (region.lows[0], region.highs[region.starts[1] - 1])
+        first, last = timeline.cumulative_rows[timeline.starts.searchsorted(times)]
+        return float(last - first)
 
     def describe_contents(self) -> str:
         shaped_count = np.count_nonzero(self.key_table.tiers >= FIRST_SHAPED_TIER)

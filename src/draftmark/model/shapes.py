@@ -236,10 +236,18 @@ def _apply_other_dimensions(work: Workspace, joint: Joint, count: int) -> Joint:
 
 
 @compile_helper
-def join_dimensions(leaf: Leaf, levels: TimeLevels, weight: int, work: Workspace, count: int) -> Joint:
-    """Join `count` active dimensions: up to three from their tables, the least selective rest within bounds."""
-    if count == 0:
-        return Joint(1.0, 0.0, 0.0, 0.0)
+def join_dimensions(
+    leaf: Leaf, levels: TimeLevels, weight: int, work: Workspace, count: int, is_screening: bool
+) -> Joint:
+    """Join `count` active dimensions: up to three from their tables, the least selective rest within bounds.
+
+    With `is_screening`, return only the smallest marginal share, which no joint share exceeds.
+    """
+    if count == 0 or is_screening:
+        share = 1.0
+        for position in range(count):
+            share = min(share, _get_active(work, position).share)
+        return Joint(share, 0.0, 0.0, 0.0)
     if count == 1:
         dimension = _get_active(work, 0)
         return Joint(dimension.share, dimension.variance, dimension.misfit, dimension.misfit)

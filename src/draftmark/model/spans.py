@@ -6,13 +6,15 @@ axis without a step. It does not own its memory, so it must come from an argumen
 """
 
 import operator
-from typing import Any
+from typing import Any, cast
 
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.core.typing.templates import AbstractTemplate, infer_global
-from numba.extending import intrinsic, lower_builtin, models, register_model
+from numba.extending import lower_builtin, models, register_model
+
+from draftmark.model.jit import compile_intrinsic, emit_llvm_call, emit_prefetch
 
 CODE_LANE_COUNT = 16
 
@@ -33,7 +35,7 @@ class _SpanModel(models.StructModel):
 def _get_item_type(span_type: SpanType, index_type: Any) -> Any:
     if index_type == types.slice2_type or isinstance(index_type, types.SliceLiteral):
         return span_type
-    index_types = index_type if isinstance(index_type, types.BaseTuple) else [index_type]
+    index_types: Any = index_type if isinstance(index_type, types.BaseTuple) else [index_type]
     if not all(isinstance(each, types.Integer) for each in index_types):
         return None
     ndim = span_type.ndim - len(index_types)
@@ -119,7 +121,7 @@ def _convert_type(value_type: Any) -> Any:
             raise TypeError(f"a span needs a C-contiguous array, got {value_type}")
         return SpanType(value_type.dtype, value_type.ndim)
     if isinstance(value_type, types.BaseTuple):
-        member_types = [_convert_type(each) for each in value_type]
+        member_types = [_convert_type(each) for each in cast(Any, value_type)]
         return types.BaseTuple.from_types(member_types, getattr(value_type, "instance_class", None))
     return value_type
 
@@ -130,13 +132,13 @@ def _convert_value(context: Any, builder: Any, value_type: Any, value: Any) -> A
         shape = cgutils.unpack_tuple(builder, array.shape)
         return _pack_span(context, builder, _convert_type(value_type), array.data, shape)
     if isinstance(value_type, types.BaseTuple):
-        pairs = zip(value_type, cgutils.unpack_tuple(builder, value), strict=True)
-        members = [_convert_value(context, builder, *pair) for pair in pairs]
+        pairs = enumerate(cgutils.unpack_tuple(builder, value))
+        members = [_convert_value(context, builder, cast(Any, value_type)[index], member) for index, member in pairs]
         return context.make_tuple(builder, _convert_type(value_type), members)
     return value
 
 
-@intrinsic
+@compile_intrinsic
 def convert_to_spans(typing_context: Any, value: Any) -> Any:
     """Return `value` with every array, also within nested tuples, replaced by its span."""
 
@@ -146,7 +148,7 @@ def convert_to_spans(typing_context: Any, value: Any) -> Any:
     return _convert_type(value)(value), generate_code
 
 
-@intrinsic
+@compile_intrinsic
 def cast_span(typing_context: Any, span: Any, start: Any, dtype: Any, length: Any) -> Any:
     """Return the `length` values of `dtype` that begin at span[start]."""
     result_type = SpanType(dtype.instance_type, 1)
@@ -158,22 +160,15 @@ def cast_span(typing_context: Any, span: Any, start: Any, dtype: Any, length: An
     return result_type(span, types.intp, dtype, types.intp), generate_code
 
 
-@intrinsic
+@compile_intrinsic
 def prefetch_item(typing_context: Any, span: Any, index: Any) -> Any:
     """Start loading the cache line at the start of span[index]."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         pointer, _ = _locate_item(context, builder, arguments[0], types.intp, arguments[1])
-        pointer, flag_type = builder.bitcast(pointer, cgutils.voidptr_t), ir.IntType(32)
-        flags = flag_type(0), flag_type(3), flag_type(1)  # Read, keep in all levels, data.
-        _call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, *flags)
+        emit_prefetch(builder, pointer)
 
     return types.void(span, types.intp), generate_code
-
-
-def _call_llvm(builder: Any, name: str, return_type: Any, *arguments: Any) -> Any:
-    function_type = ir.FunctionType(return_type, [argument.type for argument in arguments])
-    return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), arguments)
 
 
 def _broadcast_value(builder: Any, value: Any) -> Any:
@@ -188,23 +183,23 @@ def _load_squares(builder: Any, codes: Any) -> Any:
     lengths = _broadcast_value(builder, builder.trunc(length, ir.IntType(32)))
     mask = builder.icmp_signed("<", integer_type([ir.IntType(32)(lane) for lane in range(CODE_LANE_COUNT)]), lengths)
     arguments = builder.bitcast(data, byte_type.as_pointer()), ir.IntType(32)(1), mask, byte_type(None)
-    values = _call_llvm(builder, f"llvm.masked.load.v{CODE_LANE_COUNT}i8.p0", byte_type, *arguments)
+    values = emit_llvm_call(builder, f"llvm.masked.load.v{CODE_LANE_COUNT}i8.p0", byte_type, *arguments)
     values = builder.zext(values, integer_type)
     return builder.mul(values, values)
 
 
-@intrinsic
+@compile_intrinsic
 def sum_squared_lanes(typing_context: Any, codes: Any) -> Any:
     """Return the sum of the squares of up to CODE_LANE_COUNT leading uint8 `codes`."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         name = f"llvm.vector.reduce.add.v{CODE_LANE_COUNT}i32"
-        return _call_llvm(builder, name, ir.IntType(32), _load_squares(builder, arguments[0]))
+        return emit_llvm_call(builder, name, ir.IntType(32), _load_squares(builder, arguments[0]))
 
     return types.int32(codes), generate_code
 
 
-@intrinsic
+@compile_intrinsic
 def add_squared_lanes(typing_context: Any, target: Any, codes: Any, scale: Any, is_first: Any) -> Any:
     """Add `scale` times the squares of up to CODE_LANE_COUNT leading uint8 `codes` to the float64 `target`.
 

@@ -8,7 +8,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.axes import Axis, CellSpace, build_numeric_axis
 from draftmark.model.base_model import Model
 from draftmark.model.columns import MAX_TEXT_CARDINALITY, merge_summaries
-from draftmark.model.key_groups import build_dictionaries
+from draftmark.model.key_groups import KeyGroups, build_dictionaries
 from draftmark.model.regions import ALL_VALUES, Box, RangeSet, split_predicate
 from draftmark.model.weights import COUNT_WEIGHT, NEGATIVE, NOT_NULL, POSITIVE, ZERO_WEIGHT, Weight, WeightSet
 from draftmark.schema import ColumnType, TableSchema
@@ -44,6 +44,15 @@ class TableIndex:
             if summary.text_counts is not None
         }
         self._text_values = {name: pa.array(list(texts), pa.string()) for name, texts in self._text_positions.items()}
+        self._key_groups: dict[tuple[str, ...], KeyGroups] = {}
+
+    def get_key_groups(self, grouped: Sequence[str], boxes: Sequence[Box]) -> KeyGroups:
+        """Queries that filter no group column, and group by at most one, share their key groups."""
+        if len(grouped) > 1 or any(name in box for box in boxes for name in self.dictionaries):
+            return KeyGroups(self.dictionaries, self.models, grouped, boxes)
+        if tuple(grouped) not in self._key_groups:
+            self._key_groups[tuple(grouped)] = KeyGroups(self.dictionaries, self.models, grouped, [])
+        return self._key_groups[tuple(grouped)]
 
     def get_dictionary(self, name: str) -> pa.Array | None:
         """Return the distinct values of a text column or a group column, and None for any other."""
