@@ -13,7 +13,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.ingest.writer import BatchWriter
 from draftmark.model.model_set import ModelSet
-from draftmark.scan.predicates import collect_columns
+from draftmark.scan.predicates import collect_columns, list_conjuncts
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
     Aggregation,
@@ -154,7 +154,7 @@ class ScanPlanner:
         if key_count < min_key_count:
             return None
         keys = counts.keys[0].take(order[:key_count])
-        predicate = And((*_list_conjuncts(aggregation.predicate), _create_key_condition(group_key.column, keys)))
+        predicate = And((*list_conjuncts(aggregation.predicate), _create_key_condition(group_key.column, keys)))
         prior_cost_s = float(prior_costs_s[key_count - 1])
         restricted = replace(aggregation, predicate=predicate)
         return ScanPlan(restricted, prior_cost_s, prior_cost_s * correction, keys.to_pylist(), key_index, keys)
@@ -192,8 +192,8 @@ def _estimate_read_rows(
     """Count, from the models, the rows that pass the conditions by which storage prunes."""
     schema = query.scope.schema
     pruning_columns = ({schema.time_column}, set(schema.group_columns[:1]))
-    conjuncts = [c for c in _list_conjuncts(query.aggregation.predicate) if collect_columns(c) in pruning_columns]
-    predicate = And((*conjuncts, *_list_conjuncts(key_condition)))
+    conjuncts = [c for c in list_conjuncts(query.aggregation.predicate) if collect_columns(c) in pruning_columns]
+    predicate = And((*conjuncts, *list_conjuncts(key_condition)))
     counts = query.model_set.estimate_groups(Aggregation(predicate, group_keys, (Measure("count"),)), 0.95)
     return counts, counts.measures[0].estimate.to_numpy()
 
@@ -216,12 +216,6 @@ def _extract_key_values(predicate: Predicate, column: str) -> set[str | int | No
             return None
         values.update(range(int(low), int(high)))
     return values
-
-
-def _list_conjuncts(predicate: Predicate) -> list[Predicate]:
-    if isinstance(predicate, And):
-        return [conjunct for operand in predicate.operands for conjunct in _list_conjuncts(operand)]
-    return [predicate]
 
 
 def _create_key_condition(column: str, keys: pa.Array) -> Predicate:

@@ -16,6 +16,12 @@ def collect_columns(predicate: Predicate) -> set[str]:
     return {predicate.column}
 
 
+def list_conjuncts(predicate: Predicate) -> list[Predicate]:
+    if isinstance(predicate, And):
+        return [conjunct for operand in predicate.operands for conjunct in list_conjuncts(operand)]
+    return [predicate]
+
+
 def _match_ranges(condition: RangeCondition, numbers: np.ndarray) -> np.ndarray:
     if len(condition.ranges) > _MAX_COMPARED_RANGES:
         edges = np.array([edge for edges in condition.ranges for edge in edges if edge is not None], numbers.dtype)

@@ -4,8 +4,9 @@ A table of column chunk checksums lies between the last row group and Parquet's 
 """
 
 from collections.abc import Iterator, Sequence
-from functools import partial
-from typing import Any
+from functools import lru_cache, partial
+from pathlib import Path
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -13,8 +14,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from draftmark.schema import ARROW_TYPES, ColumnType, TableSchema
-from draftmark.sql.aggregation import Predicate
+from draftmark.scan.predicates import collect_columns, list_conjuncts, match_rows
+from draftmark.schema import ARROW_TYPES, Column, ColumnType, TableSchema
+from draftmark.sql.aggregation import And, Predicate
 from draftmark.storage.column_buffers import combine_column
 from draftmark.storage.data_files import DataFile, FileInfo
 from draftmark.storage.pruning import can_match
@@ -22,6 +24,16 @@ from draftmark.storage.pruning import can_match
 # Parquet columns are named by position, because a table's column can have any name.
 TICK_COLUMN = "tick"
 SCALES_KEY = b"draftmark.scales"  # JSON: the factor that turned each of these DOUBLE columns into integers.
+
+_MAX_CACHED_FOOTER_COUNT = 128  # Per process.
+
+
+class _Footer(NamedTuple):
+    metadata: pq.FileMetaData
+    column_names: list[str]
+    chunks: np.ndarray  # [row group, column, (offset, size_bytes, checksum)]
+    bounds: list[dict[str, tuple[Any, Any]]]  # Per row group, by Parquet column name.
+    scales: dict[str, int]
 
 
 class SegmentInfo(msgspec.Struct, frozen=True, array_like=True):
@@ -75,24 +87,30 @@ class Segment:
         if needs_ticks or not parquet_names:
             parquet_names.append(TICK_COLUMN)
         text_names = [get_parquet_name(i) for i in stored.values() if schema.columns[i].type is ColumnType.TEXT]
-        footer = self.file.read_footer()
-        metadata = pq.read_metadata(pa.BufferReader(footer))
+        # Queries return to the same segments, whereas training and merging read each once.
+        read_footer = _read_footer if predicate is None else _read_cached_footer
+        footer = read_footer(self.file.path.parent, self.file.info)
+        parquet_name_of = {name: get_parquet_name(index) for name, index in stored.items()}
         row_groups = [
             index
-            for index in range(metadata.num_row_groups)
-            if predicate is None or can_match(predicate, partial(_get_bounds, metadata.row_group(index), stored))
+            for index, bounds in enumerate(footer.bounds)
+            if predicate is None or can_match(predicate, partial(_get_bounds, bounds, parquet_name_of))
         ]
         if not row_groups:
             return pa.table({}), np.empty(0, np.int64)
-        chunks = np.frombuffer(footer, "<u8", 3 * metadata.num_row_groups * metadata.num_columns)
-        chunks = chunks.reshape(metadata.num_row_groups, metadata.num_columns, 3)
-        column_indices = [metadata.schema.names.index(name) for name in parquet_names]
-        for _ in self.file.read_ranges(chunks[np.ix_(row_groups, column_indices)].reshape(-1, 3).tolist()):
+        column_indices = [footer.column_names.index(name) for name in parquet_names]
+        for _ in self.file.read_ranges(footer.chunks[row_groups][:, column_indices].reshape(-1, 3).tolist()):
             pass
         with pa.OSFile(str(self.file.path)) as source:
-            reader = pq.ParquetFile(source, metadata=metadata, read_dictionary=text_names, pre_buffer=False)
+            reader = pq.ParquetFile(source, metadata=footer.metadata, read_dictionary=text_names, pre_buffer=False)
             table = reader.read_row_groups(row_groups, parquet_names, use_threads=False)
-        scales = msgspec.json.decode(metadata.metadata[SCALES_KEY])
+        if predicate is not None and schema.group_columns:
+            key_name = schema.group_columns[0]
+            if parquet_name_of.get(key_name) in parquet_names:
+                table = _trim_to_keys(table, predicate, schema.get_column(key_name), parquet_name_of[key_name])
+        if not table.num_rows:
+            return pa.table({}), np.empty(0, np.int64)
+        scales = footer.scales
         arrays = []
         for name in column_names:
             arrow_type = ARROW_TYPES[schema.get_column(name).type]
@@ -110,8 +128,38 @@ def get_parquet_name(column_index: int) -> str:
     return f"column_{column_index}"
 
 
-def _get_bounds(row_group: pq.RowGroupMetaData, column_indices: dict[str, int], name: str) -> tuple[Any, Any] | None:
-    statistics = row_group.column(column_indices[name]).statistics if name in column_indices else None
-    if statistics is None or not statistics.has_min_max:
-        return None
-    return statistics.min_raw, statistics.max_raw
+def _read_footer(directory: Path, info: FileInfo) -> _Footer:
+    content = DataFile(directory, info).read_footer()
+    metadata = pq.read_metadata(pa.BufferReader(content))
+    chunks = np.frombuffer(content, "<u8", 3 * metadata.num_row_groups * metadata.num_columns)
+    names = metadata.schema.names
+    row_groups = list(map(metadata.row_group, range(metadata.num_row_groups)))
+    indices = [index for index in range(len(names)) if row_groups[0].column(index).is_stats_set]
+    bounds = [
+        {
+            names[index]: (statistics.min_raw, statistics.max_raw)
+            for index in indices
+            if (statistics := row_group.column(index).statistics) is not None and statistics.has_min_max
+        }
+        for row_group in row_groups
+    ]
+    scales = msgspec.json.decode(metadata.metadata[SCALES_KEY])
+    return _Footer(metadata, names, chunks.reshape(len(row_groups), len(names), 3), bounds, scales)
+
+
+# The key is not a DataFile, which would keep an obsolete file from being deleted.
+_read_cached_footer = lru_cache(_MAX_CACHED_FOOTER_COUNT)(_read_footer)
+
+
+def _get_bounds(bounds: dict[str, tuple[Any, Any]], parquet_names: dict[str, str], name: str) -> tuple[Any, Any] | None:
+    return bounds.get(parquet_names.get(name, ""))
+
+
+def _trim_to_keys(table: pa.Table, predicate: Predicate, key: Column, parquet_name: str) -> pa.Table:
+    """Drop the rows before the first and after the last one that passes the conditions on the placement key."""
+    conditions = [each for each in list_conjuncts(predicate) if collect_columns(each) == {key.name}]
+    if not conditions:
+        return table
+    keys = pa.table({key.name: table[parquet_name].cast(ARROW_TYPES[key.type])})
+    indices = match_rows(And(tuple(conditions)), keys).nonzero()[0]
+    return table.slice(indices[0], indices[-1] + 1 - indices[0]) if len(indices) else table.slice(0, 0)
