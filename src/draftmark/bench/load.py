@@ -1,5 +1,6 @@
 """The load benchmark: open-loop queries, optionally with concurrent ingest and a fault."""
 
+import math
 import os
 import time
 from collections import Counter
@@ -23,6 +24,7 @@ from draftmark.bench.target import CpuMeter, Target, start_workers, wait_for_sta
 from draftmark.client.answer import decode_answer
 
 _CPU_SAMPLE_INTERVAL_S = 1.0
+_QUERIES_PER_S_PER_PROCESS = 400  # A query costs the client up to 1 ms of CPU, and a busy client adds latency.
 
 
 @dataclass(frozen=True)
@@ -39,7 +41,7 @@ class LoadPlan:
     query_seed: int = 1
     distinct_query_count: int | None = None
     checked_answer_count: int = 50
-    process_count: int = 2
+    process_count: int | None = None  # By default, enough for the rate.
     ingest: IngestPlan | None = None
     fault: Fault | None = None
 
@@ -48,12 +50,13 @@ def run_load(target: Target, plan: LoadPlan) -> dict[str, Any]:
     if plan.fault:
         validate_fault(target, plan.fault)
     queries, schedule = _build_schedule(plan)
-    worker_count = plan.process_count + (plan.ingest.process_count if plan.ingest else 0)
+    process_count = plan.process_count or max(2, math.ceil(plan.queries_per_s / _QUERIES_PER_S_PER_PROCESS))
+    worker_count = process_count + (plan.ingest.process_count if plan.ingest else 0)
     with start_workers(worker_count) as submit_task, ThreadPoolExecutor(1) as fault_pool:
         ingest_run = IngestRun(target, plan.ingest, submit_task) if plan.ingest else None
         futures = [
-            submit_task(send_queries, target, schedule[index :: plan.process_count], plan.mode)
-            for index in range(plan.process_count)
+            submit_task(send_queries, target, schedule[index::process_count], plan.mode)
+            for index in range(process_count)
         ]
         start_s = wait_for_start()
         time.sleep(plan.warmup_s)
@@ -81,7 +84,11 @@ def run_load(target: Target, plan: LoadPlan) -> dict[str, Any]:
         phases = np.array(["1: before", "2: during", "3: after"])[np.searchsorted(fault_range_s, offsets_s)]
         report["latency by fault phase"] = _summarize_groups("phase", phases.tolist(), outcomes)
     status_counts = Counter(outcome.status for outcome in outcomes)
-    report["outcomes"] = [{"status": status, "count": count} for status, count in status_counts.most_common()]
+    report["outcomes"] = [
+        {"status": status, "count": count}
+        | summarize_latencies([outcome.latency_s for outcome in outcomes if outcome.status == status])
+        for status, count in status_counts.most_common()
+    ]
     report["CPU"] = [{"role": role, "cores": value / plan.duration_s} for role, value in cpu_s.items()]
     return {
         **report,

@@ -1,6 +1,7 @@
 """One process of the open-loop query load."""
 
 import asyncio
+import gc
 import ssl
 import time
 from collections.abc import Sequence
@@ -13,6 +14,7 @@ import uvloop
 
 from draftmark.bench.target import Target, wait_for_start
 
+_GC_THRESHOLD = 50_000
 _MAX_IN_FLIGHT = 900
 _RESPONSE_TIMEOUT_S = 10.0
 
@@ -36,6 +38,9 @@ class Outcome(NamedTuple):
 
 
 def send_queries(target: Target, schedule: Sequence[ScheduledQuery], mode: str) -> list[Outcome]:
+    # A full collection of the schedule and the outcomes would count as latency of the queries in flight.
+    gc.freeze()
+    gc.set_threshold(_GC_THRESHOLD)
     return uvloop.run(_send_schedule(target, schedule, mode))
 
 
@@ -71,7 +76,8 @@ async def _send_schedule(target: Target, schedule: Sequence[ScheduledQuery], mod
     async with aiohttp.ClientSession(connector=connector, headers=headers, timeout=timeout) as session:
         start_s = wait_for_start()
         for position, query in enumerate(schedule):
-            await asyncio.sleep(max(0.0, start_s + query.offset_s - time.monotonic()))
+            if (delay_s := start_s + query.offset_s - time.monotonic()) > 0:
+                await asyncio.sleep(delay_s)
             if len(in_flight) >= _MAX_IN_FLIGHT:
                 outcomes.append(Outcome(query.query_index, "not_sent", 0.0, 0.0))
                 continue

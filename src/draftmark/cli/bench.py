@@ -127,7 +127,7 @@ def measure_ingest(
 @click.option("--query-seed", type=click.IntRange(min=0), help="[default: random, so that reruns are uncached]")
 @click.option("--distinct-queries", "distinct_query_count", type=POSITIVE_INTEGER, help="Repeat this many queries.")
 @click.option("--check", "checked_answer_count", type=click.IntRange(min=0), default=LoadPlan.checked_answer_count)
-@click.option("--processes", "process_count", type=POSITIVE_INTEGER, default=LoadPlan.process_count)
+@click.option("--processes", "process_count", type=POSITIVE_INTEGER, help="[default: one per 400 queries/s]")
 @click.option("--ingest-rate", type=POSITIVE_FLOAT, help="Rows per second, continuing after the table's rows.")
 @click.option("--ingest-processes", type=POSITIVE_INTEGER, default=IngestPlan.process_count)
 @click.option("--fault", "fault_kind", type=click.Choice(["pause", "kill", "retrain"]), help="In the middle third.")

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT, CapacityLimit
 from draftmark.model.model_set import ModelSet
+from draftmark.scan.predicates import collect_columns
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Or, Predicate
 
 MAX_INLINE_COST_S = 0.005
@@ -33,7 +34,9 @@ class ModelExecutor:
         self, table_id: str, model_set: ModelSet, aggregation: Aggregation, confidence: float, widening: float
     ) -> GroupEstimates:
         work_class = (len(aggregation.measures) * (1 + _count_conditions(aggregation.predicate))).bit_length()
-        shape = (table_id, aggregation.group_keys, aggregation.top_groups is None, work_class)
+        # A filter on a group column can make a query a hundred times cheaper than the others with its group keys.
+        filtered_keys = frozenset(collect_columns(aggregation.predicate).intersection(model_set.schema.group_columns))
+        shape = (table_id, aggregation.group_keys, aggregation.top_groups is None, work_class, filtered_keys)
         expected_cost_s = self._costs_s.get(shape)
         if len(self._costs_s) > _MAX_SHAPE_COUNT:
             self._costs_s.clear()

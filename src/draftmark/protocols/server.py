@@ -15,8 +15,9 @@ from draftmark.tls import create_server_context
 
 # How long a busy thread can keep the GIL from the event loop each time the loop needs it. The default is 5 ms.
 _SWITCH_INTERVAL_S = 0.0005
-# Encoding a result allocates one tuple per row. At the default of 700, that alone triggers full collections.
-_GC_THRESHOLD = 50_000
+# Syntax trees are cyclic, so each query leaves garbage. Frequent collections of the youngest generation keep the pauses
+# short, and rare full ones keep a large result's tuples from triggering them; see journal/gateway-tail-latency.md.
+_GC_THRESHOLDS = (2000, 10, 100)
 
 logger = logging.getLogger(__name__)
 
@@ -24,7 +25,7 @@ logger = logging.getLogger(__name__)
 async def run_gateway(config: GatewayConfig) -> None:
     """Serve until cancelled. The ports open only once queries can be answered."""
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
-    gc.set_threshold(_GC_THRESHOLD)
+    gc.set_threshold(*_GC_THRESHOLDS)
     async with AsyncExitStack() as stack:
         gateway = GatewayService(await stack.enter_async_context(open_context(config)))
         await stack.enter_async_context(gateway.serve())
