@@ -270,7 +270,7 @@ def accumulate_rows(
             if has_pairs:
                 _add_products(product_periods, block, row_count, buffers.products)
             for row in range(row_count):
-                fine = np.int64(block.values[-1, row])
+                fine = int(block.values[-1, row])
                 first_fine, last_fine = min(first_fine, fine), max(last_fine, fine)
             if start + row_count < starts[key + 1] and (start + row_count - starts[key]) % _FLUSH_ROWS:
                 continue

@@ -41,9 +41,9 @@ def _sum_weights(columns: Columns, weights: np.ndarray, row_keys: RowKeys, key_c
             for row in range(len(values)):
                 values[row] = evaluate_weight(kind, values[row])
         for row in range(len(row_tuples)):
-            index = np.uint32(row_tuples[row])
+            row_tuple = np.uint32(row_tuples[row])
             for weight in range(len(weights)):
-                sums[index, weight] += block[weight, row]
+                sums[row_tuple, weight] += block[weight, row]
     for keys in row_keys.tuple_keys:
         for index in range(tuple_count * (keys[0] < key_count)):
             for weight in range(len(weights)):

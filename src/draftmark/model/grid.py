@@ -64,7 +64,7 @@ def _split_bins(
         if priorities[chosen] < 0:
             break
         lows[count], highs[count], highs[chosen] = splits[chosen], highs[chosen], splits[chosen]
-        for index in (np.int64(chosen), np.int64(count)):
+        for index in (int(chosen), int(count)):
             priorities[index], splits[index] = _propose_split(values, levels, lows[index], highs[index], is_integer)
     return lows
 

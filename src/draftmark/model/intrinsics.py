@@ -4,10 +4,11 @@ from typing import Any
 
 import numpy as np
 from llvmlite import ir
-from numba import types
-from numba.extending import intrinsic
+from numba import extending, types
 
 VECTOR_SIZE = 16
+
+_intrinsic: Any = extending.intrinsic  # Its declared type includes the typing context, which callers omit.
 
 
 def allocate_vectors(vector_count: int) -> np.ndarray:
@@ -30,7 +31,7 @@ def _broadcast_value(builder: Any, value: Any) -> Any:
     return builder.shuffle_vector(vector, vector, ir.Constant(ir.VectorType(ir.IntType(32), VECTOR_SIZE), None))
 
 
-@intrinsic
+@_intrinsic
 def add_vector(typing_context: Any, target: Any, target_index: Any, source: Any, source_index: Any, factor: Any) -> Any:
     """Add `factor` times VECTOR_SIZE float32 values of `source` to `target`."""
 
@@ -42,7 +43,7 @@ def add_vector(typing_context: Any, target: Any, target_index: Any, source: Any,
     return types.void(target, types.int64, source, types.int64, types.float32), generate_code
 
 
-@intrinsic
+@_intrinsic
 def count_vector_not_above(typing_context: Any, edges: Any, index: Any, value: Any) -> Any:
     """Return how many of the VECTOR_SIZE float64 `edges` from `index` are at most `value`. NaN never is."""
 
@@ -54,7 +55,7 @@ def count_vector_not_above(typing_context: Any, edges: Any, index: Any, value: A
     return types.int64(edges, types.int64, types.float64), generate_code
 
 
-@intrinsic
+@_intrinsic
 def load_element(typing_context: Any, address: Any, index: Any, dtype: Any) -> Any:
     """Return element `index` of the array of the NumPy scalar type `dtype` at `address`."""
 

@@ -75,7 +75,7 @@ def _encode_values(array: pa.Array) -> tuple[pa.Array, np.ndarray]:
 
 
 @compile_helper
-def _find_slot(slots: np.ndarray, pairs: np.ndarray, pair: int) -> int:
+def _find_slot(slots: np.ndarray, pairs: np.ndarray, pair: int) -> np.int64:
     """Return the slot of an open-addressing table that holds 1 + the index of `pair` in `pairs`, or an empty one."""
     slot = np.int64((np.uint64(pair) * _HASH_MULTIPLIER) >> np.uint64(32)) & (len(slots) - 1)
     while slots[np.uint64(slot)] and pairs[np.uint32(slots[np.uint64(slot)] - 1)] != pair:
@@ -210,9 +210,9 @@ def sort_rows(row_keys: RowKeys, family: int, order: np.ndarray, key_count: int)
         starts[key + 2] += starts[key + 1]
     cursors = starts[1:]
     for row in range(len(order)):
-        key = np.uint32(keys[np.uint32(row_keys.row_tuples[row])])
-        order[np.uint64(cursors[key])] = row
-        cursors[key] += 1
+        row_key = np.uint32(keys[np.uint32(row_keys.row_tuples[row])])
+        order[np.uint64(cursors[row_key])] = row
+        cursors[row_key] += 1
     return starts[:-1]
 
 

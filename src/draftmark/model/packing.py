@@ -52,7 +52,7 @@ def _update_time_step(step_us: int, times: np.ndarray) -> int:
     for time in times:
         if step_us == 1:
             break
-        remainder = abs(np.int64(time))
+        remainder = abs(int(time))
         while remainder and (step_us == 0 or remainder % step_us):
             step_us, remainder = (remainder % step_us, step_us) if step_us else (remainder, 0)
     return step_us

@@ -91,7 +91,7 @@ def _write_streams(tiers: Tiers, pieces: Pieces, streams: np.ndarray, lengths: n
 
 
 @compile_helper
-def _read_word(words: np.ndarray, position: int) -> int:
+def _read_word(words: np.ndarray, position: int) -> Any:
     return np.int64(words[np.uint64(min(position, len(words) - 1))])
 
 

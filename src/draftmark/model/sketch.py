@@ -104,9 +104,9 @@ def _find_extremes(columns: Columns, column_indices: np.ndarray, row_keys: RowKe
             values, row_tuples = buffer[: columns.row_count - start], row_keys.row_tuples[start:]
             read_values(columns, column, start, values)
             for row in range(len(values)):
-                index, value = np.uint32(row_tuples[row]), values[row]
-                ranges[index, 0] = min(ranges[index, 0], np.inf if value == NULL_VALUE else value)
-                ranges[index, 1] = max(ranges[index, 1], value)
+                row_tuple, value = np.uint32(row_tuples[row]), values[row]
+                ranges[row_tuple, 0] = min(ranges[row_tuple, 0], np.inf if value == NULL_VALUE else value)
+                ranges[row_tuple, 1] = max(ranges[row_tuple, 1], value)
         for keys in row_keys.tuple_keys:
             for index, key in enumerate(keys):
                 extremes[key, 0, position] = min(extremes[key, 0, position], ranges[index, 0])
