@@ -80,3 +80,11 @@ def test_health_page_lists_tables(page, shipments_table):
     page.click("#health-link")
     expect(page.locator("#health-page")).to_contain_text("under-replicated shards")
     expect(page.locator("#health-page tr", has_text=shipments_table).first).to_contain_text("600,000")
+
+
+def test_long_table_list_leaves_the_editor_in_view(page):
+    tables = [{"name": f"table_{index}", "columns": []} for index in range(100)]
+    page.route("**/v1/tables", lambda route: route.fulfill(json={"tables": tables}))
+    page.dispatch_event("#token", "change")
+    expect(page.locator("#tables details")).to_have_count(100)
+    expect(page.locator("#run")).to_be_in_viewport()
