@@ -73,7 +73,6 @@ def start_cluster(
 ) -> None:
     """Start a cluster on this host, or the stopped processes of the one in --directory."""
     node_count, gateway_count = 3 if nodes is None else nodes, 1 if gateways is None else gateways
-    click.echo("Starting. The first start after an install compiles kernels, which takes a few minutes.", err=True)
     cluster_file = local.start_cluster(directory, node_count, gateway_count, coordinator or "embedded", changes, wait)
     layout = ClusterDirectory(directory).read_layout()
     for option, requested, actual in (
