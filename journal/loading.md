@@ -47,3 +47,12 @@ copied. The largest part is re-encoding dictionaries, which makes equal rows equ
 Scoring 50 lines under four delimiters was the largest cost of a 100-row CSV batch. Accepting an exact header at once
 took such batches from 0.01 to 0.03 million rows/s. Inference ran six regular expressions over every value; sampling
 for all but two of them took `load --create` of a 1M-row CSV file from 14.0 s to 8.3 s (one run each).
+
+## Types without a column type
+
+BOOLEAN, DATE and NUMERIC are not column types, so `--create` maps them. Loading such files into an installed build
+showed three faults of that mapping. Every Parquet decimal became a double, which rounded 2^60 + 1 without a message;
+scale 0 is now BIGINT, which refuses what does not fit. A numeric Parquet column of NULLs became TEXT, because only
+values were counted. A date is a TIMESTAMP, so `GROUP BY order_date` asks the models for one bucket per microsecond; the
+refusal now names `::date`. Booleans as BIGINT 0 and 1 were not tried: a CSV file's `TRUE` would then need a conversion
+that no other integer column has.
