@@ -13,6 +13,7 @@ MAX_PENDING_QUERY_COUNT = 2048
 MAX_BACKLOG_S = 0.2
 MIN_OVERLOAD_PENDING_QUERY_COUNT = 6
 MAX_OVERLOAD_BACKLOG_S = 0.08
+LOOP_SLICE_S = 0.01
 
 _SAMPLE_INTERVAL_S = 0.25
 # The gateway is overloaded after this many consecutive samples with a refusal. One stall does not cause that many.
@@ -86,6 +87,27 @@ class SlotQueue:
                 yield
             finally:
                 self._slots.release()
+
+
+class LoopSlicer:
+    """Lets queries start, in order, during the first LOOP_SLICE_S of CPU time that they use in each loop iteration.
+
+    One coordinator read resumes many queries at once, and the loop accepts connections and refuses excess requests
+    only between iterations. A limit by count instead would starve queries whenever ingest makes the iterations long.
+    """
+
+    def __init__(self) -> None:
+        self._end_cpu_s: float | None = None
+
+    async def wait_for_slice(self) -> None:
+        while self._end_cpu_s is not None and time.thread_time() > self._end_cpu_s:
+            await asyncio.sleep(0)
+        if self._end_cpu_s is None:
+            self._end_cpu_s = time.thread_time() + LOOP_SLICE_S
+            asyncio.get_running_loop().call_soon(self._reset_slice)
+
+    def _reset_slice(self) -> None:
+        self._end_cpu_s = None
 
 
 class QueryAdmission:

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.admission import Reservation, SlotQueue
+from draftmark.gateway.admission import LoopSlicer, Reservation, SlotQueue
 from draftmark.gateway.api import AnswerStatus, QueryRequest, QueryResult
 from draftmark.gateway.coverage import classify_query
 from draftmark.gateway.metrics import GatewayMetrics
@@ -57,7 +57,7 @@ class QueryRunner:
         self._engines = engines
         self._metrics = metrics
         self._result_cache = ResultCache()
-        self._loop_lock = asyncio.Lock()
+        self._loop_slicer = LoopSlicer()
         self._exact_slots = SlotQueue(8, 256, "exact queries")
 
     async def run_query(self, query: PlannedQuery) -> QueryResult:
@@ -102,10 +102,7 @@ class QueryRunner:
     async def _run_on_models(self, query: PlannedQuery) -> QueryResult:
         request, schema = query.request, query.schema
         view = await self._acquire_view(query)
-        # One coordinator read resumes many queries at once. The lock spreads them over iterations of the event loop,
-        # which accepts only one connection per iteration, and refuses excess requests only between iterations.
-        async with self._loop_lock:
-            await asyncio.sleep(0)
+        await self._loop_slicer.wait_for_slice()
         model_set = None if schema is NO_TABLE else view.get_model_set(schema)
         options = (request.mode, request.confidence, request.max_error, request.timeout_ms, request.time_zone)
         cache_key = (request.sql, options, view.tick, view.status, model_set)
