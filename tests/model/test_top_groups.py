@@ -1,0 +1,66 @@
+"""Pruning for ORDER BY ... DESC LIMIT keeps the largest groups and the NULL groups, with unchanged intervals."""
+
+from functools import cache
+
+import pyarrow.compute as pc
+import pytest
+
+from draftmark.model.model_set import ModelSet
+from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TextCondition, TopGroups
+from tests.model.model_helpers import HOUR_US, SCHEMA, START_US, generate_rows, list_groups, sample_model, train_model
+
+TOP_COUNT = 5
+MEASURES = (Measure("count", "pieces"), Measure("sum", "pieces"), Measure("sum", "margin"), Measure("sum", "weight"))
+TIME_RANGE = RangeCondition("ts", ((START_US + 11 * HOUR_US + 77, START_US + 19 * HOUR_US),))
+HEAVY_ROWS = RangeCondition("weight", ((310.5, None),))
+PREDICATES = {
+    "all": And(),
+    "time": TIME_RANGE,
+    "three_filters": And(
+        (TIME_RANGE, HEAVY_ROWS, TextCondition("status", "in", ("closed",)), RangeCondition("pieces", ((6, None),)))
+    ),
+    "one_filter": And((TIME_RANGE, HEAVY_ROWS)),
+    "mostly_null": And((TIME_RANGE, RangeCondition("pieces", ((13, None),), matches_null=True))),
+}
+
+
+def generate_rows_with_null_groups(seed, row_count, first_hour=0):
+    """Return rows whose `pieces` is NULL in lanes that end in 7, and for heavy rows in lanes that end in 3."""
+    rows = generate_rows(seed, row_count, first_hour)
+    lanes = rows["lane"].cast("string")
+    is_heavy_null = pc.and_(pc.ends_with(lanes, "3"), pc.greater(rows["weight"], 100))
+    is_null = pc.or_(pc.ends_with(lanes, "7"), is_heavy_null).fill_null(False)
+    return rows.set_column(rows.column_names.index("pieces"), "pieces", pc.if_else(is_null, None, rows["pieces"]))
+
+
+@cache
+def build_model_set(is_streaming):
+    models = [train_model(SCHEMA, generate_rows_with_null_groups(1, 150_000))]
+    if is_streaming:
+        models += [
+            train_model(SCHEMA, generate_rows_with_null_groups(2, 30_000, 15)),
+            sample_model(SCHEMA, generate_rows_with_null_groups(3, 500), 0.5),
+        ]
+    return ModelSet(SCHEMA, models)
+
+
+@pytest.mark.parametrize("is_streaming", [False, True])
+@pytest.mark.parametrize("measure_index", range(len(MEASURES)))
+@pytest.mark.parametrize("predicate_name", PREDICATES)
+def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is_streaming):
+    complete, pruned = (
+        list_groups(
+            build_model_set(is_streaming).estimate_groups(
+                Aggregation(PREDICATES[predicate_name], (ColumnKey("lane"),), MEASURES, top_groups), 0.95
+            )
+        )
+        for top_groups in (None, TopGroups(measure_index, TOP_COUNT))
+    )
+    estimates = {key: cells[measure_index][0] for key, cells in complete.items()}
+    threshold = sorted(value for value in estimates.values() if value is not None)[-TOP_COUNT]
+    assert {key for key, value in estimates.items() if value is None or value >= threshold} <= pruned.keys()
+    assert all(cells == complete[key] for key, cells in pruned.items())
+    if predicate_name != "three_filters" and measure_index == 1:
+        assert None in estimates.values()
+    if predicate_name == "all" and measure_index != 2:
+        assert len(pruned) < len(complete) / 2
