@@ -68,17 +68,17 @@ def skip_floor_read(patch: Patch) -> None:
 
 class PlantedBug(NamedTuple):
     apply_patch: Callable[[Patch], None]
-    scenarios: tuple[str, ...]  # The faults that expose it.
+    scenarios: tuple[str, ...]  # The faults that expose it, repeated where that depends on timing.
     node_count: int
 
 
 PLANTED_BUGS = {
-    "acknowledge-before-fsync": PlantedBug(acknowledge_before_fsync, ("power-loss-all",), 3),
+    "acknowledge-before-fsync": PlantedBug(acknowledge_before_fsync, ("power-loss-all",) * 4, 3),
     "no-fencing": PlantedBug(skip_fencing, ("deposed-primary",), 3),
     "old-disk-votes": PlantedBug(let_old_disk_vote, ("old-disk-lagging-peer",), 3),
     "duplicated-retry": PlantedBug(store_retry_twice, ("kill-gateway",), 3),
     "dropped-shard": PlantedBug(drop_lagging_shards, ("pause-two-nodes",), 5),
-    "regressing-watermark": PlantedBug(skip_floor_read, ("pause-gateway",), 3),
+    "regressing-watermark": PlantedBug(skip_floor_read, ("pause-gateway",) * 6, 3),
 }
 
 

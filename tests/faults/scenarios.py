@@ -65,7 +65,8 @@ class FaultInjector:
             await self._cluster.kill_processes(
                 self._choose_targets("all", 1) if is_power_loss else [node], is_power_loss
             )
-            await asyncio.to_thread(damage, self._cluster.directory / node, self._random)
+            generator = random.Random(self._random.random())  # The file count must not affect later faults.
+            await asyncio.to_thread(damage, self._cluster.directory / node, generator)
             await self._cluster.start_missing_processes()
 
     async def replace_replicas(self, name: str) -> None:

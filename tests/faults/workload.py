@@ -46,6 +46,7 @@ class Workload:
     async def run_during(self, inject_faults: Callable[[], Awaitable[None]]) -> None:
         """Apply load until `inject_faults` returns, retry the open batches, then read everything back."""
         self._history.record_event(Header(self._dataset, len(self.urls)))
+        self._dataset.encode_batch(TABLES[0], 0)  # The first conversion imports pandas, which would stall the load.
         for table in TABLES:
             result = await self._post(0, "/v1/query", _LONG_REQUEST_TIMEOUT_S, json={"sql": format_create_table(table)})
             assert result["http_status"] == 200, f"CREATE TABLE {table} failed: {result}"
