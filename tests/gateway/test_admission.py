@@ -7,7 +7,14 @@ import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import result_cache
-from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT, CapacityLimit, QueryAdmission, SlotQueue
+from draftmark.gateway.admission import (
+    LOOP_SLICE_S,
+    MIN_PENDING_QUERY_COUNT,
+    CapacityLimit,
+    LoopSlicer,
+    QueryAdmission,
+    SlotQueue,
+)
 from draftmark.gateway.api import QueryResult
 
 
@@ -30,6 +37,49 @@ def test_backlog_is_bounded_but_waiting_queries_leave_it():
         entries[0].release()
         stack.enter_context(admission.admit_query())
         assert admission.is_contended()
+
+
+def test_backlog_shrinks_only_under_sustained_overload(monkeypatch):
+    clock_s = 0.0
+    for name in ("monotonic", "thread_time", "process_time"):
+        monkeypatch.setattr(time, name, lambda: clock_s)
+    admission = QueryAdmission()
+
+    def count_admitted_queries(offered_count):
+        nonlocal clock_s
+        clock_s += 0.5
+        with ExitStack() as stack:
+            for index in range(offered_count):
+                try:
+                    stack.enter_context(admission.admit_query())
+                except DraftmarkError:
+                    return index
+        return offered_count
+
+    counts = [count_admitted_queries(offered_count) for offered_count in (100, 1, 100, 100, 100, 100, 100, 1, 100)]
+    assert counts == [64, 1, 64, 64, 64, 10, 6, 1, 64]
+
+
+def test_loop_slicer_starts_queries_in_order_until_the_slice_ends(monkeypatch):
+    cpu_s, iteration = 0.0, 0
+    monkeypatch.setattr(time, "thread_time", lambda: cpu_s)
+    slicer, starts = LoopSlicer(), []
+
+    async def run_query(index):
+        nonlocal cpu_s
+        await slicer.wait_for_slice()
+        starts.append((iteration, index))
+        cpu_s += 0.4 * LOOP_SLICE_S
+
+    async def run():
+        nonlocal iteration
+        queries = asyncio.gather(*map(run_query, range(8)))
+        while not queries.done():
+            await asyncio.sleep(0)
+            iteration += 1
+
+    asyncio.run(run())
+    assert starts == [(index // 3, index) for index in range(8)]
 
 
 def test_sequential_queries_are_not_contention():

@@ -1,9 +1,10 @@
 import asyncio
+from dataclasses import replace
 
 import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway import scan_planner
+from draftmark.gateway import refinement, scan_planner
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.api import QueryRequest, User
 from draftmark.gateway.scanner import ShardScanner
@@ -80,6 +81,39 @@ def test_model_answer_is_kept_when_refinement_cannot_finish(open_gateway, shipme
     modelled, answer = asyncio.run(run())
     assert answer.table == modelled.table and answer.status == "complete" and not answer.max_error_met
     assert (scan_count == 0) == (fault == "overloaded_gateway")
+
+
+def test_contended_gateway_scans_only_the_shards_of_a_drill_down(open_gateway, shipments_table, monkeypatch):
+    shard_ids, scan_shard = [], ShardScanner._scan_shard
+
+    async def record_scan(scanner, scope, shard_id, *arguments):
+        shard_ids.append(shard_id)
+        return await scan_shard(scanner, scope, shard_id, *arguments)
+
+    monkeypatch.setattr(ShardScanner, "_scan_shard", record_scan)
+    monkeypatch.setattr("draftmark.gateway.auditor.Auditor.offer_answer", lambda *arguments: None)
+    monkeypatch.setattr(QueryAdmission, "is_contended", lambda self: True)
+    monkeypatch.setattr(refinement, "MAX_UTILIZATION", 2)
+    monkeypatch.setattr(refinement, "_CONTENDED", replace(refinement._CONTENDED, timeout_s=30))
+    monkeypatch.setattr("draftmark.gateway.queries.DEFAULT_TIMEOUT_S", 30)
+    sql = f"SELECT COUNT(*) FROM {shipments_table} WHERE {FILTER} AND lane "
+
+    async def run():
+        async with open_gateway() as gateway:
+
+            async def run_query(condition, mode):
+                shard_ids.clear()
+                result = await gateway.execute_statement(QueryRequest(sql + condition, mode, max_error=1e-6), ADMIN)
+                return result.table, len(shard_ids)
+
+            everywhere, shard_count = await run_query("LIKE '%-252'", "exact")
+            assert shard_count == 3
+            for mode in ("auto", "exact"):
+                table, shard_count = await run_query("= 'lane-252'", mode)
+                assert table == everywhere and 0 < shard_count < 3
+            assert (await run_query("LIKE '%-252'", "auto"))[1] == 0
+
+    asyncio.run(run())
 
 
 def test_explain_names_models_and_the_query_class(session, shipments_table):
