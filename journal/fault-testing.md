@@ -1,0 +1,83 @@
+# Fault testing on real processes
+
+The simulator covers one shard's state machines. It cannot show that the processes, files, sockets and etcd together keep
+the promises. `tests/faults` was written from the requirements and the docs by a model that wrote none of the product. It
+read the product's source to plant bugs, to start clusters and to explain failures.
+
+## Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How is one lost or doubled batch seen? | Every row has its batch id and a random checksum, and `exact` groups by batch. | A table total, in which a loss and a duplicate can cancel and which names no batch. |
+| What is the true value of an estimate? | Regenerated rows, selected by the acknowledged watermarks. `exact` fills in where those leave a range. | `exact` alone: a row that both paths lost would pass. |
+| How is a dropped shard seen in `model` mode? | Unfiltered counts per lane must fall within the acknowledged bounds in every answer. | Coverage alone. With acknowledged rows lost, model coverage was still 95.3% in one run. |
+| How is a missing fsync seen on one host? | A start-up hook logs each fsync's file size, and the test truncates to it. | SIGKILL, which keeps the page cache. |
+| How many writers? | 64 slow ones. | The first runs had 8 fast ones. All of them soon waited for a paused gateway or a dead shard, so little was written during those faults. |
+
+## Runs
+
+Local runs had 5 nodes, 3 gateways and 3 etcd members on a 32-core host that other work kept at a load average of 30 to
+210. Cluster runs had nine 2-core virtual machines.
+
+| Run | Source | Faults | Rows | Queries | Result |
+|---|---|---|---|---|---|
+| Local rehearsal, 3 nodes | bb19520 | 2 | 1.1M | 1,807 | Clean |
+| Local, seed 1 | bb19520 | 21 | 9.6M | 18,633 | Clean; showed bug 2 |
+| Cluster, seed 11: kills, pauses, partitions, power loss | about bb19520 | 11 | 23.1M | 18,981 | **`watermark_order`, 6 times**: bug 1 |
+| Cluster, seed 12: clocks, slow and full disks, replacement | f071cb7 | 10 | 30.6M | 18,054 | Clean |
+| Local, seed 2 | f071cb7 and the fix | 10 | 7.8M | 10,459 | **`progress`**: see below |
+| The same scenarios and seed | 163719e | 10 | 7.8M | 9,802 | Clean |
+| Cluster, seed 11 again, and a full disk under etcd | 163719e | 12 | 31.1M | 19,700 | Clean |
+| Local, seed 3, every scenario | 163719e | 27 | 19.3M | 25,899 | Clean |
+| Local, seed 4 | Working tree at 0c547c7 | 6 | 5.1M | 6,508 | Clean |
+
+No run lost, doubled or changed an acknowledged row. Coverage was 99.7% or more in every class at a stated 95%, so on
+these smooth rows the intervals are conservative. The machines cost 13 core-hours.
+
+## Bugs
+
+**1. An exact answer took back a shard.** With four machines cut off from five, three shards lagged, and one had no
+replica on the majority's side. `model` answers covered that shard up to its last watermark. `exact` could not scan it, so
+it answered `partial` with `null` for that shard: its counts fell below those of earlier answers, and rose again in the
+next `model` answer. It was labelled and deliberate, and the interface defines `null`, so relaxing the rule was an option.
+But `as_of` is meant to be the only way to go back. Such a query is now refused, retryably, and the message says how to
+omit the shard with `as_of`. The cost is that `exact` needs that extra step while a shard has no reachable replica. The
+repeated run had 6 such refusals and no violation.
+
+**2. Two pages said that inserts continue without the coordinator.** They stopped for the whole of a 36 s quorum loss,
+because a gateway's one-second catalog lease guards inserts too. That is safe, and dropping a table or a user relies on it,
+so the pages were corrected.
+
+**The progress failure.** One batch took 26.3 s during `replace-replicas`. The client sent nothing at all for 24.6 s of
+it, its 8 s timeouts fired after 24 s, and the etcd leader logged late heartbeats in the same period. The host's kernel
+log shows a page cache drop and a snapshot of the virtual machine within about two minutes of it. So the host stalled,
+although the cause is not proven. No limit was changed, and the report now prints the client's longest gap. In the one
+repeat, that fault's longest write was 2.3 s. The repeat also showed that corrupting files consumed the schedule's random
+numbers, so one seed chose other targets afterwards; corruption now has its own generator.
+
+## Planted bugs
+
+| Bug | Attempts on real processes |
+|---|---|
+| Acknowledging before fsync (one sync a second) | One emulated power loss: caught once, **missed** once, since the rows must be unsynced on all three replicas. Four in a row: caught on both seeds. A real power loss of nine machines: caught, with 5 damaged batches in one table. |
+| No fencing | **Missed** three times, then caught; see below. |
+| An old disk votes | Caught in both runs. |
+| A retry is stored twice | Caught in both runs, within 2 s in the first. |
+| A lagging shard is dropped | Caught in both runs. |
+| A gateway skips the floor read | One pause: caught once, **missed** once, since a resumed gateway usually loads the new view before it answers. Six pauses: caught on both seeds. |
+
+No fencing took three wrong guesses. Each left two primaries, and failed only the progress rule.
+
+1. *Pause a node.* Gateways abandon a call as soon as they see a new epoch, so nobody heard the former primary.
+2. *Pause a node, a gateway and an etcd member together.* The history showed no answer from the former primary either.
+3. *Keep a gateway from the coordinator, so that its routes stay old.* Its catalog lease refused the inserts (bug 2).
+
+What works is to pause the node, pause the gateways a second later with their calls pending, and after the failover resume
+the node half a second before them. The stale acknowledgement is then already in their sockets. That is the
+`deposed-primary` scenario.
+
+## Not changed
+
+- While a shard has no quorum, a client that retries one batch at a time stops at the first key whose home is that shard.
+  That is documented, and it makes one shard's outage a full write outage for such a client.
+- After a power loss of all machines, writes resumed 9 s after the processes were started.
