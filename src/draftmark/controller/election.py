@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 HEARTBEAT_KEY = "controller_heartbeat"
 CANDIDATE_COUNT = 5
 _POLLS_PER_TIMEOUT = 6
+_NODES_PER_TIMEOUT = 500  # The controller calls every shard at once, so its event loop lags more in a larger cluster.
 _STANDBY_POLLS_PER_S = 25  # Over all nodes that are not candidates.
 
 
@@ -78,7 +79,7 @@ async def _win_election(context: ProcessContext) -> Term:
     topology, node_id = context.topology, context.node_config.node_id
     observed_revision, unchanged_s = -1, 0.0
     while True:
-        timeout_s = topology.settings.controller_timeout_s
+        timeout_s = topology.settings.controller_timeout_s * max(1, len(topology.nodes) / _NODES_PER_TIMEOUT)
         if node_id in select_candidates(topology):
             interval_s = timeout_s / _POLLS_PER_TIMEOUT
         else:

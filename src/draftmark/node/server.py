@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import sys
 
 from draftmark.config import NodeConfig
 from draftmark.controller.election import Term, run_controller_election
@@ -19,9 +20,13 @@ from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
+# The event loop releases the GIL at every socket write, and then waits this long for it beside a training thread.
+_SWITCH_INTERVAL_S = 0.0005
+
 
 async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -> None:
     """Serve until cancelled. Raises the error, such as a full disk, that stopped the node's replicas."""
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     directory = DataDirectory(config.data_directory)
     with directory.hold_lock():
         async with open_context(config, coordinator) as context, open_replica_host(context, directory) as host:

@@ -15,6 +15,9 @@ from draftmark.rpc.method import Method, RequestT, ResponseT, parse_address
 from draftmark.tls import create_client_context
 
 MAX_ONE_WAY_QUEUED_BYTES = 128 << 20
+# A TLS handshake takes milliseconds of the event loop, so 1,000 at once would stall it for seconds.
+MAX_CONNECTING_COUNT = 8
+_CONNECT_SLOT_TIMEOUT_S = 0.05  # An attempt to reach a silent peer releases its slot after this long.
 # Liveness thresholds, in check intervals.
 _CONNECT_CHECK_COUNT = 4
 _PING_CHECK_COUNT = 4
@@ -23,13 +26,26 @@ _IDLE_CHECK_COUNT = 60
 
 
 class _ClientConnection(Connection):
-    def __init__(self, secret: str, address: str, ssl_context: ssl.SSLContext | None) -> None:
+    def __init__(
+        self, secret: str, address: str, ssl_context: ssl.SSLContext | None, connect_slots: asyncio.Semaphore
+    ) -> None:
         super().__init__(secret)
         self.pending_calls: dict[int, asyncio.Future[Message]] = {}
         self.idle_check_count = 0
         self._address = address
         self._server_nonce: bytes | None = None
-        self._connect_task = asyncio.create_task(self._connect(*parse_address(address), ssl_context))
+        self._has_started = False
+        self._connect_task = asyncio.create_task(
+            self._connect_in_slot(*parse_address(address), ssl_context, connect_slots)
+        )
+
+    async def _connect_in_slot(
+        self, host: str, port: int, ssl_context: ssl.SSLContext | None, slots: asyncio.Semaphore
+    ) -> None:
+        async with asyncio.TaskGroup() as tasks, slots:
+            self._has_started = True
+            attempt = tasks.create_task(self._connect(host, port, ssl_context))
+            await asyncio.wait([attempt], timeout=_CONNECT_SLOT_TIMEOUT_S)
 
     async def _connect(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> None:
         try:
@@ -58,7 +74,7 @@ class _ClientConnection(Connection):
                 future.set_exception(DraftmarkError(ErrorCode.UNAVAILABLE, f"peer {self._address}: {reason}"))
 
     def check_liveness(self) -> None:
-        self.silent_check_count += 1
+        self.silent_check_count += self._has_started
         self.idle_check_count = 0 if self.pending_calls or self.queue.size_bytes else self.idle_check_count + 1
         if not self.is_authenticated:
             if self.silent_check_count > _CONNECT_CHECK_COUNT:
@@ -79,6 +95,7 @@ class RpcClient:
         self._ssl_context = create_client_context(tls)
         self._check_interval_s = check_interval_s
         self._connections: dict[str, _ClientConnection] = {}
+        self._connect_slots = asyncio.Semaphore(MAX_CONNECTING_COUNT)
         self._message_ids = itertools.count(1)
         self._check_timer: asyncio.TimerHandle | None = None
 
@@ -129,7 +146,8 @@ class RpcClient:
     def _get_connection(self, address: str) -> _ClientConnection:
         connection = self._connections.get(address)
         if connection is None or connection.is_closed:
-            connection = self._connections[address] = _ClientConnection(self._secret, address, self._ssl_context)
+            connection = _ClientConnection(self._secret, address, self._ssl_context, self._connect_slots)
+            self._connections[address] = connection
             if self._check_timer is None:
                 self._schedule_check()
         connection.idle_check_count = 0
