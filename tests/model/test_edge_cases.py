@@ -171,3 +171,32 @@ def test_truncated_and_foreign_files_are_refused():
         with pytest.raises(DraftmarkError) as error:
             open_model(damaged)
         assert error.value.code is ErrorCode.CORRUPT_DATA
+
+
+@pytest.mark.parametrize("sentinel", [1e9, -3.4e38])
+def test_outliers_do_not_widen_or_hide_the_other_rows(sentinel):
+    numbers = np.arange(200_000)
+    values = np.random.default_rng(0).normal(50, 10, len(numbers))
+    values[[5, 70_000, 70_001]] = sentinel
+    keys = np.where(numbers == 5, "only an outlier", (numbers % 4).astype(str))
+    columns = {"t": START_US + numbers * 10**6, "s": keys, "d": values, "i": numbers % 7}
+    schema, rows = create_table(columns, time_column="t", group_columns=("s",))
+    model = train_model(schema, rows)
+    model_set = ModelSet(schema, [model])
+    assert model.row_count == len(numbers) and 0 < model.point_bytes < model.size_bytes / 10
+    measures = (Measure("count"), Measure("sum", "d"), Measure("avg", "d"), Measure("min", "d"), Measure("max", "d"))
+    window = RangeCondition("t", ((START_US + 80_000 * 10**6 + 1, START_US + 190_000 * 10**6),))
+    filters = [And((window, RangeCondition("i", ((2, 6),)))), RangeCondition("d", ((45.0, 1e6),))]
+    for predicate in (And(), *filters):
+        for group_keys in ((), (ColumnKey("s"),)):
+            assert list_misses(model_set, rows, Aggregation(predicate, group_keys, measures), widening=2)[0] == []
+    for predicate in filters:
+        [(estimate, low, high)] = estimate_groups(model_set, Measure("sum", "d"), predicate=predicate)[()]
+        assert high - low < 0.04 * estimate
+    assert estimate_groups(model_set, Measure("count"), keys=(ColumnKey("s"),))["only an outlier",] == [(1, 1, 1)]
+
+
+def test_integer_sums_are_not_exact_beyond_the_precision_of_a_double():
+    schema, rows = create_table({"i": [2**53 + 1]})
+    [(_, low, high)] = estimate_groups(ModelSet(schema, [sample_model(schema, rows, 1.0)]), Measure("sum", "i"))[()]
+    assert low <= 2**53 + 1 <= high

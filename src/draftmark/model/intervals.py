@@ -84,7 +84,7 @@ def bound_sums(
         estimate, (low, high) = partial.estimate, _bound_partial(partial, scales)
         if is_integer:
             magnitude = _get_partial(partials[slot], positive).high + _get_partial(partials[slot], negative).high
-            tolerance = _COUNT_TOLERANCE + magnitude * (1e-12 if magnitude > 2.0**53 else 0.0)
+            tolerance = _COUNT_TOLERANCE + magnitude * (1e-12 if magnitude >= 2.0**53 else 0.0)
             estimate = np.rint(estimate)
             low, high = min(np.ceil(low - tolerance), estimate), max(np.floor(high + tolerance), estimate)
         result[0, index], result[1, index], result[2, index] = estimate, min(low, estimate), max(high, estimate)

@@ -17,6 +17,7 @@ from draftmark.schema import TableSchema
 
 class _LayoutHeader(msgspec.Struct, tag="layout"):
     summaries: list[ColumnSummary]
+    outlier_limits: dict[str, float]
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,7 @@ class Layout:
     time_splits: np.ndarray
     key_tiers: np.ndarray  # uint8 [key]
     grids: np.ndarray  # uint8: the keys' grids, concatenated
+    outlier_limits: dict[str, float]
 
     @cached_property
     def weights(self) -> WeightSet:
@@ -43,10 +45,18 @@ class Layout:
 
 def encode_layout(layout: Layout) -> bytes:
     arrays = {"time_splits": layout.time_splits, "key_tiers": layout.key_tiers, "grids": layout.grids}
-    return compress_message(_LayoutHeader(layout.summaries), layout.keys.to_arrays() | arrays)
+    return compress_message(_LayoutHeader(layout.summaries, layout.outlier_limits), layout.keys.to_arrays() | arrays)
 
 
 def decode_layout(schema: TableSchema, message: bytes) -> Layout:
     header, arrays = decompress_message(message, _LayoutHeader)
     keys = load_key_set(schema, arrays)
-    return Layout(schema, header.summaries, keys, arrays["time_splits"], arrays["key_tiers"], arrays["grids"])
+    return Layout(
+        schema,
+        header.summaries,
+        keys,
+        arrays["time_splits"],
+        arrays["key_tiers"],
+        arrays["grids"],
+        header.outlier_limits,
+    )

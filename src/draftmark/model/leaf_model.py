@@ -10,6 +10,7 @@ from draftmark.model.axes import Region
 from draftmark.model.base_model import Model, ModelHeader
 from draftmark.model.container import Arrays
 from draftmark.model.leaf_view import RecordLayouts, build_record_layouts
+from draftmark.model.point_model import open_point_model
 from draftmark.model.sketch import compute_starts
 from draftmark.model.tiers import COLUMN, FIRST_SHAPED_TIER, TOTALS_TIER, build_tiers
 from draftmark.model.time_grid import TimeLevels, build_time_levels
@@ -53,6 +54,8 @@ class LeafModel(Model):
         timeline = Timeline(np.sort(splits), profile, compute_starts(profile[PROFILE_ROWS]), float(header.time_step_us))
         self.tiers = build_tiers(self.schema, self.summaries, len(self.weights), len(splits).bit_length() - 1)
         self.records = arrays["records"]
+        self.outliers = open_point_model(arrays["outliers"]) if "outliers" in arrays else None
+        self.point_bytes = self.outliers.size_bytes if self.outliers else 0
         record_starts = compute_starts(self.tiers.offsets["record_bytes"].take(key_tiers, mode="clip"))
         if record_starts[-1] != len(self.records) or len(key_tiers) != self.keys.key_count:
             raise DraftmarkError(
@@ -91,4 +94,7 @@ class LeafModel(Model):
 
     def describe_contents(self) -> str:
         shaped_count = np.count_nonzero(self.key_table.tiers >= FIRST_SHAPED_TIER)
-        return f"{shaped_count:,} fitted leaves, and totals of {self.keys.key_count - shaped_count:,} smaller keys"
+        return (
+            f"{shaped_count:,} fitted leaves, totals of {self.keys.key_count - shaped_count:,} smaller keys, "
+            f"and {self.outliers.row_count if self.outliers else 0:,} outliers as points"
+        )

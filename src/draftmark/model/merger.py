@@ -1,6 +1,7 @@
 """The merger's part in training a window: agree on a layout, add the shards' pieces and write the model."""
 
 import threading
+from dataclasses import replace
 
 import numpy as np
 
@@ -8,12 +9,15 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.budget import PieceSizes, assign_tiers
 from draftmark.model.columns import get_time_index
 from draftmark.model.container import decompress_message, pack_arrays
+from draftmark.model.delta import merge_deltas
 from draftmark.model.grid import fit_grids
 from draftmark.model.jit import compile_kernel
 from draftmark.model.layout import Layout, encode_layout
 from draftmark.model.leaf_model import LeafHeader
+from draftmark.model.outliers import choose_outlier_limits, clip_sketch, count_outliers
 from draftmark.model.piece_codec import PieceHeader, add_tables, join_streams
 from draftmark.model.pieces import Pieces
+from draftmark.model.point_model import open_point_model
 from draftmark.model.records import write_records
 from draftmark.model.sketch import Sketch, compute_starts, decode_sketch, get_numeric_indices, merge_sketches
 from draftmark.model.tiers import COLUMN, build_tiers
@@ -60,6 +64,7 @@ class WindowMerger:
         self._schema = schema
         self._is_settled = is_settled
         self._sketches: dict[int, Sketch] = {}
+        self._outlier_deltas: list[bytes] = []
         self._lock = threading.Lock()
 
     def add_sketch(self, shard_id: int, sketch: bytes) -> None:
@@ -69,6 +74,8 @@ class WindowMerger:
         schema = self._schema
         shard_ids = sorted(self._sketches)
         sketch, key_maps = merge_sketches(schema, [self._sketches[shard_id] for shard_id in shard_ids])
+        limits = choose_outlier_limits(schema, sketch)
+        sketch = clip_sketch(schema, sketch, limits)
         self._key_maps = dict(zip(shard_ids, key_maps, strict=True))
         self._pending_shards = set(shard_ids)
         self._row_counts = sketch.row_counts
@@ -111,7 +118,7 @@ class WindowMerger:
             grid_starts,
             grids,
         )
-        self._layout = layout = Layout(schema, sketch.summaries, sketch.keys, time_splits, key_tiers, grids)
+        self._layout = layout = Layout(schema, sketch.summaries, sketch.keys, time_splits, key_tiers, grids, limits)
 
         total_starts, table_starts = map(layout.compute_key_starts, ("piece_total_count", "piece_table_count"))
         totals, tables = np.zeros(total_starts[-1]), np.zeros(table_starts[-1], np.float32)
@@ -125,9 +132,7 @@ class WindowMerger:
         grids = np.empty(_measure_sections(self._sums.grid_starts, key_map), np.uint8)
         _gather_sections(layout.grids, self._sums.grid_starts, key_map, grids)
         keys = self._sketches[shard_id].keys
-        return encode_layout(
-            Layout(self._schema, layout.summaries, keys, layout.time_splits, layout.key_tiers[key_map], grids)
-        )
+        return encode_layout(replace(layout, keys=keys, key_tiers=layout.key_tiers[key_map], grids=grids))
 
     def add_piece(self, shard_id: int, piece: bytes) -> None:
         header, arrays = decompress_message(piece, PieceHeader)
@@ -144,6 +149,8 @@ class WindowMerger:
                     f"or does not match its sketch ({sketched_rows} rows)",
                 )
             self._pending_shards.remove(shard_id)
+            if "outliers" in arrays:
+                self._outlier_deltas.append(arrays["outliers"].tobytes())
             _add_sections(sums.totals, sums.total_starts, key_map, totals)
             add_tables(self._layout.tiers, sums, key_map, streams)
             for row, combine in ((PROFILE_ROWS, np.add), (PROFILE_FIRST, np.minimum), (PROFILE_LAST, np.maximum)):
@@ -168,5 +175,10 @@ class WindowMerger:
             "row_counts": self._row_counts,
             "records": records,
         }
+        if self._outlier_deltas:
+            outlier_file = merge_deltas(self._schema, self._outlier_deltas)
+            arrays["outliers"] = np.frombuffer(outlier_file, np.uint8)
+            outlier_counts = count_outliers(self._schema, layout.keys, open_point_model(outlier_file))
+            arrays["row_counts"] = self._row_counts - outlier_counts
         header = LeafHeader(self._schema, layout.summaries, int(self._row_counts[0]), max(self._time_step_us, 1))
         return pack_arrays(header, layout.keys.to_arrays() | arrays)

@@ -42,7 +42,8 @@ class ModelSet:
     def __init__(self, schema: TableSchema, models: Sequence[Model]) -> None:
         self.schema = schema
         self.models = [model for model in models if model.row_count]
-        self._index = TableIndex(schema, self.models)
+        outliers = [model.outliers for model in self.models if isinstance(model, LeafModel) and model.outliers]
+        self._index = TableIndex(schema, [*self.models, *outliers])
 
     def estimate_groups(self, aggregation: Aggregation, confidence: float, widening: float = 1.0) -> GroupEstimates:
         """Return each measure's interval at `confidence`, with its error terms multiplied by `widening`."""

@@ -23,7 +23,7 @@ _UPPER_HALF_MASK = 0x7FFF
 
 
 class PieceHeader(msgspec.Struct, tag="piece"):
-    """The arrays are `totals` and the table streams, in the layout's key order, and `time_profile`."""
+    """The arrays are `totals` and the table streams, in the layout's key order, `time_profile` and any `outliers`."""
 
     row_count: int
     table_entry_count: int

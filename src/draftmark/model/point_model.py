@@ -1,9 +1,11 @@
 """A delta model: exact totals per key, and sampled points in order of event time."""
 
+from typing import Any
+
 import numpy as np
 
 from draftmark.model.base_model import Model, ModelHeader
-from draftmark.model.container import Arrays
+from draftmark.model.container import Arrays, unpack_arrays
 from draftmark.model.point_kernel import SAMPLED, SQUARES, TOTAL, Points, sum_points_by_key
 from draftmark.model.weights import ZERO_WEIGHT
 
@@ -54,3 +56,8 @@ class PointModel(Model):
         if self.is_exact:
             return "every row as a point"
         return f"exact totals of {self.keys.key_count:,} keys and {len(self.multiplicities):,} sampled points"
+
+
+def open_point_model(buffer: Any) -> PointModel:
+    header, arrays = unpack_arrays(buffer, PointHeader)
+    return PointModel(header, arrays, len(buffer))

@@ -9,8 +9,10 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.accumulate import accumulate_rows, allocate_workspace
 from draftmark.model.batches import iterate_batches
 from draftmark.model.container import compress_message
+from draftmark.model.delta import build_delta
 from draftmark.model.keys import extract_keys, merge_key_sets, sort_rows
 from draftmark.model.layout import decode_layout
+from draftmark.model.outliers import remove_outliers
 from draftmark.model.packing import RowPacker
 from draftmark.model.piece_codec import PieceHeader, encode_tables
 from draftmark.model.pieces import Pieces
@@ -47,7 +49,8 @@ def fit_piece(schema: TableSchema, layout_message: bytes, chunks: Iterable[pa.Ta
     )
     workspace = allocate_workspace(layout.tiers, plan, layout.key_tiers, packer.width)
     row_count = 0
-    for batch in iterate_batches(schema, chunks):
+    outliers: list[pa.Table] = []
+    for batch in iterate_batches(schema, remove_outliers(chunks, layout.outlier_limits, outliers)):
         batch_keys, row_keys = extract_keys(batch)
         all_keys, (_, key_map) = merge_key_sets(schema, [layout.keys, batch_keys])
         if all_keys.key_count != layout.keys.key_count:
@@ -59,4 +62,7 @@ def fit_piece(schema: TableSchema, layout_message: bytes, chunks: Iterable[pa.Ta
             accumulate_rows(layout.tiers, plan, levels, rows, order, starts, pieces, workspace)
         row_count += batch.row_count
     arrays = {"totals": pieces.totals, "time_profile": packer.time_profile} | encode_tables(layout.tiers, pieces)
+    if outliers:
+        arrays["outliers"] = np.frombuffer(build_delta(schema, outliers, 1.0, 0), np.uint8)
+        row_count += sum(chunk.num_rows for chunk in outliers)
     return compress_message(PieceHeader(row_count, len(pieces.tables), int(packer.time_step_us[0])), arrays)
