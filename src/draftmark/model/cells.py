@@ -109,13 +109,19 @@ def _interpolate_cell(cells: np.ndarray, cell: int, first: int, count: int, rate
 
 
 @compile_helper
-def interpolate_cells(cells: np.ndarray, count: int, feature: Any, abruptness: float) -> tuple[float, float, float]:
+def interpolate_cells(
+    cells: np.ndarray, count: int, feature: Any, abruptness: float, is_multimodal: bool
+) -> tuple[float, float, float]:
     """Account for the cells that the ranges cut, given the rate JOINT_MASS / MASS of the other conditions in each.
 
     Return the correction to sum(FRACTION * JOINT_MASS) for the rate's slope within those cells, its variance and its
     misfit. With `abruptness`, a cell whose rate stands out may hold that excess anywhere, as after an incident.
+    A narrow range of a feature that `is_multimodal` selects one population, which need not resemble its cell.
     """
-    correction = variance = misfit = 0.0
+    correction = variance = misfit = passing_cells = 0.0
+    for cell in range(count * is_multimodal):
+        passing_cells += cells[FRACTION, cell]
+    is_unordered = feature.kind == CATEGORICAL or (is_multimodal and passing_cells < 1)
     for cell in range(count):
         fraction, mass = cells[FRACTION, cell], cells[MASS, cell]
         cut = fraction * (1 - fraction)
@@ -123,7 +129,7 @@ def interpolate_cells(cells: np.ndarray, count: int, feature: Any, abruptness: f
             continue
         rate = min(cells[JOINT_MASS, cell] / mass, 1.0)
         variance += mass * cut * rate * (1 - rate)
-        if feature.kind == CATEGORICAL:  # The rare values that share a cell need not resemble each other.
+        if is_unordered:  # The rare values that share a cell need not resemble each other.
             misfit += mass * max(min(fraction, rate) - fraction * rate, fraction * rate - max(fraction + rate - 1, 0.0))
         else:
             terms = _interpolate_cell(cells, cell, feature.first_bin, count, rate, abruptness)

@@ -17,7 +17,7 @@ from draftmark.model.point_model import PointHeader, PointModel
 from draftmark.model.weights import POSITIVE, WeightSet, evaluate_weight
 from draftmark.schema import TableSchema
 
-_MIN_SAMPLE_RATE = 0.006
+_MIN_SAMPLE_RATE = 0.02
 _MIN_POINT_COUNT = 8192
 _SUM_BLOCK_ROWS = 272
 

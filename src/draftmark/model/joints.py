@@ -124,11 +124,19 @@ def _measure_shift(table_share: float, share: float) -> float:
 
 @compile_helper
 def integrate_pair(
-    features: Any, shares: Any, rows: np.ndarray, columns: np.ndarray, table: np.ndarray, fit: TableFit, drift: float
+    features: Any,
+    shares: Any,
+    rows: np.ndarray,
+    columns: np.ndarray,
+    table: np.ndarray,
+    fit: TableFit,
+    drift: float,
+    modalities: Any,
 ) -> Joint:
     """Return the joint share of two `features`, from their mixed `table` and the marginal `shares` of the time range.
 
     `rows` and `columns` are their cell arrays, and `drift` is the change of their dependence within an epoch.
+    `modalities` is nonzero for each feature that is multimodal.
     """
     row_count, column_count = features[0].pair_cell_count, features[1].pair_cell_count
     first, second, joint = _sum_pair_table(table, row_count, column_count, rows, columns)
@@ -137,7 +145,7 @@ def integrate_pair(
     variance, misfit = 0.0, _bound_corners(table, row_count, column_count, rows, columns)
     for side in range(2):
         cells, feature = (columns, features[1]) if side else (rows, features[0])
-        terms = interpolate_cells(cells, feature.pair_cell_count, feature, 0.0)
+        terms = interpolate_cells(cells, feature.pair_cell_count, feature, 0.0, modalities[side] > 0)
         joint, variance, misfit = joint + terms[0], variance + terms[1], misfit + terms[2]
     joint = _limit_joint(joint, first, second)
     ratio = (joint + _TINY) * (max(1 - first - second + joint, 0.0) + _TINY)

@@ -187,7 +187,8 @@ def _integrate_shapes(
     """Fill `shapes` for the current runs of ranges; only the first if no row can pass under the first weight."""
     first_shape = Shape(0.0, 0.0, 0.0, 0.0, 1.0, 1.0)
     for index in range(len(shapes)):
-        weight, mass, shape = query.weights[index], masses[index], Shape(0.0, 0.0, 0.0, 0.0, 1.0, 1.0)
+        # A mass that rounds to zero has no shape, and any share of its rounding error may pass.
+        weight, mass, shape = query.weights[index], masses[index], Shape(0.0, 0.0, 0.0, 1.0, 1.0, 1.0)
         if index > 0 and (weight == query.weights[0] or first_shape.excluded_limit == 0):
             shape = first_shape
         elif mass.estimate > 0 and masses[0].high > 0:

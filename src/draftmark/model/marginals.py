@@ -29,6 +29,7 @@ _TILT_ROUGHNESS = 0.2  # Per unit of logit: the tilt is a one-parameter fit, whi
 _STEP_ROUGHNESS = 0.3  # Per unit of relative step to a neighboring bin: part of that step lies within the bin.
 _LOPSIDED_LOGIT = 3.0  # From this tilt on, a bin is a tail, where little is known beyond the mass of each half.
 _LOPSIDED_LUMP = 1.4  # Times the share of the half that holds the value; it makes up for _INTERIOR_LUMP.
+_LUMP_WEIGHT = 3.0  # The rows of one repeated value can weigh this many times their bin's mean.
 _INTERIOR_LUMP = 0.7  # A cut away from a bin's edges already puts part of a lump on the right side.
 _EDGE_FRACTION = 1e-6  # A cut nearer than this to a bin's edge may miss a whole lump.
 _MAX_WEIGHT_SLOPE = 1.9  # A relative slope of 2 would make a weight's mean zero at one edge of the bin.
@@ -115,11 +116,21 @@ def _measure_weight_slope(cdf: np.ndarray, count_cdf: np.ndarray, index: int, fi
 
 
 @compile_helper
-def _bound_bin_error(cut: Any, fraction: float, low_fraction: float, roughness: float, is_within_bin: bool) -> Any:
+def _count_forced_codes(cdf: np.ndarray, knot: int) -> int:
+    """Return how many codes `knot` may be off: next to a huge outlier, each non-empty bin is rounded up to one code."""
+    first = last = knot
+    while first > 0 and cdf[first] - cdf[first - 1] <= 1:
+        first -= 1
+    while last < len(cdf) - 1 and cdf[last + 1] - cdf[last] <= 1:
+        last += 1
+    return np.int64(cdf[last] - cdf[first])
+
+
+@compile_helper
+def _bound_bin_error(cut: Any, fraction: float, low_fraction: float, roughness: float, lump_factor: float) -> Any:
     """Return the variance and misfit, per unit of a bin's mass, of taking its part from low_fraction to fraction."""
     variance = abs((fraction - low_fraction) * (1 - fraction + low_fraction))
-    is_lump_whole = min(fraction, 1 - fraction) < _EDGE_FRACTION or is_within_bin
-    lump = cut.lump * (1.0 if is_lump_whole else _INTERIOR_LUMP)
+    lump = cut.lump * max(lump_factor, min(fraction, 1 - fraction) < _EDGE_FRACTION)
     return variance, min(bound_cut_error(variance, roughness) + lump, 1.0)
 
 
@@ -133,6 +144,9 @@ def integrate_bins(leaf: Leaf, feature: Any, weight: int, cuts: np.ndarray) -> M
         is_within_bin = int(low) == int(high) and low > int(low)
         if is_within_bin:
             high = max(high, low + _MIN_BIN_SHARE)
+        lump_factor = 1.0 if is_within_bin else _INTERIOR_LUMP
+        if high <= int(low) + 1 and high - low < 0.5:  # A narrow range can be one lump, also if it starts at a knot.
+            lump_factor = _LUMP_WEIGHT if weight > 0 else 1.0
         low_fraction = rounding = 0.0
         for end in range(2):
             cut, position = cuts[2 * index + end], high if end else low
@@ -140,7 +154,8 @@ def integrate_bins(leaf: Leaf, feature: Any, weight: int, cuts: np.ndarray) -> M
             fraction = position - bin_index
             code, next_code = cdf[bin_index], cdf[bin_index + (fraction > 0)]
             level = decode_cdf(code)
-            rounding += max(_get_code_step(code), _get_code_step(next_code))
+            step = max(_get_code_step(code), _get_code_step(next_code))
+            rounding += step * (_SUMMATION_SLACK + _count_forced_codes(cdf, bin_index)) if weight > 0 else step
             if next_code > code:
                 mass, roughness = decode_cdf(next_code) - level, cut.roughness
                 if weight > 0:
@@ -151,10 +166,9 @@ def integrate_bins(leaf: Leaf, feature: Any, weight: int, cuts: np.ndarray) -> M
                 if is_within_bin and end == 0:
                     low_fraction = fraction
                 else:
-                    errors = _bound_bin_error(cut, fraction, low_fraction, roughness, is_within_bin)
+                    errors = _bound_bin_error(cut, fraction, low_fraction, roughness, lump_factor)
                     variance, misfit = variance + mass * errors[0], misfit + mass * errors[1]
             cut.level = level
-        rounding *= _SUMMATION_SLACK if weight > 0 else 1.0
         outer_codes = cdf[int(low)], cdf[int(np.ceil(high))]
         if high > low and outer_codes[1] > outer_codes[0]:
             share += max(cuts[2 * index + 1].level - cuts[2 * index].level, 0.0)

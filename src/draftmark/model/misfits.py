@@ -10,6 +10,10 @@ from draftmark.model.time_grid import TimeLevels
 
 _SMOOTH_LOGIT = 0.25
 _ABRUPT_PEAK = 0.4
+_VALLEY_LUMP = 0.6
+_MIN_VALLEY_DEPTH = 0.5
+_MULTIMODAL_VALLEY_COUNT = 3
+_SENTINEL_WIDTH_RATIO = 1000.0
 
 
 @compile_helper
@@ -85,6 +89,29 @@ def measure_bin_shapes(
     floor = encode_share(0.25 * (np.sqrt(max(excess, 0.0) / weight) - _SMOOTH_LOGIT))
     for index in range(len(counts)):
         codes[2 * index + 1] = max(codes[2 * index + 1], floor)
+
+
+@compile_helper
+def measure_gaps(counts: np.ndarray, knots: np.ndarray, codes: np.ndarray) -> bool:
+    """Raise the lump of each bin that spans a gap between two modes. Return whether the feature is multimodal.
+
+    The rows of such a bin lie at its ends, although its halves may look even.
+    """
+    bin_count, valley_count = len(counts), 0
+    central_width = knots[bin_count - bin_count // 4] / 2 - knots[max(bin_count // 4, 1)] / 2
+    for index in range(bin_count):
+        width, lump = knots[index + 1] / 2 - knots[index] / 2, 0.0
+        if 0 < index < bin_count - 1:
+            left, right = knots[index] / 2 - knots[index - 1] / 2, knots[index + 2] / 2 - knots[index + 1] / 2
+            if min(left, width, right) > 0:
+                lower_density = min(counts[index - 1] / left, counts[index + 1] / right)
+                depth = max(1 - (counts[index] + 3 * np.sqrt(counts[index]) + 3) / width / lower_density, 0.0)
+                lump = _VALLEY_LUMP * depth**2
+                valley_count += depth > _MIN_VALLEY_DEPTH
+        if 0 < _SENTINEL_WIDTH_RATIO * central_width < width < np.inf:
+            lump = 1.0
+        codes[2 * index + 1] = max(codes[2 * index + 1], encode_share(lump))
+    return valley_count >= _MULTIMODAL_VALLEY_COUNT
 
 
 @compile_helper

@@ -31,7 +31,8 @@ class RowPacker:
         self.width = len(self._columns)
         sources = [(columns.index(column) if index else 0, kind) for index, (column, kind) in enumerate(weights)]
         self._weight_sources = np.array(sources, np.int64)
-        self._weight_scales = 2 ** -np.floor(np.log2(layout.weights.maxima.clip(1e-300)))
+        self._weight_scales = 2 ** -np.floor(np.log2(layout.weights.maxima.clip(1e-280)))
+        self._weight_scales[1:] *= 2.0**60  # Leaves room in float32 far below the maximum. Counts stay unscaled.
         self._bucket_starts = np.append(np.sort(layout.time_splits), np.inf)
         self._buffer = np.empty(0)
         self.time_profile = allocate_time_profile(len(layout.time_splits))

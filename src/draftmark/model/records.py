@@ -3,7 +3,13 @@
 import numpy as np
 
 from draftmark.model.jit import compile_kernel
-from draftmark.model.misfits import measure_bin_shapes, measure_bucket_misfits, measure_drifts, measure_pair_drifts
+from draftmark.model.misfits import (
+    measure_bin_shapes,
+    measure_bucket_misfits,
+    measure_drifts,
+    measure_gaps,
+    measure_pair_drifts,
+)
 from draftmark.model.pieces import Pieces
 from draftmark.model.quantize import PREFIX_SCALE, encode_cdf, encode_tables
 from draftmark.model.tiers import (
@@ -49,6 +55,11 @@ def _write_shape(
                 tables[offsets.piece_bin_tests + 3 * first :],
                 knots[tiers.knot_starts[tier, feature] :],
                 tiers.features[feature, KIND] == INTEGER,
+                record[offsets.bin_shapes + 2 * first :],
+            )
+            record[offsets.modalities + feature] = measure_gaps(
+                masses[first:last, 0],
+                knots[tiers.knot_starts[tier, feature] :],
                 record[offsets.bin_shapes + 2 * first :],
             )
     for source, table_starts, level, table_weights, target in (

@@ -133,7 +133,8 @@ def _join_pair(
     start = offsets.pairs + locate_table(leaf.pair_starts, pair, weight, offsets.pair_weights, offsets.pair_level)
     _mix_epochs(leaf, start, features[0].pair_cell_count * features[1].pair_cell_count, coverage, work)
     shares, drift = (row.share, column.share), decode_share(leaf.record[offsets.pair_drifts + pair])
-    return integrate_pair(features, shares, work.cells[first], work.cells[second], work.table, fit, drift)
+    modalities = leaf.record[offsets.modalities + row.feature], leaf.record[offsets.modalities + column.feature]
+    return integrate_pair(features, shares, work.cells[first], work.cells[second], work.table, fit, drift, modalities)
 
 
 @compile_helper

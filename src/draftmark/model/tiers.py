@@ -65,7 +65,7 @@ TIER_DTYPE = np.dtype(
             *("bucket_level", "window_level", "pair_level", "triple_level", "pair_weights", "triple_weights"),
             # Byte offsets in a record. The grid, which shards need, is its first grid_bytes: knots, then cell edges.
             *("edges", "grid_bytes", "totals", "dispersions", "prefixes", "cdfs", "bucket_misfits", "bin_shapes"),
-            *("windows", "drifts", "pair_drifts", "pairs", "triples", "record_bytes"),
+            *("modalities", "windows", "drifts", "pair_drifts", "pairs", "triples", "record_bytes"),
             # Offsets in a piece's float64 totals, which begin with [bucket, weight].
             *("piece_squares", "piece_halves", "piece_total_count"),
             # Offsets in a piece's float32 tables, which begin with [bin, weight].
@@ -170,7 +170,8 @@ def build_tiers(schema: TableSchema, summaries: Sequence[ColumnSummary], weight_
         (4 * weight_count * bucket_count * has_buckets, "cdfs"),
         (2 * weight_count * (bin_count + feature_count) * has_shape, "bucket_misfits"),
         (bucket_count * has_buckets, "bin_shapes"),
-        (2 * bin_count, "windows"),
+        (2 * bin_count, "modalities"),
+        (feature_count * has_shape, "windows"),
         (window_size, "drifts"),
         (2 * window_count * (feature_count + weight_count) * has_shape, "pair_drifts"),
         (pair_count, "pairs"),

@@ -29,6 +29,7 @@ _MEAN_NOISE_SIGMAS = 1.5  # A step in a weight's mean within this many standard 
 _MEAN_STEP_ROUGHNESS = 2.0  # The whole step in the mean may happen within the bucket, on either side of the cut.
 _LARGE_STEP_PEAK = 1.5  # Times the cube of a step: a large step on one side only can be the start of a peak.
 _PEAK_CUT_SCALE = 8.0  # A peak counts fully once f * (1 - f) reaches 1/8, for a cut at the share f.
+_HIDDEN_WEIGHT = 1.7  # The rows of an anomaly can also be much heavier than the others.
 _MAX_HIDDEN_RATIO = 2.0  # An undetected anomaly is at most this multiple of the range's estimate plus one row.
 _ROUNDING_CODES = 2.0  # Each end of a range errs by at most one prefix code.
 # A range of a few buckets is finer than what training tested, and may consist largely of an anomaly that stayed
@@ -180,7 +181,9 @@ def integrate_time(leaf: Leaf, weight: int, positions: np.ndarray) -> TimeMass:
         misfit += mass * (_bound_bucket_misfit(leaf, weight, bucket, cut, dispersion / mass) + position_error)
         edge_mass = max(edge_mass, mass)
     hidden_mass = _bound_hidden_mass(estimate, edge_mass, min(get_dispersion(leaf, weight), edge_mass))
-    rounding = _ROUNDING_CODES * scale * (high > 0)
+    hidden_mass *= _HIDDEN_WEIGHT if weight > 0 else 1.0
+    # Next to a huge outlier, the weight of a bucket's rows can round to zero. Only a count of zero is a proof.
+    rounding = _ROUNDING_CODES * scale * (high > 0 or weight > 0)
     if weight == 0 and rounding < 0.5:
         estimate = estimate if high > low else np.rint(low)
         return TimeMass(estimate, variance, misfit, np.rint(low), np.rint(high), hidden_mass)

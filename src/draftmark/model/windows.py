@@ -125,13 +125,17 @@ def integrate_windows(
         are_edges_covered = masses[COVERED, coverage.first] > 0 and masses[COVERED, coverage.last] > 0
         if passing == 0 and overall.share > 1e-12 and are_edges_covered:
             return Marginal(0.0, 0.0, 0.0, 0.0, 0.0)
-        correction, cell_variance, cell_misfit = interpolate_cells(cells, cell_count, feature, _WINDOW_ABRUPTNESS)
+        correction, cell_variance, cell_misfit = interpolate_cells(
+            cells, cell_count, feature, _WINDOW_ABRUPTNESS, False
+        )
         share = (passing + correction) / range_share
         is_rare = overall.share < 0.5
         growth = (share if is_rare else 1 - share) / max(overall.share if is_rare else 1 - overall.share, 1e-12)
         variance = variance * range_share + cell_variance / range_share
         misfit = misfit * min(max(growth, 1.0), 1 / range_share) + cell_misfit / range_share
         misfit += rounding * np.sqrt(max(share * (1 - share), 0.0))
+        if weight > 0 and overall.misfit >= min(overall.share, 1 - overall.share):
+            misfit = max(misfit, min(share, 1 - share))  # The smaller side may be all rounding, in the windows too.
     correction, drift = _correct_edge_windows(leaf, feature, weight, overall, coverage, masses, cells)
     share = min(max(share + correction, 0.0), 1.0)
     spread = max(share * (1 - share), _MIN_SPREAD_RATIO * overall.share * (1 - overall.share))
