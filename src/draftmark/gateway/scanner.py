@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 import time
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -130,6 +131,8 @@ class ShardScanner:
             return response.payload
 
         selected = [shard_id for shard_id in sorted(shard_ids) if scope.get_through_tick(shard_id) > scope.after_tick]
+        if len(selected) > job.max_concurrent_shards:
+            random.Random(0).shuffle(selected)  # Consecutive shards often share a host.
         try:
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(scan_in_slot(shard_id)) for shard_id in selected]

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 import uuid
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -78,6 +79,8 @@ class ModelBuilder:
         merger = WindowMerger(request.schema, request.kind is ModelKind.SETTLED)
         sketch_slots = asyncio.Semaphore(_MAX_PARALLEL_SHARD_COUNT)
         shard_rows = request.list_shard_rows()
+        # Consecutive shards often share a host, where their tasks would queue for its few slots.
+        random.Random(0).shuffle(shard_rows)
 
         async def add_sketch(index: int) -> int:
             async with sketch_slots:

@@ -194,6 +194,8 @@ class FileDistributor:
                     holders.append(node_id)
         if not holders:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no node stored model file {source.digest}")
+        # Readers try the holders in order, and this node, often the controller, has other work.
+        holders.sort(key=lambda node_id: node_id == self._context.node_config.node_id)
         # A copy that is still in progress is listed last; the audit notices if it never completes.
         return FileReference(source.digest, source.size_bytes, (*holders, *copies.values()))
 
