@@ -10,7 +10,8 @@ from draftmark.model.model_set import ModelSet
 from draftmark.scan.predicates import collect_columns
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Or, Predicate
 
-MAX_INLINE_COST_S = 0.005
+# Contention for the GIL doubles the CPU time of a short query in a thread; see journal/gateway-tail-latency.md.
+MAX_INLINE_COST_S = 0.025
 MAX_ORDINARY_COST_S = 0.1
 
 _MAX_SHAPE_COUNT = 4096
