@@ -1,5 +1,7 @@
 # The gateway's own CPU, and behaviour under overload
 
+[gateway-tail-latency.md](gateway-tail-latency.md) revises the inline threshold and the overload bound described here.
+
 All figures: 20M freight rows, the standard mix, one gateway on a 32-core VM that other work kept at a load of 20 to 60.
 
 ## Where the time goes
