@@ -88,5 +88,5 @@ Against a mock server with the mix's result sizes, at 4,000 queries/s:
 - Touching a model's pages when it is loaded, and encoding Arrow results of up to 512 KiB on the loop, were not timed.
 - A one-group query makes about 1,850 Python calls. Under the profiler, models take 27% of its time, planning 16%, parsing
   14%, finishing 6% and Arrow 3%; no function takes over 5%. Only a cache of plans by template would remove much of that,
-  and it was not built. JSON encoding is unchanged.
+  and it was not built. With etcd, its HTTP requests take another 12% at 80 queries/s. JSON encoding is unchanged.
 - Retraining and node faults were not measured with these changes.
