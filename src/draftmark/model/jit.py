@@ -9,8 +9,6 @@ from numba.extending import intrinsic, register_jitable
 
 from draftmark.kernel_cache import create_kernel_decorator
 
-LANE_COUNT = 16
-
 # Without reference counting, passing and slicing arrays costs nothing, but no array can be allocated.
 # The fast-math flags allow vectorized sums but keep infinities, which encode NULL.
 _HOT_OPTIONS = {"error_model": "numpy", "fastmath": {"reassoc", "contract", "nsz"}, "_nrt": False}
@@ -32,22 +30,6 @@ def emit_llvm_call(builder: Any, name: str, return_type: Any, *arguments: Any) -
 def emit_prefetch(builder: Any, pointer: Any) -> None:
     flags = (ir.IntType(32)(flag) for flag in (0, 3, 1))  # Read, keep in all levels, data.
     emit_llvm_call(builder, "llvm.prefetch.p0", ir.VoidType(), builder.bitcast(pointer, cgutils.voidptr_t), *flags)
-
-
-@compile_intrinsic
-def add_lanes(typing_context: Any, target: Any, target_index: Any, source: Any, source_index: Any) -> Any:
-    """Add LANE_COUNT float32 values of `source` to `target` as one vector, without bounds checks."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        pointers = []
-        for position in (0, 2):
-            array = context.make_array(signature.args[position])(context, builder, arguments[position])
-            element = builder.gep(array.data, [arguments[position + 1]])
-            pointers.append(builder.bitcast(element, ir.VectorType(ir.FloatType(), LANE_COUNT).as_pointer()))
-        total = builder.fadd(builder.load(pointers[0], align=4), builder.load(pointers[1], align=4))
-        builder.store(total, pointers[0], align=4)
-
-    return types.void(target, types.int64, source, types.int64), generate_code
 
 
 @compile_intrinsic

@@ -5,7 +5,6 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.accumulate import PROFILE_ROWS
 from draftmark.model.axes import Region
 from draftmark.model.base_model import Model, ModelHeader
 from draftmark.model.container import Arrays
@@ -13,7 +12,7 @@ from draftmark.model.leaf_view import RecordLayouts, build_record_layouts
 from draftmark.model.point_model import open_point_model
 from draftmark.model.sketch import compute_starts
 from draftmark.model.tiers import COLUMN, FIRST_SHAPED_TIER, TOTALS_TIER, build_tiers
-from draftmark.model.time_grid import TimeLevels, build_time_levels
+from draftmark.model.time_grid import PROFILE_ROWS, TimeLevels, build_time_levels
 from draftmark.model.weights import ZERO_WEIGHT
 
 

@@ -7,14 +7,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.accumulate import PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS
 from draftmark.model.jit import compile_helper
 from draftmark.model.leaf_model import Timeline
 from draftmark.model.leaf_view import Leaf, get_dispersion, get_prefixes, get_total
 from draftmark.model.partials import bound_cut_error
 from draftmark.model.quantize import MAX_BUCKET_MISFIT, PREFIX_SCALE, decode_share
 from draftmark.model.search import count_not_above
-from draftmark.model.time_grid import TimeLevels
+from draftmark.model.time_grid import PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS, TimeLevels
 
 START, STOP, START_ERROR, STOP_ERROR = range(4)
 WHOLE, COVERED, CENTER = range(3)  # The rows that cover_periods fills.
