@@ -4,7 +4,14 @@ import numpy as np
 
 from draftmark.model.jit import compile_helper
 from draftmark.model.pieces import LOWER_HALF_ROWS, NEIGHBOR_PAIRS, TIED_PAIRS, get_product_level
-from draftmark.model.quantize import DRIFT_CUMULATIVE, DRIFT_PEAK, LOGIT_SCALE, MAX_BUCKET_MISFIT, encode_share
+from draftmark.model.quantize import (
+    DRIFT_CUMULATIVE,
+    DRIFT_PEAK,
+    LOGIT_SCALE,
+    MAX_BUCKET_MISFIT,
+    decode_share,
+    encode_share,
+)
 from draftmark.model.tiers import PROBE, Tiers
 from draftmark.model.time_grid import TimeLevels
 
@@ -13,6 +20,7 @@ _ABRUPT_PEAK = 0.4
 _VALLEY_LUMP = 0.6
 _MIN_VALLEY_DEPTH = 0.5
 _MULTIMODAL_VALLEY_COUNT = 3
+_SPARSE_LUMP = 0.1
 _SENTINEL_WIDTH_RATIO = 1000.0
 
 
@@ -92,15 +100,17 @@ def measure_bin_shapes(
 
 
 @compile_helper
-def measure_gaps(counts: np.ndarray, knots: np.ndarray, codes: np.ndarray) -> bool:
+def measure_gaps(counts: np.ndarray, knots: np.ndarray, is_integer: bool, codes: np.ndarray) -> bool:
     """Raise the lump of each bin that spans a gap between two modes. Return whether the feature is multimodal.
 
-    The rows of such a bin lie at its ends, although its halves may look even.
+    The rows of such a bin lie at its ends, although its halves may look even. Integers that use few of their
+    range's values are taken for codes, each of which is a mode.
     """
-    bin_count, valley_count = len(counts), 0
+    bin_count, valley_count, sparse_count = len(counts), 0, 0
     central_width = knots[bin_count - bin_count // 4] / 2 - knots[max(bin_count // 4, 1)] / 2
     for index in range(bin_count):
         width, lump = knots[index + 1] / 2 - knots[index] / 2, 0.0
+        sparse_count += is_integer and width > 1 and decode_share(codes[2 * index + 1]) > _SPARSE_LUMP
         if 0 < index < bin_count - 1:
             left, right = knots[index] / 2 - knots[index - 1] / 2, knots[index + 2] / 2 - knots[index + 1] / 2
             if min(left, width, right) > 0:
@@ -111,7 +121,7 @@ def measure_gaps(counts: np.ndarray, knots: np.ndarray, codes: np.ndarray) -> bo
         if 0 < _SENTINEL_WIDTH_RATIO * central_width < width < np.inf:
             lump = 1.0
         codes[2 * index + 1] = max(codes[2 * index + 1], encode_share(lump))
-    return valley_count >= _MULTIMODAL_VALLEY_COUNT
+    return valley_count >= _MULTIMODAL_VALLEY_COUNT or 3 * sparse_count > bin_count
 
 
 @compile_helper

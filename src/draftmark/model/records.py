@@ -60,6 +60,7 @@ def _write_shape(
             record[offsets.modalities + feature] = measure_gaps(
                 masses[first:last, 0],
                 knots[tiers.knot_starts[tier, feature] :],
+                tiers.features[feature, KIND] == INTEGER,
                 record[offsets.bin_shapes + 2 * first :],
             )
     for source, table_starts, level, table_weights, target in (

@@ -97,7 +97,7 @@ class ModelBuilder:
 
         sketch_sizes = await gather_or_cancel(map(add_sketch, range(len(shard_rows))))
         await self._compute(request, merger.plan_layout)
-        slot_count = _MAX_QUEUED_PIECE_BYTES // (_PIECE_BYTES_PER_SKETCH_BYTE * max(sketch_sizes))
+        slot_count = _MAX_QUEUED_PIECE_BYTES // (_PIECE_BYTES_PER_SKETCH_BYTE * max([1, *sketch_sizes]))
         piece_slots = asyncio.Semaphore(min(max(slot_count, _MIN_PARALLEL_SHARD_COUNT), _MAX_PARALLEL_SHARD_COUNT))
         await gather_or_cancel(add_piece(index) for index, size_bytes in enumerate(sketch_sizes) if size_bytes)
         model = await self._compute(request, merger.build_model)
