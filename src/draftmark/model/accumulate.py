@@ -23,7 +23,7 @@ from draftmark.model.table_plan import (
     pad_to_vectors,
 )
 from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, FIRST_SHAPED_TIER, PROBE, Tiers
-from draftmark.model.time_grid import PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS, TimeLevels  # noqa: F401
+from draftmark.model.time_grid import TimeLevels
 from draftmark.model.weights import evaluate_weight
 
 # Rows are processed in blocks that fit the L1 cache. A power of two would map all columns to the same cache sets.

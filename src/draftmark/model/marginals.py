@@ -116,7 +116,7 @@ def _measure_weight_slope(cdf: np.ndarray, count_cdf: np.ndarray, index: int, fi
 
 
 @compile_helper
-def _count_forced_codes(cdf: np.ndarray, knot: int) -> int:
+def _count_forced_codes(cdf: np.ndarray, knot: int) -> np.int64:
     """Return how many codes `knot` may be off: next to a huge outlier, each non-empty bin is rounded up to one code."""
     first = last = knot
     while first > 0 and cdf[first] - cdf[first - 1] <= 1:

@@ -52,7 +52,7 @@ def add_partial(
     """Add one contribution, replacing its error terms by its hard limits where those are tighter."""
     estimate = min(max(estimate, low), high)
     span = high - low
-    if not (variance < span * span / 4 and grain < span):
+    if not (variance < span * span / 4 and grain < 0.999 * span):  # An unsampled key has grain == span.
         variance, grain, down, up = 0.0, 0.0, span, span
     partial[ESTIMATE] += estimate
     partial[VARIANCE] += variance

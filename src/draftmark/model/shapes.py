@@ -200,7 +200,10 @@ def _propagate_errors(leaf: Leaf, work: Workspace, joint: Joint, count: int) -> 
         sensitivity = max(
             joint.share / max(dimension.share, 1e-12), (others - joint.share) / max(1 - dimension.share, 1e-12)
         )
-        joint = _add_error(joint, min(max(sensitivity, others), 1.0), dimension.variance, dimension.misfit)
+        # An error as large as the share itself is a missed point mass, whose rows may all pass the other dimensions.
+        lumpiness = dimension.misfit / max(min(dimension.share, 1 - dimension.share), 1e-12)
+        sensitivity = min(max(sensitivity, others, lumpiness * lumpiness), 1.0)
+        joint = _add_error(joint, sensitivity, dimension.variance, dimension.misfit)
     return joint
 
 
