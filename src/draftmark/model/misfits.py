@@ -68,7 +68,8 @@ def measure_bucket_misfits(
             if neighbor_rows > 0:
                 expected = count * neighbor_rows / table_rows
                 step = _subtract_noise(counts[neighbor] / expected - 1, 1 / count + 1 / expected, 1.5)
-                misfit = max(misfit, 0.5 * min(step, 3.0))
+                # Next to a nearly empty bucket, the rows can be one burst anywhere within their own.
+                misfit = max(misfit, min(0.5 * step + 3 * min(step, 1.0) ** 6, MAX_BUCKET_MISFIT))
         codes[bucket] = encode_share(misfit / MAX_BUCKET_MISFIT)
     floor = encode_share(0.7 * np.sqrt(max(excess, 0.0) / weight) / MAX_BUCKET_MISFIT)
     for bucket in range(len(counts)):

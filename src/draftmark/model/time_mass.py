@@ -23,7 +23,9 @@ _DENSITY_NEIGHBORS = 2  # The finest buckets on each side whose density shows ho
 _DENSITY_NOISE_SIGMAS = 2.0  # A density step within this many Poisson deviations is noise.
 _DENSITY_STEP_ROUGHNESS = 0.5  # About half of the step to a neighbor falls within the bucket.
 _MAX_DENSITY_STEP = 4.0  # Beyond this step, bound_cut_error already allows any split of the bucket.
-_MIN_ROUGHNESS = 0.04  # Training cannot measure a departure from the table's arrival rate below this.
+_UNDETECTED_VARIANCE = 1.8  # Departures from the table's arrival rate that hide in the noise add to that noise.
+_BURST_ROUGHNESS = 1.5  # From here on, the bound grows to the whole bucket wherever it is cut.
+_MIN_ROUGHNESS = 0.02  # Training cannot measure a departure from the table's arrival rate below this.
 _MEAN_NOISE_SIGMAS = 1.5  # A step in a weight's mean within this many standard errors is noise.
 _MEAN_STEP_ROUGHNESS = 2.0  # The whole step in the mean may happen within the bucket, on either side of the cut.
 _LARGE_STEP_PEAK = 1.5  # Times the cube of a step: a large step on one side only can be the start of a peak.
@@ -142,7 +144,7 @@ def _bound_bucket_misfit(leaf: Leaf, weight: int, bucket: int, cut: float, relat
         # A peak may lie entirely on either side.
         peak = max(peak, _LARGE_STEP_PEAK * step * step * step)
         peak_error = max(0.0, peak - noise) * min(_PEAK_CUT_SCALE * cut, 1.0)
-    return peak_error + bound_cut_error(cut, roughness)
+    return peak_error + bound_cut_error(cut, roughness) + max(roughness - _BURST_ROUGHNESS, 0.0) / 2
 
 
 @compile_helper
@@ -176,7 +178,7 @@ def integrate_time(leaf: Leaf, weight: int, positions: np.ndarray) -> TimeMass:
         position_error = positions[START_ERROR + end] + positions[STOP_ERROR] * (first == last)
         estimate += mass * share
         high += mass
-        variance += mass * cut * dispersion
+        variance += mass * cut * dispersion * _UNDETECTED_VARIANCE
         misfit += mass * (_bound_bucket_misfit(leaf, weight, bucket, cut, dispersion / mass) + position_error)
         edge_mass = max(edge_mass, mass)
     hidden_mass = _bound_hidden_mass(estimate, edge_mass, min(get_dispersion(leaf, weight), edge_mass))
