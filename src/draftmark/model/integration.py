@@ -7,8 +7,8 @@ import numpy as np
 from draftmark.model.axes import CellSpace
 from draftmark.model.base_model import Model
 from draftmark.model.key_groups import KeyGroups
-from draftmark.model.leaf_kernel import integrate_leaves
 from draftmark.model.leaf_model import LeafModel
+from draftmark.model.leaf_threads import integrate_leaf_tasks
 from draftmark.model.partials import allocate_partials, allocate_slots
 from draftmark.model.point_integration import integrate_points
 from draftmark.model.point_model import PointModel
@@ -32,8 +32,7 @@ class Integrator:
     def integrate_boxes(self, boxes: Sequence[Box], weights: Sequence[Weight]) -> np.ndarray:
         """Return partials[slot, weight, field]. The first of `weights` is the count."""
         partials, leaf_tasks = self.integrate_point_models(boxes, weights)
-        for task in leaf_tasks:
-            integrate_leaves(task, self.slots, partials)
+        integrate_leaf_tasks(leaf_tasks, self.slots, partials)
         return partials
 
     def integrate_point_models(

@@ -9,8 +9,8 @@ from dataclasses import replace
 import numpy as np
 
 from draftmark.model.integration import Integrator
-from draftmark.model.leaf_kernel import integrate_leaves
 from draftmark.model.leaf_model import LeafModel
+from draftmark.model.leaf_threads import integrate_leaf_tasks
 from draftmark.model.partials import ESTIMATE, LIMIT_HIGH, Slots, allocate_partials, allocate_slots
 from draftmark.model.regions import Box
 from draftmark.model.tasks import Task
@@ -60,8 +60,8 @@ class TopGroupSearch:
         self._complete_groups(is_candidate)
 
     def _complete_groups(self, is_included: np.ndarray) -> None:
-        for task in self._tasks if is_included.any() else ():
-            integrate_leaves(task, self._slots, self.partials, is_included)
+        if is_included.any():
+            integrate_leaf_tasks(self._tasks, self._slots, self.partials, is_included)
         self.is_complete |= is_included
 
     def _find_threshold(self, groups: np.ndarray, positive: int, negative: int, top_count: int) -> float:
@@ -90,8 +90,8 @@ class TopGroupSearch:
         """Return a field, by group, of the last of the query's weights `indices`, without joining the features."""
         slots = allocate_slots(len(is_included), 1)
         partials = allocate_partials(slots, len(indices))
-        for task in tasks:
-            integrate_leaves(replace(task, weights=task.weights[indices]), slots, partials, is_included, True)
+        tasks = [replace(task, weights=task.weights[indices]) for task in tasks]
+        integrate_leaf_tasks(tasks, slots, partials, is_included, True)
         return _read_field(slots, partials, -1, field)
 
     def _find_possible_nulls(self, count: int, is_unknown: np.ndarray) -> np.ndarray:
