@@ -24,6 +24,18 @@ async def gather_or_cancel(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -
         await cancel_tasks(tasks)
 
 
+async def gather_bounded(coroutines: Iterable[Coroutine[Any, Any, ResultT]], max_running_count: int) -> list[ResultT]:
+    """Like `gather_or_cancel`, but a coroutine, and so its timeout, starts only below `max_running_count`."""
+    pending, results = enumerate(coroutines), {}
+
+    async def run_pending() -> None:
+        for index, coroutine in pending:
+            results[index] = await coroutine
+
+    await gather_or_cancel(run_pending() for _ in range(max_running_count))
+    return [results[index] for index in range(len(results))]
+
+
 class Signal:
     """Wakes the coroutines that are waiting now. It has no state, so a waiter checks its condition first."""
 

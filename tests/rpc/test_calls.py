@@ -8,7 +8,7 @@ import uvloop
 from draftmark.cluster.certificates import issue_certificate
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer
-from draftmark.rpc.client import MAX_ONE_WAY_QUEUED_BYTES
+from draftmark.rpc.client import MAX_CONNECTING_COUNT, MAX_ONE_WAY_QUEUED_BYTES
 from draftmark.rpc.frames import FrameKind, Message
 from tests.waiting import wait_until
 
@@ -175,6 +175,27 @@ def test_half_open_connection_is_replaced_but_a_slow_handler_is_not_a_failure():
             assert await client.call(address, ECHO, b"again", 30) == b"again"
 
     uvloop.run(run_test())
+
+
+def test_silent_peers_do_not_block_connections_to_others(monkeypatch):
+    async def run_test():
+        async with open_peers(check_interval_s=60) as (_, client, address):
+            loop = asyncio.get_running_loop()
+            create_connection, attempted_ports = loop.create_connection, []
+
+            async def connect_or_hang(factory, host, port, **options):
+                attempted_ports.append(port)
+                return await (asyncio.Future() if host == "silent" else create_connection(factory, host, port))
+
+            monkeypatch.setattr(loop, "create_connection", connect_or_hang)
+            for port in range(1, 3 * MAX_CONNECTING_COUNT + 1):
+                client.send(f"silent:{port}", ECHO, b"")
+            await asyncio.sleep(0)
+            await asyncio.sleep(0)
+            assert len(attempted_ports) == MAX_CONNECTING_COUNT
+            assert await client.call(address, ECHO, b"reachable", 30) == b"reachable"
+
+    asyncio.run(run_test())
 
 
 def test_wrong_secret_is_refused():

@@ -13,6 +13,8 @@ from draftmark.coordinator.context import ProcessContext, open_context, ping_nod
 from draftmark.coordinator.records import SETTINGS_KEY, ClusterSettings, NodeRecord, encode_record, get_node_key
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.replication.client import MAX_STATUS_CALL_COUNT
+from draftmark.tasks import gather_bounded
 
 _PING_TIMEOUT_S = 2.0
 
@@ -31,7 +33,8 @@ async def open_admin_context(config: ProcessConfig, timeout_s: float = 8.0) -> A
 
 async def list_reachable_nodes(context: ProcessContext, node_ids: Collection[str]) -> set[str]:
     nodes = [node for node_id in node_ids if (node := context.topology.nodes.get(node_id))]
-    results = await asyncio.gather(*(ping_node(context.rpc_client, node, _PING_TIMEOUT_S) for node in nodes))
+    pings = (ping_node(context.rpc_client, node, _PING_TIMEOUT_S) for node in nodes)
+    results = await gather_bounded(pings, MAX_STATUS_CALL_COUNT)
     return {node.node_id for node, is_reachable in zip(nodes, results, strict=True) if is_reachable}
 
 

@@ -10,7 +10,10 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.methods import LIST_REPLICAS, ReplicaStatus
 from draftmark.rpc import Empty, Method
 from draftmark.rpc.method import RequestT, ResponseT
+from draftmark.tasks import gather_bounded
 
+# With more at once, calls time out while this process is still opening its connections.
+MAX_STATUS_CALL_COUNT = 64
 _FAILOVER_CODES = frozenset({ErrorCode.NOT_PRIMARY, ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT})
 _MIN_BACKOFF_S = 0.01
 _MAX_BACKOFF_S = 0.32
@@ -125,7 +128,7 @@ class ShardClient:
                 return []
 
         node_ids = list(self._topology.nodes)
-        replies = await asyncio.gather(*map(list_replicas, node_ids))
+        replies = await gather_bounded(map(list_replicas, node_ids), MAX_STATUS_CALL_COUNT)
         return {
             (status.shard_id, node_id): status
             for node_id, statuses in zip(node_ids, replies, strict=True)
