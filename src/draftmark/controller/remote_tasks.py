@@ -14,17 +14,25 @@ ResponseT = TypeVar("ResponseT")
 
 _HEARTBEAT_INTERVAL_S = 1.0
 _HEARTBEAT_TIMEOUT_S = 4.0
+_ROWS_PER_HEARTBEAT_TIMEOUT_S = 100_000_000
 _MAX_MISSED_HEARTBEAT_COUNT = 10
 _MAX_DURATION_S = 86_400.0
 
 
 async def run_remote_task(
-    client: RpcClient, address: str, method: Method[RequestT, ResponseT], request: RequestT, task_id: str
+    client: RpcClient,
+    address: str,
+    method: Method[RequestT, ResponseT],
+    request: RequestT,
+    task_id: str,
+    row_count: int = 0,
 ) -> ResponseT:
+    """A task of a larger `row_count` gets a longer heartbeat timeout: its node lags more, and a retry costs more."""
+    timeout_s = _HEARTBEAT_TIMEOUT_S + row_count / _ROWS_PER_HEARTBEAT_TIMEOUT_S
     call = asyncio.create_task(client.call(address, method, request, _MAX_DURATION_S))
     try:
         while not (await asyncio.wait([call], timeout=_HEARTBEAT_INTERVAL_S))[0]:
-            await client.call(address, RENEW_TASK, TaskHeartbeat(task_id), _HEARTBEAT_TIMEOUT_S)
+            await client.call(address, RENEW_TASK, TaskHeartbeat(task_id), timeout_s)
         return call.result()
     finally:
         if not call.done():

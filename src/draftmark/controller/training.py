@@ -212,7 +212,9 @@ class Trainer:
         started_at_s = time.monotonic()
         try:
             address = get_node_address(self._context, node_id)
-            file = await run_remote_task(self._context.rpc_client, address, BUILD_MODEL, request, request.task_id)
+            file = await run_remote_task(
+                self._context.rpc_client, address, BUILD_MODEL, request, request.task_id, request.row_count
+            )
         except DraftmarkError as error:
             logger.warning("%s failed: %s", description, error)
             self._record_failure(job, state, node_id, error)

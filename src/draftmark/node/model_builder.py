@@ -1,6 +1,8 @@
 """Builds one model file for the controller, from the shards' statistics or from delta files."""
 
 import asyncio
+import ctypes
+import gc
 import logging
 import random
 import uuid
@@ -42,6 +44,15 @@ _THREAD_COUNT = 4
 _DELTA_TIMEOUT_S = 20.0
 _DELTA_HEDGE_AFTER_S = 1.0
 _REPLICA_ROUND_COUNT = 3
+_MIN_TRIMMED_ROW_COUNT = 50_000_000
+_TRIM_DELAY_S = 5.0  # By then, the threads of a cancelled job have usually released its merger.
+
+
+def _trim_heap() -> None:
+    """Return free pages to the system. glibc keeps those below the top of the heap: gigabytes after a large window."""
+    gc.collect()
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)
 
 
 class ModelBuilder:
@@ -56,7 +67,11 @@ class ModelBuilder:
             deltas = await (self._download_deltas(request) if request.delta_files else self._fetch_all_rows(request))
             model = await self._compute(request, merge_verified_deltas, request.schema, deltas, request.row_count)
         else:
-            model = await self._train_window(request)
+            try:
+                model = await self._train_window(request)
+            finally:
+                if request.row_count >= _MIN_TRIMMED_ROW_COUNT:
+                    asyncio.get_running_loop().call_later(_TRIM_DELAY_S, self._executors[False].submit, _trim_heap)
         return await self._distributor.store_file(model)
 
     async def _download_deltas(self, request: BuildModelRequest) -> list[bytes]:

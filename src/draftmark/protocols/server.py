@@ -18,6 +18,8 @@ _SWITCH_INTERVAL_S = 0.0005
 # Syntax trees are cyclic, so each query leaves garbage. Frequent collections of the youngest generation keep the pauses
 # short, and rare full ones keep a large result's tuples from triggering them; see journal/gateway-tail-latency.md.
 _GC_THRESHOLDS = (2000, 10, 100)
+# A cycle, such as an exception's traceback, can hold a replaced view and its models; see journal/scale.md.
+_FULL_COLLECTION_INTERVAL_S = 20.0
 
 logger = logging.getLogger(__name__)
 
@@ -38,4 +40,6 @@ async def run_gateway(config: GatewayConfig) -> None:
         http_port = await http_server.start(config.listen_host, config.http_port, ssl_context)
         stack.push_async_callback(http_server.close)
         logger.info("gateway %s serves HTTP on port %d", config.gateway_id, http_port)
-        await asyncio.Future()
+        while True:
+            await asyncio.sleep(_FULL_COLLECTION_INTERVAL_S)
+            gc.collect()
