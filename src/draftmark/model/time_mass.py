@@ -89,7 +89,9 @@ def locate_time(timeline: Timeline, levels: TimeLevels, time: float, end: int, p
         share = np.ceil((time - first) / timeline.step_us) * timeline.step_us / (last - first + timeline.step_us)
         share = min(max(share, _MIN_POSITION_SHARE), 1 - _MIN_POSITION_SHARE)
         rows_before += rows * share
-        error_rows = rows * bound_cut_error(share * (1 - share), _measure_table_roughness(timeline, fine))
+        roughness = _measure_table_roughness(timeline, fine)
+        # Where neighboring buckets differ much, arrivals come in bursts, and one can lie on either side of the cut.
+        error_rows = rows * (bound_cut_error(share * (1 - share), roughness) + 1.5 * roughness * roughness)
     for level in range(len(levels.first_fine)):
         bucket = levels.bucket_of_fine[level, fine]
         low = timeline.cumulative_rows[levels.first_fine[level, bucket]]
