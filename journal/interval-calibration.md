@@ -47,3 +47,18 @@ On 100M freight rows, the median half-width of cells with 10,000+ rows went from
 34%. Ordinary coverage is now near 99.9%, so intervals are about ten times the median error. They are sized for the
 awkward cases, which training cannot always tell from the ordinary ones. Tightening them needs more measurement per leaf,
 such as third moments for wide tables, and not smaller constants.
+
+## After the independent attack
+
+`coverage-attack.md` has the attack and its patch. These followed, each on seeds of that attack or of the benchmark.
+
+| Failure | Before | Fix | After |
+|---|---|---|---|
+| One outlier widens or hides every other row's sum | Half-widths of 200% and more | Keep values over 100 times the 99.9th percentile as exact points | Sentinel tables: 100% covered, median half-width 0.5% |
+| `code = X` and a filter that depends on the code | 89.2 | An error as large as a marginal share propagates in full | No class of that table below its rate |
+| Nightly jobs by hour of day, mid-stream | 90.3 to 94.1 | Next to a nearly empty bucket, bound by the whole bucket | No class below its rate, on three seeds |
+| The first and last minutes of bursty payments | 77 to 94, in one size band | Widen a cut by the square of the arrival roughness | See `docs/benchmarks.md` |
+
+Three guesses changed nothing in their class. Flagging sparse integers as unordered did not help the codes, and 1.8 times
+the time noise did not help the nightly jobs at 0.95 (it did at 0.99); both stayed. Doubling the minimum roughness was
+reverted. The last fix was found on the reporting seeds, so payments is no longer a clean hold-out for that class.

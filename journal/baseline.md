@@ -1,0 +1,47 @@
+# The baseline
+
+Commit **a430663** is the first that answers the core SQL from models on a running, replicated cluster, with the checks
+below. Later gains are measured against it.
+
+## Checks
+
+32 nodes and 4 gateways on one busy 32-core host, with the embedded coordinator and 200M freight rows (12.8 GB raw).
+
+| Check | Result |
+|---|---|
+| `bench verify`, 60 queries, right after the load and while windows were still being trained | `exact` equalled DuckDB. `model` read no rows, missed no group and covered 100.0% of 192,327 cells (99.9% of those with 100,000+ rows). |
+| Accuracy in that state, within 2% | 86.2% of the cells with 10,000 to 100,000 rows, and 96.4% of larger ones |
+| Model size | 2.1% of raw, with no points once the deltas were trained; a third points just after the load |
+| 200 queries/s while 500,000 rows/s arrive, 30 s | 6,000 of 6,000 complete; p50 21 ms, p99 244 ms; coverage 97.6 to 100% by class, against `exact` at each watermark |
+| SIGKILL of every process, then `cluster up` | Ready in 10 s, with the same count (217,500,000) and sum |
+
+Settled, at 100M rows and without a cluster, it had 97.2% and 99.5% of the 10,000+ and 100,000+ cells within 2%, from
+3.0% of the raw bytes (seed 1, which was tuned on).
+
+## Speed
+
+One otherwise idle 32-core AMD EPYC VM runs 32 nodes, the gateways and the clients. Each run loads 150M rows, then sends
+400 queries/s for 36 s under 2M rows/s, with one node paused for 12 s. Three runs each.
+
+| Gateways | Load, M rows/s | Gateway CPU per query, ms | Complete answers/s | p50, ms | 100,000+ cells within 2% |
+|---|---|---|---|---|---|
+| 10 for both queries and ingest | 5.1, 6.3, 6.9 | 30.4, 29.3, 29.9 | 320, 338, 383 | 2,081, 1,796, 1,025 | 75, 56, 91 |
+| 11 for queries, 3 for ingest | 5.3, 5.8, 6.4 | 29.8, 30.5, 27.7 | 331, 387, 393 | 2,143, 1,258, 411 | 68, 67, 78 |
+
+The gateways were saturated, and refused 2 to 20% of the queries, so p99 is infinite.
+
+## What the accuracy under load showed
+
+With 150M rows for 84 hours, 2M rows/s is more than an hour of event time a second. The deltas then hold the last day,
+which is what most queries ask about. Without a cluster, on 100M rows of which the last 24M are deltas:
+
+| Change | 10,000+ within 2% | 100,000+ | Compressed bytes, % of raw |
+|---|---|---|---|
+| None: 0.6% sample, background windows at 2% | 72.8 | 89.2 | Deltas 0.85, windows 1.27 |
+| 1.5% sample | 78.0 | 93.7 | Deltas 1.25 |
+| Background windows at 4% | 75.2 | 89.5 | Windows 2.76 |
+| Both | 81.2 | 94.3 | |
+| Both, and only 16M rows in deltas | 83.1 | 95.5 | |
+
+The guess was that coarse young windows were to blame. The sample was, and it is the cheaper one to raise, so it became
+2%.
