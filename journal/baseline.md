@@ -15,6 +15,10 @@ below. Later gains are measured against it.
 | 200 queries/s while 500,000 rows/s arrive, 30 s | 6,000 of 6,000 complete; p50 21 ms, p99 244 ms; coverage 97.6 to 100% by class, against `exact` at each watermark |
 | SIGKILL of every process, then `cluster up` | Ready in 10 s, with the same count (217,500,000) and sum |
 
+`bench verify` needs an idle table, so the comparison with DuckDB under ingest was made later, at b8606e1. With 300,000
+rows/s arriving, 30 `exact` queries `as_of` the 200M-row watermark equalled DuckDB, and `model` covered 100.0% of the 93,050 cells of
+15 queries. Models were 2.2% of raw, 3% of that points.
+
 Settled, at 100M rows and without a cluster, it had 97.2% and 99.5% of the 10,000+ and 100,000+ cells within 2%, from
 3.0% of the raw bytes (seed 1, which was tuned on).
 
