@@ -81,3 +81,8 @@ the node half a second before them. The stale acknowledgement is then already in
 - While a shard has no quorum, a client that retries one batch at a time stops at the first key whose home is that shard.
   That is documented, and it makes one shard's outage a full write outage for such a client.
 - After a power loss of all machines, writes resumed 9 s after the processes were started.
+
+## After the last fixes
+
+The full local schedule ran twice more, unchanged: seed 77 at a77392d, and seed 78 at b8606e1, which has the last change to
+the source. Both passed. The second had 19.8M rows and 26,649 queries. The runs on separate machines were not repeated.
