@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.schema import TableSchema
-from draftmark.storage.block_kernels import sort_by_label
+from draftmark.sorting import sort_by_key
 from draftmark.storage.commands import AppendRows, Piece
 from draftmark.storage.row_blocks import encode_blocks
 
@@ -34,8 +34,9 @@ def split_chunks(schema: TableSchema, chunks: Sequence[Chunk]) -> dict[int, tupl
         for shard_id, row_count in zip(shard_ids.tolist(), row_counts[shard_ids].tolist(), strict=True):
             pieces.setdefault(shard_id, []).append(Piece(chunk.piece_id, chunk.lease_tick, row_count))
             chunk_indices.setdefault(shard_id, []).append(index)
-    row_order, bounds = sort_by_label(np.concatenate(routes), max(pieces) + 1)
-    blocks = encode_blocks(pa.concat_tables(chunk.rows for chunk in chunks), row_order, np.unique(bounds))
+    row_order, bounds = sort_by_key(np.concatenate(routes), max(pieces) + 1)
+    rows = pa.concat_tables(chunk.rows for chunk in chunks)
+    blocks = encode_blocks(rows, row_order.view(np.uint32), np.unique(bounds))
     return {
         shard_id: (AppendRows(schema, pieces[shard_id], columns), chunk_indices[shard_id])
         for shard_id, columns in zip(sorted(pieces), blocks, strict=True)

@@ -17,6 +17,7 @@ from draftmark.model.batches import Batch
 from draftmark.model.container import Arrays
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.schema import ColumnType, TableSchema
+from draftmark.sorting import sort_by_key
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
@@ -214,19 +215,3 @@ def sort_rows(row_keys: RowKeys, family: int, order: np.ndarray, key_count: int)
         order[np.uint64(cursors[row_key])] = row
         cursors[row_key] += 1
     return starts[:-1]
-
-
-@compile_kernel
-def sort_by_key(keys: np.ndarray, key_count: int) -> tuple[np.ndarray, np.ndarray]:
-    """Return the stable order of `keys`, and where each key starts in it."""
-    starts = np.zeros(key_count + 1, np.int64)
-    for key in keys:
-        starts[key + 1] += 1
-    for key in range(key_count):
-        starts[key + 1] += starts[key]
-    cursors = starts.copy()
-    order = np.empty(len(keys), np.int32)
-    for index, key in enumerate(keys):
-        order[cursors[key]] = index
-        cursors[key] += 1
-    return order, starts

@@ -16,11 +16,11 @@ from draftmark.model.keys import (
     extract_keys,
     load_key_set,
     merge_key_sets,
-    sort_by_key,
     sort_rows,
     sum_by_key,
 )
 from draftmark.schema import ColumnType, TableSchema
+from draftmark.sorting import sort_by_key
 
 # A key sends one quantile per this many rows at most. Few combinations get a leaf, so they send fewer.
 _ROWS_PER_QUANTILE = 24

@@ -268,19 +268,3 @@ def decode_column(
             entry_count += added_count
         start = stop
     return values, flags, text_offsets[: entry_count + 1], text_bytes[: text_offsets[entry_count]]
-
-
-@create_kernel_decorator()
-def sort_by_label(labels: np.ndarray, label_count: int) -> tuple[np.ndarray, np.ndarray]:
-    """Return the stable order of rows by their label in [0, label_count), and where each label starts in it."""
-    bounds = np.zeros(label_count + 1, np.int64)
-    for label in labels:
-        bounds[label + 1] += 1
-    for label in range(label_count):
-        bounds[label + 1] += bounds[label]
-    positions = bounds.copy()
-    row_order = np.empty(len(labels), np.uint32)
-    for row, label in enumerate(labels):
-        row_order[positions[label]] = row
-        positions[label] += 1
-    return row_order, bounds

@@ -11,7 +11,8 @@ import pyarrow.parquet as pq
 import xxhash
 
 from draftmark.schema import TableSchema
-from draftmark.storage.block_kernels import scale_doubles, sort_by_label
+from draftmark.sorting import sort_by_key
+from draftmark.storage.block_kernels import scale_doubles
 from draftmark.storage.column_buffers import view_column
 from draftmark.storage.data_files import write_data_file
 from draftmark.storage.segments import SCALES_KEY, TICK_COLUMN, Segment, SegmentInfo, get_parquet_name
@@ -34,7 +35,7 @@ def write_segment(
         array = read_column(name)
         decoded_bytes += array.nbytes
         if name == key_name:
-            row_order = _sort_by_key(array)
+            row_order = _order_rows_by_key(array)
         if name == schema.time_column:
             time_bounds = _find_bounds(array)
         array, scale = _narrow_array(array)
@@ -52,12 +53,12 @@ def write_segment(
     return Segment(file, SegmentInfo(file.info, len(names), decoded_bytes, _count_ticks(ticks), time_bounds))
 
 
-def _sort_by_key(keys: pa.Array) -> np.ndarray:
+def _order_rows_by_key(keys: pa.Array) -> np.ndarray:
     """Return the stable order of rows by key, with NULLs last."""
     encoded = keys.dictionary_encode()
     ranks = pc.rank(encoded.dictionary, tiebreaker="first").cast(pa.int32())
     labels = ranks.take(encoded.indices).fill_null(len(ranks) + 1)
-    return sort_by_label(labels.to_numpy(zero_copy_only=False, writable=True), len(ranks) + 2)[0]
+    return sort_by_key(labels.to_numpy(zero_copy_only=False, writable=True), len(ranks) + 2)[0].view(np.uint32)
 
 
 def _find_bounds(array: pa.Array) -> tuple[int, int]:
