@@ -148,19 +148,18 @@ def test_added_columns_are_null_in_older_models():
     ]
 
 
-def test_merger_refuses_missing_duplicate_and_changed_pieces():
+def test_merger_refuses_missing_and_duplicate_pieces():
     rows = generate_rows(1, 5000)
     merger = WindowMerger(SCHEMA, is_settled=True)
     merger.add_sketch(7, sketch_rows(SCHEMA, [rows]))
     merger.plan_layout()
+    piece = fit_piece(SCHEMA, merger.get_layout(7), [rows.slice(1)])
+    merger.add_piece(7, piece)
     with pytest.raises(DraftmarkError, match=r"shards \[7\] are missing"):
         merger.build_model()
-    with pytest.raises(DraftmarkError, match="4999 rows"):
-        merger.add_piece(7, fit_piece(SCHEMA, merger.get_layout(7), [rows.slice(1)]))
-    piece = fit_piece(SCHEMA, merger.get_layout(7), [rows])
-    merger.add_piece(7, piece)
     with pytest.raises(DraftmarkError, match="duplicate"):
         merger.add_piece(7, piece)
+    merger.add_piece(7, fit_piece(SCHEMA, merger.get_layout(7), [rows.slice(0, 1)]))
     assert open_model(merger.build_model()).row_count == 5000
 
 

@@ -47,9 +47,10 @@ async def wait_until(condition):
 
 
 class InProcessCluster:
-    def __init__(self, directory: Path, node_count: int = 3) -> None:
+    def __init__(self, directory: Path, node_count: int = 3, nodes_per_host: int = 1) -> None:
         self.directory = directory
         self.node_ids = [f"node-{index}" for index in range(node_count)]
+        self._nodes_per_host = nodes_per_host
         self.coordinator = MemoryCoordinator()
         self._nodes = {}
         self._stack = contextlib.AsyncExitStack()
@@ -71,7 +72,8 @@ class InProcessCluster:
         await cancel_tasks(self._nodes.values())
 
     def start_node(self, node_id):
-        config = NodeConfig(node_id=node_id, host_id=node_id, data_directory=self.directory / node_id, **COMMON_CONFIG)
+        host_id = f"server-{int(node_id.removeprefix('node-')) // self._nodes_per_host}"
+        config = NodeConfig(node_id=node_id, host_id=host_id, data_directory=self.directory / node_id, **COMMON_CONFIG)
         self._nodes[node_id] = asyncio.create_task(run_node(config, self.coordinator))
 
     async def stop_nodes(self, *node_ids):

@@ -1,5 +1,7 @@
 """The calls that build models, and the call with which gateways follow the controller."""
 
+from enum import StrEnum
+
 import msgspec
 
 from draftmark.controller.view import ModelKind, RowRange
@@ -25,10 +27,34 @@ class DeltaRequest(msgspec.Struct, frozen=True):
     sample_rate: float
 
 
-class TrainShardRequest(msgspec.Struct, frozen=True):
-    task_id: str
+class TrainingQueue(StrEnum):
+    """Each queue has its own slots on every host, so a long job never delays a shorter kind."""
+
+    URGENT = "urgent"
+    MERGE = "merge"
+    BULK = "bulk"
+
+
+class RowSource(msgspec.Struct, frozen=True):
+    node_id: str
     rows: ShardRows
-    is_urgent: bool  # Urgent and other tasks have separate slots, so a large merge never delays first-level training.
+
+
+class SendRowsRequest(msgspec.Struct, frozen=True):
+    """The task's output is one Arrow stream per chunk of rows."""
+
+    task_id: str
+    output_address: str
+    rows: ShardRows
+
+
+class TrainPieceRequest(msgspec.Struct, frozen=True):
+    """The task's output is the sketch or the piece of all `sources` together; nothing if they have no rows."""
+
+    task_id: str
+    output_address: str
+    sources: tuple[RowSource, ...]  # On one host. The first is on the node that receives the request.
+    queue: TrainingQueue
     layout: bytes | None  # None asks for the sketch; a layout asks for the piece.
 
 
@@ -38,7 +64,7 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     parts: tuple[RowRange, ...]
     kind: ModelKind
     shard_ids: tuple[int, ...]
-    is_urgent: bool
+    queue: TrainingQueue
     delta_files: tuple[FileReference, ...]  # If given, the model is their concatenation and no rows are read.
 
     @property
@@ -58,6 +84,11 @@ class TaskHeartbeat(msgspec.Struct, frozen=True):
     is_cancelled: bool = False
 
 
+class TaskOutput(msgspec.Struct, frozen=True):
+    task_id: str
+    content: bytes
+
+
 class GatewayReport(msgspec.Struct, frozen=True):
     gateway_id: str
     staged_digest: str  # The last staged manifest that the gateway was told of.
@@ -73,9 +104,11 @@ class ControllerReport(msgspec.Struct, frozen=True):
 
 
 BUILD_DELTA = Method("build_delta", DeltaRequest, ShardResult)
-TRAIN_SHARD = Method("train_shard", TrainShardRequest, ShardResult)
-BUILD_MODEL = Method("build_model", BuildModelRequest, FileReference)
+SEND_ROWS = Method("send_rows", SendRowsRequest, Empty)
+TRAIN_PIECE = Method("train_piece", TrainPieceRequest, Empty)
+BUILD_MODEL = Method("build_model_v2", BuildModelRequest, FileReference)
 RENEW_TASK = Method("renew_task", TaskHeartbeat, Empty)
+WRITE_TASK_OUTPUT = Method("write_task_output", TaskOutput, Empty)
 # A long poll: it returns when another manifest is staged, or after POLL_INTERVAL_S.
 POLL_CONTROLLER = Method("poll_controller", GatewayReport, ControllerReport)
 POLL_INTERVAL_S = 1.0

@@ -1,10 +1,12 @@
 """Calls that may run for hours. Heartbeats let each side notice within seconds that the other is paused or gone."""
 
 import asyncio
-from collections.abc import Coroutine
+import uuid
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
-from draftmark.controller.model_messages import RENEW_TASK, TaskHeartbeat
+from draftmark.controller.model_messages import RENEW_TASK, WRITE_TASK_OUTPUT, TaskHeartbeat, TaskOutput
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient
 from draftmark.tasks import cancel_tasks
@@ -15,7 +17,7 @@ ResponseT = TypeVar("ResponseT")
 _HEARTBEAT_INTERVAL_S = 1.0
 _HEARTBEAT_TIMEOUT_S = 4.0
 _ROWS_PER_HEARTBEAT_TIMEOUT_S = 100_000_000
-_MAX_MISSED_HEARTBEAT_COUNT = 10
+_MAX_MISSED_HEARTBEAT_COUNT = 30
 _MAX_DURATION_S = 86_400.0
 
 
@@ -66,4 +68,38 @@ class TaskRegistry:
             self._missed_counts[heartbeat.task_id] = 0
             if heartbeat.is_cancelled:
                 task.cancel()
+        return Empty()
+
+
+async def write_task_output(client: RpcClient, address: str, task_id: str, content: bytes) -> None:
+    """Return once the task's caller, at `address`, has accepted `content`. The heartbeats bound the wait."""
+    await client.call(address, WRITE_TASK_OUTPUT, TaskOutput(task_id, content), _MAX_DURATION_S)
+
+
+class OutputReceiver:
+    """The calling side of `write_task_output`. A handler that waits slows its task, which bounds memory."""
+
+    def __init__(self) -> None:
+        self._handlers: dict[str, Callable[[bytes], Awaitable[None]]] = {}
+        self._waiting_calls: dict[str, asyncio.Future[None]] = {}
+
+    @contextmanager
+    def receive_output(self, handler: Callable[[bytes], Awaitable[None]]) -> Iterator[str]:
+        """Yield the id of a new task, whose output goes to `handler`, in order."""
+        task_id = uuid.uuid4().hex
+        self._handlers[task_id] = handler
+        try:
+            yield task_id
+        finally:
+            del self._handlers[task_id]
+            if call := self._waiting_calls.pop(task_id, None):
+                call.cancel()
+
+    async def accept_output(self, output: TaskOutput) -> Empty:
+        if output.task_id not in self._handlers:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"task {output.task_id} was abandoned by its caller")
+        call = self._waiting_calls[output.task_id] = asyncio.ensure_future(
+            self._handlers[output.task_id](output.content)
+        )
+        await call
         return Empty()

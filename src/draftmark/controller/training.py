@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from draftmark.controller.model_messages import BUILD_MODEL, BuildModelRequest
+from draftmark.controller.model_messages import BUILD_MODEL, BuildModelRequest, TrainingQueue
 from draftmark.controller.remote_tasks import run_remote_task
 from draftmark.controller.training_policy import JobKind, TrainingJob, TrainingPolicy
 from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, TableView
@@ -31,13 +31,20 @@ _MAX_JOB_COUNTS = {
     JobKind.COALESCE: 8,
     JobKind.FIRST_LEVEL: 4,
     JobKind.OPTIMIZE: 2,
-    JobKind.MERGE: 2,
+    JobKind.MERGE: 6,
 }
 _MAX_DIRECT_SWAP_BYTES = 4 << 20  # Gateways fetch a smaller file while its manifest is staged.
 _PREFETCH_BYTES_PER_S = 5_000_000
 _MIN_PREFETCH_TIMEOUT_S = 10.0
 _MAX_BACKOFF_S = 60.0
 _MAX_OPTIMIZE_FAILURE_COUNT = 3
+_MIN_BULK_ROW_COUNT = 400_000_000
+
+
+def _choose_queue(job: TrainingJob) -> TrainingQueue:
+    if job.rows.row_count >= _MIN_BULK_ROW_COUNT:
+        return TrainingQueue.BULK
+    return TrainingQueue.URGENT if job.kind <= JobKind.FIRST_LEVEL else TrainingQueue.MERGE
 
 
 @dataclass
@@ -180,7 +187,7 @@ class Trainer:
     def _choose_node(self, kind: JobKind) -> str:
         """Prefer an idle node other than the controller's, whose event loop sets the pace of the watermark.
 
-        First-level jobs are frequent, so they reuse the nodes that already have a connection to every shard.
+        First-level jobs are frequent, so they reuse the nodes that already have a connection to every host.
         """
         job_counts = Counter(running.node_id for running in self._list_jobs())
         own_id = self._context.node_config.node_id
@@ -205,7 +212,7 @@ class Trainer:
             parts=job.split_rows(len(shard_ids)),
             kind=job.output_kind,
             shard_ids=shard_ids,
-            is_urgent=job.kind <= JobKind.FIRST_LEVEL,
+            queue=_choose_queue(job),
             delta_files=tuple(model.file for model in job.inputs if model.file and job.kind is JobKind.COALESCE),
         )
         description = f"{job.kind.name} job of table {schema.name} ({job.rows.row_count} rows) on {node_id}"

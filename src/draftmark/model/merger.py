@@ -77,7 +77,7 @@ class WindowMerger:
         limits = choose_outlier_limits(schema, sketch)
         sketch = clip_sketch(schema, sketch, limits)
         self._key_maps = dict(zip(shard_ids, key_maps, strict=True))
-        self._pending_shards = set(shard_ids)
+        self._pending_row_counts = {shard_id: int(self._sketches[shard_id].row_counts[0]) for shard_id in shard_ids}
         self._row_counts = sketch.row_counts
         row_count = int(sketch.row_counts[0])
         numeric_indices = get_numeric_indices(schema)
@@ -135,20 +135,21 @@ class WindowMerger:
         return encode_layout(replace(layout, keys=keys, key_tiers=layout.key_tiers[key_map], grids=grids))
 
     def add_piece(self, shard_id: int, piece: bytes) -> None:
+        """Add the statistics of all or some of the rows of a sketch."""
         header, arrays = decompress_message(piece, PieceHeader)
         sums, key_map, profile = self._sums, self._key_maps[shard_id], self._time_profile
         totals, streams = arrays["totals"], join_streams(arrays)
-        sketched_rows = self._sketches[shard_id].row_counts[0]
         expected_sizes = [_measure_sections(starts, key_map) for starts in (sums.total_starts, sums.table_starts)]
         is_misshapen = [len(totals), header.table_entry_count] != expected_sizes
         with self._lock:
-            if shard_id not in self._pending_shards or header.row_count != sketched_rows or is_misshapen:
+            pending_row_count = self._pending_row_counts[shard_id]
+            if header.row_count > pending_row_count or is_misshapen:
                 raise DraftmarkError(
                     ErrorCode.INTERNAL,
                     f"the piece of shard {shard_id} ({header.row_count} rows) is a duplicate "
-                    f"or does not match its sketch ({sketched_rows} rows)",
+                    f"or does not match its sketch ({pending_row_count} rows remain)",
                 )
-            self._pending_shards.remove(shard_id)
+            self._pending_row_counts[shard_id] -= header.row_count
             if "outliers" in arrays:
                 self._outlier_deltas.append(arrays["outliers"].tobytes())
             _add_sections(sums.totals, sums.total_starts, key_map, totals)
@@ -158,8 +159,8 @@ class WindowMerger:
             self._time_step_us = int(np.gcd(self._time_step_us, header.time_step_us))
 
     def build_model(self) -> bytes:
-        if self._pending_shards:
-            raise DraftmarkError(ErrorCode.INTERNAL, f"the pieces of shards {sorted(self._pending_shards)} are missing")
+        if pending_ids := [shard_id for shard_id, row_count in self._pending_row_counts.items() if row_count]:
+            raise DraftmarkError(ErrorCode.INTERNAL, f"pieces of shards {pending_ids} are missing")
         layout = self._layout
         record_starts = layout.compute_key_starts("record_bytes")
         records = np.zeros(record_starts[-1], np.uint8)

@@ -3,8 +3,15 @@
 import asyncio
 import math
 
-from draftmark.controller.model_messages import BUILD_DELTA, BUILD_MODEL, RENEW_TASK, TRAIN_SHARD
-from draftmark.controller.remote_tasks import TaskRegistry
+from draftmark.controller.model_messages import (
+    BUILD_DELTA,
+    BUILD_MODEL,
+    RENEW_TASK,
+    SEND_ROWS,
+    TRAIN_PIECE,
+    WRITE_TASK_OUTPUT,
+)
+from draftmark.controller.remote_tasks import OutputReceiver, TaskRegistry
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.model_builder import ModelBuilder
@@ -30,17 +37,19 @@ def register_model_service(context: ProcessContext, host: ReplicaHost) -> FileDi
     """Return the distributor through which this node stores the files that it builds."""
     distributor = FileDistributor(context)
     files = _FileService(context, distributor)
-    tasks = TaskRegistry()
-    trainer = ShardTrainer(context.node_config, host)
-    builder = ModelBuilder(context, distributor)
+    tasks, receiver = TaskRegistry(), OutputReceiver()
+    trainer = ShardTrainer(context, host, receiver)
+    builder = ModelBuilder(context, distributor, receiver)
     server = context.rpc_server
     server.register(READ_MODEL_CHUNK, files.read_chunk)
     server.register(COPY_MODEL_FILE, files.copy_file)
     server.register(RETAIN_MODEL_FILES, files.retain_files)
     server.register(BUILD_DELTA, trainer.build_delta)
-    server.register(TRAIN_SHARD, lambda request: tasks.run_task(request.task_id, trainer.train_shard(request)))
+    server.register(SEND_ROWS, lambda request: tasks.run_task(request.task_id, trainer.send_rows(request)))
+    server.register(TRAIN_PIECE, lambda request: tasks.run_task(request.task_id, trainer.train_piece(request)))
     server.register(BUILD_MODEL, lambda request: tasks.run_task(request.task_id, builder.build_model(request)))
     server.register(RENEW_TASK, tasks.renew_task)
+    server.register(WRITE_TASK_OUTPUT, receiver.accept_output)
     return distributor
 
 

@@ -1,27 +1,43 @@
-"""Models the rows of a local replica. Deltas run at once; training waits for a slot and runs at low priority."""
+"""Models the rows on this host. Deltas run at once; training waits for a slot and runs at low priority."""
 
 import asyncio
 import functools
 import hmac
+import itertools
 import os
 import secrets
 import sys
 import tempfile
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 import psutil
 import pyarrow as pa
 
-from draftmark.config import NodeConfig
-from draftmark.controller.model_messages import DeltaRequest, ShardResult, ShardRows, TrainShardRequest
+from draftmark.controller.model_messages import (
+    SEND_ROWS,
+    DeltaRequest,
+    RowSource,
+    SendRowsRequest,
+    ShardResult,
+    ShardRows,
+    TrainingQueue,
+    TrainPieceRequest,
+)
+from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task, write_task_output
+from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.delta import build_delta
 from draftmark.model.shard_fit import fit_piece, sketch_rows
 from draftmark.node.replica_host import ReplicaHost
+from draftmark.node.row_pipe import RowPipe, encode_next_chunk
+from draftmark.rpc import Empty
 from draftmark.storage.host_slots import hold_slot
+from draftmark.storage.model_transfer import get_node_address
+from draftmark.tasks import gather_bounded, gather_or_cancel
 
 # At the lowest priority, a preempted thread that holds the GIL would stall the node's event loop on a busy host.
 TRAINING_NICENESS = 10
@@ -30,6 +46,8 @@ _SLOT_TIMEOUT_S = 5.0
 _CATCH_UP_TIMEOUT_S = 2.0
 _DELTA_THREAD_COUNT = 3
 _MAX_DELTA_QUEUE_LENGTH = 256
+_MAX_PARALLEL_SOURCE_COUNT = 3
+_OUTPUT_CHUNK_BYTES = 8 << 20
 
 
 def create_training_executor(thread_count: int) -> ThreadPoolExecutor:
@@ -43,19 +61,31 @@ def _lower_thread_priority() -> None:
 
 
 def count_training_slots() -> int:
-    """Return the number of concurrent urgent tasks on this host; as many other tasks may run beside them."""
+    """Return the number of concurrent tasks of each TrainingQueue on this host."""
     core_count = len(os.sched_getaffinity(0)) if sys.platform == "linux" else psutil.cpu_count()
     return max(1, core_count // _CORES_PER_SLOT)
 
 
+def _train_rows(request: TrainPieceRequest, chunks: Iterator[pa.Table]) -> bytes:
+    if (first_chunk := next(chunks, None)) is None:
+        return b""
+    schema, chunks = request.sources[0].rows.schema, itertools.chain([first_chunk], chunks)
+    return sketch_rows(schema, chunks) if request.layout is None else fit_piece(schema, request.layout, chunks)
+
+
 class ShardTrainer:
-    def __init__(self, config: NodeConfig, host: ReplicaHost) -> None:
+    def __init__(self, context: ProcessContext, host: ReplicaHost, receiver: OutputReceiver) -> None:
+        self._context = context
         self._host = host
+        self._receiver = receiver
         self._slot_count = count_training_slots()
         # The secret makes the name in the shared temporary directory unpredictable to other users.
+        config = context.node_config
         name = hmac.digest(config.secret.encode(), f"slots {os.getuid()} {config.host_id}".encode(), "sha256")[:12]
         self._slot_prefix = f"{tempfile.gettempdir()}/draftmark-{name.hex()}"
-        self._training_executor = create_training_executor(2 * self._slot_count + 2)
+        self._training_executor = create_training_executor(len(TrainingQueue) * self._slot_count + 2)
+        # Training threads wait for other nodes' reads, so a shared pool could deadlock.
+        self._read_executor = create_training_executor(len(TrainingQueue))
         self._delta_executor = ThreadPoolExecutor(_DELTA_THREAD_COUNT, "delta")
         self._delta_queue_length = 0
 
@@ -66,51 +96,62 @@ class ShardTrainer:
         seed = secrets.randbits(63)
         self._delta_queue_length += 1
         try:
-            return await self._model_rows(
-                request.rows,
-                lambda chunks: build_delta(request.rows.schema, chunks, request.sample_rate, seed),
-                self._delta_executor,
-            )
+            row_count, chunks = await self._open_rows(request.rows)
+            if not row_count:
+                return ShardResult(0, b"")
+            with closing(RowPipe(chunks, has_writer=False)) as pipe:
+                build = functools.partial(
+                    build_delta, request.rows.schema, pipe.iterate_chunks(), request.sample_rate, seed
+                )
+                return ShardResult(
+                    row_count, await asyncio.get_running_loop().run_in_executor(self._delta_executor, build)
+                )
         finally:
             self._delta_queue_length -= 1
 
-    async def train_shard(self, request: TrainShardRequest) -> ShardResult:
-        if not await self._count_rows(request.rows):
-            return ShardResult(0, b"")
-        schema = request.rows.schema
-        fit = (
-            functools.partial(sketch_rows, schema)
-            if request.layout is None
-            else functools.partial(fit_piece, schema, request.layout)
-        )
-        slot_prefix = Path(self._slot_prefix + ("-urgent" if request.is_urgent else "-merge"))
-        async with hold_slot(slot_prefix, self._slot_count, _SLOT_TIMEOUT_S):
-            return await self._model_rows(request.rows, fit, self._training_executor)
+    async def train_piece(self, request: TrainPieceRequest) -> Empty:
+        local_source, *other_sources = request.sources
+        row_count, chunks = await self._open_rows(local_source.rows)
+        if not row_count and not other_sources:
+            return Empty()
+        with closing(RowPipe(chunks, has_writer=True)) as pipe:
 
-    async def _count_rows(self, rows: ShardRows) -> int:
+            async def read_sources() -> bytes:
+                reads = (self._read_source(source, pipe) for source in other_sources)
+                await gather_bounded(reads, _MAX_PARALLEL_SOURCE_COUNT)
+                pipe.finish_writing()
+                return b""
+
+            async def train_rows() -> bytes:
+                loop = asyncio.get_running_loop()
+                return await loop.run_in_executor(self._training_executor, _train_rows, request, pipe.iterate_chunks())
+
+            async with hold_slot(Path(f"{self._slot_prefix}-{request.queue}"), self._slot_count, _SLOT_TIMEOUT_S):
+                content, _ = await gather_or_cancel([train_rows(), read_sources()])
+        for start in range(0, len(content), _OUTPUT_CHUNK_BYTES):
+            await self._write_output(request, content[start : start + _OUTPUT_CHUNK_BYTES])
+        return Empty()
+
+    async def send_rows(self, request: SendRowsRequest) -> Empty:
+        _, chunks = await self._open_rows(request.rows)
+        while content := await asyncio.get_running_loop().run_in_executor(
+            self._read_executor, encode_next_chunk, chunks
+        ):
+            await self._write_output(request, content)
+        return Empty()
+
+    async def _write_output(self, request: SendRowsRequest | TrainPieceRequest, content: bytes) -> None:
+        await write_task_output(self._context.rpc_client, request.output_address, request.task_id, content)
+
+    async def _read_source(self, source: RowSource, pipe: RowPipe) -> None:
+        address = get_node_address(self._context, source.node_id)
+        with self._receiver.receive_output(pipe.write_chunk) as task_id:
+            request = SendRowsRequest(task_id, self._context.address, source.rows)
+            await run_remote_task(self._context.rpc_client, address, SEND_ROWS, request, task_id)
+
+    async def _open_rows(self, rows: ShardRows) -> tuple[int, Iterator[pa.Table]]:
+        """Return the row count and the chunks of a local replica."""
         store = self._host.get_store(rows.shard_id)
         await store.wait_closed(rows.through_tick, _CATCH_UP_TIMEOUT_S)
-        return store.count_rows(rows.after_tick, rows.through_tick).get(rows.schema.table_id, 0)
-
-    async def _model_rows(
-        self, rows: ShardRows, fit: Callable[[Iterable[pa.Table]], bytes], executor: ThreadPoolExecutor
-    ) -> ShardResult:
-        row_count = await self._count_rows(rows)
-        if not row_count:
-            return ShardResult(0, b"")
-        chunks = self._host.get_store(rows.shard_id).read_rows(rows.schema, rows.after_tick, rows.through_tick)
-        cancellation = threading.Event()
-        try:
-            content = await asyncio.get_running_loop().run_in_executor(
-                executor, fit, _iterate_until_cancelled(chunks, cancellation)
-            )
-        finally:
-            cancellation.set()
-        return ShardResult(row_count, content)
-
-
-def _iterate_until_cancelled(chunks: Iterable[pa.Table], cancellation: threading.Event) -> Iterator[pa.Table]:
-    for chunk in chunks:
-        if cancellation.is_set():
-            raise DraftmarkError(ErrorCode.UNAVAILABLE, "training was cancelled")
-        yield chunk
+        row_count = store.count_rows(rows.after_tick, rows.through_tick).get(rows.schema.table_id, 0)
+        return row_count, store.read_rows(rows.schema, rows.after_tick, rows.through_tick) if row_count else iter(())
