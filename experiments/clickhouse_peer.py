@@ -9,12 +9,24 @@ import pyarrow as pa
 
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.query import Aggregate, Query
-from draftmark.schema import ColumnType
+from draftmark.schema import ColumnType, TableSchema
 
 SAMPLE_RATE = 0.01
+# SAMPLE reads only the granules with the lowest sampling keys, so the other rows are left out to save disk space.
+_STORED_SAMPLE_RATE = 2 * SAMPLE_RATE
 _INSERT_ROW_COUNT = 4_000_000
+# Only OPTIMIZE merges parts, so each row is rewritten once, and the replaced parts are deleted promptly.
+_MERGE_SETTINGS = (
+    "max_bytes_to_merge_at_max_space_in_pool = 1, old_parts_lifetime = 0, cleanup_delay_period = 1, "
+    "max_cleanup_delay_period = 2"
+)
 _TIMESTAMP_PATTERN = re.compile(r"TIMESTAMP ('[^']*')")
 _TYPE_NAMES = {ColumnType.TEXT: "String", ColumnType.BIGINT: "Int64", ColumnType.DOUBLE: "Float64"}
+
+
+def list_measures(schema: TableSchema) -> list[str]:
+    names = [column.name for column in schema.columns if column.type is not ColumnType.TEXT]
+    return [name for name in names if name not in (schema.time_column, *schema.group_columns)]
 
 
 class ClickHousePeer:
@@ -25,48 +37,10 @@ class ClickHousePeer:
         self._session.query(
             f"SET max_threads = {thread_count}, session_timezone = 'UTC', use_query_condition_cache = 0"
         )
-        self._rollup_dimensions: list[tuple[str, ...]] = []
-
-    def close(self) -> None:
-        self._session.close()
-
-    def load_rows(self, is_sampled: bool) -> None:
-        """Replace the table. It is ordered by hour, then by the first group column or by a random sampling key."""
-        schema, row_count = self._schema, self._generator.total_row_count
-        sample = self._generator.sample_rows(200_000)
-        columns = [f"{schema.time_column} DateTime64(6, 'UTC')"]
-        for column in schema.columns[1:]:
-            type_name = _TYPE_NAMES[column.type]
-            type_name = f"Nullable({type_name})" if sample[column.name].null_count else type_name
-            columns.append(f"{column.name} " + (f"LowCardinality({type_name})" if "String" in type_name else type_name))
-        hour = f"toStartOfHour({schema.time_column})"
-        layout = f"ORDER BY ({hour}, {schema.group_columns[0]})"
-        if is_sampled:
-            columns.append("sample_key UInt32 MATERIALIZED rand()")
-            # SAMPLE reads whole granules, so an hour's sample must span several of them.
-            granule_row_count = min(8192, max(256, int(row_count * SAMPLE_RATE / 84 / 8)))
-            layout = (
-                f"ORDER BY ({hour}, sample_key) SAMPLE BY sample_key SETTINGS index_granularity = {granule_row_count}"
-            )
-        self._session.query(f"DROP TABLE IF EXISTS {schema.name} SYNC")
-        self._session.query(
-            f"CREATE TABLE {schema.name} ({', '.join(columns)}) ENGINE = MergeTree "
-            f"PARTITION BY toDate({schema.time_column}) {layout}"
-        )
-        self._session.query(f"ALTER TABLE {schema.name} MODIFY SETTING old_parts_lifetime = 1")
-        for first_row in range(0, row_count, _INSERT_ROW_COUNT):
-            batch = self._generator.generate_batch(first_row, min(_INSERT_ROW_COUNT, row_count - first_row))
-            self._session.query(f"INSERT INTO {schema.name} SELECT * FROM Python(batch)", tables={"batch": batch})
-        self._session.query(f"OPTIMIZE TABLE {schema.name} FINAL")
-
-    def build_rollups(self) -> None:
-        """Aggregate the exact table per hour, once for each useful set of dimensions, from the smallest set up."""
-        schema = self._schema
-        first, second = schema.group_columns
-        others = [column for column in schema.columns[1:] if column.name not in schema.group_columns]
-        texts = tuple(column.name for column in others if column.type is ColumnType.TEXT)
-        measures = [column.name for column in others if column.type is not ColumnType.TEXT]
-        totals = ", ".join(f"count({name}) AS count_{name}, sum({name}) AS sum_{name}" for name in measures)
+        first, second = self._schema.group_columns
+        text_names = [column.name for column in self._schema.columns if column.type is ColumnType.TEXT]
+        texts = tuple(name for name in text_names if name not in (first, second))
+        # Each useful set of dimensions, from the smallest rollup to the largest.
         self._rollup_dimensions = [
             texts,
             (second,),
@@ -75,14 +49,71 @@ class ClickHousePeer:
             (first, *texts),
             (first, second, *texts),
         ]
-        for index, dimensions in enumerate(self._rollup_dimensions):
-            # The pair rollup only serves drill-downs, so its key starts with the first group column.
-            order = (first, "hour_start") if {first, second} <= set(dimensions) else ("hour_start", *dimensions)
+
+    def close(self) -> None:
+        self._session.close()
+
+    def load_rows(self) -> None:
+        """Create the exact table, ordered by hour and first group column, the sampled table and the rollups."""
+        schema, row_count = self._schema, self._generator.total_row_count
+        sample = self._generator.sample_rows(200_000)
+        columns = [f"{schema.time_column} DateTime64(6, 'UTC') CODEC(T64, LZ4)"]
+        for column in schema.columns[1:]:
+            type_name = _TYPE_NAMES[column.type]
+            type_name = f"Nullable({type_name})" if sample[column.name].null_count else type_name
+            columns.append(f"{column.name} " + (f"LowCardinality({type_name})" if "String" in type_name else type_name))
+        hour = f"toStartOfHour({schema.time_column})"
+        engine = f"ENGINE = MergeTree PARTITION BY toDate({schema.time_column})"
+        self._session.query(
+            f"CREATE TABLE {schema.name} ({', '.join(columns)}) {engine} ORDER BY ({hour}, {schema.group_columns[0]}) "
+            f"SETTINGS {_MERGE_SETTINGS}"
+        )
+        for first_row in range(0, row_count, _INSERT_ROW_COUNT):
+            batch = self._generator.generate_batch(first_row, min(_INSERT_ROW_COUNT, row_count - first_row))
+            self._session.query(f"INSERT INTO {schema.name} SELECT * FROM Python(batch)", tables={"batch": batch})
+        self._session.query(f"OPTIMIZE TABLE {schema.name} FINAL")
+
+        # SAMPLE reads whole granules, so an hour's sample must span several of them.
+        granule_row_count = min(8192, max(256, int(row_count * SAMPLE_RATE / 84 / 8)))
+        self._session.query(
+            f"CREATE TABLE sampled ({', '.join(columns)}, sample_key UInt32) {engine} ORDER BY ({hour}, sample_key) "
+            f"SAMPLE BY sample_key SETTINGS index_granularity = {granule_row_count}, {_MERGE_SETTINGS}"
+        )
+        self._session.query(
+            f"INSERT INTO sampled SELECT *, toUInt32(cityHash64({schema.time_column}, {schema.group_columns[0]})) "
+            f"AS sample_key FROM {schema.name} WHERE sample_key < {int(_STORED_SAMPLE_RATE * 2**32)}"
+        )
+        self._session.query("OPTIMIZE TABLE sampled FINAL")
+        self._build_rollups()
+
+    def _build_rollups(self) -> None:
+        """Aggregate one hour at a time, which bounds memory, and derive the smaller rollups from the largest."""
+        schema = self._schema
+        hour = f"toStartOfHour({schema.time_column})"
+        measures = list_measures(schema)
+        totals = ", ".join(f"count({name}) AS count_{name}, sum({name}) AS sum_{name}" for name in measures)
+        sums = ", ".join(f"sum({total}_{name}) AS {total}_{name}" for name in measures for total in ("count", "sum"))
+        finest_names = ", ".join(self._rollup_dimensions[-1])
+        hours = self._execute_select(f"SELECT DISTINCT {hour} FROM {schema.name}").column(0).to_pylist()
+        for hour_index, hour_s in enumerate(hours):
             self._session.query(
-                f"CREATE TABLE rollup_{index} ENGINE = MergeTree ORDER BY ({', '.join(order)}) "
-                f"SETTINGS allow_nullable_key = 1 AS SELECT toStartOfHour({schema.time_column}) AS hour_start, "
-                f"{', '.join(dimensions)}, count() AS row_count, {totals} FROM {schema.name} GROUP BY ALL"
+                f"CREATE OR REPLACE TABLE one_hour ENGINE = Memory AS SELECT {hour} AS hour_start, {finest_names}, "
+                f"count() AS row_count, {totals} FROM {schema.name} WHERE hour_start = {hour_s} GROUP BY ALL"
             )
+            for index, dimensions in enumerate(self._rollup_dimensions):
+                # The pair rollup only serves drill-downs, so its key starts with the first group column.
+                is_pair = set(schema.group_columns) <= set(dimensions)
+                order = (schema.group_columns[0], "hour_start") if is_pair else ("hour_start", *dimensions)
+                create_table = (
+                    f"CREATE TABLE rollup_{index} ENGINE = MergeTree ORDER BY ({', '.join(order)}) "
+                    f"SETTINGS allow_nullable_key = 1, {_MERGE_SETTINGS} AS"
+                )
+                self._session.query(
+                    f"{f'INSERT INTO rollup_{index}' if hour_index else create_table} SELECT hour_start, "
+                    f"{', '.join(dimensions)}, sum(row_count) AS row_count, {sums} FROM one_hour GROUP BY ALL"
+                )
+        self._session.query("DROP TABLE one_hour")
+        for index in range(len(self._rollup_dimensions)):
             self._session.query(f"OPTIMIZE TABLE rollup_{index} FINAL")
 
     def query_exact(self, query: Query) -> pa.Table:
@@ -93,7 +124,7 @@ class ClickHousePeer:
             scale = "" if aggregate.function == "avg" else f" / {SAMPLE_RATE}"
             return f"{aggregate.function}({aggregate.column or '*'}){scale}"
 
-        return self._execute_select(_rewrite_query(query, f"{query.table} SAMPLE {SAMPLE_RATE}", format_aggregate))
+        return self._execute_select(_rewrite_query(query, f"sampled SAMPLE {SAMPLE_RATE}", format_aggregate))
 
     def query_rollup(self, query: Query) -> pa.Table:
         """`query` must have no numeric filter, and time bounds on whole hours."""
