@@ -64,11 +64,13 @@ class IngestPlan:
 class Acknowledgement(NamedTuple):
     sent_s: float
     acknowledged_s: float
+    first_watermark: str
     watermark: str
+    row_count: int
     body_bytes: int
 
 
-def _produce_batches(target: Target, plan: IngestPlan, process_index: int) -> list[Acknowledgement]:
+def produce_batches(target: Target, plan: IngestPlan, process_index: int) -> list[Acknowledgement]:
     generator = plan.dataset.create_generator()
     content_type, write_rows = FORMATS[plan.format_name]
     write_rows(generator.generate_batch(0, 1), io.BytesIO())
@@ -93,8 +95,17 @@ def _produce_batches(target: Target, plan: IngestPlan, process_index: int) -> li
                     response_timeout_s=_RESPONSE_TIMEOUT_S,
                     retry_timeout_s=_RETRY_TIMEOUT_S,
                 )
-                watermark = msgspec.json.decode(response, type=InsertResult).watermark
-                acknowledgements.append(Acknowledgement(sent_s, time.monotonic(), watermark, sink.tell()))
+                result = msgspec.json.decode(response, type=InsertResult)
+                acknowledgements.append(
+                    Acknowledgement(
+                        sent_s,
+                        time.monotonic(),
+                        result.first_watermark,
+                        result.watermark,
+                        result.row_count,
+                        sink.tell(),
+                    )
+                )
         return acknowledgements
 
     start_s = wait_for_start()
@@ -110,7 +121,7 @@ class IngestRun:
         self._plan = plan
         self._schema = plan.dataset.create_generator().schema
         self._futures: Sequence[Future[list[Acknowledgement]]] = [
-            submit_task(_produce_batches, target, plan, index) for index in range(plan.process_count)
+            submit_task(produce_batches, target, plan, index) for index in range(plan.process_count)
         ]
         self._served: list[tuple[str, float]] = [("", 0.0)]
         self._is_finished = threading.Event()

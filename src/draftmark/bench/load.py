@@ -49,7 +49,7 @@ class LoadPlan:
 def run_load(target: Target, plan: LoadPlan) -> dict[str, Any]:
     if plan.fault:
         validate_fault(target, plan.fault)
-    queries, schedule = _build_schedule(plan)
+    queries, schedule = build_schedule(plan)
     process_count = plan.process_count or max(2, math.ceil(plan.queries_per_s / _QUERIES_PER_S_PER_PROCESS))
     worker_count = process_count + (plan.ingest.process_count if plan.ingest else 0)
     with start_workers(worker_count) as submit_task, ThreadPoolExecutor(1) as fault_pool:
@@ -103,7 +103,7 @@ def run_load(target: Target, plan: LoadPlan) -> dict[str, Any]:
     }
 
 
-def _build_schedule(plan: LoadPlan) -> tuple[list[Query], list[ScheduledQuery]]:
+def build_schedule(plan: LoadPlan) -> tuple[list[Query], list[ScheduledQuery]]:
     random = np.random.default_rng(plan.query_seed)
     warmup_count = int(plan.queries_per_s * plan.warmup_s)
     timed_count = max(1, int(plan.queries_per_s * plan.duration_s))

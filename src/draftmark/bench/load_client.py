@@ -35,6 +35,7 @@ class Outcome(NamedTuple):
     send_delay_s: float
     rows_scanned: int = 0
     answer: bytes | None = None
+    watermark: str | None = None
 
 
 def send_queries(target: Target, schedule: Sequence[ScheduledQuery], mode: str) -> list[Outcome]:
@@ -69,7 +70,8 @@ async def _send_schedule(target: Target, schedule: Sequence[ScheduledQuery], mod
         metadata = pa.ipc.open_stream(body).schema.metadata
         status, rows_scanned = metadata[b"status"].decode(), int(metadata[b"rows_scanned"])
         answer = body if query.keeps_answer else None
-        outcomes.append(Outcome(query.query_index, status, latency_s, send_delay_s, rows_scanned, answer))
+        watermark = metadata[b"watermark"].decode()
+        outcomes.append(Outcome(query.query_index, status, latency_s, send_delay_s, rows_scanned, answer, watermark))
 
     connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=target.ca_file))
     timeout = aiohttp.ClientTimeout(total=_RESPONSE_TIMEOUT_S)
