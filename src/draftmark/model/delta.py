@@ -117,12 +117,12 @@ def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[Po
                 column = code_map[np.maximum(column + 1, 0).astype(np.int64)]
             values[index, start:stop] = column
     order = np.argsort(values[get_time_index(schema)], kind="stable")
-    arrays = {
+    arrays: Arrays = {
+        "point_keys": point_keys.take(order, axis=1),  # Next to the combinations, from which a transfer predicts it.
         "totals": totals,
         "grains": grains,
         "combination_counts": row_counts[keys.first_combination :],
         "values": values.take(order, axis=1),
-        "point_keys": point_keys.take(order, axis=1),
         "multiplicities": multiplicities[order],
     }
     return PointHeader(schema, summaries, sum(model.row_count for model in models)), keys.to_arrays() | arrays

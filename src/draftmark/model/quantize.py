@@ -12,6 +12,7 @@ CDF_SCALE = 65535
 LOGIT_SCALE = 12.0
 MAX_BUCKET_MISFIT = 4.0
 DRIFT_CUMULATIVE, DRIFT_PEAK = range(2)
+_SHORT_MANTISSA_BITS = 12
 
 
 @compile_helper
@@ -29,6 +30,14 @@ def decode_share(code: int) -> float:
 @compile_helper
 def encode_share(share: float) -> int:
     return int(np.ceil(255 * np.sqrt(min(share, 1.0)))) if share > 0 else 0
+
+
+@compile_helper
+def round_up_mantissa(value: float) -> float:
+    """Round a non-negative `value` up to _SHORT_MANTISSA_BITS bits of mantissa, which are cheaper to transfer."""
+    mask = (1 << 52 - _SHORT_MANTISSA_BITS) - 1
+    rounded = np.int64(np.float64(value).view(np.int64) + mask & ~mask).view(np.float64)
+    return rounded if rounded < np.inf else value
 
 
 @compile_helper

@@ -11,7 +11,7 @@ from draftmark.model.misfits import (
     measure_pair_drifts,
 )
 from draftmark.model.pieces import Pieces
-from draftmark.model.quantize import PREFIX_SCALE, encode_cdf, encode_tables
+from draftmark.model.quantize import PREFIX_SCALE, encode_cdf, encode_tables, round_up_mantissa
 from draftmark.model.tiers import (
     BINS,
     BUCKETS_TIER,
@@ -115,7 +115,7 @@ def write_records(
         for weight in range(weight_count):
             if totals[weight] == 0:
                 continue
-            dispersions[weight] = min(squares[weight] / totals[weight], totals[weight])
+            dispersions[weight] = round_up_mantissa(min(squares[weight] / totals[weight], totals[weight]))
             cumulative = 0.0
             for bucket in range(bucket_count):
                 cumulative += sums[bucket, weight]

@@ -7,6 +7,7 @@ from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.merger import WindowMerger
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.shard_fit import fit_piece, sketch_rows
+from draftmark.model.wire_format import compile_wire_kernels
 from draftmark.schema import Column, ColumnType, TableSchema
 from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition
 
@@ -34,3 +35,4 @@ def compile_kernels() -> None:
     measures = (Measure("sum", "x"), Measure("avg", "x"))
     for group_keys in ((), (ColumnKey("a"),), (ColumnKey("a"), ColumnKey("b"))):
         model_set.estimate_groups(Aggregation(RangeCondition("x", ((1.0, None),)), group_keys, measures), 0.95)
+    compile_wire_kernels()

@@ -8,21 +8,20 @@ from collections.abc import Collection, Sequence
 
 import msgspec
 import xxhash
-import zstandard
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.wire_format import CHUNK_BYTES, decode_chunk, encode_chunk
 from draftmark.rpc import Empty, Method
 from draftmark.storage.model_files import FileReference, compute_digest
 from draftmark.tasks import cancel_tasks, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
-CHUNK_BYTES = 2 << 20
 TARGET_COPY_COUNT = 3
 MIN_COPY_COUNT = 2
-_PARALLEL_CHUNK_COUNT = 3
+_PARALLEL_CHUNK_COUNT = 4
 _MAX_CANDIDATE_COUNT = 8
 _MIN_BYTES_PER_S = 5_000_000
 _SUSPICION_S = 20.0
@@ -112,7 +111,7 @@ class FileDownload:
         async def fetch_chunks() -> None:
             for offset in offsets:
                 chunk = await self._fetch_chunk(holder, offset, 10) if offset else first_chunk
-                await asyncio.to_thread(_decompress_chunk, chunk, content[offset : offset + CHUNK_BYTES])
+                await asyncio.to_thread(decode_chunk, chunk, content)
 
         await gather_or_cancel([fetch_chunks() for _ in range(_PARALLEL_CHUNK_COUNT)])
         if await asyncio.to_thread(compute_digest, content) != self._reference.digest:
@@ -128,14 +127,7 @@ class FileDownload:
 
 
 def compress_chunk(content: memoryview, offset: int) -> bytes:
-    return zstandard.ZstdCompressor(level=1).compress(content[offset : offset + CHUNK_BYTES])
-
-
-def _decompress_chunk(chunk: bytes, destination: memoryview) -> None:
-    try:
-        zstandard.ZstdDecompressor().stream_reader(chunk).readinto(destination)
-    except zstandard.ZstdError as error:
-        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"a chunk does not decompress: {error}") from None
+    return encode_chunk(content, offset)
 
 
 def order_holders(nodes: Collection[NodeRecord], origin: str, used_host_ids: Collection[str] = ()) -> list[str]:
