@@ -1,9 +1,9 @@
 """Each gateway's copy of the tables and users, kept consistent by a lease.
 
-Every change also writes VERSION_KEY. A gateway uses its copy for LEASE_S after it sent a majority read of that key
-that showed nothing newer. A change returns LEASE_S after a majority shows it, so by then no gateway uses an older
-copy. CREATE TABLE skips that wait, because a gateway renews its lease before it reports an unknown table. Majority
-reads do not involve the coordinator's leader, so losing one member delays no query.
+Every change also writes VERSION_KEY. A gateway uses its copy for LEASE_S after it, or another process of its host,
+sent a majority read of that key that showed nothing newer. A change returns LEASE_S after a majority shows it, so by
+then no gateway uses an older copy. CREATE TABLE skips that wait, because a gateway renews its lease before it reports
+an unknown table. Majority reads do not involve the coordinator's leader, so losing one member delays no query.
 """
 
 import asyncio
@@ -16,6 +16,7 @@ from collections.abc import Callable, Mapping
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.records import TABLES_PREFIX, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.shared_read import ReadResult, SharedRead
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
 from draftmark.schema import TableSchema
 
@@ -31,7 +32,8 @@ logger = logging.getLogger(__name__)
 
 
 class Catalog:
-    def __init__(self, coordinator: Coordinator, admin_token: str) -> None:
+    def __init__(self, coordinator: Coordinator, admin_token: str, shared_read: SharedRead | None = None) -> None:
+        self._shared_read = shared_read or SharedRead()
         self._coordinator = coordinator
         self._admin = UserRecord(ADMIN_USER_NAME, "admin", create_credentials(admin_token))
         self._revision = -1
@@ -43,7 +45,11 @@ class Catalog:
 
     async def run_renewals(self) -> None:
         while True:
-            await self._join_renewal()
+            sent_at_s, revision = self._shared_read.get_result()
+            if revision <= self._revision and time.monotonic() - sent_at_s < _RENEWAL_INTERVAL_S / 2:
+                self._validated_at = max(self._validated_at, sent_at_s)
+            else:
+                await self._join_renewal()
             await asyncio.sleep(_RENEWAL_INTERVAL_S)
 
     def has_lease(self) -> bool:
@@ -114,9 +120,11 @@ class Catalog:
     async def _renew_lease(self) -> None:
         send_time = time.monotonic()
         try:
-            if max(await self._read_revisions()) > self._revision:
+            revision = max(await self._read_revisions())
+            self._shared_read.publish_result(ReadResult(send_time, revision))
+            if revision > self._revision:
                 await self._load_catalog()
-            self._validated_at = send_time
+            self._validated_at = max(self._validated_at, send_time)
         except DraftmarkError as error:
             logger.debug("catalog lease not renewed: %s", error)
             await asyncio.sleep(_RETRY_INTERVAL_S)

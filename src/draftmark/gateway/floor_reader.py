@@ -1,72 +1,125 @@
-"""Majority reads of the published view, each shared by the queries that arrived in the preceding milliseconds."""
+"""Majority reads of the published view, each shared by the queries that reached the host before it was sent."""
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view
 from draftmark.coordinator.base import Coordinator, Entry
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.shared_read import ReadResult, SharedRead
 from draftmark.gateway.watermark import FloorTracker
 from draftmark.tasks import cancel_tasks
 
 READ_INTERVAL_S = 0.002
-# A read costs up to 1.7 ms of CPU, so while queries are frequent enough to share reads, more of them share each.
-SHARED_READ_INTERVAL_S = 0.015
+# A read costs etcd 6 ms of CPU, so while queries are frequent enough to share reads, more of them share each.
+SHARED_READ_INTERVAL_S = 0.01
+MAX_SHARED_WAIT_S = 0.025  # After this, a process stops relying on the reads of the others.
+
 _SHARING_WINDOW_S = 0.25
+_POLL_INTERVAL_S = 0.002
+_MIN_TIMER_S = 0.001  # The event loop rounds a shorter delay to zero.
 _MAX_PENDING_READ_COUNT = 256
+_NO_MAJORITY_MESSAGE = "a majority of the coordinator does not answer"
+
+
+class _Waiter(NamedTuple):
+    arrival_time_s: float
+    floor: asyncio.Future[int]
 
 
 class FloorReader:
-    def __init__(self, coordinator: Coordinator, observe_entry: Callable[[Entry], None]) -> None:
+    """Whichever process of the host is first to find a read due sends it. The others poll `shared_read` for it."""
+
+    def __init__(
+        self, coordinator: Coordinator, observe_entry: Callable[[Entry], None], shared_read: SharedRead
+    ) -> None:
         self.tracker = FloorTracker()
         self.read_count = 0
         self._coordinator = coordinator
         self._observe_entry = observe_entry
-        self._next_read: asyncio.Task[int | DraftmarkError] | None = None  # It has not been sent yet.
-        self._pending_reads: set[asyncio.Task[int | DraftmarkError]] = set()
-        self._sent_at_s = 0.0
-        self._shared_at_s = 0.0
+        self._shared_read = shared_read
+        self._waiters: deque[_Waiter] = deque()  # In arrival order. No read of this process is in flight for them.
+        self._next_poll: asyncio.Handle | None = None
+        self._pending_reads: set[asyncio.Task[None]] = set()
 
     async def close(self) -> None:
+        if self._next_poll is not None:
+            self._next_poll.cancel()
         await cancel_tasks(self._pending_reads)
 
     async def read_floor(self) -> int:
         """Return a tick that is at least every watermark that any gateway served before this call."""
-        if self._next_read is not None:
-            self._shared_at_s = time.monotonic()
-        else:
-            if len(self._pending_reads) >= _MAX_PENDING_READ_COUNT:
-                raise DraftmarkError(ErrorCode.UNAVAILABLE, "a majority of the coordinator does not answer")
-            self._next_read = asyncio.create_task(self._send_shared_read())
-            self._pending_reads.add(self._next_read)
-            self._next_read.add_done_callback(self._pending_reads.discard)
-        result = await asyncio.shield(self._next_read)
-        if isinstance(result, DraftmarkError):
-            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"a majority of the coordinator does not answer: {result}")
-        return result
+        loop = asyncio.get_running_loop()
+        waiter = _Waiter(time.monotonic(), loop.create_future())
+        self._waiters.append(waiter)
+        if self._next_poll is None:
+            self._next_poll = loop.call_soon(self._poll_shared_read)
+        return await waiter.floor
 
     async def confirm_view(self, tick: int, revision: int) -> None:
         """Return once a majority of members show the view with `tick` and `revision`, or a later one."""
         if self.tracker.confirmed_tick < tick:
             await self._read_majority(revision)
 
-    async def _send_shared_read(self) -> int | DraftmarkError:
-        now_s = time.monotonic()
-        interval_s = SHARED_READ_INTERVAL_S if now_s - self._shared_at_s < _SHARING_WINDOW_S else READ_INTERVAL_S
-        await asyncio.sleep(self._sent_at_s + interval_s - now_s)
-        self._next_read, self._sent_at_s = None, time.monotonic()
+    def _poll_shared_read(self) -> None:
+        self._next_poll = None
+        shared, waiters, now_s = self._shared_read, self._waiters, time.monotonic()
+        sent_at_s, floor_tick = shared.get_result()
+        # A floor that this process has not confirmed takes a read of its own, which also yields the view's record.
+        while waiters and waiters[0].arrival_time_s < sent_at_s and floor_tick <= self.tracker.confirmed_tick:
+            _resolve_waiters([waiters.popleft()], floor_tick)
+            shared.shared_at_s = now_s
+        if not waiters:
+            return
+        arrival_time_s, claimed_at_s = waiters[0].arrival_time_s, shared.claimed_at_s
+        interval_s = SHARED_READ_INTERVAL_S if now_s - shared.shared_at_s < _SHARING_WINDOW_S else READ_INTERVAL_S
+        delay_s = min(claimed_at_s + interval_s, arrival_time_s + MAX_SHARED_WAIT_S) - now_s
+        if delay_s < _MIN_TIMER_S / 2 or arrival_time_s < sent_at_s:
+            self._start_read(now_s)
+            return
+        if arrival_time_s < claimed_at_s:
+            delay_s = min(delay_s, _POLL_INTERVAL_S)
+        self._next_poll = asyncio.get_running_loop().call_later(max(delay_s, _MIN_TIMER_S), self._poll_shared_read)
+
+    def _start_read(self, now_s: float) -> None:
+        waiters, self._waiters = self._waiters, deque()
+        if len(self._pending_reads) >= _MAX_PENDING_READ_COUNT:
+            _resolve_waiters(waiters, DraftmarkError(ErrorCode.UNAVAILABLE, _NO_MAJORITY_MESSAGE))
+            return
+        self._shared_read.claimed_at_s = now_s
+        if len(waiters) > 1:
+            self._shared_read.shared_at_s = now_s
+        task = asyncio.create_task(self._read_for_waiters(waiters))
+        self._pending_reads.add(task)
+        task.add_done_callback(self._pending_reads.discard)
+
+    async def _read_for_waiters(self, waiters: Iterable[_Waiter]) -> None:
         try:
-            return await self._read_majority(0)
+            _resolve_waiters(waiters, await self._read_majority(0))
         except DraftmarkError as error:
-            return error
+            _resolve_waiters(waiters, DraftmarkError(ErrorCode.UNAVAILABLE, f"{_NO_MAJORITY_MESSAGE}: {error}"))
 
     async def _read_majority(self, min_revision: int) -> int:
         self.read_count += 1
+        sent_at_s = time.monotonic()
         entries = await self._coordinator.read_majority(VIEW_KEY, min_revision)
         floor_tick = self.tracker.record_majority(
             [decode_view(entry.value, ViewRecord).tick if entry else 0 for entry in entries]
         )
+        self._shared_read.publish_result(ReadResult(sent_at_s, floor_tick))
         for entry in filter(None, entries):
             self._observe_entry(entry)
         return floor_tick
+
+
+def _resolve_waiters(waiters: Iterable[_Waiter], outcome: int | DraftmarkError) -> None:
+    for _, floor in waiters:
+        if floor.done():
+            continue
+        if isinstance(outcome, DraftmarkError):
+            floor.set_exception(outcome)
+        else:
+            floor.set_result(outcome)

@@ -31,6 +31,7 @@ from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scan_planner import ScanPlanner
 from draftmark.gateway.scanner import ShardScanner
 from draftmark.gateway.served_view import ServedView
+from draftmark.gateway.shared_read import SharedReads
 from draftmark.gateway.sources import Engines
 from draftmark.gateway.users import require_role
 from draftmark.gateway.view_cache import ViewCache
@@ -53,12 +54,12 @@ _MAX_INLINE_SQL_LENGTH = 4096
 class GatewayService:
     """Implements gateway.api.Gateway."""
 
-    def __init__(self, context: ProcessContext) -> None:
+    def __init__(self, context: ProcessContext, shared_reads: SharedReads) -> None:
         self.metrics = GatewayMetrics()
         self._context = context
-        self._catalog = Catalog(context.coordinator, context.gateway_config.admin_token)
+        self._catalog = Catalog(context.coordinator, context.gateway_config.admin_token, shared_reads.catalog_version)
         self._shard_client = ShardClient(context)
-        self._view_cache = ViewCache(context)
+        self._view_cache = ViewCache(context, shared_reads.view)
         self._writer = BatchWriter(context, self._shard_client, lambda: self._view_cache.latest_view.tick)
         self._admission = QueryAdmission()
         self._statement_limit = CapacityLimit(MAX_STATEMENT_COUNT, "statements in progress")

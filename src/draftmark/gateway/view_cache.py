@@ -19,6 +19,7 @@ from draftmark.gateway.controller_link import ControllerLink
 from draftmark.gateway.floor_reader import FloorReader
 from draftmark.gateway.model_cache import ModelCache
 from draftmark.gateway.served_view import LoadedManifest, ServedView
+from draftmark.gateway.shared_read import SharedRead
 from draftmark.gateway.watermark import ClockReading, FreshnessTracker
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
@@ -47,10 +48,10 @@ class _Demand:
 
 
 class ViewCache:
-    def __init__(self, context: ProcessContext) -> None:
+    def __init__(self, context: ProcessContext, shared_read: SharedRead | None = None) -> None:
         self._context = context
         self._models = ModelCache(context)
-        self._floor = FloorReader(context.coordinator, self._observe_entry)
+        self._floor = FloorReader(context.coordinator, self._observe_entry, shared_read or SharedRead())
         self._freshness = FreshnessTracker()
         self._link = ControllerLink(context, self._create_report, self._handle_response)
         self._published: tuple[ViewRecord, int] | None = None  # The newest record seen, and its revision.

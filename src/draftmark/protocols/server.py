@@ -9,6 +9,7 @@ from contextlib import AsyncExitStack
 from draftmark.config import GatewayConfig
 from draftmark.coordinator.context import open_context
 from draftmark.gateway.service import GatewayService
+from draftmark.gateway.shared_read import SharedReads
 from draftmark.protocols.http.server import HttpServer
 from draftmark.protocols.postgres.server import start_postgres_server
 from draftmark.tls import create_server_context
@@ -20,6 +21,8 @@ _SWITCH_INTERVAL_S = 0.0005
 _GC_THRESHOLDS = (2000, 10, 100)
 # A cycle, such as an exception's traceback, can hold a replaced view and its models; see journal/scale.md.
 _FULL_COLLECTION_INTERVAL_S = 20.0
+# The supervisor imports this module before it forks the gateways of a host, so they inherit the same memory.
+_SHARED_READS = SharedReads()
 
 logger = logging.getLogger(__name__)
 
@@ -29,7 +32,7 @@ async def run_gateway(config: GatewayConfig) -> None:
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(*_GC_THRESHOLDS)
     async with AsyncExitStack() as stack:
-        gateway = GatewayService(await stack.enter_async_context(open_context(config)))
+        gateway = GatewayService(await stack.enter_async_context(open_context(config)), _SHARED_READS)
         await stack.enter_async_context(gateway.serve())
         gc.freeze()
         ssl_context = create_server_context(config.tls)

@@ -1,0 +1,64 @@
+"""Shares the results of majority reads among the gateway processes of one host, through inherited memory."""
+
+import mmap
+import struct
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+_RESULT = struct.Struct("dqq")  # The fields of ReadResult, and their hash.
+_CLAIMED_AT_INDEX, _SHARED_AT_INDEX = 0, 1
+_RESULT_OFFSET = 16
+
+
+class ReadResult(NamedTuple):
+    sent_at_s: float  # By time.monotonic(), which a process and its forks have in common.
+    max_value: int  # Over a majority of the coordinator's members.
+
+
+NO_RESULT = ReadResult(float("-inf"), 0)
+
+
+class SharedRead:
+    """The latest majority read of one key by this process or by any fork of it.
+
+    There is no lock, which a paused process could hold. A race can duplicate a read, or hide a result or replace it
+    with an older one, so it only costs time. `claimed_at_s` and `shared_at_s` are scheduling hints.
+    """
+
+    def __init__(self) -> None:
+        self._memory = mmap.mmap(-1, mmap.PAGESIZE)
+        self._times_s = memoryview(self._memory).cast("d")
+
+    def get_result(self) -> ReadResult:
+        sent_at_s, max_value, checksum = _RESULT.unpack_from(self._memory, _RESULT_OFFSET)
+        return ReadResult(sent_at_s, max_value) if checksum == hash((sent_at_s, max_value)) else NO_RESULT
+
+    def publish_result(self, result: ReadResult) -> None:
+        if result.sent_at_s > self.get_result().sent_at_s:
+            _RESULT.pack_into(self._memory, _RESULT_OFFSET, *result, hash(result))
+
+    @property
+    def claimed_at_s(self) -> float:
+        """When a process last started a read."""
+        return self._times_s[_CLAIMED_AT_INDEX]
+
+    @claimed_at_s.setter
+    def claimed_at_s(self, time_s: float) -> None:
+        self._times_s[_CLAIMED_AT_INDEX] = time_s
+
+    @property
+    def shared_at_s(self) -> float:
+        """When a read last served more than one query."""
+        return self._times_s[_SHARED_AT_INDEX]
+
+    @shared_at_s.setter
+    def shared_at_s(self, time_s: float) -> None:
+        self._times_s[_SHARED_AT_INDEX] = time_s
+
+
+@dataclass(frozen=True)
+class SharedReads:
+    """The reads that the gateways of one cluster may share."""
+
+    view: SharedRead = field(default_factory=SharedRead)
+    catalog_version: SharedRead = field(default_factory=SharedRead)
