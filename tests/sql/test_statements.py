@@ -3,7 +3,7 @@ import pytest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import Column, ColumnType, TableSchema
 from draftmark.sql import statements
-from draftmark.sql.parser import parse_statement
+from draftmark.sql.parser import parse_statement, parse_uncached_statement
 from tests.sql.harness import run_query
 
 
@@ -44,7 +44,7 @@ def test_definition_is_parsed(sql, expected):
 
 def test_explain_holds_its_query():
     sql = "SELECT count(*) FROM t WHERE a = ';'"
-    assert parse_statement(f"explain {sql};") == statements.Explain(parse_statement(sql))
+    assert parse_statement(f"explain {sql};") == statements.Explain(parse_uncached_statement(sql))
 
 
 @pytest.mark.parametrize(

@@ -37,24 +37,24 @@ INTEGER_TYPES = NUMBER_TYPES[:2]
 FLOAT_TYPES = NUMBER_TYPES[2:]
 
 
-class Constant(msgspec.Struct, frozen=True):
+class Constant(msgspec.Struct, frozen=True, gc=False):
     value: Any
     type: SqlType
 
 
-class TableColumn(msgspec.Struct, frozen=True):
+class TableColumn(msgspec.Struct, frozen=True, gc=False):
     name: str
     type: SqlType
 
 
-class Slot(msgspec.Struct, frozen=True):
+class Slot(msgspec.Struct, frozen=True, gc=False):
     """A column of an intermediate result, by index."""
 
     index: int
     type: SqlType
 
 
-class Call(msgspec.Struct, frozen=True, cache_hash=True):
+class Call(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
     """An operator with a constant `parameter`, such as the values of IN. Build it with `create_call`."""
 
     name: str
@@ -65,7 +65,7 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
     depth: int
 
 
-class JoinMatch(msgspec.Struct, frozen=True):
+class JoinMatch(msgspec.Struct, frozen=True, gc=False):
     """The parameter of a "join_match" call, which is true if its arguments equal these outputs of a subquery row."""
 
     subquery_index: int

@@ -2,9 +2,9 @@
 
 import inspect
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from fractions import Fraction
 from functools import partial
-from typing import NamedTuple
 
 from draftmark.sql import operators, time_functions
 from draftmark.sql.expressions import (
@@ -25,9 +25,11 @@ _ZERO = Constant(0, SqlType.BIGINT)
 _NULL = Constant(None, SqlType.UNKNOWN)
 
 
-class Clock(NamedTuple):
+@dataclass
+class Clock:
     now_us: int
     time_zone: str
+    is_read: bool = False  # Whether an expression depends on `now_us`.
 
 
 def _require_number(operand: Expression, function_name: str) -> Expression:
@@ -195,6 +197,7 @@ def build_function(name: str, arguments: Sequence[Expression], clock: Clock) -> 
     if name in _OPERATORS:
         return _OPERATORS[name](clock.time_zone, *arguments)
     if name in _CLOCK_TYPES and not arguments:
+        clock.is_read = True
         return build_cast(Constant(clock.now_us, SqlType.TIMESTAMPTZ), _CLOCK_TYPES[name], clock.time_zone)
     try:
         _SIGNATURES[name].bind(clock.time_zone, *arguments)

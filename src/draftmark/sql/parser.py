@@ -1,5 +1,10 @@
 """SQL text to statements."""
 
+import re
+from contextlib import suppress
+from functools import lru_cache
+
+from msgspec.structs import replace
 from sqlglot.errors import ParseError
 from sqlglot.tokens import Token, TokenType
 
@@ -8,10 +13,12 @@ from draftmark.sql.ddl import parse_definition
 from draftmark.sql.expression_syntax import protect_function_names
 from draftmark.sql.expressions import build_unsupported_error
 from draftmark.sql.query_syntax import QueryConverter
-from draftmark.sql.statements import Explain, Select, Statement
+from draftmark.sql.simple_filters import find_simple_filter
+from draftmark.sql.statements import MAX_TEMPLATE_COUNT, Explain, QueryTemplate, Select, Statement
+from draftmark.sql.syntax import Name
 from draftmark.sql.tokens import DIALECT, MAX_SQL_LENGTH, tokenize_statement
 
-__all__ = ["MAX_SQL_LENGTH", "parse_statement"]
+__all__ = ["MAX_SQL_LENGTH", "parse_statement", "parse_uncached_statement"]
 
 _QUERY_START_TYPES = frozenset({TokenType.SELECT, TokenType.WITH, TokenType.L_PAREN})
 _OTHER_STATEMENTS = frozenset({
@@ -22,6 +29,9 @@ _OTHER_STATEMENTS = frozenset({
 })  # fmt: skip
 # sqlglot backtracks exponentially on input such as date(date(date(...))). Discarded nodes count toward its limit.
 _MAX_NODES_PER_TOKEN = 8
+_MAX_TEMPLATE_SQL_LENGTH = 2048
+_SELECT_PATTERN = re.compile(r"\s*(SELECT|WITH)\s", re.ASCII | re.IGNORECASE)
+_FILTER_MARKER = "\1"  # As a quoted identifier, it replaces the filter in the text of a template.
 
 
 def _parse_select(tokens: list[Token], text: str) -> Select:
@@ -52,7 +62,31 @@ def _unpack_command(tokens: list[Token]) -> tuple[list[Token], str]:
     return tokenize_statement(text), text
 
 
+@lru_cache(MAX_TEMPLATE_COUNT)
+def _parse_template(text: str) -> Select | None:
+    """Return None if `text` has a _FILTER_MARKER that is not the whole WHERE clause of the outermost query."""
+    select = _parse_select(tokenize_statement(text), text)
+    query = select.query
+    if _FILTER_MARKER in text:
+        if query.where != Name(_FILTER_MARKER):
+            return None
+        query = replace(query, where=None)
+    return Select(select.table_name, query, QueryTemplate(query))
+
+
 def parse_statement(text: str) -> Statement:
+    """Parse `text`. Of a short SELECT with a simple filter, only the filter is parsed if the rest has been before."""
+    if len(text) <= _MAX_TEMPLATE_SQL_LENGTH and _SELECT_PATTERN.match(text) and _FILTER_MARKER not in text:
+        if (simple_filter := find_simple_filter(text)) is None:
+            return _parse_template(text) or parse_uncached_statement(text)
+        start, end, condition = simple_filter
+        with suppress(DraftmarkError):  # The error is repeated below, in terms of the original text.
+            if select := _parse_template(f'{text[:start]}"{_FILTER_MARKER}"{text[end:]}'):
+                return Select(select.table_name, replace(select.query, where=condition), select.template)
+    return parse_uncached_statement(text)
+
+
+def parse_uncached_statement(text: str) -> Statement:
     tokens = tokenize_statement(text)
     if tokens[0].token_type in _QUERY_START_TYPES:
         return _parse_select(tokens, text)

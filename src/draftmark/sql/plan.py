@@ -1,6 +1,6 @@
 """The operators of a query plan."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import product
 from math import prod
@@ -157,6 +157,18 @@ class SelectPlan:
     bound_indices: tuple[int, ...]
     aggregations: tuple[Aggregation, ...]
     joint_measure_count: int
+    reads_clock: bool
+
+    @property
+    def is_preview(self) -> bool:
+        return isinstance(self.stage.source, PreviewScan)
+
+    def replace_condition(self, condition: Expression) -> "SelectPlan":
+        """Return the plan with another WHERE clause. The query must aggregate the table, without subqueries."""
+        assert isinstance(self.stage.source, AggregateScan)
+        scan = replace(self.stage.source, rows=TableRows(condition))
+        aggregations = tuple([aggregation for _, aggregation in scan.static_aggregations])
+        return replace(self, stage=replace(self.stage, source=scan), aggregations=aggregations)
 
     def adjust_confidence(self, confidence: float) -> float:
         """Return the confidence that each measure needs for every output's interval to hold at `confidence`.

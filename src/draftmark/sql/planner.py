@@ -1,9 +1,13 @@
 """Planning of a query: subqueries of plain rows are inlined, and a joined subquery becomes a filter."""
 
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import lru_cache
 from typing import NamedTuple
 
 import pyarrow as pa
 
+from draftmark.errors import DraftmarkError
 from draftmark.schema import ColumnType, TableSchema
 from draftmark.sql.aggregation import Aggregation
 from draftmark.sql.binder import Binder, ScopeColumn
@@ -26,7 +30,7 @@ from draftmark.sql.operators import build_and, build_case
 from draftmark.sql.plan import AggregateScan, SelectPlan, Stage, TableRows, has_unique_rows
 from draftmark.sql.select_clauses import BoundSelect, bind_select
 from draftmark.sql.stages import build_aggregate_stage, build_plain_stage, build_preview_stage, build_regroup_stage
-from draftmark.sql.statements import Select
+from draftmark.sql.statements import MAX_TEMPLATE_COUNT, QueryTemplate, Select
 from draftmark.sql.syntax import Join, Query, Source
 from draftmark.sql.time_zones import normalize_time_zone
 from draftmark.sql.tokens import check_limit
@@ -42,8 +46,20 @@ _NUMERIC_METADATA = {b"postgres_type": b"numeric"}
 class _Relation(NamedTuple):
     """A FROM clause: expressions over the table's rows, or the slots of a subquery's stage."""
 
-    scope: list[ScopeColumn]
+    scope: Sequence[ScopeColumn]
     source: TableRows | Stage | None
+
+
+def _list_columns(schema: TableSchema | None) -> list[TableColumn]:
+    return [
+        TableColumn(column.name, SqlType.TIMESTAMPTZ if column.has_time_zone else _SQL_TYPES[column.type])
+        for column in (schema.columns if schema else ())
+    ]
+
+
+@lru_cache(256)
+def _build_table_scope(schema: TableSchema | None, alias: str) -> tuple[ScopeColumn, ...]:
+    return tuple(ScopeColumn(alias, column.name, column) for column in _list_columns(schema))
 
 
 def _build_stage_scope(stage: Stage, alias: str) -> list[ScopeColumn]:
@@ -66,10 +82,7 @@ def _match_join_keys(condition: Expression) -> dict[int, Expression]:
 
 class _Planner:
     def __init__(self, schema: TableSchema | None, clock: Clock) -> None:
-        self._columns = [
-            TableColumn(column.name, SqlType.TIMESTAMPTZ if column.has_time_zone else _SQL_TYPES[column.type])
-            for column in (schema.columns if schema else ())
-        ]
+        self._schema = schema
         self._clock = clock
         self._query_count = 0
         self.aggregations: list[Aggregation] = []
@@ -93,7 +106,7 @@ class _Planner:
         if not isinstance(source, TableRows):
             return build_plain_stage(select, source) if select.group_by is None else build_regroup_stage(select, source)
         if select.group_by is None:
-            return build_preview_stage(select, source, self._columns[0])
+            return build_preview_stage(select, source, _list_columns(self._schema)[0])
         stage = build_aggregate_stage(select, source, is_subquery)
         assert isinstance(stage.source, AggregateScan)
         self.aggregations += [aggregation for _, aggregation in stage.source.static_aggregations]
@@ -103,7 +116,7 @@ class _Planner:
         if source is None:
             return _Relation([], None)
         if source.query is None:
-            return _Relation([ScopeColumn(source.alias, column.name, column) for column in self._columns], TableRows())
+            return _Relation(_build_table_scope(self._schema, source.alias), TableRows())
         select, rows = self._bind_query(source.query)
         if isinstance(rows, TableRows) and select.group_by is None and select.limit is None and not select.offset:
             columns = zip(select.names, select.outputs, strict=True)
@@ -139,8 +152,28 @@ class _Planner:
 
 def plan_select(statement: Select, schema: TableSchema | None, now_us: int, time_zone: str) -> SelectPlan:
     """Plan a query. `schema` is None only if `statement.table_name` is."""
-    planner = _Planner(schema, Clock(now_us, normalize_time_zone(time_zone)))
-    stage = planner.plan_query(statement.query, is_subquery=False)
+    query, template, clock = statement.query, statement.template, Clock(now_us, normalize_time_zone(time_zone))
+    if template is not None and (plan := _plan_template(template, schema, clock.time_zone)) is not None:
+        if query.where is template.query.where:
+            return plan
+        if query.source and query.source.query is None and not query.joins and not plan.is_preview:
+            binder = Binder(_build_table_scope(schema, query.source.alias), clock)
+            return plan.replace_condition(binder.bind_condition(query.where, "WHERE"))
+    return _plan_query(query, schema, clock)
+
+
+@lru_cache(MAX_TEMPLATE_COUNT)
+def _plan_template(template: QueryTemplate, schema: TableSchema | None, time_zone: str) -> SelectPlan | None:
+    """Return None if the plan depends on the current time, or if there is none without the WHERE clause."""
+    with suppress(DraftmarkError):
+        plan = _plan_query(template.query, schema, Clock(0, time_zone))
+        return None if plan.reads_clock else plan
+    return None
+
+
+def _plan_query(query: Query, schema: TableSchema | None, clock: Clock) -> SelectPlan:
+    planner = _Planner(schema, clock)
+    stage = planner.plan_query(query, is_subquery=False)
     has_bounds = tuple(map(bool, stage.output_measures))
     fields: list[pa.Field] = []
     bound_indices: list[int] = []
@@ -151,4 +184,6 @@ def plan_select(statement: Select, schema: TableSchema | None, now_us: int, time
         fields += [pa.field(name + suffix, RESULT_TYPES[output.type], metadata=metadata) for suffix in suffixes]
     joint_measure_count = max(map(len, stage.output_measures))
     aggregations = tuple(planner.aggregations)
-    return SelectPlan(stage, has_bounds, pa.schema(fields), tuple(bound_indices), aggregations, joint_measure_count)
+    return SelectPlan(
+        stage, has_bounds, pa.schema(fields), tuple(bound_indices), aggregations, joint_measure_count, clock.is_read
+    )

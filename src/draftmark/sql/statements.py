@@ -1,5 +1,6 @@
 """Parsed statements."""
 
+from dataclasses import dataclass
 from typing import Literal
 
 import msgspec
@@ -7,12 +8,22 @@ import msgspec
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.syntax import Query
 
+MAX_TEMPLATE_COUNT = 4096
 
-class Select(msgspec.Struct, frozen=True):
+
+@dataclass(frozen=True, eq=False, slots=True)
+class QueryTemplate:
+    """What the statements that differ only in a simple WHERE clause have in common. Its identity is a cache key."""
+
+    query: Query  # Without that clause.
+
+
+class Select(msgspec.Struct, frozen=True, gc=False):
     """A query. `table_name` is the one table that it reads, or None if it has no FROM clause."""
 
     table_name: str | None
     query: Query
+    template: QueryTemplate | None = None
 
 
 class Explain(msgspec.Struct, frozen=True):

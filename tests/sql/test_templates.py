@@ -1,0 +1,111 @@
+"""The template cache and the recognizer of simple filters, against the general parser and planner."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from draftmark.errors import DraftmarkError
+from draftmark.schema import Column, ColumnType
+from draftmark.sql.parser import parse_statement, parse_uncached_statement
+from draftmark.sql.planner import plan_select
+from draftmark.sql.simple_filters import find_simple_filter
+from draftmark.sql.tokens import DIALECT
+from tests.sql.harness import NOW_US, SCHEMA
+
+NUMBERS = ["0", "7", "-7", "007", "2.50", "-0.125", "9223372036854775808", "-9223372036854775808", "1e3", "'12'"]
+STRINGS = ["'a'", "''", "'Zürich'", "'x AND y'", "'it''s'", r"'a\'", "'1, 2'", "'a\nb'", "' WHERE cost = 1 LIMIT '"]
+TIMES = [
+    "TIMESTAMP '2025-11-02 01:30:00.5'",
+    "timestamp '2025-11-02 01:30+02'",
+    "TIMESTAMPTZ '2025-11-02 01:30'",
+    "date '2025-11-02'",
+    "'2025-11-02T01:30:00Z'",
+    "TIMESTAMP 'never'",
+    "now()",
+]
+LITERALS = {
+    **dict.fromkeys(("cost", "PIECES", '"weight"', "s.cost", '"s"."pieces"'), NUMBERS),
+    **dict.fromkeys(("lane", "shipments.carrier"), STRINGS),
+    **dict.fromkeys(("ts", "delivered_at"), TIMES),
+}
+FRAMES = [
+    "SELECT COUNT(*) FROM shipments WHERE {}",
+    "select lane, avg(cost) AS pieces from shipments s\nwhere\n{}\ngroup by 1 order by 2 desc limit 3;",
+    "SELECT SUM(cost) FILTER ( WHERE pieces > 1) FROM shipments s WHERE {} HAVING COUNT(*) > 1",
+    "SELECT date_trunc('day', ts), MAX(ts) < now() FROM shipments s WHERE {} GROUP BY 1",
+    "SELECT CASE WHEN cost > 5 THEN 1 ELSE 0 END, COUNT(*) FROM shipments s WHERE {} GROUP BY 1",
+    "SELECT DISTINCT lane FROM shipments s WHERE {} ORDER BY 1",
+    "SELECT * FROM shipments s WHERE {} LIMIT 5",
+    "SELECT COUNT(*) FROM (SELECT * FROM shipments WHERE pieces > 0) s WHERE {}",
+    "SELECT COUNT(*) FROM (SELECT lane FROM shipments s WHERE {} GROUP BY lane) t",
+    "WITH shipments AS (SELECT * FROM shipments WHERE pieces > 0) SELECT COUNT(*) FROM shipments s WHERE {}",
+    "SELECT COUNT(*) FROM shipments s WHERE pieces > 0 -- WHERE {}",
+    "SELECT COUNT(*) FROM shipments s /* WHERE {} LIMIT */ WHERE\tpieces>0 OR cost>0",
+    'SELECT COUNT(*) AS " WHERE {} LIMIT " FROM shipments s',
+    "SELECT COUNT(*) FROM shipments s WHERE {} LIMIT 1; SELECT 1",
+    "SELECT COUNT(*) FROM shipments s WHERE {} GROUP BY",
+    "SELECT 1 WHERE {}",
+]
+
+
+def describe_statement(parse, sql, time_zone="UTC"):
+    """Return the syntax tree and the plan, or the error in place of either."""
+    description = []
+    try:
+        select = parse(sql)
+        description.append((select.table_name, repr(select.query)))
+        plan = plan_select(select, SCHEMA if select.table_name else None, NOW_US, time_zone)
+        stage = plan.stage
+        description += [plan.aggregations, plan.result_schema, plan.reads_clock, stage.outputs, stage.sort_keys]
+        description += [stage.condition, stage.limit, getattr(getattr(stage.source, "rows", None), "condition", None)]
+    except DraftmarkError as error:
+        description.append(error.message)
+    return description
+
+
+def draw_comparison(generator):
+    column = generator.choice(list(LITERALS))
+    first, second = generator.choices(LITERALS[column] if generator.random() < 0.95 else NUMBERS + STRINGS, k=2)
+    space = generator.choice(("", " "))
+    if generator.random() < 0.6:
+        return f"{column}{space}{generator.choice(('=', '<>', '!=', '<', '<=', '>', '>='))}{space}{first}"
+    return generator.choice((f"{column} BETWEEN {first} and {second}", f"{column} in{space}({first},{space}{second})"))
+
+
+@pytest.mark.parametrize("frame", FRAMES)
+def test_cached_statement_equals_the_uncached_one(frame):
+    generator = random.Random(frame)
+    simple_count = 0
+    for _ in range(120):
+        connector = generator.choice((" AND ", " AND ", "\nand\t", " OR ", " AND NOT "))
+        condition = connector.join(draw_comparison(generator) for _ in range(generator.randint(1, 3)))
+        sql, time_zone = frame.format(condition), generator.choice(("UTC", "America/Chicago"))
+        simple_count += find_simple_filter(f" WHERE {condition}") is not None
+        expected = describe_statement(parse_uncached_statement, sql, time_zone)
+        assert describe_statement(parse_statement, sql, time_zone) == expected, sql
+    assert 30 < simple_count < 110
+
+
+def test_keywords_in_place_of_a_column_parse_as_in_the_general_parser():
+    words = {*DIALECT.tokenizer_class.KEYWORDS, *DIALECT.parser_class.NO_PAREN_FUNCTION_PARSERS, "e", "x", "now"}
+    for word in sorted(filter(str.isidentifier, words)):
+        for condition in (f"{word} < 1", f"{word} IN ('a')", f"{word} BETWEEN 1 AND 2", f"{word}.cost = 1"):
+            sql = f"SELECT COUNT(*) FROM shipments WHERE {condition}"
+            assert describe_statement(parse_statement, sql) == describe_statement(parse_uncached_statement, sql), sql
+
+
+def test_statements_with_other_filters_share_a_template():
+    first, second = (parse_statement(FRAMES[1].format(condition)) for condition in ("cost > 1", "lane IN ('a', 'b')"))
+    assert first.template is second.template is not None
+
+
+def test_cached_plan_follows_the_clock_and_the_schema():
+    select = parse_statement("SELECT COUNT(*) FROM shipments WHERE ts < now()")
+    assert [plan_select(select, SCHEMA, now_us, "UTC").aggregations[0].predicate.ranges for now_us in (5, 6)] == [
+        ((None, 5),),
+        ((None, 6),),
+    ]
+    select = parse_statement("SELECT * FROM shipments LIMIT 1")
+    wider_schema = replace(SCHEMA, columns=(*SCHEMA.columns, Column("added", ColumnType.TEXT)))
+    assert [len(plan_select(select, schema, 0, "UTC").result_schema) for schema in (SCHEMA, wider_schema)] == [7, 8]
