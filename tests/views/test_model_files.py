@@ -22,6 +22,8 @@ from draftmark.storage.model_transfer import (
     CHUNK_BYTES,
     COPY_MODEL_FILE,
     READ_MODEL_CHUNK,
+    ChunkEncoder,
+    ChunkRequest,
     FileDownload,
     order_holders,
 )
@@ -81,6 +83,19 @@ def test_transfer_avoids_a_paused_node_and_a_corrupt_copy(tmp_path):
             download = FileDownload(contexts["2"], type(reference)(reference.digest, len(content), ("1", "2", "0")))
             assert await download.fetch_content() == content
             assert download.wire_bytes < len(content) / 10
+
+    asyncio.run(scenario())
+
+
+def test_concurrent_readers_share_one_encoding_of_a_chunk():
+    content, encoder = memoryview(b"content"), ChunkEncoder()
+
+    async def scenario():
+        chunks = await asyncio.gather(*(encoder.encode_chunk(ChunkRequest("a", 0), content) for _ in range(3)))
+        assert chunks[0] is chunks[1] is chunks[2]
+        for offset in (-CHUNK_BYTES, 1, CHUNK_BYTES):
+            with pytest.raises(DraftmarkError, match="offset"):
+                await encoder.encode_chunk(ChunkRequest("a", offset), content)
 
     asyncio.run(scenario())
 

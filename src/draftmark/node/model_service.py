@@ -23,11 +23,11 @@ from draftmark.storage.model_transfer import (
     COPY_MODEL_FILE,
     READ_MODEL_CHUNK,
     RETAIN_MODEL_FILES,
+    ChunkEncoder,
     ChunkRequest,
     FileDistributor,
     FileDownload,
     RetainRequest,
-    compress_chunk,
 )
 
 FILE_GRACE_PERIOD_S = 60.0
@@ -57,6 +57,7 @@ class _FileService:
     def __init__(self, context: ProcessContext, distributor: FileDistributor) -> None:
         self._context = context
         self._distributor = distributor
+        self._encoder = ChunkEncoder()
         self._store = ModelFileStore(context.node_config.data_directory / "models", is_durable=True)
 
     async def read_chunk(self, request: ChunkRequest) -> bytes:
@@ -65,7 +66,7 @@ class _FileService:
             content = await asyncio.to_thread(self._store.map_file, request.digest, verify_checksum=request.offset == 0)
         if content is None:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"this node has no valid copy of model file {request.digest}")
-        return await asyncio.to_thread(compress_chunk, content, request.offset)
+        return await self._encoder.encode_chunk(request, content)
 
     async def copy_file(self, source: FileReference) -> Empty:
         content = self._distributor.get_offered_content(source.digest)

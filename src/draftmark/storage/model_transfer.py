@@ -22,6 +22,8 @@ logger = logging.getLogger(__name__)
 TARGET_COPY_COUNT = 3
 MIN_COPY_COUNT = 2
 _PARALLEL_CHUNK_COUNT = 4
+_MAX_CACHED_CHUNK_COUNT = 48
+_CHUNK_CACHE_S = 10.0
 _MAX_CANDIDATE_COUNT = 8
 _MIN_BYTES_PER_S = 5_000_000
 _SUSPICION_S = 20.0
@@ -126,8 +128,22 @@ class FileDownload:
         return chunk
 
 
-def compress_chunk(content: memoryview, offset: int) -> bytes:
-    return encode_chunk(content, offset)
+class ChunkEncoder:
+    """The gateway hosts fetch a new file at about the same time, so each of its chunks is encoded once for all."""
+
+    def __init__(self) -> None:
+        self._chunks: dict[ChunkRequest, asyncio.Task[bytes]] = {}
+
+    async def encode_chunk(self, request: ChunkRequest, content: memoryview) -> bytes:
+        if (task := self._chunks.get(request)) is None:
+            if request.offset % CHUNK_BYTES or not 0 <= request.offset <= len(content):
+                message = f"offset {request.offset} is not a multiple of {CHUNK_BYTES} within {len(content)} bytes"
+                raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+            if len(self._chunks) >= _MAX_CACHED_CHUNK_COUNT:
+                del self._chunks[next(iter(self._chunks))]
+            task = self._chunks[request] = asyncio.create_task(asyncio.to_thread(encode_chunk, content, request.offset))
+            asyncio.get_running_loop().call_later(_CHUNK_CACHE_S, self._chunks.pop, request, None)
+        return await asyncio.shield(task)
 
 
 def order_holders(nodes: Collection[NodeRecord], origin: str, used_host_ids: Collection[str] = ()) -> list[str]:
