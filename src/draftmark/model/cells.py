@@ -1,18 +1,23 @@
 """Cells: the unions of consecutive bins by which windows, pairs and triples divide a feature."""
 
+import math
 from typing import Any
 
 import numpy as np
 
 from draftmark.model.jit import compile_helper
+from draftmark.model.leaf_view import Leaves, load_words
+from draftmark.model.marginals import LEVEL
 from draftmark.model.partials import bound_cut_error
 from draftmark.model.quantize import decode_cdf
+from draftmark.model.spans import gather_floats
 from draftmark.model.tiers import CATEGORICAL
+from draftmark.model.vectors import Mask, Vector, broadcast_value, has_any_lane, select_value, unpack_bits
 
 # Rows of a cell array: the passing fraction of each cell, the first moment of the passing part about the cell's
 # center, the cell's mass, and the part of that mass that meets the other conditions.
 FRACTION, MOMENT, MASS, JOINT_MASS = range(4)
-MAX_CELL_COUNT = 80  # The most cells of any tier, padded for add_table.
+MAX_CELL_COUNT = 80  # The most cells of any tier, and two more that interpolate_cells reads.
 
 # Rounding to square-root codes moves a share p by up to about CODE_ERROR * sqrt(p * (1 - p) / sum of squared codes).
 # Steady windows round alike, so the errors add linearly.
@@ -27,111 +32,134 @@ _MAX_ROUGHNESS = 4.0  # Beyond this, bound_cut_error already allows any split of
 
 
 @compile_helper
-def project_ranges(cdf: np.ndarray, edges: np.ndarray, cuts: np.ndarray, cells: np.ndarray) -> None:
-    """Fill the FRACTION, MOMENT and MASS of the cells between the bin indices `edges`, from the levels of `cuts`."""
-    bottom, first_cut = 0.0, 0
-    for cell in range(len(edges) - 1):
-        top = decode_cdf(cdf[edges[cell + 1]])
-        fraction = moment = 0.0
-        if len(cuts) == 2:
-            fraction, moment = _measure_overlap(cuts[0].level, cuts[1].level, bottom, top)
-        else:
-            while first_cut < len(cuts) and cuts[first_cut + 1].level <= bottom:
+def project_ranges(leaves: Leaves, cdf: int, edges: int, count: int, cuts: np.ndarray, cells: np.ndarray) -> None:
+    """Fill the FRACTION, MOMENT and MASS of `count` cells from the levels of `cuts`.
+
+    `cdf` and `edges` are the byte offsets of the feature's CDF, and of the bin indices that bound the cells.
+    """
+    bottom, first_cut = broadcast_value(0.0), 0
+    for first in range(0, count, 8):
+        words = load_words(leaves, edges + first + 1, 0.0)
+        for cell in range(first, min(first + 8, count)):
+            top = decode_cdf(unpack_bits(load_words(leaves, cdf, 2 * unpack_bits(words, 8 * (cell - first), 8)), 0, 16))
+            inverse, index = 1 / (top - bottom), first_cut
+            fraction = moment = broadcast_value(0.0)
+            while True:
+                low = _locate_level(cuts[index, LEVEL], bottom, top, inverse)
+                high = _locate_level(cuts[index + 1, LEVEL], bottom, top, inverse)
+                overlap = select_value(top > bottom, high - low, 0.0)
+                fraction, moment, index = fraction + overlap, moment + 0.5 * overlap * (high + low - 1), index + 2
+                if index == len(cuts) or not has_any_lane(cuts[index, LEVEL] < top):
+                    break
+            while first_cut + 2 < len(cuts) and not has_any_lane(cuts[first_cut + 1, LEVEL] > top):
                 first_cut += 2
-            index = first_cut
-            while index < len(cuts) and cuts[index].level < top:
-                overlap = _measure_overlap(cuts[index].level, cuts[index + 1].level, bottom, top)
-                fraction, moment, index = fraction + overlap[0], moment + overlap[1], index + 2
-        cells[FRACTION, cell], cells[MOMENT, cell], cells[MASS, cell] = min(fraction, 1.0), moment, top - bottom
-        bottom = top
+            cells[FRACTION, cell], cells[MOMENT, cell], cells[MASS, cell] = min(fraction, 1.0), moment, top - bottom
+            bottom = top
 
 
 @compile_helper
-def _locate_level(level: float, bottom: float, top: float) -> float:
+def _locate_level(level: Vector, bottom: Vector, top: Vector, inverse_mass: Vector) -> Vector:
     """Return the share of the cell [bottom, top) below `level`: exactly 0 or 1 at its edges, whatever the rounding."""
-    share = 1.0 if level >= top * (1 - _LEVEL_TOLERANCE) else (level - bottom) / (top - bottom)
-    return 0.0 if level <= bottom * (1 + _LEVEL_TOLERANCE) else share
+    share = select_value(level >= top * (1 - _LEVEL_TOLERANCE), 1.0, (level - bottom) * inverse_mass)
+    return select_value(level <= bottom * (1 + _LEVEL_TOLERANCE), 0.0, share)
 
 
 @compile_helper
-def _measure_overlap(low_level: float, high_level: float, bottom: float, top: float) -> tuple[float, float]:
-    """Return the fraction of the cell [bottom, top) that a range covers, and its moment, without branches."""
-    low, high = _locate_level(low_level, bottom, top), _locate_level(high_level, bottom, top)
-    fraction = high - low if top > bottom else 0.0
-    return fraction, 0.5 * fraction * (high + low - 1)
+def _gather_neighbor(cells: np.ndarray, cell: Vector, offset: int, first: int, count: int) -> tuple[Vector, Vector]:
+    """Return the MASS and JOINT_MASS of the cell at `offset` from `cell`; NaN if that is absent or empty."""
+    mass, joint_mass = gather_floats(cells[MASS][offset:], cell), gather_floats(cells[JOINT_MASS][offset:], cell)
+    is_present = (cell >= first - offset) & (cell < count - offset) & (mass > 0)
+    return select_value(is_present, mass, np.nan), select_value(is_present, joint_mass, np.nan)
 
 
 @compile_helper
-def _get_step(cells: np.ndarray, cell: int, first: int, count: int) -> float:
-    """Return the change of JOINT_MASS / MASS from `cell` to the next, per unit of mass; NaN if either is absent."""
-    if cell < first or cell + 1 >= count or cells[MASS, cell] <= 0 or cells[MASS, cell + 1] <= 0:
-        return np.nan
-    change = cells[JOINT_MASS, cell + 1] / cells[MASS, cell + 1] - cells[JOINT_MASS, cell] / cells[MASS, cell]
-    return 2 * change / (cells[MASS, cell] + cells[MASS, cell + 1])
+def _measure_step(left: Any, right: Any) -> Vector:
+    """Return the change of JOINT_MASS / MASS between two results of _gather_neighbor, per unit of mass."""
+    return 2 * (right[1] * left[0] - left[1] * right[0]) / (left[0] * right[0] * (left[0] + right[0]))
 
 
 @compile_helper
-def limit_slope(left: float, right: float, rate: float) -> float:
+def _replace_nan(value: Vector) -> Vector:
+    return select_value(math.isnan(value), 0.0, value)
+
+
+@compile_helper
+def limit_slope(left: Vector, right: Vector, rate: Vector) -> Vector:
     """Combine one-sided slopes (NaN if absent) so that the interpolated rate stays within 0 and 1."""
-    if np.isnan(left) or np.isnan(right):
-        slope = (0.0 if np.isnan(left) else left) + (0.0 if np.isnan(right) else right)
-    else:
-        limit = 2 * min(abs(left), abs(right)) * (left * right > 0)
-        slope = min(max((left + right) / 2, -limit), limit)
+    limit = select_value(left * right > 0, 2 * min(abs(left), abs(right)), 0.0)
+    slope = min(max((left + right) / 2, -limit), limit)
+    slope = select_value(math.isnan(left) | math.isnan(right), _replace_nan(left) + _replace_nan(right), slope)
     limit = 2 * max(min(rate, 1 - rate), 0.0)
     return min(max(slope, -limit), limit)
 
 
 @compile_helper
-def _measure_bend(inner: float, outer: float) -> float:
+def _measure_bend(inner: Vector, outer: Vector) -> Vector:
     """Return the change from the slope `outer` to `inner`, at most `inner` itself; 0 if `outer` is NaN."""
-    return 0.0 if np.isnan(outer) else min(abs(inner - outer), abs(inner))
+    return _replace_nan(min(abs(inner - outer), abs(inner)))
 
 
 @compile_helper
-def _interpolate_cell(cells: np.ndarray, cell: int, first: int, count: int, rate: float, abruptness: float) -> Any:
+def _interpolate_cell(
+    cells: np.ndarray, cell: Vector, first: int, count: int, own: Any, cut: Vector, rate: Vector, abruptness: float
+) -> tuple[Vector, Vector]:
     """Return the correction and the misfit, per unit of its mass, of a numeric cell that the ranges cut."""
-    mass, cut = cells[MASS, cell], cells[FRACTION, cell] * (1 - cells[FRACTION, cell])
-    left, right = mass * _get_step(cells, cell - 1, first, count), mass * _get_step(cells, cell, first, count)
-    base = max(min(rate, 1 - rate), 1e-9)
-    largest = max(0.0 if np.isnan(left) else abs(left), 0.0 if np.isnan(right) else abs(right))
-    if np.isnan(left) or np.isnan(right):
-        variation = largest * (_TAIL_VARIATION + _FAR_TAIL_VARIATION / np.sqrt(cut + _MIN_TAIL_CUT))
-        variation += base * (np.isnan(left) and np.isnan(right))
-    else:
-        left_bend = _measure_bend(left, mass * _get_step(cells, cell - 2, first, count))
-        right_bend = _measure_bend(right, mass * _get_step(cells, cell + 1, first, count))
-        variation = _CURVATURE_VARIATION * max(abs(left - right), max(left_bend, right_bend))
-        variation += _SLOPE_VARIATION * largest
-    excess = min(largest / base, 1.0)
-    misfit = bound_cut_error(cut, min(variation / base, _MAX_ROUGHNESS)) + abruptness * excess * excess * excess
-    return cells[MOMENT, cell] * limit_slope(left, right, rate), base * misfit
+    mass, own = own[0], (select_value(cell >= first, own[0], np.nan), own[1])
+    lower, upper = _gather_neighbor(cells, cell, -1, first, count), _gather_neighbor(cells, cell, 1, first, count)
+    left, right = mass * _measure_step(lower, own), mass * _measure_step(own, upper)
+    base, largest = max(min(rate, 1 - rate), 1e-9), max(max(0.0, abs(left)), abs(right))
+    tail_variation = largest * (_TAIL_VARIATION + _FAR_TAIL_VARIATION / math.sqrt(cut + _MIN_TAIL_CUT))
+    tail_variation += select_value(math.isnan(left) & math.isnan(right), base, 0.0)
+    left_bend = _measure_bend(left, mass * _measure_step(_gather_neighbor(cells, cell, -2, first, count), lower))
+    right_bend = _measure_bend(right, mass * _measure_step(upper, _gather_neighbor(cells, cell, 2, first, count)))
+    variation = _CURVATURE_VARIATION * max(abs(left - right), max(left_bend, right_bend)) + _SLOPE_VARIATION * largest
+    variation, inverse = select_value(math.isnan(left) | math.isnan(right), tail_variation, variation), 1 / base
+    excess = min(largest * inverse, 1.0)
+    misfit = bound_cut_error(cut, min(variation * inverse, _MAX_ROUGHNESS)) + abruptness * excess * excess * excess
+    return gather_floats(cells[MOMENT], cell) * limit_slope(left, right, rate), base * misfit
+
+
+@compile_helper
+def find_cut_cell(cells: np.ndarray, count: int, previous: Vector) -> tuple[Vector, Mask]:
+    """Return the last cell before `previous` that the ranges cut, or -1, and whether another one precedes it."""
+    cell = earlier = broadcast_value(-1.0)
+    for index in range(count):
+        is_cut = (cells[FRACTION, index] > 0) & (cells[FRACTION, index] < 1) & (previous > index)
+        earlier, cell = select_value(is_cut, cell, earlier), select_value(is_cut, index, cell)
+    return cell, earlier >= 0
 
 
 @compile_helper
 def interpolate_cells(
-    cells: np.ndarray, count: int, feature: Any, abruptness: float, is_multimodal: bool
-) -> tuple[float, float, float]:
+    cells: np.ndarray, count: int, feature: Any, abruptness: float, is_multimodal: Mask
+) -> tuple[Vector, Vector, Vector]:
     """Account for the cells that the ranges cut, given the rate JOINT_MASS / MASS of the other conditions in each.
 
     Return the correction to sum(FRACTION * JOINT_MASS) for the rate's slope within those cells, its variance and its
     misfit. With `abruptness`, a cell whose rate stands out may hold that excess anywhere, as after an incident.
     A narrow range of a feature that `is_multimodal` selects one population, which need not resemble its cell.
     """
-    correction = variance = misfit = passing_cells = 0.0
-    for cell in range(count * is_multimodal):
-        passing_cells += cells[FRACTION, cell]
-    is_unordered = feature.kind == CATEGORICAL or (is_multimodal and passing_cells < 1)
-    for cell in range(count):
-        fraction, mass = cells[FRACTION, cell], cells[MASS, cell]
-        cut = fraction * (1 - fraction)
-        if not (cut > 0 and mass > 0 and cells[JOINT_MASS, cell] > 0):
-            continue
-        rate = min(cells[JOINT_MASS, cell] / mass, 1.0)
-        variance += mass * cut * rate * (1 - rate)
-        if is_unordered:  # The rare values that share a cell need not resemble each other.
-            misfit += mass * max(min(fraction, rate) - fraction * rate, fraction * rate - max(fraction + rate - 1, 0.0))
-        else:
-            terms = _interpolate_cell(cells, cell, feature.first_bin, count, rate, abruptness)
-            correction, misfit = correction + mass * terms[0], misfit + mass * terms[1]
+    correction = variance = misfit = passing_cells = broadcast_value(0.0)
+    for position in range(count * has_any_lane(is_multimodal)):
+        passing_cells += cells[FRACTION, position]
+    is_unordered = (is_multimodal & (passing_cells < 1)) | (feature.kind == CATEGORICAL)
+    cell, has_more = broadcast_value(count), broadcast_value(True)
+    while has_any_lane(has_more):
+        cell, has_more = find_cut_cell(cells, count, cell)
+        if not has_any_lane(cell >= 0):
+            break
+        index = max(cell, 0.0)
+        fraction = gather_floats(cells[FRACTION], index)
+        mass, joint_mass = gather_floats(cells[MASS], index), gather_floats(cells[JOINT_MASS], index)
+        is_cut, cut = (cell >= 0) & (mass > 0) & (joint_mass > 0), fraction * (1 - fraction)
+        rate = min(joint_mass / mass, 1.0)
+        variance += select_value(is_cut, mass * cut * rate * (1 - rate), 0.0)
+        # The rare values that share a cell of an unordered feature need not resemble each other.
+        error = max(min(fraction, rate) - fraction * rate, fraction * rate - max(fraction + rate - 1, 0.0))
+        is_interpolated = is_cut & ~is_unordered
+        if has_any_lane(is_interpolated):
+            terms = _interpolate_cell(cells, index, feature.first_bin, count, (mass, joint_mass), cut, rate, abruptness)
+            correction += select_value(is_interpolated, mass * terms[0], 0.0)
+            error = select_value(is_interpolated, terms[1], error)
+        misfit += select_value(is_cut, mass * error, 0.0)
     return correction, variance, misfit

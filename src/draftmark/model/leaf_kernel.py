@@ -1,59 +1,56 @@
-"""The kernel that integrates a region over the keys of one trained model.
+"""The kernel that integrates a region over the keys of one trained model, LANE_COUNT items of one tier at a time.
 
 Helpers are inlined and compiled once per call site, so each large one has a single call site.
 """
 
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
 from draftmark.model.axes import Region
-from draftmark.model.jit import compile_helper, compile_hot_kernel, inline_helper
+from draftmark.model.jit import compile_helper, compile_hot_kernel
+from draftmark.model.leaf_items import NO_GROUP, LeafQuery, list_items
 from draftmark.model.leaf_model import LeafArrays, LeafModel
-from draftmark.model.leaf_prefetch import MAX_OFFSET_COUNT, plan_prefetch
-from draftmark.model.leaf_view import Leaf, get_dispersion, get_total, open_leaf
+from draftmark.model.leaf_partials import add_lane_partials, measure_borrowed, measure_shaped, measure_unfiltered
+from draftmark.model.leaf_prefetch import plan_prefetch, prefetch_records
+from draftmark.model.leaf_view import Leaves, load_total, open_leaves
 from draftmark.model.marginals import locate_value
-from draftmark.model.partials import Slots, add_partial, find_slot
-from draftmark.model.shapes import Shape, Workspace, allocate_workspace, integrate_marginals, join_dimensions
-from draftmark.model.spans import convert_to_spans, prefetch_item
+from draftmark.model.partials import Slots, find_slot
+from draftmark.model.periods import list_periods
+from draftmark.model.shapes import Shape, get_cuts, integrate_shape
+from draftmark.model.spans import (
+    cast_span,
+    convert_to_spans,
+    gather_floats,
+    get_lanes,
+    load_tuple,
+    prefetch_item,
+    store_tuple,
+)
 from draftmark.model.tasks import Task
-from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, RESOLUTIONS
-from draftmark.model.time_mass import START, STOP, TimeMass, integrate_time, locate_time
+from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, FIRST_SHAPED_TIER
+from draftmark.model.time_mass import TimeMass, integrate_time
+from draftmark.model.time_positions import START, STOP
+from draftmark.model.vectors import LANE_COUNT, Mask, Vector, broadcast_value, has_any_lane, pack_mask, select_value
 from draftmark.model.weights import ZERO_WEIGHT
+from draftmark.model.workspace import LENDER_FIELD_COUNT, Capacity, Workspace, get_workspace
 
-_MASS_DTYPE = np.dtype([(name, np.float64) for name in (*TimeMass._fields, "total", "dispersion")])
-_SHAPE_DTYPE = np.dtype([(name, np.float64) for name in Shape._fields])  # With limits as masses, not shares.
-_OWN, _LENDER = range(2)
 _ALL_GROUPS = np.zeros(0, np.bool_)
-_PREFETCH_DISTANCE = 3  # In keys.
-_MIN_RELATIVE_WEIGHT = 0.25  # The rows near a cut may weigh more than the mean of the passing rows suggests.
+_RECORD_START, _TIME_SHARE, _TIME_RANGE, _LENDER, _ESTIMATE, _LIMIT = range(6)  # In lane_values.
 
 
-class _Query(NamedTuple):
-    region: Region
-    weights: np.ndarray  # Stored weight indices. No other weight has mass where the first has none.
-    keys: np.ndarray
-    groups: np.ndarray  # [position in `keys`]
-    is_included: np.ndarray  # [group]; empty includes all
-    is_screening: bool
+def _measure_runs(region: Region) -> tuple[int, int]:
+    """Return the number of combinations of one run per feature, and the longest run.
 
-
-class _State(NamedTuple):
-    candidates: np.ndarray  # The positions of the keys that may have rows in the current time range.
-    masses: np.ndarray  # _MASS_DTYPE [(_OWN, _LENDER), weight]
-    lenders: np.ndarray  # [combination of ranges]: the key whose shapes are in shapes[1 + combination]
-    shapes: np.ndarray  # _SHAPE_DTYPE [1 + combination, weight]; row 0 belongs to the current key
-    prefetch_plans: np.ndarray  # [tier, 1 + offset]
-
-
-def _count_combinations(region: Region) -> int:
-    """Return the product, over the features, of the number of runs of consecutive ranges that belong to one cell."""
-    starts, cells, count = region.starts.tolist(), region.cells, 1
+    A run consists of the consecutive ranges that belong to one cell.
+    """
+    starts, cells, combination_count, longest = region.starts.tolist(), region.cells, 1, 1
     for dimension in range(1, len(region.columns)):
         first, last = starts[dimension : dimension + 2]
         if last - first > 1:
-            count *= 1 + int(np.count_nonzero(cells[first + 1 : last] != cells[first : last - 1]))
-    return count
+            run_count = 1 + int(np.count_nonzero(cells[first + 1 : last] != cells[first : last - 1]))
+            combination_count, longest = combination_count * run_count, max(longest, last - first + 1 - run_count)
+    return combination_count, longest
 
 
 def integrate_leaves(
@@ -67,23 +64,12 @@ def integrate_leaves(
 
     With `is_screening`, features are not joined: the hard limits are unchanged, but the estimates are upper bounds.
     """
-    model, region, weights, keys = task.model, task.region, task.weights, task.selection.keys
-    combination_count = _count_combinations(region)
-    state = _State(
-        np.empty(len(keys), np.int32),
-        np.zeros((2, len(weights)), _MASS_DTYPE),
-        np.empty(combination_count, np.int64),
-        np.empty((1 + combination_count, len(weights)), _SHAPE_DTYPE),
-        np.empty((len(RESOLUTIONS), 1 + MAX_OFFSET_COUNT), np.int32),
-    )
-    work = allocate_workspace(model.feature_of_column[region.columns], len(region.lows), model.max_table_size)
-    query = _Query(region, weights, keys, task.selection.groups, is_included, is_screening)
-    _integrate_keys(model.arrays, query, state, work, slots, partials)
-
-
-@inline_helper
-def _open_key(model: LeafArrays, key: int) -> Leaf:
-    return open_leaf(model.records[model.keys.record_starts[key] :], model.layouts, np.int64(model.keys.tiers[key]))
+    region, weights, selection = task.region, task.weights, task.selection
+    combination_count, run_length = _measure_runs(region)
+    lender_value_count = combination_count * len(weights) * LENDER_FIELD_COUNT
+    work = get_workspace(Capacity(len(region.columns), run_length, len(weights), lender_value_count))
+    query = LeafQuery(region, weights, selection.keys, selection.groups, is_included, is_screening, combination_count)
+    _integrate_keys(task.model.arrays, query, work, slots, partials)
 
 
 @compile_helper
@@ -92,229 +78,238 @@ def _select_run(region: Region, index: int, first: int, dimension: Any) -> None:
     last = first + 1
     while last < region.starts[index + 1] and region.cells[last] == region.cells[first]:
         last += 1
-    dimension.first, dimension.last = first, last
+    dimension.first, dimension.last, dimension.is_located = first, last, 0
 
 
 @compile_helper
 def _advance_runs(region: Region, dimensions: np.ndarray) -> None:
     """Move to the next combination of runs. After the last one, start over."""
-    for index in range(1, len(dimensions)):
+    for index in range(1, len(region.columns)):
         dimension = dimensions[index]
         has_next = dimension.last < region.starts[index + 1]
-        _select_run(region, index, dimension.last if has_next else region.starts[index], dimension)
+        if has_next or dimension.first > region.starts[index]:
+            _select_run(region, index, dimension.last if has_next else region.starts[index], dimension)
         if has_next:
             break
 
 
 @compile_helper
-def _locate_ranges(leaf: Leaf, region: Region, work: Workspace) -> None:
-    for dimension in range(1, len(work.dimensions)):
-        feature = leaf.features[work.dimensions[dimension].feature]
-        for index in range(2 * region.starts[dimension], 2 * region.starts[dimension + 1]):
-            cut, value = work.cuts[index], region.highs[index >> 1] if index & 1 else region.lows[index >> 1]
-            cut.position, cut.roughness, cut.lump = locate_value(leaf, feature, value)
+def _locate_runs(leaves: Leaves, region: Region, work: Workspace) -> None:
+    for index in range(1, len(region.columns)):
+        dimension, cuts = work.dimensions[index], get_cuts(work, index)
+        for cut in range(0 if dimension.is_located else len(cuts)):
+            value = (region.highs if cut & 1 else region.lows)[dimension.first + (cut >> 1)]
+            store_tuple(cuts[cut], locate_value(leaves, leaves.features[dimension.feature], value, work.odds_of_code))
+        dimension.is_located = 1
 
 
 @compile_helper
-def _count_span_rows(model: LeafArrays, key: int, table_rows: tuple[float, float]) -> tuple[float, float]:
-    """Return the table's rows in a key's time span that lie between the rows `table_rows`, and all of them."""
-    rows_before, spans = model.timeline.cumulative_rows, model.keys.spans
-    first, last = np.float64(rows_before[spans[0, key]]), np.float64(rows_before[spans[1, key] + 1])
-    return min(last, table_rows[1]) - max(first, table_rows[0]), last - first
+def _locate_time_ranges(
+    model: LeafArrays, leaves: Leaves, time_ranges: Vector, needs_periods: bool, work: Workspace
+) -> None:
+    """Fill work.positions, and work.periods if `needs_periods`, for each lane's time range."""
+    offsets, positions = leaves.offsets, work.lists.positions[0]
+    indices = time_ranges * (len(positions) * len(work.positions))
+    for field in range(len(work.positions)):
+        work.positions[field] = gather_floats(positions[offsets.bucket_level][field:], indices)
+    for kind in range(len(work.periods.ends) * needs_periods):
+        level = (offsets.window_level, offsets.pair_level, offsets.triple_level)[kind]
+        start, stop = gather_floats(positions[level][START:], indices), gather_floats(positions[level][STOP:], indices)
+        list_periods(model.levels, offsets.bucket_level, level, start, stop, kind, work.periods)
 
 
 @compile_helper
-def _list_candidates(model: LeafArrays, query: _Query, table_rows: tuple[float, float], candidates: np.ndarray) -> int:
-    included_count = count = 0
-    for position in range(len(query.keys)):
-        candidates[included_count] = position
-        included_count += len(query.is_included) == 0 or query.is_included[query.groups[position]]
-    for index in range(included_count):
-        candidates[count] = position = candidates[index]
-        count += _count_span_rows(model, np.int64(query.keys[position]), table_rows)[0] > 0
-    return count
-
-
-@compile_helper
-def _estimate_unbucketed(model: LeafArrays, key: int, weight: int, time_share: float) -> TimeMass:
-    """Return the mass of a key that has only totals, or only a row count, when `time_share` of its span is queried."""
-    keys = model.keys
-    if weight == 0:
-        total = low = high = float(keys.row_counts[key])
-    elif keys.tiers[key] == COUNT_TIER:
-        source = np.int64(keys.sources[key])
-        lender_total = get_total(_open_key(model, source), weight)
-        total, low = lender_total * keys.row_counts[key] / keys.row_counts[source], 0.0
-        high = min(lender_total, keys.row_counts[key] * model.weight_maxima[weight])
+def _estimate_unbucketed(
+    model: LeafArrays, leaves: Leaves, tier: int, items: np.ndarray, weight: int, values: np.ndarray
+) -> TimeMass:
+    """Return the mass of keys that have only totals, or only a row count, from the share of their time spans."""
+    keys, zero = model.keys, broadcast_value(0.0)
+    if tier > COUNT_TIER and weight > 0:
+        total = low = high = load_total(leaves, weight)
     else:
-        total = low = high = get_total(_open_key(model, key), weight)
-    return TimeMass(total * time_share, 0.0, high, low * (time_share == 1), high, 0.0)
+        for lane in range(LANE_COUNT):
+            key = items[min(lane, len(items) - 1)].key
+            estimate = limit = np.float64(keys.row_counts[key])
+            if weight > 0:
+                source = keys.sources[key]
+                start = keys.record_starts[source] + model.layouts.offsets[keys.tiers[source]].totals
+                lender_total = cast_span(model.records, start, np.float64, weight + 1)[weight]
+                estimate *= lender_total / keys.row_counts[source]
+                limit = min(lender_total, limit * model.weight_maxima[weight])
+            get_lanes(values, _ESTIMATE)[lane], get_lanes(values, _LIMIT)[lane] = estimate, limit
+        total, high = values[_ESTIMATE], values[_LIMIT]
+        low = zero if weight > 0 else total
+    low = select_value(values[_TIME_SHARE] == 1, low, 0.0)
+    return TimeMass(total * values[_TIME_SHARE], zero, high, low, high, zero, total, zero, zero, zero)
 
 
 @compile_helper
 def _measure_masses(
-    model: LeafArrays, key: int, weights: np.ndarray, table_rows: Any, positions: np.ndarray, masses: np.ndarray
-) -> None:
-    """Fill `masses` with a key's mass in the time range under each weight; only the first if that one is empty."""
-    leaf, is_bucketed, time_share = _open_key(model, key), model.keys.tiers[key] >= BUCKETS_TIER, 0.0
-    if not is_bucketed:
-        queried_rows, span_rows = _count_span_rows(model, key, table_rows)
-        time_share = queried_rows / span_rows
+    model: LeafArrays, leaves: Leaves, tier: int, items: np.ndarray, weights: np.ndarray, has_lender: bool, work: Any
+) -> Mask:
+    """Fill work.masses with the mass in the time range under each weight. Return the lanes where the first has any."""
+    has_mass = broadcast_value(False)
     for index in range(len(weights)):
-        weight, row = weights[index], masses[index]
-        if weight == ZERO_WEIGHT:
-            continue
-        if is_bucketed:
-            mass = integrate_time(leaf, weight, positions[leaf.offsets.bucket_level])
-            row.total, row.dispersion = get_total(leaf, weight), get_dispersion(leaf, weight)
-        else:
-            mass = _estimate_unbucketed(model, key, weight, time_share)
-        row.estimate, row.variance, row.misfit, row.low, row.high, row.hidden_mass = mass
-        if index == 0 and mass.high == 0:
+        if weights[index] != ZERO_WEIGHT:
+            if tier >= BUCKETS_TIER:
+                mass = integrate_time(leaves, weights[index], work.positions)
+            else:
+                mass = _estimate_unbucketed(model, leaves, tier, items, weights[index], work.lane_values)
+            store_tuple(work.masses[index], mass)
+            has_mass |= (mass.high > 0) & (index == 0)
+        if not (has_any_lane(has_mass) or has_lender):
             break
+    return has_mass
 
 
 @compile_helper
-def _store_shape(row: Any, shape: Shape, total: float) -> None:
-    row.share, row.variance, row.down, row.up = shape.share, shape.variance, shape.down, shape.up
-    row.excluded_limit, row.included_limit = shape.excluded_limit * total, shape.included_limit * total
+def _integrate_own_shape(
+    leaves: Leaves, query: LeafQuery, index: int, has_mass: Mask, first_shape: Shape, work: Workspace
+) -> Shape:
+    """Return the shape under query.weights[index], given that under the first weight if `index` is not 0."""
+    weight, mass, zero, one = (
+        query.weights[index],
+        load_tuple(work.masses[index], TimeMass),
+        broadcast_value(0.0),
+        broadcast_value(1.0),
+    )
+    is_shared = (index > 0) & ((weight == query.weights[0]) | (first_shape.excluded_limit == 0))
+    is_needed = has_mass & (mass.estimate > 0) & ~is_shared & ((index == 0) | (first_shape.included_limit > 0))
+    # A mass that rounds to zero has no shape, and any share of its rounding error may pass.
+    shape = select_value(is_shared, first_shape, Shape(zero, zero, zero, one, one, one))
+    if has_any_lane(is_needed):
+        own = integrate_shape(leaves, weight, mass, is_needed, len(query.region.columns), query.is_screening, work)
+        shape = select_value(is_needed, own, shape)
+    return shape
 
 
 @compile_helper
-def _integrate_shapes(
-    model: LeafArrays, leaf: Leaf, query: _Query, masses: np.ndarray, work: Workspace, shapes: np.ndarray
+def _lend_shape(shape: Shape, items: np.ndarray, stride: int, values: np.ndarray, shapes: np.ndarray) -> None:
+    """Write the share and the limits of each lender among `items` to shapes[stride * its index:]."""
+    store_tuple(values, (shape.share, shape.excluded_limit, shape.included_limit))
+    for lane in range(len(items)):
+        for field in range(LENDER_FIELD_COUNT * (items[lane].group == NO_GROUP)):
+            shapes[items[lane].lender * stride + field] = get_lanes(values, field)[lane]
+
+
+@compile_helper
+def _borrow_shape(shapes: np.ndarray, indices: Vector) -> Shape:
+    zero, limits = broadcast_value(0.0), (gather_floats(shapes[1:], indices), gather_floats(shapes[2:], indices))
+    return Shape(gather_floats(shapes, indices), zero, zero, zero, limits[0], limits[1])
+
+
+@compile_helper
+def _find_slots(items: np.ndarray, is_added: Mask, region: Region, slots: Slots, work: Workspace) -> None:
+    """Fill work.slots for the current runs of ranges, with -1 in the lanes that add nothing."""
+    bits, cell = pack_mask(is_added), 0
+    for index in range(1, len(region.columns)):
+        cell += region.cells[work.dimensions[index].first]
+    for lane in range(LANE_COUNT):
+        work.slots[lane] = -1
+        if lane < len(items) and bits >> lane & 1 and items[lane].group != NO_GROUP:
+            work.slots[lane] = find_slot(slots, items[lane].group, cell + work.lists.cells[items[lane].time_range])
+
+
+@compile_helper
+def _add_combination(
+    leaves: Leaves,
+    is_shaped: bool,
+    items: np.ndarray,
+    query: LeafQuery,
+    combination: int,
+    has_mass: Mask,
+    lenders: Vector,
+    work: Workspace,
+    slots: Slots,
+    partials: np.ndarray,
 ) -> None:
-    """Fill `shapes` for the current runs of ranges; only the first if no row can pass under the first weight."""
-    first_shape = Shape(0.0, 0.0, 0.0, 0.0, 1.0, 1.0)
-    for index in range(len(shapes)):
-        # A mass that rounds to zero has no shape, and any share of its rounding error may pass.
-        weight, mass, shape = query.weights[index], masses[index], Shape(0.0, 0.0, 0.0, 1.0, 1.0, 1.0)
-        if index > 0 and (weight == query.weights[0] or first_shape.excluded_limit == 0):
-            shape = first_shape
-        elif mass.estimate > 0 and masses[0].high > 0:
-            count, excluded, included = integrate_marginals(
-                leaf, model.levels, weight, mass.estimate / mass.total, work
-            )
-            joint = join_dimensions(leaf, model.levels, weight, work, count, query.is_screening)
-            shape = Shape(
-                joint.share if included > 0 else 0.0, joint.variance, joint.down, joint.up, excluded, included
-            )
-        _store_shape(shapes[index], shape, 0.0 if weight == ZERO_WEIGHT else get_total(leaf, weight))
-        if index == 0:
-            first_shape = shape
-            if shape.included_limit == 0:
-                break
-
-
-@compile_helper
-def _add_shaped(masses: np.ndarray, shapes: np.ndarray, partials: np.ndarray) -> None:
-    count_share = min(max(shapes[0].share, 1e-9), 1 - 1e-9)
-    for index in range(len(masses)):
-        mass, shape = masses[index], shapes[index]
-        if mass.high == 0:
+    """Add the integrals of `items` over the current runs of ranges, or lend them their shapes if they are lenders."""
+    weight_count, is_filtered, one = len(query.weights), len(query.region.columns) > 1, broadcast_value(1.0)
+    stride, first_shape = (
+        query.combination_count * weight_count * LENDER_FIELD_COUNT,
+        Shape(one, one, one, one, one, one),
+    )
+    if is_filtered and is_shaped:
+        _locate_runs(leaves, query.region, work)
+    for index in range(weight_count):
+        if query.weights[index] == ZERO_WEIGHT:
             continue
-        # The rows that decide the error weigh like the passing rows where those are few, and vice versa.
-        share, relative_weight = shape.share, 1.0
-        if min(count_share, 1 - count_share) >= 1e-6:
-            relative_weight = share * (1 - share) / (count_share * (1 - count_share))
-        dispersion = mass.dispersion * max(relative_weight, _MIN_RELATIVE_WEIGHT)
-        variance = mass.variance * share * min(share * max(relative_weight, 1.0), 1.0)
-        variance += mass.estimate * shape.variance * dispersion
-        misfit = mass.misfit * min(share + shape.up, 1.0) + mass.hidden_mass * max(relative_weight, 1.0)
-        down, up = mass.estimate * shape.down + misfit, mass.estimate * shape.up + misfit
-        low, high = max(0.0, mass.low - shape.excluded_limit), min(mass.high, shape.included_limit)
-        grain = dispersion if variance > 0 else 0.0
-        add_partial(partials[index], mass.estimate * share, variance, down, up, low, high, grain)
-
-
-@compile_helper
-def _add_unshaped(masses: np.ndarray, shapes: np.ndarray, is_filtered: bool, partials: np.ndarray) -> None:
-    """Add a key without a shape of its own. A borrowed shape gives the estimate, but only hard limits bound it."""
-    for index in range(len(masses)):
-        mass, shape = masses[index], shapes[index]
-        if is_filtered and shape.excluded_limit > 0:
-            low, high = max(0.0, mass.low - shape.excluded_limit), min(mass.high, shape.included_limit)
-            add_partial(partials[index], mass.estimate * shape.share, 0.0, high, high, low, high, 0.0)
+        lender_shapes = work.lender_shapes[(combination * weight_count + index) * LENDER_FIELD_COUNT :]
+        mass, is_added = load_tuple(work.masses[index], TimeMass), has_mass
+        if not is_filtered:
+            partial = measure_unfiltered(mass)
+        elif is_shaped:
+            shape = _integrate_own_shape(leaves, query, index, has_mass, first_shape, work)
+            first_shape = first_shape if index else shape
+            is_added &= shape.included_limit > 0
+            limits = shape.excluded_limit * mass.total, shape.included_limit * mass.total
+            shape = Shape(shape.share, shape.variance, shape.down, shape.up, limits[0], limits[1])
+            if has_any_lane(lenders >= 0):
+                _lend_shape(shape, items, stride, work.lane_values, lender_shapes)
+            partial = measure_shaped(mass, shape, first_shape.share)
         else:
-            grain, misfit = mass.dispersion if mass.variance > 0 else 0.0, mass.misfit + mass.hidden_mass
-            add_partial(partials[index], mass.estimate, mass.variance, misfit, misfit, mass.low, mass.high, grain)
+            shape = _borrow_shape(lender_shapes, lenders * stride)
+            is_added &= shape.included_limit > 0
+            partial = measure_borrowed(mass, shape)
+        if index == 0:
+            _find_slots(items, is_added, query.region, slots, work)
+        add_lane_partials(partial, index, work, partials)
 
 
 @compile_helper
-def _prefetch_key(model: LeafArrays, key: int, weights: np.ndarray, work: Workspace, plans: np.ndarray) -> None:
-    tier, leaf = np.int64(model.keys.tiers[key]), _open_key(model, key)
-    plan = plans[tier]
-    if plan[0] < 0:
-        plan_prefetch(leaf, tier, weights, work, plan)
-    for index in range(1, plan[0] + 1):
-        prefetch_item(leaf.record, plan[index])
+def _prefetch_partials(items: np.ndarray, cells: np.ndarray, slots: Slots, partials: np.ndarray) -> None:
+    for index in range(len(items)):
+        slot = slots.slot_of_group[max(items[index].group, 0) * slots.cell_count + cells[items[index].time_range]]
+        rows = partials[slot - 1 if slot else slots.slot_count[0] + LANE_COUNT + index]
+        for weight in range(len(rows) + 1):
+            prefetch_item(rows, weight)
 
 
 @compile_helper
-def _prefetch_partials(slots: Slots, group: int, cell: int, partials: np.ndarray) -> None:
-    slot = slots.slot_of_group[group * slots.cell_count + cell]
-    rows = partials[slot - 1 if slot else slots.slot_count[0] + _PREFETCH_DISTANCE]
-    for weight in range(len(rows) + 1):
-        prefetch_item(rows, weight)
+def _integrate_tier(
+    model: LeafArrays, tier: int, query: LeafQuery, work: Workspace, slots: Slots, partials: np.ndarray
+) -> None:
+    region, values, all_items = query.region, work.lane_values, work.lists.items[tier][: work.lists.counts[tier]]
+    is_shaped, time_ranges = tier >= FIRST_SHAPED_TIER, broadcast_value(-1.0)
+    for first in range(0, len(all_items), LANE_COUNT):
+        items, has_lender = all_items[first : first + LANE_COUNT], False
+        for lane in range(LANE_COUNT):  # The lanes past the last item repeat it.
+            item = items[min(lane, len(items) - 1)]
+            get_lanes(values, _RECORD_START)[lane] = item.record_start
+            get_lanes(values, _TIME_SHARE)[lane] = item.time_share
+            get_lanes(values, _TIME_RANGE)[lane] = item.time_range
+            get_lanes(values, _LENDER)[lane] = item.lender if item.group == NO_GROUP or not is_shaped else -1
+            has_lender |= item.group == NO_GROUP
+        leaves, lenders = open_leaves(model.records, values[_RECORD_START], model.layouts, tier), values[_LENDER]
+        if has_any_lane(~(values[_TIME_RANGE] == time_ranges)):
+            time_ranges = values[_TIME_RANGE]
+            _locate_time_ranges(model, leaves, time_ranges, is_shaped and len(region.columns) > 1, work)
+            plan_prefetch(leaves, tier, query, work.lists.positions[items[0].time_range], work)
+            prefetch_records(model.records, items, work.prefetch_plan)
+        next_items = all_items[first + LANE_COUNT : first + 2 * LANE_COUNT]
+        prefetch_records(model.records, next_items, work.prefetch_plan)
+        _prefetch_partials(next_items, work.lists.cells, slots, partials)
+        has_mass = _measure_masses(model, leaves, tier, items, query.weights, has_lender, work)
+        if not (has_any_lane(has_mass) or has_lender):
+            continue
+        for index in range(1, len(region.columns)):
+            work.dimensions[index].is_located = 0
+        for combination in range(query.combination_count):
+            _add_combination(leaves, is_shaped, items, query, combination, has_mass, lenders, work, slots, partials)
+            _advance_runs(region, work.dimensions)
 
 
 @compile_hot_kernel
 def _integrate_keys(
-    model_arrays: LeafArrays,
-    query_arrays: _Query,
-    state_arrays: _State,
-    workspace: Workspace,
-    slot_arrays: Slots,
-    output: Any,
+    model_arrays: LeafArrays, query_arrays: LeafQuery, workspace: Workspace, slot_arrays: Slots, output: Any
 ) -> None:
-    model, query, state, work, slots, partials = convert_to_spans(
-        (model_arrays, query_arrays, state_arrays, workspace, slot_arrays, output)
-    )
-    region, is_filtered, located_key = query.region, len(work.dimensions) > 1, np.int64(-1)
-    for index in range(1, len(work.dimensions)):
+    model, query, work, slots, partials = convert_to_spans((model_arrays, query_arrays, workspace, slot_arrays, output))
+    region, time_range, position = query.region, np.int64(0), np.int64(0)
+    for index in range(1, len(region.columns)):
+        work.dimensions[index].feature = model.feature_of_column[region.columns[index]]
         _select_run(region, index, region.starts[index], work.dimensions[index])
-    for time_range in range(region.starts[1]):
-        table_rows = (
-            locate_time(model.timeline, model.levels, region.lows[time_range], START, work.positions),
-            locate_time(model.timeline, model.levels, region.highs[time_range], STOP, work.positions),
-        )
-        if table_rows[1] <= table_rows[0]:
-            continue
-        for combination in range(len(state.lenders)):
-            state.lenders[combination] = -1
-        for tier in range(len(state.prefetch_plans)):
-            state.prefetch_plans[tier, 0] = -1
-        candidate_count = _list_candidates(model, query, table_rows, state.candidates)
-        for index in range(candidate_count):
-            if index + _PREFETCH_DISTANCE < candidate_count:
-                position = state.candidates[index + _PREFETCH_DISTANCE]
-                _prefetch_key(model, np.int64(query.keys[position]), query.weights, work, state.prefetch_plans)
-                _prefetch_partials(slots, np.int64(query.groups[position]), region.cells[time_range], partials)
-            position = state.candidates[index]
-            key, masses = np.int64(query.keys[position]), state.masses[_OWN]
-            _measure_masses(model, key, query.weights, table_rows, work.positions, masses)
-            if masses[0].high == 0:
-                continue
-            source = np.int64(model.keys.sources[key])
-            is_borrowed = source != key
-            for combination in range(len(state.lenders)):
-                cell, shapes = region.cells[time_range], state.shapes[1 + combination if is_borrowed else 0]
-                for dimension in range(1, len(work.dimensions)):
-                    cell += region.cells[work.dimensions[dimension].first]
-                if is_filtered and not (is_borrowed and state.lenders[combination] == source):
-                    leaf, source_masses = _open_key(model, source), state.masses[_LENDER if is_borrowed else _OWN]
-                    if is_borrowed:
-                        _measure_masses(model, source, query.weights, table_rows, work.positions, source_masses)
-                        state.lenders[combination] = source
-                    if located_key != source:
-                        _locate_ranges(leaf, region, work)
-                        located_key = source
-                    _integrate_shapes(model, leaf, query, source_masses, work, shapes)
-                if not is_filtered or shapes[0].included_limit > 0:
-                    target = partials[find_slot(slots, query.groups[position], cell)]
-                    if is_filtered and not is_borrowed:
-                        _add_shaped(masses, shapes, target)
-                    else:
-                        _add_unshaped(masses, shapes, is_filtered, target)
-                if len(state.lenders) > 1:
-                    _advance_runs(region, work.dimensions)
+    max_lender_count = len(work.lender_shapes) // (query.combination_count * len(query.weights) * LENDER_FIELD_COUNT)
+    while time_range < region.starts[1]:
+        time_range, position = list_items(model, query, time_range, position, max_lender_count, work.lists)
+        for tier in range(len(work.lists.counts) - 1, -1, -1):  # Lenders precede their borrowers.
+            _integrate_tier(model, tier, query, work, slots, partials)

@@ -44,6 +44,7 @@ class LeafArrays(NamedTuple):
     timeline: Timeline
     keys: KeyTable
     weight_maxima: np.ndarray
+    feature_of_column: np.ndarray
 
 
 class LeafModel(Model):
@@ -65,12 +66,11 @@ class LeafModel(Model):
             own = sources[self.keys.first_combination :]
             own[:] = np.where(own > 0, own, sources[self.keys.combinations[0] + 1])
         self.key_table = KeyTable(key_tiers, record_starts, arrays["row_counts"], arrays["key_spans"], sources)
-        self.feature_of_column = np.zeros(len(self.summaries) + 1, np.int64)
-        self.feature_of_column[self.tiers.features[:, COLUMN]] = np.arange(len(self.tiers.features))
+        feature_of_column = np.zeros(len(self.summaries) + 1, np.int64)
+        feature_of_column[self.tiers.features[:, COLUMN]] = np.arange(len(self.tiers.features))
         layouts, levels = build_record_layouts(self.tiers), build_time_levels(splits)
-        self.arrays = LeafArrays(self.records, layouts, levels, timeline, self.key_table, self.weights.maxima)
-        self.max_table_size = max(
-            np.diff(starts).max(initial=1) for starts in (layouts.pair_starts, layouts.triple_starts)
+        self.arrays = LeafArrays(
+            self.records, layouts, levels, timeline, self.key_table, self.weights.maxima, feature_of_column
         )
         self._totals: dict[int, np.ndarray] = {}
 

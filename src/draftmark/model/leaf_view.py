@@ -1,12 +1,13 @@
-"""Typed access to one key's record from kernels."""
+"""Typed access to a batch of records from kernels: one per lane, all of one tier."""
 
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from draftmark.model.jit import compile_helper, inline_helper
-from draftmark.model.spans import CODE_LANE_COUNT, add_squared_lanes, cast_span, sum_squared_lanes
+from draftmark.model.spans import gather_floats, gather_words
 from draftmark.model.tiers import BINS, HAS_NULLS, KIND, PAIR, TRIPLE, WINDOW, Tiers
+from draftmark.model.vectors import Vector, Words, broadcast_value, unpack_bits
 
 # Where a record of one tier keeps one feature. Offsets are in bytes, and a stride separates two weights or windows.
 _FEATURE_DTYPE = np.dtype(
@@ -35,10 +36,11 @@ class RecordLayouts(NamedTuple):
     triple_starts: np.ndarray  # [tier, triple + 1]
 
 
-class Leaf(NamedTuple):
-    """A record, and its tier's row of each of the RecordLayouts."""
+class Leaves(NamedTuple):
+    """A batch of records, and their tier's row of each of the RecordLayouts."""
 
-    record: np.ndarray
+    records: np.ndarray  # All of the model's.
+    starts: Vector
     offsets: Any
     features: np.ndarray
     pair_starts: np.ndarray
@@ -67,50 +69,77 @@ def build_record_layouts(tiers: Tiers) -> RecordLayouts:
 
 
 @inline_helper
-def open_leaf(record: np.ndarray, layouts: RecordLayouts, tier: int) -> Leaf:
-    return Leaf(
-        record, layouts.offsets[tier], layouts.features[tier], layouts.pair_starts[tier], layouts.triple_starts[tier]
-    )
+def open_leaves(records: np.ndarray, starts: Vector, layouts: RecordLayouts, tier: int) -> Leaves:
+    offsets, features = layouts.offsets[tier], layouts.features[tier]
+    return Leaves(records, starts, offsets, features, layouts.pair_starts[tier], layouts.triple_starts[tier])
 
 
 @compile_helper
-def get_total(leaf: Leaf, weight: int) -> float:
-    return cast_span(leaf.record, leaf.offsets.totals, np.float64, weight + 1)[weight]
+def load_floats(leaves: Leaves, start: int, shifts: Vector) -> Vector:
+    """Return the float64 at byte start + shift of each record."""
+    return gather_floats(leaves.records[start:], leaves.starts + shifts)
 
 
 @compile_helper
-def get_dispersion(leaf: Leaf, weight: int) -> float:
+def load_words(leaves: Leaves, start: int, shifts: Vector) -> Words:
+    """Return the 8 bytes from byte start + shift of each record on. All of them must lie within the record."""
+    return gather_words(leaves.records[start:], leaves.starts + shifts)
+
+
+@compile_helper
+def load_code_pair(leaves: Leaves, start: int, shifts: Vector) -> tuple[Vector, Vector]:
+    """Return the two bytes from byte start + shift on, which may be the last ones of a record."""
+    words = load_words(leaves, start - 6, shifts)
+    return unpack_bits(words, 48, 8), unpack_bits(words, 56, 8)
+
+
+@compile_helper
+def load_code(leaves: Leaves, start: int, shifts: Vector) -> Vector:
+    return load_code_pair(leaves, start - 1, shifts)[1]
+
+
+@compile_helper
+def load_total(leaves: Leaves, weight: int) -> Vector:
+    return load_floats(leaves, leaves.offsets.totals + 8 * weight, 0.0)
+
+
+@compile_helper
+def load_dispersion(leaves: Leaves, weight: int) -> Vector:
     """Return the sum of a weight's squares over its sum: the variance that a unit of unresolved mass carries."""
-    return cast_span(leaf.record, leaf.offsets.dispersions, np.float64, weight + 1)[weight]
+    return load_floats(leaves, leaves.offsets.dispersions + 8 * weight, 0.0)
 
 
 @compile_helper
-def get_prefixes(leaf: Leaf, weight: int) -> np.ndarray:
-    bucket_count = 1 << leaf.offsets.bucket_level
-    return cast_span(leaf.record, leaf.offsets.prefixes + 4 * weight * bucket_count, np.uint32, bucket_count)
+def locate_prefixes(leaves: Leaves, weight: int) -> int:
+    return leaves.offsets.prefixes + (4 * weight << leaves.offsets.bucket_level)
 
 
 @compile_helper
-def get_cdf(leaf: Leaf, feature: Any, weight: int) -> np.ndarray:
-    return cast_span(leaf.record, feature.cdfs + weight * feature.cdf_stride, np.uint16, feature.bin_count + 1)
+def locate_cdf(feature: Any, weight: int) -> int:
+    return feature.cdfs + weight * feature.cdf_stride
 
 
 @compile_helper
-def get_codes(leaf: Leaf, start: int, count: int) -> np.ndarray:
-    return cast_span(leaf.record, start, np.uint8, count)
+def load_squared_codes(leaves: Leaves, start: int, shifts: Vector, count: int, squares: np.ndarray) -> Vector:
+    """Fill squares[:count] with the squares of the bytes from byte start + shift on. Return their sum."""
+    total = broadcast_value(0.0)
+    for first in range(0, count, 8):
+        last = min(first + 8, count)
+        words = load_words(leaves, start + last - 8, shifts)
+        for index in range(first, last):
+            code = unpack_bits(words, 8 * (index + 8 - last), 8)
+            squares[index] = square = code * code
+            total += square
+    return total
 
 
 @compile_helper
-def add_table(codes: np.ndarray, mass: float, is_first: bool, target: np.ndarray) -> float:
-    """Add `mass`, divided in proportion to the squared `codes`, to `target`. Return the sum of the squared codes.
+def get_table_size(starts: np.ndarray) -> int:
+    """Return the cell count of all of a tier's pair tables, or triple tables, under one weight in one epoch."""
+    return starts[len(starts) - 1]
 
-    `target` is overwritten if `is_first`, and must be padded to a multiple of CODE_LANE_COUNT.
-    """
-    norm = sum_squared_lanes(codes) + 0
-    for start in range(CODE_LANE_COUNT, len(codes), CODE_LANE_COUNT):
-        norm += sum_squared_lanes(codes[start:])
-    scale = mass / max(norm, 1)
-    add_squared_lanes(target, codes, scale, is_first)
-    for start in range(CODE_LANE_COUNT, len(codes), CODE_LANE_COUNT):
-        add_squared_lanes(target[start:], codes[start:], scale, is_first)
-    return np.float64(norm)
+
+@compile_helper
+def locate_table(starts: np.ndarray, table: int, weight: int, table_weights: int, level: int) -> int:
+    """Return the offset of a table's first epoch in its section of the record."""
+    return (weight * (weight < table_weights) * get_table_size(starts) + starts[table]) << level

@@ -3,17 +3,31 @@
 Noise is independent, so variances add. Misfit can be shared by every leaf, so its bounds add linearly.
 """
 
-from typing import NamedTuple
+import math
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from draftmark.model.jit import compile_helper
+from draftmark.model.vectors import Vector, select_value
 from draftmark.sql.aggregation import MAX_GROUP_COUNT
 
 # MISFIT_* bound the model's error in each direction. LIMIT_* hold with certainty. GRAIN is the largest single
 # unresolved contribution, which governs the interval when few rows or points decide it; it merges by maximum.
 ESTIMATE, VARIANCE, MISFIT_DOWN, MISFIT_UP, LIMIT_LOW, LIMIT_HIGH, GRAIN = range(7)
 FIELD_COUNT = 7
+
+
+class Partial(NamedTuple):
+    """The fields above, in their order, as numbers or as vectors."""
+
+    estimate: Any
+    variance: Any
+    down: Any
+    up: Any
+    low: Any
+    high: Any
+    grain: Any
 
 
 class Slots(NamedTuple):
@@ -46,28 +60,45 @@ def find_slot(slots: Slots, key_group: int, cell: int) -> int:
 
 
 @compile_helper
-def add_partial(
-    partial: np.ndarray, estimate: float, variance: float, down: float, up: float, low: float, high: float, grain: float
-) -> None:
-    """Add one contribution, replacing its error terms by its hard limits where those are tighter."""
+def limit_partial(estimate: Any, variance: Any, down: Any, up: Any, low: Any, high: Any, grain: Any) -> Partial:
+    """Return one contribution, or a vector of them, with its error terms replaced by hard limits that are tighter."""
     estimate = min(max(estimate, low), high)
-    span = high - low
-    if not (variance < span * span / 4 and grain < 0.999 * span):  # An unsampled key has grain == span.
-        variance, grain, down, up = 0.0, 0.0, span, span
-    partial[ESTIMATE] += estimate
-    partial[VARIANCE] += variance
-    partial[MISFIT_DOWN] += down if down < estimate - low else estimate - low
-    partial[MISFIT_UP] += up if up < high - estimate else high - estimate
-    partial[LIMIT_LOW] += low
-    partial[LIMIT_HIGH] += high
-    partial[GRAIN] = max(partial[GRAIN], grain)
+    span, below, above = high - low, estimate - low, high - estimate
+    is_modeled = (variance < span * span / 4) & (grain < 0.999 * span)  # An unsampled key has grain == span.
+    return Partial(
+        estimate,
+        select_value(is_modeled, variance, 0.0),
+        select_value(is_modeled & (down < below), down, below),
+        select_value(is_modeled & (up < above), up, above),
+        low,
+        high,
+        select_value(is_modeled, grain, 0.0),
+    )
 
 
 @compile_helper
-def bound_cut_error(cut: float, roughness: float) -> float:
+def merge_partial(partial: np.ndarray, addend: Partial) -> None:
+    partial[ESTIMATE] += addend.estimate
+    partial[VARIANCE] += addend.variance
+    partial[MISFIT_DOWN] += addend.down
+    partial[MISFIT_UP] += addend.up
+    partial[LIMIT_LOW] += addend.low
+    partial[LIMIT_HIGH] += addend.high
+    partial[GRAIN] = max(partial[GRAIN], addend.grain)
+
+
+@compile_helper
+def add_partial(
+    partial: np.ndarray, estimate: float, variance: float, down: float, up: float, low: float, high: float, grain: float
+) -> None:
+    merge_partial(partial, limit_partial(estimate, variance, down, up, low, high, grain))
+
+
+@compile_helper
+def bound_cut_error(cut: Vector, roughness: Vector) -> Vector:
     """Bound the error of splitting a unit mass at the share f, where cut = f * (1 - f).
 
     `roughness` is the relative variation of the density. A smooth density errs in proportion to `cut`; a rough one
     can concentrate its mass on the short side, hence the square root.
     """
-    return roughness * (cut + 0.5 * min(roughness, 1.0) * np.sqrt(cut))
+    return roughness * (cut + 0.5 * min(roughness, 1.0) * math.sqrt(cut))

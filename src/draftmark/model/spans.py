@@ -5,18 +5,23 @@ short loops. A span is a pointer and a shape. It supports len(), non-negative in
 axis without a step. It does not own its memory, so it must come from an argument of the kernel.
 """
 
+import math
 import operator
 from typing import Any, cast
 
+import numpy as np
 from llvmlite import ir
-from numba import types
+from numba import from_dtype, types
 from numba.core import cgutils
 from numba.core.typing.templates import AbstractTemplate, infer_global
 from numba.extending import lower_builtin, models, register_model
 
-from draftmark.model.jit import compile_intrinsic, emit_llvm_call, emit_prefetch
+from draftmark.model.jit import compile_helper, compile_intrinsic, emit_prefetch
+from draftmark.model.vectors import LANE_COUNT, VECTOR_TYPE, WORDS_TYPE, emit_broadcast
 
-CODE_LANE_COUNT = 16
+_VECTOR_DTYPE = np.dtype([("lanes", np.float64, LANE_COUNT)])
+# Adding this to a float64 integer of either sign leaves the integer in the low bits, which AVX2 has no conversion for.
+_INTEGER_BIAS = np.float64(1.5 * 2**52)
 
 
 class SpanType(types.Type):
@@ -115,11 +120,19 @@ def _lower_set_item(context: Any, builder: Any, signature: Any, arguments: Any) 
     return context.get_dummy_value()
 
 
+def allocate_vectors(*shape: int) -> np.ndarray:
+    """Return an uninitialized array that convert_to_spans turns into a span of vectors."""
+    size_bytes = math.prod(shape) * _VECTOR_DTYPE.itemsize
+    buffer = np.empty(size_bytes + _VECTOR_DTYPE.itemsize, np.uint8)
+    return np.ndarray(shape, _VECTOR_DTYPE, buffer, -buffer.ctypes.data % _VECTOR_DTYPE.itemsize)
+
+
 def _convert_type(value_type: Any) -> Any:
     if isinstance(value_type, types.Array):
         if value_type.layout != "C":
             raise TypeError(f"a span needs a C-contiguous array, got {value_type}")
-        return SpanType(value_type.dtype, value_type.ndim)
+        is_vector = value_type.dtype == from_dtype(_VECTOR_DTYPE)
+        return SpanType(VECTOR_TYPE if is_vector else value_type.dtype, value_type.ndim)
     if isinstance(value_type, types.BaseTuple):
         member_types = [_convert_type(each) for each in cast(Any, value_type)]
         return types.BaseTuple.from_types(member_types, getattr(value_type, "instance_class", None))
@@ -171,47 +184,71 @@ def prefetch_item(typing_context: Any, span: Any, index: Any) -> Any:
     return types.void(span, types.intp), generate_code
 
 
-def _broadcast_value(builder: Any, value: Any) -> Any:
-    vector = builder.insert_element(ir.VectorType(value.type, CODE_LANE_COUNT)(None), value, ir.IntType(32)(0))
-    return builder.shuffle_vector(vector, vector, ir.VectorType(ir.IntType(32), CODE_LANE_COUNT)(None))
-
-
-def _load_squares(builder: Any, codes: Any) -> Any:
-    """Return the squares of the first CODE_LANE_COUNT bytes of `codes` as int32 lanes, with 0 past its end."""
-    data, (length,) = _unpack_span(builder, codes)
-    byte_type, integer_type = (ir.VectorType(ir.IntType(bits), CODE_LANE_COUNT) for bits in (8, 32))
-    lengths = _broadcast_value(builder, builder.trunc(length, ir.IntType(32)))
-    mask = builder.icmp_signed("<", integer_type([ir.IntType(32)(lane) for lane in range(CODE_LANE_COUNT)]), lengths)
-    arguments = builder.bitcast(data, byte_type.as_pointer()), ir.IntType(32)(1), mask, byte_type(None)
-    values = emit_llvm_call(builder, f"llvm.masked.load.v{CODE_LANE_COUNT}i8.p0", byte_type, *arguments)
-    values = builder.zext(values, integer_type)
-    return builder.mul(values, values)
+def _emit_gather(context: Any, builder: Any, span_type: SpanType, span: Any, indices: Any) -> Any:
+    """Load 64 bits per lane at span[indices[lane]], and from that lane if the span holds vectors."""
+    integer_type, data = ir.IntType(64), _unpack_span(builder, span)[0]
+    biased = builder.fadd(indices, emit_broadcast(builder, ir.DoubleType()(_INTEGER_BIAS)))
+    bias = emit_broadcast(builder, integer_type(int(_INTEGER_BIAS.view(np.int64))))
+    integers = builder.sub(builder.bitcast(biased, WORDS_TYPE.llvm_type), bias)
+    words = WORDS_TYPE.llvm_type(None)
+    for lane in map(ir.IntType(32), range(LANE_COUNT)):
+        pointer = builder.gep(data, [builder.extract_element(integers, lane)])
+        pointer = builder.bitcast(pointer, integer_type.as_pointer())
+        pointer = builder.gep(pointer, [lane]) if span_type.dtype == VECTOR_TYPE else pointer
+        words = builder.insert_element(words, builder.load(pointer, align=1), lane)
+    return words
 
 
 @compile_intrinsic
-def sum_squared_lanes(typing_context: Any, codes: Any) -> Any:
-    """Return the sum of the squares of up to CODE_LANE_COUNT leading uint8 `codes`."""
+def gather_words(typing_context: Any, span: Any, indices: Any) -> Any:
+    """Return the 8 bytes that begin at span[index], for each of the integer `indices`."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        name = f"llvm.vector.reduce.add.v{CODE_LANE_COUNT}i32"
-        return emit_llvm_call(builder, name, ir.IntType(32), _load_squares(builder, arguments[0]))
+        return _emit_gather(context, builder, span, *arguments)
 
-    return types.int32(codes), generate_code
+    return WORDS_TYPE(span, VECTOR_TYPE), generate_code
 
 
 @compile_intrinsic
-def add_squared_lanes(typing_context: Any, target: Any, codes: Any, scale: Any, is_first: Any) -> Any:
-    """Add `scale` times the squares of up to CODE_LANE_COUNT leading uint8 `codes` to the float64 `target`.
+def gather_floats(typing_context: Any, span: Any, indices: Any) -> Any:
+    """Return the float64 that begins at span[index], for each of the integer `indices`.
 
-    It writes all CODE_LANE_COUNT lanes of `target`, and ignores their old values if `is_first`.
+    In a span of vectors, each lane reads its own lane of the vector at its index.
     """
 
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        vector_type = ir.VectorType(ir.DoubleType(), CODE_LANE_COUNT)
-        pointer = builder.bitcast(_unpack_span(builder, arguments[0])[0], vector_type.as_pointer())
-        squares = builder.sitofp(_load_squares(builder, arguments[1]), vector_type)
-        old_values = builder.select(arguments[3], vector_type(None), builder.load(pointer, align=8))
-        terms = builder.fmul(squares, _broadcast_value(builder, arguments[2]))
-        builder.store(builder.fadd(old_values, terms), pointer, align=8)
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.bitcast(_emit_gather(context, builder, span, *arguments), VECTOR_TYPE.llvm_type)
 
-    return types.void(target, codes, types.float64, types.boolean), generate_code
+    return VECTOR_TYPE(span, VECTOR_TYPE), generate_code
+
+
+@compile_helper
+def get_lanes(vectors: np.ndarray, index: int) -> np.ndarray:
+    """Return the lanes of vectors[index] as a span of float64."""
+    return cast_span(vectors, index, np.float64, LANE_COUNT)
+
+
+@compile_intrinsic
+def store_tuple(typing_context: Any, span: Any, values: Any) -> Any:
+    """Write the members of `values` to the first items of `span`."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        data = _unpack_span(builder, arguments[0])[0]
+        for index, value in enumerate(cgutils.unpack_tuple(builder, arguments[1])):
+            value = context.cast(builder, value, values[index], span.dtype)
+            builder.store(value, builder.gep(data, [ir.IntType(64)(index)]))
+
+    return types.void(span, values), generate_code
+
+
+@compile_intrinsic
+def load_tuple(typing_context: Any, span: Any, tuple_class: Any) -> Any:
+    """Return the first items of `span` as an instance of the NamedTuple `tuple_class`."""
+    result_type = types.NamedUniTuple(span.dtype, len(tuple_class.instance_class._fields), tuple_class.instance_class)
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        data = _unpack_span(builder, arguments[0])[0]
+        values = [builder.load(builder.gep(data, [ir.IntType(64)(index)])) for index in range(result_type.count)]
+        return context.make_tuple(builder, result_type, values)
+
+    return result_type(span, tuple_class), generate_code

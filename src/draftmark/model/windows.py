@@ -1,17 +1,19 @@
 """The restriction of a feature's marginal to a time range, from the feature's distribution in each time window."""
 
+import math
 from typing import Any
 
 import numpy as np
 
 from draftmark.model.cells import CODE_ERROR, FRACTION, JOINT_MASS, interpolate_cells, limit_slope, project_ranges
 from draftmark.model.jit import compile_helper
-from draftmark.model.leaf_view import Leaf, add_table, get_cdf, get_codes
+from draftmark.model.leaf_view import Leaves, load_code_pair, load_squared_codes, locate_cdf
 from draftmark.model.marginals import Marginal
+from draftmark.model.periods import WINDOWS, Coverage, Edge, measure_neighbor_ratios, mix_tables
 from draftmark.model.quantize import DRIFT_CUMULATIVE, DRIFT_PEAK, decode_share
-from draftmark.model.time_mass import CENTER, COVERED, WHOLE, Coverage
+from draftmark.model.vectors import Vector, broadcast_value, has_any_lane, select_value
+from draftmark.model.workspace import Workspace
 
-_MIN_SQUARED_CODES = 255.0**2  # The largest cell of a table that is not empty has the code 255.
 _WINDOW_ABRUPTNESS = 0.5  # Up to half of a cell's excess in a time range may lie on the wrong side of a cut.
 _WEIGHT_DRIFT = 0.5  # The drift of a weight's mean reaches a filter's share only through their correlation.
 _DRIFT_SLOPE = 4.0  # A linear trend accumulates its error near a window's edge at 4 times its largest value.
@@ -22,121 +24,105 @@ _MIN_SPREAD_RATIO = 0.5  # A range's share can be 0 by chance, so its variance k
 
 
 @compile_helper
-def _get_window_codes(leaf: Leaf, feature: Any, weight: int, window: int) -> np.ndarray:
-    cell_count = feature.window_cell_count
-    return get_codes(leaf, feature.windows + weight * feature.window_stride + window * cell_count, cell_count)
+def _locate_windows(feature: Any, weight: int) -> int:
+    return feature.windows + weight * feature.window_stride
 
 
 @compile_helper
-def _measure_window_share(leaf: Leaf, feature: Any, weight: int, window: int, cells: np.ndarray) -> float:
+def _measure_window_share(leaves: Leaves, feature: Any, weight: int, window: Vector, work: Workspace) -> Vector:
     """Return the passing share of one window; NaN if it is empty or does not exist."""
-    if not 0 <= window < 1 << leaf.offsets.window_level:
-        return np.nan
-    codes, total, passing = _get_window_codes(leaf, feature, weight, window), 0.0, 0.0
-    for cell in range(len(codes)):
-        mass = np.float64(codes[cell]) * codes[cell]
-        total += mass
-        passing += mass * cells[FRACTION, cell]
-    return passing / total
+    count, existing = feature.window_cell_count, min(max(window, 0.0), (1 << leaves.offsets.window_level) - 1)
+    total = load_squared_codes(leaves, _locate_windows(feature, weight), existing * count, count, work.squares)
+    passing = broadcast_value(0.0)
+    for cell in range(count):
+        passing += work.squares[cell] * work.cells[0, FRACTION, cell]
+    return select_value(window == existing, passing / total, np.nan)
 
 
 @compile_helper
-def _bound_drift(leaf: Leaf, feature: Any, weight: int, window: int, covered: float) -> float:
+def _bound_drift(leaves: Leaves, feature: Any, weight: int, window: Vector, covered: Vector) -> Vector:
     """Bound the error, as a share of a window's mass, of assuming a constant shape in the `covered` part of it."""
-    codes = get_codes(leaf, feature.drifts + window * feature.drift_stride, 2)
+    offsets, codes = leaves.offsets, load_code_pair(leaves, feature.drifts, window * feature.drift_stride)
     cumulative, peak = decode_share(codes[DRIFT_CUMULATIVE]), decode_share(codes[DRIFT_PEAK])
     if weight > 0:
-        start = leaf.offsets.drifts + window * feature.drift_stride + 2 * (len(leaf.features) + weight)
-        codes = get_codes(leaf, start, 2)
+        start = offsets.drifts + 2 * (len(leaves.features) + weight)
+        codes = load_code_pair(leaves, start, window * feature.drift_stride)
         cumulative += _WEIGHT_DRIFT * decode_share(codes[DRIFT_CUMULATIVE])
         peak += _WEIGHT_DRIFT * decode_share(codes[DRIFT_PEAK])
-    extent = max(min(covered, 1 - covered), 1 / (1 << (leaf.offsets.bucket_level - leaf.offsets.window_level)))
+    extent = max(min(covered, 1 - covered), 1 / (1 << (offsets.bucket_level - offsets.window_level)))
     return _DRIFT_MARGIN * min(cumulative, extent * max(peak, _DRIFT_SLOPE * cumulative))
 
 
 @compile_helper
-def _mix_windows(
-    leaf: Leaf, feature: Any, weight: int, coverage: Coverage, masses: np.ndarray, range_share: float, cells: np.ndarray
-) -> tuple[float, float]:
-    """Fill the cells' JOINT_MASS with their mass in the time range. Return its passing part and its rounding error."""
-    passing = rounding = 0.0
-    for window in range(coverage.first, coverage.last + 1):
-        codes, covered = _get_window_codes(leaf, feature, weight, window), masses[COVERED, window]
-        norm = add_table(codes, covered * range_share, window == coverage.first, cells[JOINT_MASS])
-        rounding += covered / np.sqrt(max(norm, _MIN_SQUARED_CODES))
-    for cell in range(feature.window_cell_count):
-        passing += cells[FRACTION, cell] * cells[JOINT_MASS, cell]
-    return passing, CODE_ERROR * rounding
-
-
-@compile_helper
-def _correct_edge_windows(
-    leaf: Leaf, feature: Any, weight: int, overall: Marginal, coverage: Coverage, masses: np.ndarray, cells: np.ndarray
-) -> tuple[float, float]:
-    """Return the correction to the range's share, and its misfit, for the drift within partly covered windows."""
-    correction = misfit = 0.0
-    for end in range(1 + (coverage.last > coverage.first)):
-        window = coverage.last if end else coverage.first
-        mass = masses[WHOLE, window]
-        covered = masses[COVERED, window] / mass
-        if not 0 < covered < 1 - 1e-9:
-            continue
-        rate, drift = overall.share, _bound_drift(leaf, feature, weight, window, covered)
-        if feature.window_cell_count > 0:
-            rate = _measure_window_share(leaf, feature, weight, window, cells)
-            if np.isnan(rate):
-                continue
-        if feature.window_cell_count > 0 and drift > 0:
-            # Neighbors suggest a trend, but only as much of it applies as training measured within this window.
-            left = rate - _measure_window_share(leaf, feature, weight, window - 1, cells)
-            right = _measure_window_share(leaf, feature, weight, window + 1, cells) - rate
-            left *= 2 * mass / (mass + masses[WHOLE, max(window - 1, 0)])
-            right *= 2 * mass / (mass + masses[WHOLE, window + 1])
-            trend = masses[COVERED, window] * masses[CENTER, end] * limit_slope(left, right, rate)
-            limit = _MAX_TREND_DRIFT * mass * drift
-            correction += min(max(trend, -limit), limit)
-        misfit += mass * min(drift, _MAX_DRIFT_RATIO * min(rate, 1 - rate) + overall.misfit)
-    return correction, misfit
+def _correct_edge_window(
+    leaves: Leaves, feature: Any, weight: int, overall: Marginal, edge: Edge, step: Vector, work: Workspace
+) -> tuple[Vector, Vector]:
+    """Return the correction to the range's share, and its misfit, for the drift within a partly covered window."""
+    correction, covered = broadcast_value(0.0), edge.covered_mass / edge.mass
+    is_partial = (covered > 0) & (covered < 1 - 1e-9)
+    if not has_any_lane(is_partial):
+        return correction, correction
+    rate, drift = overall.share, _bound_drift(leaves, feature, weight, edge.period, covered)
+    if not has_any_lane(is_partial & (drift > 0)):
+        return correction, correction
+    if feature.window_cell_count > 0:
+        previous = following = rate
+        for offset in range(-1, 2):
+            previous, rate = rate, following
+            following = _measure_window_share(leaves, feature, weight, edge.period + offset, work)
+        # Neighbors suggest a trend, but only as much of it applies as training measured within this window.
+        ratios = measure_neighbor_ratios(work.periods, step)
+        slope = limit_slope((rate - previous) * ratios[0], (following - rate) * ratios[1], rate)
+        limit = _MAX_TREND_DRIFT * edge.mass * drift
+        correction = min(max(edge.covered_mass * edge.center * slope, -limit), limit)
+        is_partial &= ~math.isnan(rate)
+    misfit = edge.mass * min(drift, _MAX_DRIFT_RATIO * min(rate, 1 - rate) + overall.misfit)
+    return select_value(is_partial, correction, 0.0), select_value(is_partial, misfit, 0.0)
 
 
 @compile_helper
 def integrate_windows(
-    leaf: Leaf,
+    leaves: Leaves,
     feature: Any,
     weight: int,
     overall: Marginal,
     cuts: np.ndarray,
     coverage: Coverage,
-    masses: np.ndarray,
-    range_share: float,
-    cells: np.ndarray,
+    range_share: Vector,
+    work: Workspace,
 ) -> Marginal:
     """Restrict `overall` to a time range that holds `range_share` of the key's mass.
 
-    `coverage` and `masses` come from cover_periods at the window level. The result's share, variance and misfit are
+    `coverage` comes from the last call of cover_periods, for WINDOWS. The result's share, variance and misfit are
     relative to the range's mass; its limits stay relative to the key's.
     """
-    share, variance, misfit = overall.share, overall.variance, overall.misfit
-    cell_count = feature.window_cell_count
+    share, variance, misfit, zero = overall.share, overall.variance, overall.misfit, broadcast_value(0.0)
+    cells, cell_count, is_empty = work.cells[0], feature.window_cell_count, broadcast_value(False)
     if cell_count > 0:
-        edges = get_codes(leaf, feature.window_edges, cell_count + 1)
-        project_ranges(get_cdf(leaf, feature, weight), edges, cuts, cells)
-        passing, rounding = _mix_windows(leaf, feature, weight, coverage, masses, range_share, cells)
-        are_edges_covered = masses[COVERED, coverage.first] > 0 and masses[COVERED, coverage.last] > 0
-        if passing == 0 and overall.share > 1e-12 and are_edges_covered:
-            return Marginal(0.0, 0.0, 0.0, 0.0, 0.0)
+        project_ranges(leaves, locate_cdf(feature, weight), feature.window_edges, cell_count, cuts, cells)
+        start, passing, inverse = _locate_windows(feature, weight), zero, 1 / range_share
+        rounding = mix_tables(leaves, start, cell_count, WINDOWS, work.periods, work.squares, cells[JOINT_MASS])
+        for cell in range(cell_count):
+            cells[JOINT_MASS, cell] *= range_share
+            passing += cells[FRACTION, cell] * cells[JOINT_MASS, cell]
+        is_last_covered = (coverage.last.covered_mass > 0) | (coverage.last.period == coverage.first.period)
+        is_empty = (passing == 0) & (overall.share > 1e-12) & (coverage.first.covered_mass > 0) & is_last_covered
         correction, cell_variance, cell_misfit = interpolate_cells(
-            cells, cell_count, feature, _WINDOW_ABRUPTNESS, False
+            cells, cell_count, feature, _WINDOW_ABRUPTNESS, broadcast_value(False)
         )
-        share = (passing + correction) / range_share
-        is_rare = overall.share < 0.5
-        growth = (share if is_rare else 1 - share) / max(overall.share if is_rare else 1 - overall.share, 1e-12)
-        variance = variance * range_share + cell_variance / range_share
-        misfit = misfit * min(max(growth, 1.0), 1 / range_share) + cell_misfit / range_share
-        misfit += rounding * np.sqrt(max(share * (1 - share), 0.0))
-        if weight > 0 and overall.misfit >= min(overall.share, 1 - overall.share):
-            misfit = max(misfit, min(share, 1 - share))  # The smaller side may be all rounding, in the windows too.
-    correction, drift = _correct_edge_windows(leaf, feature, weight, overall, coverage, masses, cells)
-    share = min(max(share + correction, 0.0), 1.0)
+        share = (passing + correction) * inverse
+        rarer = select_value(overall.share < 0.5, (share, overall.share), (1 - share, 1 - overall.share))
+        variance = variance * range_share + cell_variance * inverse
+        misfit = misfit * min(max(rarer[0] / max(rarer[1], 1e-12), 1.0), inverse) + cell_misfit * inverse
+        misfit += CODE_ERROR * rounding * math.sqrt(max(share * (1 - share), 0.0))
+        if weight > 0:  # The smaller side may be all rounding, in the windows too.
+            misfit = select_value(overall.misfit >= rarer[1], max(misfit, min(share, 1 - share)), misfit)
+    for end in range(2):
+        edge = coverage.last if end else coverage.first
+        step = edge.period - coverage.first.period
+        correction, drift = _correct_edge_window(leaves, feature, weight, overall, edge, step, work)
+        share, misfit = share + correction, misfit + drift
+    share = min(max(share, 0.0), 1.0)
     spread = max(share * (1 - share), _MIN_SPREAD_RATIO * overall.share * (1 - overall.share))
-    return Marginal(share, variance + coverage.unresolved * spread, misfit + drift, overall.low, overall.high)
+    marginal = Marginal(share, variance + coverage.unresolved * spread, misfit, overall.low, overall.high)
+    return select_value(is_empty, Marginal(zero, zero, zero, zero, zero), marginal)
