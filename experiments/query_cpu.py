@@ -4,24 +4,27 @@ python -m experiments.query_cpu build models/settled --state settled
 python -m experiments.query_cpu measure models/settled
 """
 
-import asyncio
 import json
 import time
 from collections import defaultdict
+from itertools import count
 from pathlib import Path
 from statistics import fmean
 
 import click
+import numpy as np
 
-from draftmark.bench.accuracy import AggregateSource, execute_query
 from draftmark.bench.datasets import create_generator
 from draftmark.bench.offline_models import ModelState, build_models
 from draftmark.bench.query_mix import generate_queries
 from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.point_model import PointModel
 from draftmark.model.warmup import compile_kernels
+from draftmark.sql.parser import parse_statement
+from draftmark.sql.planner import plan_select
 
 _SEED = 7
-_QUERY_COUNT = 300
+_TICKS_PER_WINDOW = 5
 _STREAMING_WINDOW_COUNT = 8
 
 
@@ -43,29 +46,61 @@ def write_models(directory, state, row_count, thread_count):
         (directory / f"{index:03}.model").write_bytes(file)
 
 
+def list_aggregations(generator, mix, query_count, seed):
+    """Return (query class, aggregation) for the aggregations of `query_count` queries."""
+    return [
+        (query.query_class, aggregation)
+        for query in generate_queries(generator, mix, query_count, seed)
+        for aggregation in plan_select(parse_statement(query.sql), generator.schema, 0, "UTC").aggregations
+    ]
+
+
+def iterate_model_sets(schema, files):
+    """Yield the model set of each tick. Opening a file again stands for a new model, which has no cached state."""
+    models = [open_model(file) for file in files]
+    deltas = [index for index, model in enumerate(models) if isinstance(model, PointModel)]
+    windows = [index for index in range(1, len(models)) if index not in deltas]
+    for tick in count():
+        replaced = [deltas[tick % len(deltas)]] if deltas else []
+        if windows and tick % _TICKS_PER_WINDOW == 0:
+            replaced.append(windows[tick // _TICKS_PER_WINDOW % len(windows)])
+        for index in replaced:
+            models[index] = open_model(files[index])
+        if replaced or tick == 0:
+            model_set = ModelSet(schema, models)
+        yield model_set
+
+
 @main.command("measure")
 @click.argument("directory", type=Path)
-def measure_queries(directory):
-    """Print the mean milliseconds per query class. The timed queries follow a warm-up with other literals."""
+@click.option("--queries", "query_count", default=400)
+@click.option("--queries-per-tick", default=20, help="The queries that one model set answers.")
+@click.option("--classes", default="", help="A comma-separated subset of the query classes.")
+def measure_queries(directory, query_count, queries_per_tick, classes):
+    """Print the mean CPU milliseconds per query class, after a warm-up with other literals.
+
+    "tick" is the time to open a tick's new models and build its model set. "all" includes each query's share of it.
+    """
     compile_kernels()
-    models = [open_model(path.read_bytes()) for path in sorted(directory.glob("*.model"))]
-    row_count = sum(model.row_count for model in models)
+    files = [np.memmap(path, mode="r") for path in sorted(directory.glob("*.model"))]
+    row_count = sum(open_model(file).row_count for file in files)
     generator = create_generator("freight", _SEED, row_count)
-    model_set, costs_ms = ModelSet(generator.schema, models), defaultdict(list)
-
-    def estimate_groups(aggregation):
-        start_s = time.thread_time()
-        estimates = model_set.estimate_groups(aggregation, 0.95)
-        for name in ("all", query.query_class):
-            costs_ms[name].append(1000 * (time.thread_time() - start_s))
-        return estimates
-
-    for query_count, seed in ((_QUERY_COUNT // 3, _SEED + 1), (_QUERY_COUNT, _SEED)):
+    model_sets, costs_ms = iterate_model_sets(generator.schema, files), defaultdict(list)
+    for pass_query_count, seed in ((query_count // 4, _SEED + 1), (query_count, _SEED)):
         costs_ms.clear()
-        for query in generate_queries(generator, "standard", query_count, seed):
-            asyncio.run(execute_query(generator.schema, query.sql, AggregateSource(estimate_groups)))
+        aggregations = list_aggregations(generator, "standard", pass_query_count, seed)
+        aggregations = [pair for pair in aggregations if not classes or pair[0] in classes.split(",")]
+        for index, (query_class, aggregation) in enumerate(aggregations):
+            if index % queries_per_tick == 0:
+                start_s = time.process_time()
+                model_set = next(model_sets)
+                costs_ms["tick"].append(1000 * (time.process_time() - start_s))
+            start_s = time.process_time()
+            model_set.estimate_groups(aggregation, 0.95)
+            costs_ms[query_class].append(1000 * (time.process_time() - start_s))
     means = {name: round(fmean(values), 2) for name, values in sorted(costs_ms.items())}
-    print(json.dumps({"rows": row_count, "models": len(models), **means}))
+    mean_ms = round(sum(map(sum, costs_ms.values())) / len(aggregations), 2)
+    print(json.dumps({"rows": row_count, "models": len(files), "all": mean_ms, **means}))
 
 
 if __name__ == "__main__":

@@ -92,6 +92,13 @@ def list_groups(estimates):
     return groups
 
 
+def assert_groups_close(actual, expected):
+    """Compare two results of list_groups, up to the rounding of sums that are added in different orders."""
+    assert actual.keys() == expected.keys()
+    for key, cells in expected.items():
+        np.testing.assert_allclose(np.array(actual[key], float), np.array(cells, float), rtol=1e-9, atol=1e-6)
+
+
 def compute_truth(schema, rows, aggregation):
     exact = merge_partials(schema, aggregation, [scan_rows(schema, aggregation, [rows])])
     return {key: [cell[0] for cell in cells] for key, cells in list_groups(exact).items()}

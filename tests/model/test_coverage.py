@@ -149,7 +149,7 @@ def test_pruning_keeps_the_top_groups(state):
                 Aggregation(drawn.predicate, (ColumnKey("lane"),), measures, top_groups), 0.95
             )
             results.append(sorted((cells[index % 2][0] for cells in list_groups(estimates).values()), reverse=True)[:5])
-        assert results[0] == results[1]
+        assert results[0] == pytest.approx(results[1], rel=1e-12)  # The search adds the models in another order.
 
 
 @pytest.mark.parametrize("state", ["leaves", "mixed", "points"])

@@ -5,9 +5,19 @@ from functools import cache
 import pyarrow.compute as pc
 import pytest
 
+from draftmark.model import top_groups as search
 from draftmark.model.model_set import ModelSet
-from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TextCondition, TopGroups
-from tests.model.model_helpers import HOUR_US, SCHEMA, START_US, generate_rows, list_groups, sample_model, train_model
+from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, Or, RangeCondition, TextCondition, TopGroups
+from tests.model.model_helpers import (
+    HOUR_US,
+    SCHEMA,
+    START_US,
+    assert_groups_close,
+    generate_rows,
+    list_groups,
+    sample_model,
+    train_model,
+)
 
 TOP_COUNT = 5
 MEASURES = (Measure("count", "pieces"), Measure("sum", "pieces"), Measure("sum", "margin"), Measure("sum", "weight"))
@@ -19,6 +29,8 @@ PREDICATES = {
     "three_filters": And(
         (TIME_RANGE, HEAVY_ROWS, TextCondition("status", "in", ("closed",)), RangeCondition("pieces", ((6, None),)))
     ),
+    "two_boxes": And((TIME_RANGE, Or((HEAVY_ROWS, RangeCondition("pieces", ((8, None),)))))),
+    "one_depot": And((TIME_RANGE, RangeCondition("depot", ((3, 12),)))),
     "one_filter": And((TIME_RANGE, HEAVY_ROWS)),
     "mostly_null": And((TIME_RANGE, RangeCondition("pieces", ((13, None),), matches_null=True))),
 }
@@ -47,7 +59,8 @@ def build_model_set(is_streaming):
 @pytest.mark.parametrize("is_streaming", [False, True])
 @pytest.mark.parametrize("measure_index", range(len(MEASURES)))
 @pytest.mark.parametrize("predicate_name", PREDICATES)
-def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is_streaming):
+def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is_streaming, monkeypatch):
+    monkeypatch.setattr(search, "_MIN_SCREENED_GROUPS", TOP_COUNT)
     complete, pruned = (
         list_groups(
             build_model_set(is_streaming).estimate_groups(
@@ -59,8 +72,22 @@ def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is
     estimates = {key: cells[measure_index][0] for key, cells in complete.items()}
     threshold = sorted(value for value in estimates.values() if value is not None)[-TOP_COUNT]
     assert {key for key, value in estimates.items() if value is None or value >= threshold} <= pruned.keys()
-    assert all(cells == complete[key] for key, cells in pruned.items())
-    if predicate_name != "three_filters" and measure_index == 1:
+    assert_groups_close(pruned, {key: complete[key] for key in pruned})
+    if predicate_name not in ("three_filters", "two_boxes", "one_depot") and measure_index == 1:
         assert None in estimates.values()
     if predicate_name == "all" and measure_index != 2:
         assert len(pruned) < len(complete) / 2
+
+
+@pytest.mark.parametrize("predicate_name", ["one_filter", "three_filters", "mostly_null"])
+def test_filtered_estimate_is_at_most_the_estimate_of_its_time_range(predicate_name):
+    model_set = ModelSet(SCHEMA, build_model_set(is_streaming=True).models[:2])
+    measures = (Measure("count"), Measure("sum", "pieces"), Measure("sum", "weight"))
+    filtered, unfiltered = (
+        list_groups(model_set.estimate_groups(Aggregation(predicate, (ColumnKey("lane"),), measures), 0.95))
+        for predicate in (PREDICATES[predicate_name], TIME_RANGE)
+    )
+    assert len(filtered) > 100
+    for key, cells in filtered.items():
+        for (estimate, _, _), (limit, _, _) in zip(cells, unfiltered[key], strict=True):
+            assert estimate is None or estimate <= limit * (1 + 1e-9)

@@ -1,12 +1,14 @@
 """What leaf models and point models have in common."""
 
+from collections.abc import Callable, Hashable
 from functools import cached_property
 
 import msgspec
 import numpy as np
 
-from draftmark.model.columns import ColumnSummary
+from draftmark.model.columns import NULL_VALUE, ColumnSummary
 from draftmark.model.container import Arrays
+from draftmark.model.dictionaries import CodeMap
 from draftmark.model.keys import load_key_set
 from draftmark.model.weights import WeightSet
 from draftmark.schema import TableSchema
@@ -30,6 +32,26 @@ class Model:
         self.size_bytes = size_bytes
         self.keys = load_key_set(header.schema, arrays)
         self.weights = WeightSet(header.summaries)
+        self.code_maps: dict[str, CodeMap] = {}  # By group column, from the latest model set.
+        self._arrays: dict[Hashable, np.ndarray] = {}
+
+    def get_cached_array(self, key: Hashable, compute_array: Callable[[], np.ndarray]) -> np.ndarray:
+        """Return the result of `compute_array`, which depends only on `key`. The caller must not modify it."""
+        array = self._arrays.get(key)
+        if array is None:
+            array = self._arrays[key] = compute_array()
+        return array
+
+    @cached_property
+    def extremes(self) -> list[tuple[float, float, float]]:
+        """The (lowest value including NULL, minimum, maximum) of each column, with codes for listed text."""
+        extremes = []
+        for summary in self.summaries:
+            minimum, maximum = summary.minimum, summary.maximum
+            if summary.text_counts:
+                minimum, maximum = 0.0, len(summary.text_counts) - 1.0
+            extremes.append((NULL_VALUE if summary.null_count else minimum, minimum, maximum))
+        return extremes
 
     @cached_property
     def text_orders(self) -> tuple[tuple[str, ...], ...]:

@@ -60,15 +60,18 @@ class Evaluation:
         all_boxes = [box for boxes in box_lists.values() for box in boxes]
         key_groups = index.get_key_groups(grouped, all_boxes)
         _check_group_count(key_groups.group_count * cell_space.cell_count, _MAX_CANDIDATE_GROUPS)
-        self.integrator = integrator = Integrator(index.models, key_groups, cell_space, index.schema.group_columns)
+        self.integrator = integrator = Integrator(index, key_groups, cell_space)
 
         top, is_complete = aggregation.top_groups, None
-        if top and len(weight_lists) == cell_space.cell_count == 1 and 0 < 4 * top.group_count < key_groups.group_count:
+        is_prunable = len(weight_lists) == 1 and integrator.has_group_slots
+        if top and is_prunable and 0 < 4 * top.group_count < key_groups.group_count:
             positive, negative, count = positions[top.measure_index]
             function = aggregation.measures[top.measure_index].function
             if positive != ZERO_WEIGHT and function in ("count", "sum"):
-                search = TopGroupSearch(integrator, all_boxes, weight_lists[And()])
-                search.run(positive, negative, count if function == "sum" else 0, top.group_count)
+                search = TopGroupSearch(integrator, all_boxes, weight_lists[And()], positive, negative)
+                search.find_top_groups(top.group_count)
+                if function == "sum" and count > 0:
+                    search.find_null_groups(count)
                 top_partials, is_complete = search.partials, search.is_complete
         partials = {
             each: integrator.integrate_boxes(box_lists[each], weights) if is_complete is None else top_partials
@@ -83,7 +86,7 @@ class Evaluation:
         _check_group_count(slot_count, MAX_GROUP_COUNT)
         is_listed = partials[And()][:slot_count, 0, LIMIT_HIGH] > 0.5
         if is_complete is not None:
-            is_listed &= is_complete[group_of_slot[:slot_count]]
+            is_listed &= is_complete
         self.slots = is_listed.nonzero()[0] if aggregation.group_keys else np.zeros(1, np.int64)
         groups, cells = np.divmod(group_of_slot[self.slots], cell_space.cell_count)
         self.keys = tuple(

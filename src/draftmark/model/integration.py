@@ -5,7 +5,6 @@ from collections.abc import Sequence
 import numpy as np
 
 from draftmark.model.axes import CellSpace
-from draftmark.model.base_model import Model
 from draftmark.model.key_groups import KeyGroups
 from draftmark.model.leaf_model import LeafModel
 from draftmark.model.leaf_threads import integrate_leaf_tasks
@@ -13,21 +12,24 @@ from draftmark.model.partials import allocate_partials, allocate_slots
 from draftmark.model.point_integration import integrate_points
 from draftmark.model.point_model import PointModel
 from draftmark.model.regions import Box
-from draftmark.model.tasks import Task, list_possible_ranges
+from draftmark.model.table_index import TableIndex
+from draftmark.model.tasks import RangeFinder, Task, allocate_group_slots
 from draftmark.model.weights import Weight
+from draftmark.sql.aggregation import MAX_GROUP_COUNT
 
 
 class Integrator:
     """Integrates the boxes of one query. All its results share `slots`."""
 
-    def __init__(
-        self, models: Sequence[Model], key_groups: KeyGroups, cell_space: CellSpace, group_columns: Sequence[str]
-    ) -> None:
-        self._models = models
+    def __init__(self, index: TableIndex, key_groups: KeyGroups, cell_space: CellSpace) -> None:
+        self._index = index
         self._cell_space = cell_space
-        self._group_columns = group_columns
         self.key_groups = key_groups
-        self.slots = allocate_slots(key_groups.group_count, cell_space.cell_count)
+        self.has_group_slots = cell_space.cell_count == 1 and 0 < key_groups.group_count <= MAX_GROUP_COUNT
+        if self.has_group_slots:
+            self.slots = allocate_group_slots(key_groups.group_count)
+        else:
+            self.slots = allocate_slots(key_groups.group_count, cell_space.cell_count)
 
     def integrate_boxes(self, boxes: Sequence[Box], weights: Sequence[Weight]) -> np.ndarray:
         """Return partials[slot, weight, field]. The first of `weights` is the count."""
@@ -49,14 +51,18 @@ class Integrator:
 
     def _list_tasks(self, box: Box, weights: Sequence[Weight]) -> list[Task]:
         """Return a task for each model that has selected keys and rows in the box's time span."""
-        shared_masks = self.key_groups.masks
-        masks = {
-            name: box[name] for name in self._group_columns if name in box and box[name] is not shared_masks.get(name)
-        }
-        feature_box = {name: values for name, values in box.items() if name not in self._group_columns}
-        regions = self._cell_space.build_regions(feature_box, self._models)
-        return [
-            Task(model, region, selection.restrict(masks), model.weights.find_indices(weights))
-            for model, region, selection in zip(self._models, regions, self.key_groups.selections, strict=True)
-            if region is not None and len(selection.keys) and list_possible_ranges(model, region, 0)[0]
+        index, shared_masks, group_columns = self._index, self.key_groups.masks, self._index.dictionaries
+        masks = {name: box[name] for name in group_columns if name in box and box[name] is not shared_masks.get(name)}
+        feature_box = {name: values for name, values in box.items() if name not in group_columns}
+        regions = self._cell_space.build_regions(feature_box, index.layout_models)
+        layouts = [
+            None if region is None else (region, RangeFinder(region), model.weights.find_indices(weights))
+            for model, region in zip(index.layout_models, regions, strict=True)
         ]
+        tasks = []
+        for model, layout_index, selection in zip(index.models, index.layouts, self.key_groups.selections, strict=True):
+            if layout := layouts[layout_index]:
+                region, finder, stored_weights = layout
+                if finder.find_ranges(model, 0) and len((selection := selection.restrict(masks)).keys):
+                    tasks.append(Task(model, region, selection, stored_weights))
+        return tasks

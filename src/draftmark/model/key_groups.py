@@ -1,64 +1,58 @@
 """Key groups: the part of a group's identity that comes from group columns, and the keys that make up each."""
 
-from collections.abc import Callable, Hashable, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
 from draftmark.model.base_model import Model
-from draftmark.model.keys import encode_tuples, get_value_types, merge_dictionaries
+from draftmark.model.dictionaries import SharedDictionary, share_dictionary
+from draftmark.model.keys import encode_tuples, get_value_types
 from draftmark.model.regions import Box
 from draftmark.schema import TableSchema
 
-_MAX_CACHED_BYTES = 32 << 20  # Per KeyGroups.
-_MAX_CACHED_ARRAYS = 1024
-
-
-@dataclass(frozen=True)
-class SharedDictionary:
-    """The values of one group column over a list of models."""
-
-    values: pa.Array
-    code_maps: list[np.ndarray]  # Per model, the position in `values` of each of its own values.
-
-    @cached_property
-    def own_codes(self) -> np.ndarray:
-        """[model, position in `values`]: the inverse of `code_maps`, with -1 where a model lacks the value."""
-        own_codes = np.full((len(self.code_maps), len(self.values)), -1, np.int32)
-        for row, code_map in zip(own_codes, self.code_maps, strict=True):
-            row[code_map] = np.arange(len(code_map))
-        return own_codes
-
 
 def build_dictionaries(schema: TableSchema, models: Sequence[Model]) -> dict[str, SharedDictionary]:
-    return {
-        name: SharedDictionary(*merge_dictionaries(value_type, [model.keys.dictionaries[index] for model in models]))
-        for index, (name, value_type) in enumerate(zip(schema.group_columns, get_value_types(schema), strict=True))
-    }
+    dictionaries = {}
+    for index, (name, value_type) in enumerate(zip(schema.group_columns, get_value_types(schema), strict=True)):
+        model_values = [model.keys.dictionaries[index] for model in models]
+        dictionaries[name] = share_dictionary(value_type, model_values, [model.code_maps.get(name) for model in models])
+        for model, code_map in zip(models, dictionaries[name].code_maps, strict=True):
+            model.code_maps[name] = code_map
+    return dictionaries
 
 
-@dataclass(frozen=True, eq=False)
+class KeyMap(NamedTuple):
+    first_key: int
+    groups: np.ndarray  # int32 [key - first_key], with -1 for a key that is not selected
+
+
+@dataclass(eq=False)
 class Selection:
     """Some keys of one family of one model."""
 
-    family_keys: range
     keys: np.ndarray  # int32
     groups: np.ndarray  # int32
-    codes: dict[str, np.ndarray]  # The keys' shared codes in each referenced group column.
+    codes: dict[str, np.ndarray] = field(default_factory=dict)  # The keys' shared codes in each referenced column.
+    is_consecutive: bool = False
 
     @cached_property
-    def group_of_key(self) -> np.ndarray:
-        """[key - family_keys.start], with -1 for a key that is not selected."""
-        group_of_key = np.full(len(self.family_keys), -1, np.int32)
-        group_of_key[self.keys - self.family_keys.start] = self.groups
-        return group_of_key
+    def key_map(self) -> KeyMap:
+        """Needs at least one key."""
+        if self.is_consecutive or len(self.keys) == 1:
+            return KeyMap(int(self.keys[0]), self.groups)
+        first_key = self.keys.min()
+        groups = np.full(self.keys.max() - first_key + 1, -1, np.int32)
+        groups[self.keys - first_key] = self.groups
+        return KeyMap(int(first_key), groups)
 
     def take(self, is_kept: np.ndarray) -> "Selection":
         indices = is_kept.nonzero()[0]
         codes = {name: column_codes[indices] for name, column_codes in self.codes.items()}
-        return Selection(self.family_keys, self.keys[indices], self.groups[indices], codes)
+        return Selection(self.keys[indices], self.groups[indices], codes)
 
     def restrict(self, masks: Box) -> "Selection":
         selection = self
@@ -88,12 +82,16 @@ class KeyGroups:
             for name in referenced
             if boxes and all(name in box for box in boxes)
         }
-        self._arrays: dict[Hashable, np.ndarray] = {}
         matches = {name: mask.nonzero()[0] for name, mask in self.masks.items() if isinstance(mask, np.ndarray)}
-        selections = [self._select_keys(model, index, referenced, matches) for index, model in enumerate(models)]
+        if self.has_combinations:
+            selections = [self._select_combinations(*pair, referenced, matches) for pair in enumerate(models)]
+        elif referenced:
+            selections = self._select_values(models, referenced[0], matches.get(referenced[0]))
+        else:
+            selections = [Selection(*np.zeros((2, 1), np.int32))] * len(models)
+        self.selections = selections
         self.group_count = 1
         self._group_codes: dict[str, np.ndarray] = {}
-        groups = [selection.groups for selection in selections]
         if len(grouped) == 1:
             groups = [selection.codes[grouped[0]] for selection in selections]
             self.group_count = len(dictionaries[grouped[0]].values)
@@ -109,45 +107,44 @@ class KeyGroups:
             self._group_codes, self.group_count = dict(zip(grouped, tuples, strict=True)), tuples.shape[1]
             groups = np.split(indices, np.cumsum([len(selection.keys) for selection in selections]))[:-1]
         if grouped:
-            pairs = zip(selections, groups, strict=True)
-            selections = [replace(selection, groups=np.array(each, np.int32)) for selection, each in pairs]
-        self.selections = selections
+            for selection, model_groups in zip(selections, groups, strict=True):
+                selection.groups = model_groups
 
-    def _select_keys(
-        self, model: Model, model_index: int, referenced: list[str], matches: dict[str, np.ndarray]
+    def _select_values(self, models: Sequence[Model], name: str, matches: np.ndarray | None) -> list[Selection]:
+        """Select from the family of one group column. `matches` holds the shared codes that its mask allows."""
+        dictionary, selections = self._dictionaries[name], []
+        zeros = np.zeros(len(dictionary.values if matches is None else matches), np.int32)
+        for model, code_map in zip(models, dictionary.code_maps, strict=True):
+            start, stop = model.keys.family_starts[self.family : self.family + 2]
+            if matches is None:
+                keys, codes = np.arange(start, stop, dtype=np.int32), code_map.codes
+            else:
+                indices = code_map.find_indices(matches)
+                is_present = indices >= 0
+                keys, codes = indices[is_present] + start, matches[is_present]
+            selections.append(Selection(keys, zeros[: len(keys)], {name: codes}, matches is None))
+        return selections
+
+    def _select_combinations(
+        self, model_index: int, model: Model, referenced: list[str], matches: dict[str, np.ndarray]
     ) -> Selection:
-        """`matches` holds the shared codes that each mask allows."""
-        names, family_keys = list(self._dictionaries), range(*model.keys.family_starts[self.family : self.family + 2])
+        names, (start, stop) = list(self._dictionaries), model.keys.family_starts[-2:]
         code_maps = {name: self._dictionaries[name].code_maps[model_index] for name in referenced}
-        # A family is ordered by this column, so its mask selects keys without a pass over the others.
-        leading = names[0] if self.has_combinations else next(iter(referenced), "")
-        if leading in matches:
-            keys = self._dictionaries[leading].own_codes[model_index].take(matches[leading])
-            keys = keys[keys >= 0]
-            if self.has_combinations:
-                stops = model.combination_starts[keys + 1]
-                counts = stops - model.combination_starts[keys]
-                keys = ((stops - counts.cumsum()).repeat(counts) + np.arange(counts.sum())).astype(np.int32)
+        # Combinations are ordered by the first column, so its mask selects them without a pass over the others.
+        if names[0] in matches:
+            values = code_maps[names[0]].find_indices(matches[names[0]])
+            values = values[values >= 0]
+            stops = model.combination_starts[values + 1]
+            counts = stops - model.combination_starts[values]
+            indices = ((stops - counts.cumsum()).repeat(counts) + np.arange(counts.sum())).astype(np.int32)
         else:
-            keys = np.arange(len(family_keys), dtype=np.int32)
+            indices = np.arange(stop - start, dtype=np.int32)
         codes = {
-            name: code_map.take(
-                model.keys.combinations[names.index(name)].take(keys) if self.has_combinations else keys
-            )
+            name: code_map.codes.take(model.keys.combinations[names.index(name)].take(indices))
             for name, code_map in code_maps.items()
         }
-        selection = Selection(family_keys, keys + np.int32(family_keys.start), np.zeros(len(keys), np.int32), codes)
-        return selection.restrict({name: mask for name, mask in self.masks.items() if name != leading})
-
-    def get_cached_array(self, key: Hashable, compute_array: Callable[[], np.ndarray]) -> np.ndarray:
-        """Return the result of `compute_array`, which depends only on `key`. The caller must not modify it."""
-        array = self._arrays.get(key)
-        if array is None:
-            array = compute_array()
-            if len(self._arrays) >= min(_MAX_CACHED_ARRAYS, _MAX_CACHED_BYTES // max(array.nbytes, 1)):
-                self._arrays.clear()
-            self._arrays[key] = array
-        return array
+        selection = Selection(indices + start, np.zeros(len(indices), np.int32), codes, names[0] not in matches)
+        return selection.restrict({name: mask for name, mask in self.masks.items() if name != names[0]})
 
     def get_labels(self, name: str, groups: np.ndarray) -> pa.Array:
         return self._dictionaries[name].values.take(self._group_codes[name][groups] if self._group_codes else groups)

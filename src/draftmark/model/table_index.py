@@ -36,6 +36,11 @@ class TableIndex:
         summaries = merge_summaries(schema, [(model.summaries, model.row_count) for model in models])
         self.summaries = {summary.name: summary for summary in summaries}
         self.dictionaries = build_dictionaries(schema, models)
+        # Models with equal text codes and weights have the same layout, so a query is translated once for all of them.
+        signatures = [(model.text_orders, *model.weights.weights) for model in models]
+        model_of_signature = dict(zip(signatures, models, strict=True))
+        self.layout_models = list(model_of_signature.values())
+        self.layouts = list(map(list(model_of_signature).index, signatures))
         self._column_names = list(self.summaries)
         self._weights = WeightSet(summaries)
         self._text_positions = {

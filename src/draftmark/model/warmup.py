@@ -9,7 +9,7 @@ from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.shard_fit import fit_piece, sketch_rows
 from draftmark.model.wire_format import compile_wire_kernels
 from draftmark.schema import Column, ColumnType, TableSchema
-from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition
+from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition, TopGroups
 
 
 def compile_kernels() -> None:
@@ -24,7 +24,7 @@ def compile_kernels() -> None:
     columns = tuple(Column(name, column_type) for name, column_type in column_types.items())
     schema = TableSchema("warmup", columns, time_column="time", group_columns=("a", "b"))
     numbers = np.arange(256)
-    arrays = [numbers, numbers % 2, numbers % 3, numbers / 7, (numbers % 5).astype(str)]
+    arrays = [numbers, numbers % 8, numbers % 3, numbers / 7, (numbers % 5).astype(str)]
     chunks = [pa.table(arrays, names=list(column_types)).cast(schema.to_arrow())]
     merger = WindowMerger(schema, is_settled=True)
     merger.add_sketch(0, sketch_rows(schema, chunks))
@@ -34,5 +34,6 @@ def compile_kernels() -> None:
     model_set = ModelSet(schema, [open_model(model) for model in (merger.build_model(), *deltas)])
     measures = (Measure("sum", "x"), Measure("avg", "x"))
     for group_keys in ((), (ColumnKey("a"),), (ColumnKey("a"), ColumnKey("b"))):
-        model_set.estimate_groups(Aggregation(RangeCondition("x", ((1.0, None),)), group_keys, measures), 0.95)
+        aggregation = Aggregation(RangeCondition("x", ((1.0, None),)), group_keys, measures, TopGroups(0, 1))
+        model_set.estimate_groups(aggregation, 0.95)
     compile_wire_kernels()

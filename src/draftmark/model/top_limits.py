@@ -1,0 +1,86 @@
+"""Upper limits on the estimates of a task's keys, for the search for the largest groups."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from draftmark.model.jit import compile_hot_kernel
+from draftmark.model.key_groups import KeyGroups, Selection
+from draftmark.model.leaf_model import LeafModel
+from draftmark.model.leaf_threads import integrate_leaf_tasks
+from draftmark.model.partials import allocate_partials
+from draftmark.model.spans import convert_to_spans
+from draftmark.model.tasks import Task, allocate_group_slots
+from draftmark.model.tiers import TOTALS_TIER
+from draftmark.model.weights import ZERO_WEIGHT
+
+
+@dataclass(slots=True)
+class Term:
+    """Some keys of a task, with an upper limit on the estimate of each under one weight."""
+
+    task: Task[LeafModel]
+    covered_rows: float  # Roughly the model's rows in the time range.
+    keys: np.ndarray
+    groups: np.ndarray
+    limits: np.ndarray
+
+    def select_groups(self, is_selected: np.ndarray) -> "Term":
+        indices = np.empty(len(self.groups), np.int64)
+        indices = indices[: _list_selected(self.groups, is_selected, indices)]
+        return Term(self.task, self.covered_rows, self.keys[indices], self.groups[indices], self.limits[indices])
+
+    def build_task(self) -> Task[LeafModel]:
+        return Task(self.task.model, self.task.region, Selection(self.keys, self.groups), self.task.weights)
+
+    def integrate_by_key(self, weights: list[int], is_time_only: bool) -> np.ndarray:
+        """Return partials[index in `keys`, index in `weights`, field], for some of the query's weights."""
+        task, slots = self.task, allocate_group_slots(len(self.keys))
+        region = task.region._replace(columns=task.region.columns[:1]) if is_time_only else task.region
+        selection = Selection(self.keys, np.arange(len(self.keys), dtype=np.int32))
+        partials = allocate_partials(slots, len(weights))
+        integrate_leaf_tasks([Task(task.model, region, selection, task.weights[weights])], slots, partials)
+        return partials[:-1]
+
+
+@compile_hot_kernel
+def _list_selected(group_array: np.ndarray, selected_array: np.ndarray, output: np.ndarray) -> int:
+    groups, is_selected, indices = convert_to_spans((group_array, selected_array, output))
+    count = 0
+    for index in range(len(groups)):
+        indices[count] = index
+        count += is_selected[groups[index]]
+    return count
+
+
+@compile_hot_kernel
+def add_by_group(group_array: np.ndarray, value_array: np.ndarray, factor: float, output: np.ndarray) -> None:
+    """Add `factor` times each value to output[its group]."""
+    groups, values, sums = convert_to_spans((group_array, value_array, output))
+    for index in range(len(groups)):
+        sums[groups[index]] += factor * values[index]
+
+
+def _compute_total_limits(model: LeafModel, keys: np.ndarray, weight: int) -> np.ndarray:
+    """Return an upper limit on the total of each of `keys` under a stored weight."""
+    if weight == ZERO_WEIGHT:
+        return np.zeros(len(keys))
+    table = model.key_table
+    limits = table.row_counts.take(keys) * model.weights.maxima[weight]
+    if weight > 0:
+        tiers = table.tiers.take(keys)
+        has_totals = tiers >= TOTALS_TIER
+        offsets = table.record_starts.take(keys) + model.tiers.offsets["totals"].take(tiers)
+        limits[has_totals] = model.records.view(np.float64).take(offsets[has_totals] // 8 + weight)
+    return limits
+
+
+def create_term(task: Task[LeafModel], key_groups: KeyGroups, weight: int) -> Term:
+    """Limit all the task's keys by their totals under the query's `weight`."""
+    model, keys, stored_weight = task.model, task.selection.keys, int(task.weights[weight])
+    if task.selection.is_consecutive and not key_groups.has_combinations:  # Combinations are too many to cache.
+        cache_key = ("total_limits", key_groups.family, stored_weight)
+        limits = model.get_cached_array(cache_key, lambda: _compute_total_limits(model, keys, stored_weight))
+    else:
+        limits = _compute_total_limits(model, keys, stored_weight)
+    return Term(task, model.count_rows_near(task.region), keys, task.selection.groups, limits)
