@@ -14,7 +14,8 @@ from tests.faults.history import HistoryWriter, read_history
 from tests.faults.report import Report, build_report
 from tests.faults.run import RunOptions, run_fault_test
 from tests.faults.scenarios import SCENARIOS
-from tests.faults.workload import open_workload
+from tests.faults.transport import GatewayAddress, open_transport
+from tests.faults.workload import Workload
 
 _PATH = click.Path(path_type=Path)
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -66,7 +67,15 @@ def run_planted_bugs(output_directory: Path, seed: int, names: tuple[str, ...]) 
 @main.command("record")
 @_seed_option
 @_row_count_option
-@click.option("--url", "urls", multiple=True, required=True, help="A gateway of a cluster without the test's tables.")
+@click.option(
+    "--gateway",
+    "gateways",
+    type=(str, int),
+    metavar="HTTP_URL POSTGRES_PORT",
+    multiple=True,
+    required=True,
+    help="A gateway of a cluster without the test's tables and users.",
+)
 @click.option("--token-file", type=_EXISTING_FILE, required=True)
 @click.option("--ca-file", type=_EXISTING_FILE)
 @click.option("--stop-file", type=_PATH, required=True, help="The load ends once this file exists.")
@@ -74,7 +83,7 @@ def run_planted_bugs(output_directory: Path, seed: int, names: tuple[str, ...]) 
 def record_history(
     seed: int,
     mean_row_count: int,
-    urls: tuple[str, ...],
+    gateways: tuple[tuple[str, int], ...],
     token_file: Path,
     ca_file: Path | None,
     stop_file: Path,
@@ -88,8 +97,8 @@ def record_history(
 
     async def apply_load(history: HistoryWriter) -> None:
         token, dataset = token_file.read_text().strip(), Dataset(seed, mean_row_count)
-        async with open_workload(list(urls), token, dataset, history, ca_file) as workload:
-            await workload.run_during(wait_for_stop_file)
+        async with open_transport([GatewayAddress(*gateway) for gateway in gateways], ca_file) as transport:
+            await Workload(transport, token, dataset, history).run_during(wait_for_stop_file)
 
     with contextlib.closing(HistoryWriter(history_path)) as history:
         asyncio.run(apply_load(history))

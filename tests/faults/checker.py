@@ -2,20 +2,23 @@
 
 import math
 import re
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Hashable
 from dataclasses import dataclass, field
+from datetime import datetime, timedelta
+from itertools import islice
 
 import numpy as np
 
-from tests.faults.dataset import LANES, TABLES
-from tests.faults.history import NO_RESPONSE, Exchange, History, Query
+from tests.faults.dataset import EXPIRING_TABLE, LANES, RETENTION_S, TABLES
+from tests.faults.history import NO_RESPONSE, RETRYABLE_STATUSES, Exchange, History, Query
 from tests.faults.ledger import TableLedger
 
 FRESHNESS_S = 30.0
 MIN_COVERAGE = 0.95
 _RELATIVE_TOLERANCE = 1e-9  # Sums of doubles depend on the order of the additions.
-_RETRYABLE_STATUSES = {429, 503, 504}
+_EXPIRY_SLACK_S = 5.0
 _WATERMARK_PATTERN = re.compile(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{6}Z")
 _LANE_INDICES = {lane: index for index, lane in enumerate(LANES)}
 
@@ -35,7 +38,9 @@ class SafetyChecker:
 
     def check_history(self) -> Verdict:
         self._check_errors()
+        self._check_commands()
         self._check_acknowledgements()
+        self._check_retention()
         self._check_watermark_order()
         for answer in self._history.answers:
             self._check_labels(answer)
@@ -52,20 +57,70 @@ class SafetyChecker:
     def _report(self, rule: str, exchange: Exchange, message: str) -> None:
         context = f"at {exchange.sent_s - self._history.started_s:.2f} s through gateway {exchange.gateway_index}"
         if isinstance(exchange, Query):
-            labels = [exchange.body.get(name) for name in ("watermark", "status", "lagging_shards")]
-            context += f", {exchange.statement} {exchange.options} -> {labels}"
+            labels = [exchange.body.get(name) for name in ("watermark", "status", "lagging_shards", "retained_since")]
+            context += f", {exchange.protocol} {exchange.statement} {exchange.options} -> {labels}"
         self.verdict.violations[rule].append(f"{message} ({context})")
 
     def _check_errors(self) -> None:
         """Every request is valid, so only a retryable error may refuse it."""
-        for exchange in (*self._history.inserts, *self._history.queries, *self._history.commands):
+        for exchange in (*self._history.inserts, *self._history.queries):
             expected_status = 409 if getattr(exchange, "is_conflict", False) else 200
-            if exchange.http_status in (expected_status, NO_RESPONSE):
+            if exchange.http_status in (expected_status, NO_RESPONSE) or self._is_as_of_expired(exchange):
                 continue
             if exchange.http_status == 200:
                 self._report("idempotency", exchange, "a used key with other rows was acknowledged")
-            elif exchange.http_status not in _RETRYABLE_STATUSES or not exchange.body["error"]["retryable"]:
+            elif exchange.http_status not in RETRYABLE_STATUSES or not exchange.body["error"]["retryable"]:
                 self._report("unexpected_error", exchange, f"HTTP {exchange.http_status}: {exchange.body}")
+
+    def _is_as_of_expired(self, exchange: Exchange) -> bool:
+        """Return whether the refusal blames retention, and the next answer on that table confirms it."""
+        if not isinstance(exchange, Query) or "as_of" not in exchange.options:
+            return False
+        later_answers = (
+            answer
+            for answer in self._history.answers
+            if answer.sent_s > exchange.received_s
+            and answer.statement.table == exchange.statement.table
+            and "as_of" not in answer.options
+        )
+        return (
+            exchange.body["error"]["code"] in ("invalid_request", "22023")
+            and "retention" in exchange.body["error"]["message"]
+            and any(
+                answer.body.get("retained_since", "") >= exchange.options["as_of"]
+                for answer in islice(later_answers, 1)
+            )
+        )
+
+    def _check_commands(self) -> None:
+        for command in self._history.commands:
+            if command.http_status == NO_RESPONSE or command.http_status in RETRYABLE_STATUSES:
+                continue
+            if command.http_status not in command.expected_statuses:
+                message = f"got HTTP {command.http_status}, expected {command.expected_statuses}: {command.body}"
+                self._report("catalog", command, f"{command.name} {message}")
+            elif command.expected_values is not None and command.body["status"] != "partial":
+                _, lows, highs = np.array(command.body["rows"], float).reshape(-1, 3).T
+                values = np.array(command.expected_values)
+                if np.isnan(lows).any() or (_is_below(values, lows) | _is_below(highs, values)).any():
+                    self._report("catalog", command, f"{command.name} got {command.body}, expected {values}")
+
+    def _check_retention(self) -> None:
+        """Rows stay for RETENTION_S, and leave with their window: an eighth of that, or one tick, may be added."""
+        ledger, answers = self.ledgers[EXPIRING_TABLE], self._history.answers
+        ticks = sorted({answer.body["watermark"] for answer in answers if answer.body["status"] != "partial"})
+        for answer in answers:
+            watermark, retained_since = answer.body["watermark"], answer.body.get("retained_since")
+            if (retained_since is not None) != (answer.statement.table == EXPIRING_TABLE):
+                self._report("retention", answer, "retained_since must be stated exactly for tables with retention")
+            elif retained_since is not None and "as_of" not in answer.options:
+                if retained_since > _subtract_seconds(watermark, RETENTION_S):
+                    self._report("retention", answer, f"rows expired before they were {RETENTION_S} s old")
+                tick_count = bisect_right(ticks, _subtract_seconds(watermark, RETENTION_S + _EXPIRY_SLACK_S))
+                if tick_count and answer.body["status"] != "partial":
+                    is_due = ledger.watermarks <= _subtract_seconds(ticks[tick_count - 1], RETENTION_S / 8)
+                    if len(overdue := np.flatnonzero(is_due & (ledger.watermarks > retained_since))):
+                        self._report("retention", answer, f"batch {overdue[0]} should have expired")
 
     def _check_acknowledgements(self) -> None:
         for insert in self._history.inserts:
@@ -141,11 +196,12 @@ class SafetyChecker:
             }
             if answer.body["status"] != "partial":
                 is_same_watermark = previous_watermarks == answer.body["watermark"]
-                failures["repeatability"] = np.where(
+                is_comparable = is_selected & ledger.get_retention_masks(answer)[0]
+                failures["repeatability"] = is_comparable & np.where(
                     is_same_watermark, counts != previous_counts, counts < previous_counts
                 )
-                previous_counts[is_selected] = counts[is_selected]
-                previous_watermarks[is_selected] = answer.body["watermark"]
+                previous_counts[is_comparable] = counts[is_comparable]
+                previous_watermarks[is_comparable] = answer.body["watermark"]
             for rule, is_failing in failures.items():
                 if len(failing_ids := np.flatnonzero(is_failing & is_selected)):
                     first = failing_ids[0]
@@ -165,7 +221,8 @@ class SafetyChecker:
                 self._report("unexpected_rows", answer, "a lane is repeated or was never sent")
                 continue
             is_exact, is_filtered = answer.options["mode"] == "exact", answer.statement.kind == "filtered"
-            key = (answer.statement, answer.body["watermark"], frozenset(answer.body["lagging_shards"].items()))
+            labels = (answer.body["watermark"], answer.body.get("retained_since"))
+            key = (answer.statement, *labels, frozenset(answer.body["lagging_shards"].items()))
             minimum, maximum = (ledger.sum_lanes(answer.statement, mask) for mask in ledger.get_batch_bounds(answer))
             if key in exact_totals:
                 minimum = maximum = exact_totals[key]
@@ -195,6 +252,10 @@ class SafetyChecker:
         if is_estimated.any():
             self.verdict.cell_counts[name] += int(is_estimated.sum())
             self.verdict.covered_counts[name] += int((is_estimated & is_covered).sum())
+
+
+def _subtract_seconds(watermark: str, seconds: float) -> str:
+    return f"{datetime.fromisoformat(watermark) - timedelta(seconds=seconds):%Y-%m-%dT%H:%M:%S.%fZ}"
 
 
 def _is_below(left: np.ndarray, right: np.ndarray) -> np.ndarray:

@@ -6,8 +6,14 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-PLACEMENTS = {"key_events": "key", "arrival_events": "arrival"}
-TABLES = tuple(PLACEMENTS)
+RETENTION_S = 20
+EXPIRING_TABLE = "expiring_events"
+TABLE_OPTIONS = {
+    "key_events": "placement = 'key'",
+    "arrival_events": "placement = 'arrival'",
+    EXPIRING_TABLE: f"retention = '{RETENTION_S} seconds'",
+}
+TABLES = tuple(TABLE_OPTIONS)
 LANES = tuple(f"lane-{index:02d}" for index in range(40))
 WEIGHT_EDGES = (0.0, 35.0, 60.0, 90.0, 130.0, 200.0, 400.0, 1e12)
 BUCKET_COUNT = len(WEIGHT_EDGES) - 1
@@ -49,8 +55,15 @@ def format_create_table(table: str) -> str:
     return (
         f"CREATE TABLE {table} (event_time TIMESTAMP, lane TEXT, batch_id BIGINT, checksum BIGINT, "
         "weight DOUBLE PRECISION, cost DOUBLE PRECISION) "
-        f"WITH (time_column = 'event_time', group_columns = 'lane', placement = '{PLACEMENTS[table]}')"
+        f"WITH (time_column = 'event_time', group_columns = 'lane', {TABLE_OPTIONS[table]})"
     )
+
+
+def encode_columns(columns: dict[str, np.ndarray | pa.Array]) -> bytes:
+    rows, sink = pa.table(columns), pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, rows.schema) as writer:
+        writer.write_table(rows)
+    return sink.getvalue().to_pybytes()
 
 
 class Dataset(msgspec.Struct, frozen=True):
@@ -59,17 +72,8 @@ class Dataset(msgspec.Struct, frozen=True):
 
     def encode_batch(self, table: str, batch_id: int) -> bytes:
         columns = self._generate_columns(table, batch_id)
-        rows = pa.table(
-            {
-                **columns,
-                "event_time": pa.array(columns["event_time"], pa.timestamp("us")),
-                "lane": pa.array(LANES).take(columns["lane"]),
-            }
-        )
-        sink = pa.BufferOutputStream()
-        with pa.ipc.new_stream(sink, rows.schema) as writer:
-            writer.write_table(rows)
-        return sink.getvalue().to_pybytes()
+        event_times, lanes = pa.array(columns["event_time"], pa.timestamp("us")), pa.array(LANES).take(columns["lane"])
+        return encode_columns(columns | {"event_time": event_times, "lane": lanes})
 
     def summarize_batch(self, table: str, batch_id: int) -> BatchSummary:
         columns = self._generate_columns(table, batch_id)

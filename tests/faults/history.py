@@ -3,8 +3,9 @@
 All times are seconds on one client's monotonic clock, offset to start at Unix time.
 """
 
+import contextlib
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,7 @@ import msgspec
 from tests.faults.dataset import Dataset, Statement
 
 NO_RESPONSE = 0
+RETRYABLE_STATUSES = {429, 503, 504}
 _CLOCK_OFFSET_S = time.time() - time.monotonic()
 
 
@@ -43,10 +45,15 @@ class Query(Exchange):
     statement: Statement
     options: dict[str, Any]  # The request's fields other than `sql`.
     is_final: bool = False  # Sent after the faults and the ingest ended.
+    protocol: str = "http"  # For "postgres", `http_status` and `body` are translations.
 
 
 class Command(Exchange):
-    sql: str
+    """Any other request: OPTIMIZE TABLE, a catalog change, or a check of that change."""
+
+    name: str
+    expected_statuses: tuple[int, ...] = (200,)  # Besides retryable errors.
+    expected_values: list[int] | None = None  # Of the aggregates in its one row, unless the answer is partial.
 
 
 class Fault(msgspec.Struct, tag=True):
@@ -55,6 +62,7 @@ class Fault(msgspec.Struct, tag=True):
     ended_s: float
     is_tolerated: bool  # Every shard and the coordinator keep a quorum, so service must continue.
     gateway_indices: tuple[int, ...] = ()  # The gateways that it affects directly.
+    is_planned: bool = False  # An operator's orderly change, which may cost no answer at all.
 
 
 Event = Header | Insert | Query | Command | Fault
@@ -78,6 +86,14 @@ class HistoryWriter:
 
     def record_event(self, event: Event) -> None:
         self._file.write(msgspec.json.encode(event) + b"\n")
+
+    @contextlib.contextmanager
+    def record_fault(self, name: str, **fields: Any) -> Iterator[None]:
+        started_s = read_clock()
+        try:
+            yield
+        finally:
+            self.record_event(Fault(name, started_s, read_clock(), **fields))
 
     def close(self) -> None:
         self._file.close()

@@ -45,7 +45,14 @@ class TableLedger:
         watermark = answer.body["watermark"]
         covered_watermark = min([watermark, *(value or "" for value in answer.body["lagging_shards"].values())])
         is_allowed = (self.first_watermarks <= watermark) & (self.sent_s < answer.received_s)
-        return BatchBounds(self.watermarks <= covered_watermark, is_allowed)
+        is_whole, is_expired = self.get_retention_masks(answer)
+        return BatchBounds((self.watermarks <= covered_watermark) & is_whole, is_allowed & ~is_expired)
+
+    def get_retention_masks(self, answer: Query) -> tuple[np.ndarray, np.ndarray]:
+        """Return the batches with all rows after the answer's `retained_since`, and those with none."""
+        if (retained_since := answer.body.get("retained_since")) is None:
+            return np.ones(self.batch_count, bool), np.zeros(self.batch_count, bool)
+        return self.first_watermarks > retained_since, self.watermarks <= retained_since
 
     def find_omitted_batches(self, watermark: str, acknowledged_before_s: float) -> np.ndarray:
         return np.flatnonzero((self.acknowledged_s < acknowledged_before_s) & (self.watermarks > watermark))

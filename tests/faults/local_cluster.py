@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import sys
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,8 @@ import psutil
 from tests.faults.power_loss import discard_unsynced_bytes
 
 REPLICATION_TIMEOUT_S = 90.0
+_TRAINING_TIMEOUT_S = 30.0
+_TRAINING_NICENESS = 10
 _REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 
 
@@ -22,7 +25,40 @@ class RecoveryError(Exception):
     """The cluster did not come back after a fault."""
 
 
-class LocalCluster:
+class ClusterCommands:
+    """Runs `draftmark cluster` with `options`, which say how to reach the cluster."""
+
+    def __init__(self, options: list[str], environment: dict[str, str]) -> None:
+        self._options = options
+        self._environment = environment
+
+    async def read_status(self) -> dict[str, Any]:
+        return json.loads(await self.run_command("status", "--json", is_failure_allowed=True))
+
+    async def wait_until_healthy(self) -> str:
+        """Return the controller's node id, once the status says that it is safe to stop a node."""
+        deadline_s = asyncio.get_running_loop().time() + REPLICATION_TIMEOUT_S
+        while not (status := await self.read_status())["is_healthy"]:
+            if asyncio.get_running_loop().time() > deadline_s:
+                raise RecoveryError(f"the cluster is not healthy after {REPLICATION_TIMEOUT_S} s: {status}")
+            await asyncio.sleep(0.5)
+        return status["controller"]
+
+    async def run_command(self, command: str, *arguments: str, is_failure_allowed: bool = False) -> bytes:
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-c", "from draftmark.cli.main import main; main()"),
+            *("cluster", command, *self._options, *arguments),
+            env=self._environment,
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        output, error_output = await process.communicate()
+        if process.returncode and not is_failure_allowed:
+            raise RecoveryError(f"`cluster {command}` exited with {process.returncode}: {error_output.decode()}")
+        return output
+
+
+class LocalCluster(ClusterCommands):
     def __init__(self, output_directory: Path, planted_bug: str | None) -> None:
         self.directory = output_directory / "cluster"
         self.sync_log_path = output_directory / "syncs.log"
@@ -33,21 +69,35 @@ class LocalCluster:
             lines += ["from tests.faults.planted_bugs import plant_bug", f"plant_bug({planted_bug!r})"]
         (hook_directory / "sitecustomize.py").write_text("\n".join(lines))
         search_paths = filter(None, [str(hook_directory), str(_REPOSITORY_DIRECTORY), os.environ.get("PYTHONPATH")])
-        self._environment = os.environ | {"PYTHONPATH": os.pathsep.join(search_paths)}
+        super().__init__([f"--directory={self.directory}"], os.environ | {"PYTHONPATH": os.pathsep.join(search_paths)})
 
     def read_cluster_file(self) -> dict[str, Any]:
         return json.loads((self.directory / "cluster.json").read_text())
 
     def list_names(self, role: str) -> list[str]:
         """`role` is "node", "gateway" or "coordinator"."""
-        return [f"{role}-{index}" for index in range(len(self.read_cluster_file()[f"{role}s"]))]
+        return list(self._read_pids(role))
+
+    def _read_pids(self, role: str) -> dict[str, int]:
+        entries = self.read_cluster_file()[f"{role}s"]
+        return {entry.get("node_id", f"{role}-{index}"): entry["pid"] for index, entry in enumerate(entries)}
+
+    def find_training_node(self) -> str:
+        """Block until a node has a runnable training thread."""
+        deadline_s = time.monotonic() + _TRAINING_TIMEOUT_S
+        pids = self._read_pids("node")
+        while time.monotonic() < deadline_s:
+            for name, pid in pids.items():
+                if is_training(pid):
+                    return name
+            time.sleep(0.002)
+        raise RecoveryError(f"no node trained within {_TRAINING_TIMEOUT_S} s")
 
     def send_signal(self, names: list[str], signal_number: int) -> list[psutil.Process]:
-        cluster_file, processes = self.read_cluster_file(), []
+        processes = []
         for name in names:
-            role, index = name.split("-")
             try:
-                process = psutil.Process(cluster_file[f"{role}s"][int(index)]["pid"])
+                process = psutil.Process(self._read_pids(name.split("-")[0])[name])
                 if Path(process.cwd()) != self.directory:  # The pid was reused.
                     raise psutil.NoSuchProcess(process.pid)
             except psutil.NoSuchProcess:
@@ -71,30 +121,14 @@ class LocalCluster:
     async def start_missing_processes(self) -> None:
         await self.run_command("up")
 
-    async def read_status(self) -> dict[str, Any]:
-        return json.loads(await self.run_command("status", "--json", is_failure_allowed=True))
 
-    async def wait_until_healthy(self) -> str:
-        """Return the controller's node id, once the status says that it is safe to stop a node."""
-        deadline_s = asyncio.get_running_loop().time() + REPLICATION_TIMEOUT_S
-        while not (status := await self.read_status())["is_healthy"]:
-            if asyncio.get_running_loop().time() > deadline_s:
-                raise RecoveryError(f"the cluster is not healthy after {REPLICATION_TIMEOUT_S} s: {status}")
-            await asyncio.sleep(0.5)
-        return status["controller"]
-
-    async def run_command(self, command: str, *arguments: str, is_failure_allowed: bool = False) -> bytes:
-        process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-c", "from draftmark.cli.main import main; main()"),
-            *("cluster", command, "--directory", str(self.directory), *arguments),
-            env=self._environment,
-            stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.PIPE,
-        )
-        output, error_output = await process.communicate()
-        if process.returncode and not is_failure_allowed:
-            raise RecoveryError(f"`cluster {command}` exited with {process.returncode}: {error_output.decode()}")
-        return output
+def is_training(pid: int) -> bool:
+    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(OSError):  # The thread may have ended.
+            fields = path.read_text().rpartition(")")[2].split()  # Fields 3 and later of proc(5).
+            if fields[0] == "R" and int(fields[16]) == _TRAINING_NICENESS:
+                return True
+    return False
 
 
 @contextlib.asynccontextmanager

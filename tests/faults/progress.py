@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from tests.faults.catalog_workload import TABLE_CYCLE_END, USER_CYCLE_END
 from tests.faults.checker import Verdict
 from tests.faults.dataset import TABLES
 from tests.faults.history import Fault, History, Query
@@ -40,6 +41,12 @@ def check_progress(history: History, ledgers: dict[str, TableLedger], verdict: V
     }
     if missing := set(product(range(history.header.gateway_count), TABLES, ("exact", "model"))) - final_answers:
         yield f"no complete final answer for (gateway, table, mode) in {sorted(missing)}"
+    answered_names = {command.name for command in history.commands if command.http_status in command.expected_statuses}
+    for name in (TABLE_CYCLE_END, USER_CYCLE_END, *(f"OPTIMIZE TABLE {name}" for name in TABLES)):
+        if name not in answered_names:
+            yield f"{name} never had its expected outcome"
+    if not any(answer.protocol == "postgres" for answer in history.answers):
+        yield "no PostgreSQL client got an answer"
     if (cell_count := verdict.cell_counts.total()) < MIN_ESTIMATED_CELL_COUNT:
         yield f"{cell_count} estimated cells were checked, expected {MIN_ESTIMATED_CELL_COUNT}"
     for fault in history.faults:
@@ -49,7 +56,7 @@ def check_progress(history: History, ledgers: dict[str, TableLedger], verdict: V
         if not fault.is_tolerated:
             continue
         cost = measure_fault(history, ledgers, fault)
-        if cost.statuses["complete"] < MIN_COMPLETE_SHARE * max(cost.query_count, 1):
+        if cost.statuses["complete"] < (1 if fault.is_planned else MIN_COMPLETE_SHARE) * max(cost.query_count, 1):
             yield f"{name}: the outcomes of estimates were {dict(cost.statuses)}"
         if cost.max_write_s > FAILOVER_TIMEOUT_S:
             yield f"{name}: a batch took {cost.max_write_s:.1f} s, expected at most {FAILOVER_TIMEOUT_S} s"

@@ -28,24 +28,27 @@ def build_report(history: History, recovery_errors: Sequence[str] = ()) -> Repor
         f"{'as_of' if 'as_of' in query.options else query.options['mode']} {query.body.get('status', 'failed')}"
         for query in history.queries
     )
+    commands = Counter(f"{command.name.split()[0]} {command.http_status}" for command in history.commands)
+    postgres_statuses = Counter(query.http_status for query in history.queries if query.protocol == "postgres")
     send_times_s = sorted(query.sent_s for query in history.queries if not query.is_final)
     max_gap_s = max((later - earlier for earlier, later in pairwise(send_times_s)), default=0.0)
     lines = [
         f"{row_count:,} rows in {batch_count:,} batches",
         f"longest gap between queries: {max_gap_s:.1f} s (over 1 s means that the client itself stalled)",
         f"inserts by HTTP status: {_format_counts(Counter(insert.http_status for insert in history.inserts))}",
-        f"OPTIMIZE by HTTP status: {_format_counts(Counter(command.http_status for command in history.commands))}",
+        f"other requests by HTTP status: {_format_counts(commands)}",
+        f"PostgreSQL queries by equivalent HTTP status: {_format_counts(postgres_statuses)}",
         f"{len(history.queries):,} queries: {_format_counts(outcomes)}",
         *(
             f"coverage, {name}: {verdict.covered_counts[name] / cell_count:.2%} of {cell_count:,} cells"
             for name, cell_count in sorted(verdict.cell_counts.items())
         ),
-        f"{'fault':28} start s length s write s visible s  p50 ms  p99 ms  estimates",
+        f"{'fault':32} start s length s write s visible s  p50 ms  p99 ms  estimates",
     ]
     for fault in history.faults:
         cost = measure_fault(history, ledgers, fault)
         lines.append(
-            f"{fault.name:28}{fault.started_s - history.started_s:8.1f}{fault.ended_s - fault.started_s:9.1f}"
+            f"{fault.name:32}{fault.started_s - history.started_s:8.1f}{fault.ended_s - fault.started_s:9.1f}"
             f"{cost.max_write_s:8.1f}{cost.max_visibility_s:10.1f}{cost.median_query_ms:8.1f}{cost.p99_query_ms:8.1f}"
             f"  {_format_counts(cost.statuses)}"
         )

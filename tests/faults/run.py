@@ -4,13 +4,15 @@ import asyncio
 import contextlib
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from tests.faults.dataset import Dataset
 from tests.faults.history import HistoryWriter, read_history
 from tests.faults.local_cluster import RecoveryError, open_local_cluster
 from tests.faults.report import Report, build_report
 from tests.faults.scenarios import FaultInjector
-from tests.faults.workload import open_workload
+from tests.faults.transport import GatewayAddress, open_transport
+from tests.faults.workload import Workload
 
 
 @dataclass(frozen=True)
@@ -37,7 +39,7 @@ async def _record_history(output_directory: Path, options: RunOptions, history: 
 
     async def inject_faults() -> None:
         try:
-            await FaultInjector(cluster, history, options.seed).run_scenarios(list(options.scenarios))
+            await FaultInjector(cluster, workload, history, options.seed).run_scenarios(list(options.scenarios))
         except RecoveryError as error:
             recovery_errors.append(str(error))
 
@@ -45,8 +47,12 @@ async def _record_history(output_directory: Path, options: RunOptions, history: 
         output_directory, options.node_count, options.gateway_count, options.coordinator, options.planted_bug
     ) as cluster:
         cluster_file = cluster.read_cluster_file()
-        urls = [gateway["http_url"] for gateway in cluster_file["gateways"]]
-        dataset = Dataset(options.seed, options.mean_row_count)
-        async with open_workload(urls, cluster_file["token"], dataset, history) as workload:
+        addresses = [
+            GatewayAddress(gateway["http_url"], urlsplit(gateway["postgres_url"]).port)
+            for gateway in cluster_file["gateways"]
+        ]
+        async with open_transport(addresses, None) as transport:
+            dataset = Dataset(options.seed, options.mean_row_count)
+            workload = Workload(transport, cluster_file["token"], dataset, history)
             await workload.run_during(inject_faults)
     return recovery_errors

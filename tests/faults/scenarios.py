@@ -5,13 +5,14 @@ import contextlib
 import random
 import shutil
 import signal
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
-from tests.faults.history import Fault, HistoryWriter, read_clock
-from tests.faults.local_cluster import LocalCluster
+from tests.faults.history import HistoryWriter
+from tests.faults.local_cluster import LocalCluster, RecoveryError
 from tests.faults.power_loss import list_files, mark_files_synced
+from tests.faults.workload import Workload
 
 QUIET_INTERVAL_S = 2.0
 _ROLES = ("node", "gateway", "coordinator")
@@ -20,11 +21,13 @@ _LONG_DURATION_S = 36.0  # Past both the 20 s after which answers are partial an
 
 
 class FaultInjector:
-    def __init__(self, cluster: LocalCluster, history: HistoryWriter, seed: int) -> None:
+    def __init__(self, cluster: LocalCluster, workload: Workload, history: HistoryWriter, seed: int) -> None:
         self._cluster = cluster
+        self._workload = workload
         self._history = history
         self._random = random.Random(seed)
         self._controller = ""
+        self._trainer = ""
 
     async def run_scenarios(self, names: list[str]) -> None:
         with self._record_fault("none", [], is_tolerated=True):
@@ -55,6 +58,36 @@ class FaultInjector:
         (node,) = self._choose_targets("node", 1)
         with self._record_fault(name, [node], is_tolerated=True):
             await self._cluster.start_process(node)
+
+    async def restart_all_in_turn(self, name: str) -> None:
+        for target in self._choose_targets("all", 1):
+            await self._cluster.wait_until_healthy()
+            with self._record_fault(name, [target], self._is_tolerated(target.split("-")[0], 1), is_planned=True):
+                await self._cluster.start_process(target)
+
+    async def replace_node(self, name: str, is_controller_killed: bool = False) -> None:
+        """Add a node, and then drain and remove another."""
+        (node,) = self._choose_targets("node", 1)
+        with self._record_fault(name, [node], is_tolerated=True, is_planned=not is_controller_killed):
+            await self._cluster.run_command("add-node")
+            removal = asyncio.create_task(self._cluster.run_command("remove-node", node))
+            if is_controller_killed and node != self._controller:
+                await asyncio.sleep(self._random.uniform(2, 4))
+                await self._cluster.kill_processes([self._controller])
+                await asyncio.sleep(_DURATION_RANGE_S[0])
+                await self._cluster.start_missing_processes()
+            if f"{node}: 0 of " not in (output := (await removal).decode()):
+                raise RecoveryError(f"remove-node showed no progress: {output}")
+
+    async def interrupt_training(self, name: str, inject_fault: Callable[..., Awaitable[None]], role: str) -> None:
+        """Inject the fault at an instant when a node trains and every table is being optimized."""
+        optimizing = asyncio.create_task(self._workload.optimize_continually())
+        try:
+            await asyncio.sleep(self._random.uniform(0.5, 1.5))
+            self._trainer = await asyncio.to_thread(self._cluster.find_training_node)
+            await inject_fault(self, name, role)
+        finally:
+            optimizing.cancel()
 
     async def damage_directory(
         self, name: str, damage: Callable[[Path, random.Random], None], is_power_loss: bool = False
@@ -123,6 +156,10 @@ class FaultInjector:
     def _choose_targets(self, role: str, count: int) -> list[str]:
         if role == "controller":
             return [self._controller]
+        if role == "trainer":
+            return [self._trainer]
+        if role == "trainer-peer":
+            return self._random.sample([name for name in self._cluster.list_names("node") if name != self._trainer], 1)
         if role == "all":
             return [name for role in _ROLES for name in self._cluster.list_names(role)]
         if role == "host":
@@ -138,16 +175,17 @@ class FaultInjector:
     def _choose_duration_s(self, is_long: bool) -> float:
         return _LONG_DURATION_S if is_long else self._random.uniform(*_DURATION_RANGE_S)
 
-    @contextlib.contextmanager
-    def _record_fault(self, name: str, targets: list[str], is_tolerated: bool) -> Iterator[None]:
+    def _record_fault(
+        self, name: str, targets: list[str], is_tolerated: bool, is_planned: bool = False
+    ) -> contextlib.AbstractContextManager[None]:
         gateways = self._cluster.list_names("gateway")
         indices = tuple(index for index, gateway in enumerate(gateways) if gateway in targets)
-        label = f"{name} {','.join(target.split('-')[1] for target in targets)}" if 0 < len(targets) <= 3 else name
-        started_s = read_clock()
-        try:
-            yield
-        finally:
-            self._history.record_event(Fault(label, started_s, read_clock(), is_tolerated, indices))
+        label = (
+            f"{name} {','.join(target[0] + target.split('-')[1] for target in targets)}" if len(targets) <= 3 else name
+        )
+        return self._history.record_fault(
+            label.strip(), is_tolerated=is_tolerated, gateway_indices=indices, is_planned=is_planned
+        )
 
 
 def _delete_directory(directory: Path, _: random.Random) -> None:
@@ -165,6 +203,7 @@ def _corrupt_files(directory: Path, generator: random.Random) -> None:
 
 
 _kill, _pause = FaultInjector.kill_processes, FaultInjector.pause_processes
+_interrupt, _cut_power = FaultInjector.interrupt_training, partial(_kill, is_power_loss=True)
 SCENARIOS: dict[str, Callable[[FaultInjector, str], Awaitable[None]]] = {
     "kill-node": partial(_kill, role="node"),
     "kill-controller": partial(_kill, role="controller"),
@@ -173,8 +212,8 @@ SCENARIOS: dict[str, Callable[[FaultInjector, str], Awaitable[None]]] = {
     "kill-coordinator-quorum": partial(_kill, role="coordinator", count=2),
     "kill-two-nodes": partial(_kill, role="node", count=2, is_long=True),
     "kill-all": partial(_kill, role="all"),
-    "power-loss-node": partial(_kill, role="node", is_power_loss=True),
-    "power-loss-all": partial(_kill, role="all", is_power_loss=True),
+    "power-loss-node": partial(_cut_power, role="node"),
+    "power-loss-all": partial(_cut_power, role="all"),
     "pause-node": partial(_pause, role="node"),
     "pause-controller": partial(_pause, role="controller"),
     "pause-gateway": partial(_pause, role="gateway"),
@@ -183,7 +222,16 @@ SCENARIOS: dict[str, Callable[[FaultInjector, str], Awaitable[None]]] = {
     "pause-two-nodes": partial(_pause, role="node", count=2, is_long=True),
     "pause-host": partial(_pause, role="host"),
     "pause-all": partial(_pause, role="all"),
+    "training-power-loss": partial(_interrupt, inject_fault=_cut_power, role="trainer"),
+    "training-power-loss-all": partial(_interrupt, inject_fault=_cut_power, role="all"),
+    "training-pause": partial(_interrupt, inject_fault=_pause, role="trainer"),
+    "training-kill-peer": partial(_interrupt, inject_fault=_kill, role="trainer-peer"),
+    "training-pause-peer": partial(_interrupt, inject_fault=_pause, role="trainer-peer"),
+    "training-kill-controller": partial(_interrupt, inject_fault=_kill, role="controller"),
     "restart-node": FaultInjector.restart_node,
+    "rolling-restart": FaultInjector.restart_all_in_turn,
+    "replace-node": FaultInjector.replace_node,
+    "replace-node-kill-controller": partial(FaultInjector.replace_node, is_controller_killed=True),
     "empty-disk": partial(FaultInjector.damage_directory, damage=_delete_directory),
     "corrupt-disk": partial(FaultInjector.damage_directory, damage=_corrupt_files),
     "power-loss-empty-disk": partial(FaultInjector.damage_directory, damage=_delete_directory, is_power_loss=True),

@@ -6,9 +6,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from tests.faults.catalog_workload import TABLE_CYCLE_END, USER_CYCLE_END
 from tests.faults.checker import SafetyChecker
-from tests.faults.dataset import BUCKET_COUNT, LANES, TABLES, Dataset, Statement
-from tests.faults.history import Event, Fault, Header, History, HistoryWriter, Insert, Query, read_history
+from tests.faults.dataset import BUCKET_COUNT, EXPIRING_TABLE, LANES, TABLES, Dataset, Statement
+from tests.faults.history import Command, Event, Fault, Header, History, HistoryWriter, Insert, Query, read_history
 from tests.faults.report import build_report
 
 DATASET = Dataset(seed=3, mean_row_count=2000)
@@ -93,6 +94,23 @@ def create_resend(http_status: int, body: dict, is_conflict: bool = False) -> In
     return Insert(table=TABLE, batch_id=0, is_conflict=is_conflict, **create_exchange(9, body, http_status))
 
 
+def create_command(http_status: int, rows: list | None = None, **expectations: object) -> Command:
+    return Command(name="", **expectations, **create_exchange(9, {"rows": rows, "status": "complete"}, http_status))
+
+
+def create_expiring_events(tick: int, retained_tick: int, batch_ids: list[int], kind: str = "batches") -> list[Event]:
+    """Batch 0 is at tick 1 and batch 1 at tick 15, and tick 10 was served."""
+    inserts = [create_insert(tick, index, tick, tick, EXPIRING_TABLE) for index, tick in enumerate((1, 15))]
+    answer = create_answer(tick, tick, batch_ids, kind, EXPIRING_TABLE, retained_since=format_watermark(retained_tick))
+    return [*inserts, create_answer(10, 10, [0, 1, 2]), answer]
+
+
+def create_retention_refusal(tick: int) -> Query:
+    body = {"error": {"code": "invalid_request", "message": "retention has dropped the rows", "retryable": False}}
+    statement = Statement("totals", EXPIRING_TABLE)
+    return Query(statement=statement, options=get_as_of_options(tick), **create_exchange(24, body, 400))
+
+
 LAGGING = {"shard-1": format_watermark(2)}
 VALID_HISTORIES = {
     "complete answers": [create_answer(10, 9, [0, 1, 2], kind) for kind in ("batches", "totals", "filtered")],
@@ -103,6 +121,14 @@ VALID_HISTORIES = {
     "a lagging shard": [create_answer(60, 9, [0], "totals", lagging_shards=LAGGING)],
     "concurrent answers": [create_answer(10, 9, [0, 1, 2]), create_answer(10.4, 2, [0], "totals")],
     "as_of goes back": [create_answer(10, 9, [0, 1, 2]), create_answer(11, 2, [0], options=get_as_of_options(2))],
+    "rows within their retention": create_expiring_events(20, 0, [0, 1]),
+    "an expired batch": create_expiring_events(25, 2, [1]),
+    "an expired as_of is refused": [*create_expiring_events(25, 2, [1]), create_retention_refusal(1)],
+    "expected outcomes": [
+        create_command(404, expected_statuses=(404,)),
+        create_command(503),
+        create_command(200, [[9, 8, 10]], expected_values=[10]),
+    ],
     "retries": [create_insert(9, 0, 1, 1), create_resend(503, RETRYABLE_ERROR), create_resend(409, {}, True)],
 }
 INVALID_HISTORIES = {
@@ -151,6 +177,17 @@ INVALID_HISTORIES = {
     "an acknowledged conflict": (["idempotency"], [create_resend(200, {}, is_conflict=True)]),
     "reversed watermarks": (["acknowledgement"], [create_insert(9, 3, 12, 11)]),
     "a retry refused for good": (["unexpected_error"], [create_resend(409, {"error": {"retryable": False}})]),
+    "rows expire early": (["retention"], create_expiring_events(20, 2, [1])),
+    "rows do not expire": (["retention"], create_expiring_events(36, 0, [0, 1])),
+    "expired rows in a scan": (["unexpected_rows"], create_expiring_events(25, 2, [0, 1])),
+    "expired rows in the models": (["unexpected_rows"], create_expiring_events(25, 2, [0, 1], "totals")),
+    "retained rows missing from the models": (["missing_rows"], create_expiring_events(25, 0, [1], "totals")),
+    "a retained as_of is refused": (
+        ["unexpected_error"],
+        [*create_expiring_events(25, 2, [1]), create_retention_refusal(3)],
+    ),
+    "a dropped table answers": (["catalog"], [create_command(200, expected_statuses=(404,))]),
+    "wrong values after ADD COLUMN": (["catalog"], [create_command(200, [[9, 8, 10]], expected_values=[11])]),
     "intervals that miss": (["coverage"], [create_answer(10, 9, [0, 2], "filtered")]),
 }
 
@@ -167,18 +204,22 @@ def test_invalid_history_violates_its_rule(name: str) -> None:
 
 
 def create_served_events() -> list[Event]:
-    events: list[Event] = [create_insert(8, 0, 8, 8, TABLES[1]), Fault("kill-node", 7, 25, is_tolerated=True)]
-    events += [create_answer(10 + index, 9, [0, 1, 2], "filtered") for index in range(10)]
-    for table, batch_ids in zip(TABLES, ([0, 1, 2], [0]), strict=True):
+    events: list[Event] = [create_insert(8, 0, 8, 8, table) for table in TABLES[1:]]
+    events.append(Fault("kill-node", 7, 25, is_tolerated=True))
+    events += [create_answer(10 + index, 29, [0, 1, 2], "filtered") for index in range(10)]
+    for table, batch_ids in zip(TABLES, ([0, 1, 2], [0], [0]), strict=True):
+        labels = {"retained_since": format_watermark(0)} if table == EXPIRING_TABLE else {}
         for kind in ("batches", "totals"):
-            events.append(answer := create_answer(30, 9, batch_ids, kind, table))
-            answer.is_final = True
+            events.append(answer := create_answer(30, 29, batch_ids, kind, table, **labels))
+            answer.is_final, answer.protocol = True, "postgres"
+    for name in (TABLE_CYCLE_END, USER_CYCLE_END, *(f"OPTIMIZE TABLE {table}" for table in TABLES)):
+        events.append(Command(name=name, **create_exchange(9, {}, 200)))
     return events
 
 
 def test_history_with_progress_passes_after_a_round_trip(tmp_path: Path) -> None:
     history, writer = create_history(*create_served_events()), HistoryWriter(tmp_path / "history.jsonl")
-    for event in (history.header, *history.inserts, *history.queries, *history.faults):
+    for event in (history.header, *history.inserts, *history.queries, *history.commands, *history.faults):
         writer.record_event(event)
     writer.close()
     assert build_report(read_history(tmp_path / "history.jsonl")).violations == {}
@@ -197,10 +238,17 @@ def test_refusing_everything_fails() -> None:
             "outcomes of estimates",
         ),
         (
-            [Insert(table=TABLE, batch_id=3, **create_exchange(9, {}, 0)), create_insert(31, 3, 20, 20)],
+            [Insert(table=TABLE, batch_id=3, **create_exchange(9, {}, 0)), create_insert(31, 3, 30, 30)],
             "a batch took 22.5 s",
         ),
         ([Insert(table=TABLE, batch_id=3, **create_exchange(40, {}, 0))], "3 of 4 batches acknowledged"),
+        (
+            [
+                Query(statement=Statement("totals", TABLE), options={"mode": "model"}, **create_exchange(9, {}, 0)),
+                Fault("rolling-restart", 7, 25, is_tolerated=True, is_planned=True),
+            ],
+            "rolling-restart",
+        ),
         ([Fault("kill-all", 26, 28, is_tolerated=False)], "no new batch was visible"),
     ],
 )

@@ -1,24 +1,20 @@
-"""Plain HTTP clients that insert and query through every gateway, and record each request and response."""
+"""Plain clients that insert and query through every gateway, and record each request and response."""
 
 import asyncio
 import contextlib
 import itertools
 import random
-import ssl
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from pathlib import Path
-from typing import Any
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, NamedTuple
 
-import aiohttp
-
-from tests.faults.dataset import BUCKET_COUNT, TABLES, Dataset, Statement, format_create_table
-from tests.faults.history import NO_RESPONSE, Command, Header, HistoryWriter, Insert, Query, read_clock
+from tests.faults.catalog_workload import PASSWORD, CatalogWorkload
+from tests.faults.dataset import BUCKET_COUNT, EXPIRING_TABLE, TABLES, Dataset, Statement, format_create_table
+from tests.faults.history import Command, Header, HistoryWriter, Insert, Query
+from tests.faults.transport import Transport
 
 WRITERS_PER_TABLE = 32  # Enough that the load continues while some wait for a paused gateway.
-WRITE_INTERVAL_S = 2.0
-OPTIMIZE_INTERVAL_S = 45.0
-ESTIMATE_INTERVAL_S = 0.025
-EXACT_INTERVAL_S = 1.0
+OPTIMIZE_INTERVAL_S = 30.0
+POSTGRES_SHARE = 0.25
 REQUEST_TIMEOUT_S = 8.0
 DRAIN_TIMEOUT_S = 90.0
 _LONG_REQUEST_TIMEOUT_S = 30.0
@@ -26,13 +22,28 @@ _RETRY_DELAY_S = 0.2
 _RECENT_BATCH_COUNT = 600
 _MAX_FINAL_AUDIT_COUNT = 8
 _MAX_BATCH_ID = 2**40
-_ARROW_STREAM = "application/vnd.apache.arrow.stream"
+_TOKENS = {role: f"{role}_user:{PASSWORD}" for role in ("reader", "writer")}
+
+
+class Load(NamedTuple):
+    write_interval_s: float  # The mean, per writer.
+    estimate_interval_s: float
+    exact_interval_s: float
+    estimate_options: tuple[dict[str, Any], ...]
+
+
+FULL_LOAD = Load(3.0, 0.025, 1.0, ({"mode": "model"}, {"mode": "model"}, {"mode": "auto"}))
+# For runs that allow no failed query, on cores that other tests may saturate.
+LIGHT_LOAD = Load(12.0, 0.1, 3.0, ({"mode": "model", "timeout_ms": 5000},))
 
 
 class Workload:
-    def __init__(self, session: aiohttp.ClientSession, urls: list[str], dataset: Dataset, history: HistoryWriter):
-        self.urls = urls
-        self._session = session
+    def __init__(
+        self, transport: Transport, admin_token: str, dataset: Dataset, history: HistoryWriter, load: Load = FULL_LOAD
+    ) -> None:
+        self._load = load
+        self._transport = transport
+        self._admin_token = admin_token
         self._dataset = dataset
         self._history = history
         self._random = random.Random(dataset.seed)
@@ -40,30 +51,34 @@ class Workload:
         self._acknowledged: list[Insert] = []
         self._estimates: list[Query] = []
         self._partial_estimates: list[Query] = []
-        self._is_stopping = False
+        self._stopping = asyncio.Event()
         self._requests: set[asyncio.Task] = set()
 
     async def run_during(self, inject_faults: Callable[[], Awaitable[None]]) -> None:
         """Apply load until `inject_faults` returns, retry the open batches, then read everything back."""
-        self._history.record_event(Header(self._dataset, len(self.urls)))
+        self._history.record_event(Header(self._dataset, self._transport.gateway_count))
         self._dataset.encode_batch(TABLES[0], 0)  # The first conversion imports pandas, which would stall the load.
-        for table in TABLES:
-            result = await self._post(0, "/v1/query", _LONG_REQUEST_TIMEOUT_S, json={"sql": format_create_table(table)})
-            assert result["http_status"] == 200, f"CREATE TABLE {table} failed: {result}"
+        statements = [f"CREATE USER {role}_user PASSWORD '{PASSWORD}' ROLE {role}" for role in _TOKENS]
+        for sql in (*map(format_create_table, TABLES), *statements):
+            result = await self._transport.post_query(0, self._admin_token, _LONG_REQUEST_TIMEOUT_S, sql)
+            assert result["http_status"] == 200, f"{sql} failed: {result}"
+        catalog = CatalogWorkload(self._transport, self._admin_token, self._history, self._dataset.seed)
         writers = [asyncio.create_task(self._write_batches(table)) for table in TABLES * WRITERS_PER_TABLE]
+        for run_cycles in (catalog.run_table_cycles, catalog.run_user_cycles):
+            writers.append(asyncio.create_task(run_cycles(self._stopping.is_set)))
         timers = [
             asyncio.create_task(self._send_periodically(interval_s, send))
             for interval_s, send in (
-                (ESTIMATE_INTERVAL_S, self._query_estimate),
-                (EXACT_INTERVAL_S, self._query_batches),
-                (EXACT_INTERVAL_S, self._audit_random_estimate),
-                (EXACT_INTERVAL_S, self._resend_old_batch),
-                (OPTIMIZE_INTERVAL_S, self._optimize_table),
+                (self._load.estimate_interval_s, self._query_estimate),
+                (self._load.exact_interval_s, self._query_batches),
+                (self._load.exact_interval_s, self._audit_random_estimate),
+                (self._load.exact_interval_s, self._resend_old_batch),
+                (OPTIMIZE_INTERVAL_S, lambda: self.optimize_table(self._random.choice(TABLES))),
             )
         ]
         try:
             await inject_faults()
-            self._is_stopping = True
+            self._stopping.set()
             await asyncio.wait(writers, timeout=DRAIN_TIMEOUT_S)
         finally:
             tasks = [*writers, *timers, *self._requests]
@@ -75,6 +90,24 @@ class Workload:
         with contextlib.suppress(TimeoutError):  # The checker reports the answers that are missing.
             await asyncio.wait_for(self._read_final_state(), DRAIN_TIMEOUT_S)
 
+    async def optimize_table(self, table: str) -> bool:
+        sql = f"OPTIMIZE TABLE {table}"
+        fields = await self._transport.post_query(
+            self._choose_gateway(), _TOKENS["writer"], _LONG_REQUEST_TIMEOUT_S, sql
+        )
+        self._history.record_event(Command(name=sql, **fields))
+        return fields["http_status"] == 200
+
+    async def optimize_continually(self) -> None:
+        """Keep an OPTIMIZE TABLE of each table in progress until cancelled."""
+
+        async def repeat_optimize(table: str) -> None:
+            while True:
+                await self.optimize_table(table)
+                await asyncio.sleep(_RETRY_DELAY_S)
+
+        await asyncio.gather(*map(repeat_optimize, TABLES))
+
     async def _send_periodically(self, interval_s: float, send: Callable[[], Coroutine]) -> None:
         """Open loop: REQUEST_TIMEOUT_S bounds the number of requests in flight."""
         while True:
@@ -84,8 +117,8 @@ class Workload:
 
     async def _write_batches(self, table: str) -> None:
         while True:
-            await asyncio.sleep(self._random.uniform(0, 2 * WRITE_INTERVAL_S))
-            if self._is_stopping:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._stopping.wait(), self._random.uniform(0, 2 * self._load.write_interval_s))
                 return
             batch_id = self._batch_counts[table]
             self._batch_counts[table] += 1
@@ -112,16 +145,11 @@ class Workload:
             body = self._dataset.encode_batch(original.table, original.batch_id + is_conflict)
             await self._insert(self._choose_gateway(), original.table, original.batch_id, body, is_conflict=is_conflict)
 
-    async def _optimize_table(self) -> None:
-        sql = f"OPTIMIZE TABLE {self._random.choice(TABLES)}"
-        fields = await self._post(self._choose_gateway(), "/v1/query", _LONG_REQUEST_TIMEOUT_S, json={"sql": sql})
-        self._history.record_event(Command(sql=sql, **fields))
-
     async def _query_estimate(self) -> None:
         table = self._random.choice(TABLES)
         low, high = sorted(self._random.sample(range(BUCKET_COUNT + 1), 2))
         statement = self._random.choice([Statement("totals", table), Statement("filtered", table, low, high)])
-        options: dict[str, Any] = {"mode": self._random.choice(["model", "model", "auto"])}
+        options = dict(self._random.choice(self._load.estimate_options))
         if self._acknowledged and self._random.random() < 0.01:
             options["min_watermark"] = self._acknowledged[-1].body["watermark"]
         query = await self._query(self._choose_gateway(), statement, options)
@@ -143,11 +171,14 @@ class Workload:
             await self._query(self._choose_gateway(), estimate.statement, _get_audit_options(estimate))
 
     async def _read_final_state(self) -> None:
-        for index, table in itertools.product(range(len(self.urls)), TABLES):
+        for table in TABLES:
+            while not await self.optimize_table(table):
+                await asyncio.sleep(_RETRY_DELAY_S)
+        for index, table in itertools.product(range(self._transport.gateway_count), TABLES):
             await self._query_until_answered(index, Statement("batches", table, 0, _MAX_BATCH_ID), {"mode": "exact"})
             await self._query_until_answered(index, Statement("totals", table), {"mode": "model"})
-        audit_count = min(_MAX_FINAL_AUDIT_COUNT, len(self._partial_estimates))
-        for estimate in self._random.sample(self._partial_estimates, audit_count):
+        estimates = [estimate for estimate in self._partial_estimates if estimate.statement.table != EXPIRING_TABLE]
+        for estimate in self._random.sample(estimates, min(_MAX_FINAL_AUDIT_COUNT, len(estimates))):
             for statement in (estimate.statement, Statement("batches", estimate.statement.table, 0, _MAX_BATCH_ID)):
                 await self._query_until_answered(self._choose_gateway(), statement, _get_audit_options(estimate))
 
@@ -159,7 +190,7 @@ class Workload:
             await asyncio.sleep(5 * _RETRY_DELAY_S)
 
     def _choose_gateway(self) -> int:
-        return self._random.randrange(len(self.urls))
+        return self._random.randrange(self._transport.gateway_count)
 
     async def _insert(
         self,
@@ -170,39 +201,23 @@ class Workload:
         timeout_s: float = REQUEST_TIMEOUT_S,
         is_conflict: bool = False,
     ) -> Insert:
-        headers = {"Content-Type": _ARROW_STREAM, "Idempotency-Key": f"batch-{batch_id}"}
-        fields = await self._post(index, f"/v1/tables/{table}/rows", timeout_s, data=body, headers=headers)
+        fields = await self._transport.post_rows(index, _TOKENS["writer"], timeout_s, table, f"batch-{batch_id}", body)
         insert = Insert(table=table, batch_id=batch_id, is_conflict=is_conflict, **fields)
         self._history.record_event(insert)
         return insert
 
     async def _query(self, index: int, statement: Statement, options: dict[str, Any], is_final: bool = False) -> Query:
         timeout_s = _LONG_REQUEST_TIMEOUT_S if is_final else REQUEST_TIMEOUT_S
-        fields = await self._post(index, "/v1/query", timeout_s, json={"sql": statement.format_sql(), **options})
+        arguments = (index, _TOKENS["reader"], timeout_s, statement.format_sql())
+        if self._random.random() < POSTGRES_SHARE:
+            fields = await self._transport.query_postgres(*arguments, self._random.random() < 0.5, **options)
+            fields["protocol"] = "postgres"
+        else:
+            fields = await self._transport.post_query(*arguments, **options)
         query = Query(statement=statement, options=options, is_final=is_final, **fields)
         self._history.record_event(query)
         return query
 
-    async def _post(self, index: int, path: str, timeout_s: float, **arguments: Any) -> dict[str, Any]:
-        """Return the fields of an Exchange."""
-        index %= len(self.urls)
-        sent_s = read_clock()
-        try:
-            async with asyncio.timeout(timeout_s), self._session.post(self.urls[index] + path, **arguments) as response:
-                http_status, body = response.status, await response.json(content_type=None)
-        except (aiohttp.ClientError, OSError) as error:
-            http_status, body = NO_RESPONSE, {"exception": type(error).__name__}
-        return dict(gateway_index=index, sent_s=sent_s, received_s=read_clock(), http_status=http_status, body=body)
-
 
 def _get_audit_options(estimate: Query) -> dict[str, Any]:
     return {"mode": "exact", "as_of": estimate.body["watermark"], "lagging_shards": estimate.body["lagging_shards"]}
-
-
-@contextlib.asynccontextmanager
-async def open_workload(
-    urls: list[str], token: str, dataset: Dataset, history: HistoryWriter, ca_file: Path | None = None
-) -> AsyncIterator[Workload]:
-    connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca_file))
-    async with aiohttp.ClientSession(connector=connector, headers={"Authorization": f"Bearer {token}"}) as session:
-        yield Workload(session, urls, dataset, history)
