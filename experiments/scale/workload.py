@@ -1,0 +1,157 @@
+"""One client host's share of the ingest and the queries, and the probes beside them."""
+
+import contextlib
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pyarrow as pa
+
+from draftmark.bench.accuracy import fetch_truth
+from draftmark.bench.ingest import IngestPlan, produce_batches
+from draftmark.bench.load import LoadPlan, build_schedule
+from draftmark.bench.load_client import send_queries
+from draftmark.bench.query import Query
+from draftmark.bench.scoring import score_answer
+from draftmark.bench.target import Target, start_workers, wait_for_start
+from draftmark.client import connect
+from draftmark.client.answer import decode_answer
+from draftmark.errors import DraftmarkError
+
+Records = list[dict[str, Any]]
+
+_PROBE_INTERVAL_S = 0.2
+_VISIBILITY_TIMEOUT_S = 120.0
+_QUERIES_PER_S_PER_PROCESS = 200
+_CELL_COLUMNS = ["query_index", "query_class", "filter_count", "confidence", "row_count", "size_band", "is_missing"]
+_ERROR_COLUMNS = ["relative_error", "magnitude_error", "half_width"]
+
+
+def run_ingest(
+    target: Target, probe_target: Target, plan: IngestPlan, process_indices: range
+) -> tuple[Records, Records]:
+    """Run some of the plan's producers. Return their acknowledgements, and COUNT(*) probes until those are visible."""
+    clock_offset_s = time.time() - time.monotonic()
+    with _run_probes(probe_target, plan.dataset.create_generator().schema.name) as probes:
+        with start_workers(len(process_indices)) as submit_task:
+            futures = [submit_task(produce_batches, target, plan, index) for index in process_indices]
+            wait_for_start()
+            batches = [batch for future in futures for batch in future.result()]
+        last_watermark = max(batch.watermark for batch in batches)
+        deadline_s = time.monotonic() + _VISIBILITY_TIMEOUT_S
+        while time.monotonic() < deadline_s and not (probes and probes[-1].get("watermark", "") >= last_watermark):
+            time.sleep(_PROBE_INTERVAL_S)
+    return [
+        batch._asdict()
+        | {"sent_s": batch.sent_s + clock_offset_s, "acknowledged_s": batch.acknowledged_s + clock_offset_s}
+        for batch in batches
+    ], probes
+
+
+@contextlib.contextmanager
+def _run_probes(target: Target, table_name: str) -> Iterator[Records]:
+    """Use no client, because a client sends `min_watermark`, which would hide a watermark that goes back."""
+    probes: Records = []
+    is_finished = threading.Event()
+    body = f'{{"sql": "SELECT COUNT(*) FROM {table_name}", "mode": "model"}}'.encode()
+    headers = {"Content-Type": "application/json", "Accept": "application/vnd.apache.arrow.stream"}
+
+    def send_probes() -> None:
+        with contextlib.closing(target.open_transport(0)) as transport:
+            while not is_finished.wait(_PROBE_INTERVAL_S):
+                probe: dict[str, Any] = {"sent_s": time.time()}
+                try:
+                    answer = decode_answer(
+                        transport.send_request(
+                            "POST",
+                            "/v1/query",
+                            body,
+                            headers,
+                            response_timeout_s=5,
+                            retry_timeout_s=0,
+                            retried_codes=(),
+                        )
+                    )
+                    _, low, high = map(float, answer.rows[0])
+                    probe |= {"status": answer.status, "watermark": answer.watermark, "low": low, "high": high}
+                except DraftmarkError as error:
+                    probe["status"] = str(error.code)
+                probes.append(probe | {"answered_s": time.time()})
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(send_probes)
+        try:
+            yield probes
+        finally:
+            is_finished.set()
+            future.result()
+
+
+def run_queries(target: Target, plan: LoadPlan) -> Records:
+    """Send the plan's queries open-loop, and return one record for each, the warm-up included."""
+    queries, schedule = build_schedule(plan)
+    process_count = math.ceil(plan.queries_per_s / _QUERIES_PER_S_PER_PROCESS)
+    with start_workers(process_count) as submit_task:
+        futures = [
+            submit_task(send_queries, target, schedule[index::process_count], plan.mode)
+            for index in range(process_count)
+        ]
+        wait_for_start()
+        start_s = time.time()
+        outcomes = sorted(outcome for future in futures for outcome in future.result())
+    return [
+        {
+            "query_class": query.query_class,
+            "is_warmup": scheduled.offset_s < plan.warmup_s,
+            "sent_s": start_s + scheduled.offset_s,
+            # Rounding lets the file compress.
+            "latency_s": round(outcome.latency_s, 4),
+            "send_delay_s": round(outcome.send_delay_s, 4),
+            "status": outcome.status,
+            "watermark": outcome.watermark,
+            "has_scanned": outcome.rows_scanned > 0,
+        }
+        for query, scheduled, outcome in zip(queries, schedule, outcomes, strict=True)
+    ]
+
+
+def score_answers(
+    target: Target, exact_target: Target, queries: list[Query], duration_s: float, thread_count: int
+) -> pa.Table:
+    """Score `auto` answers against `exact` at their watermarks, for `duration_s`. Failures are printed."""
+    deadline_s = time.monotonic() + duration_s
+
+    def score_query(index: int, query: Query) -> pa.Table | None:
+        if time.monotonic() > deadline_s:
+            return None
+        try:
+            with connect(target.urls[index % len(target.urls)], target.token, ca_file=target.ca_file) as client:
+                answer = client.query(query.sql)
+            if answer.status == "partial":
+                print(f"query {index} has a partial answer")
+                return None
+            with exact_target.connect_client() as client:
+                truth = fetch_truth(client, query, answer.watermark)
+        except DraftmarkError as error:
+            print(f"query {index} failed: {error}")
+            return None
+        cells = score_answer(index, query, answer.confidence, answer.table, truth)
+        columns = {name: cells[name] for name in (*_CELL_COLUMNS, "is_covered")}
+        columns |= {name: cells[name].cast(pa.float32(), safe=False) for name in _ERROR_COLUMNS}
+        return pa.table(columns | {"scored_s": pa.repeat(time.time(), len(cells))})
+
+    with ThreadPoolExecutor(thread_count) as pool:
+        return pa.concat_tables(cells for cells in pool.map(score_query, range(len(queries)), queries) if cells)
+
+
+def record_samples(read_sample: Callable[[], Records], write: Callable[[Records], None], interval_s: float) -> None:
+    """Append the records of `read_sample` and rewrite the file every `interval_s`, until the process is ended."""
+    records: Records = []
+    while True:
+        records += [record | {"time_s": time.time()} for record in read_sample()]
+        if records:
+            write(records)
+        time.sleep(interval_s)
