@@ -177,6 +177,19 @@ def test_half_open_connection_is_replaced_but_a_slow_handler_is_not_a_failure():
     uvloop.run(run_test())
 
 
+def test_liveness_probe_keeps_the_connection_to_a_silent_peer_open_until_its_timeout():
+    async def run_test():
+        async with open_peers(check_interval_s=0.03) as (_, client, address), open_proxy(address) as (proxy, address):
+            await client.call(address, ECHO, b"", 30)
+            proxy.silent_count = 1
+            long_call = asyncio.create_task(capture_error(client.call(address, BLOCK, Empty(), 30)))
+            error = await capture_error(client.call(address, ECHO, b"", 1.0, is_liveness_probe=True))
+            assert error.code == ErrorCode.TIMEOUT
+            assert "ping" in (await long_call).message
+
+    uvloop.run(run_test())
+
+
 def test_silent_peers_do_not_block_connections_to_others(monkeypatch):
     async def run_test():
         async with open_peers(check_interval_s=60) as (_, client, address):

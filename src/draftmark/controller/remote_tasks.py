@@ -34,7 +34,7 @@ async def run_remote_task(
     call = asyncio.create_task(client.call(address, method, request, _MAX_DURATION_S))
     try:
         while not (await asyncio.wait([call], timeout=_HEARTBEAT_INTERVAL_S))[0]:
-            await client.call(address, RENEW_TASK, TaskHeartbeat(task_id), timeout_s)
+            await client.call(address, RENEW_TASK, TaskHeartbeat(task_id), timeout_s, is_liveness_probe=True)
         return call.result()
     finally:
         if not call.done():

@@ -31,6 +31,7 @@ class _ClientConnection(Connection):
     ) -> None:
         super().__init__(secret)
         self.pending_calls: dict[int, asyncio.Future[Message]] = {}
+        self.liveness_probe_ids: set[int] = set()  # The pending calls whose own timeout judges a silent peer.
         self.idle_check_count = 0
         self._address = address
         self._server_nonce: bytes | None = None
@@ -79,7 +80,7 @@ class _ClientConnection(Connection):
         if not self.is_authenticated:
             if self.silent_check_count > _CONNECT_CHECK_COUNT:
                 self.close("connection attempt timed out")
-        elif self.silent_check_count > _FAILURE_CHECK_COUNT:
+        elif self.silent_check_count > _FAILURE_CHECK_COUNT and not self.liveness_probe_ids:
             self.close("no response to a ping")
         elif self.idle_check_count > _IDLE_CHECK_COUNT:
             self.close("connection is idle")
@@ -100,9 +101,17 @@ class RpcClient:
         self._check_timer: asyncio.TimerHandle | None = None
 
     async def call(
-        self, address: str, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float
+        self,
+        address: str,
+        method: Method[RequestT, ResponseT],
+        request: RequestT,
+        timeout_s: float,
+        is_liveness_probe: bool = False,
     ) -> ResponseT:
-        """Return the response or raise the handler's error. After UNAVAILABLE or TIMEOUT the handler may have run."""
+        """Return the response or raise the handler's error. After UNAVAILABLE or TIMEOUT the handler may have run.
+
+        While a call with `is_liveness_probe` is pending, the connection stays open however long the peer is silent.
+        """
         connection = self._get_connection(address)
         if connection.queue.size_bytes > MAX_QUEUED_BYTES:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"peer {address}: over {MAX_QUEUED_BYTES} bytes are queued")
@@ -111,6 +120,8 @@ class RpcClient:
         loop = asyncio.get_running_loop()
         future = connection.pending_calls[message_id] = loop.create_future()
         timer = loop.call_later(timeout_s, _expire_call, future, address, method.name, timeout_s)
+        if is_liveness_probe:
+            connection.liveness_probe_ids.add(message_id)
         try:
             response = await future
         except BaseException:
@@ -119,6 +130,7 @@ class RpcClient:
         finally:
             timer.cancel()
             del connection.pending_calls[message_id]
+            connection.liveness_probe_ids.discard(message_id)
         try:
             if response.kind == FrameKind.RESPONSE:
                 return method.response_decoder.decode(response.body)
