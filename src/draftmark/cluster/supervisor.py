@@ -4,9 +4,11 @@ import ctypes
 import logging
 import os
 import signal
+import socket
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -16,10 +18,17 @@ from draftmark.cluster.runtime import (
     get_process_name,
     preload_modules,
     run_configured_server,
+    run_server,
 )
+from draftmark.config import NodeConfig
+from draftmark.coordinator.context import connect_coordinator
+from draftmark.coordinator.relay import serve_relay
 from draftmark.logs import configure_logging
+from draftmark.rpc import format_address
 
 logger = logging.getLogger(__name__)
+
+RunProcess = Callable[[Path | None], object]  # Takes the log file.
 
 _RESTART_DELAY_S = 5.0
 _PR_SET_PDEATHSIG = 1
@@ -32,22 +41,24 @@ def run_servers(configs: Sequence[ServerConfig], log_directory: Path | None) -> 
         log_directory.mkdir(0o700, parents=True, exist_ok=True)
     preload_modules(configs)
     if len(configs) == 1:
-        run_configured_server(configs[0], _get_log_file(log_directory, configs[0]))
+        run_configured_server(configs[0], _get_log_file(log_directory, get_process_name(configs[0])))
     configure_logging("supervisor", None)
-    children: dict[int, ServerConfig] = {}
-    start_times = dict.fromkeys(configs, 0.0)
+    processes = _list_processes(configs)
+    children: dict[int, str] = {}
+    start_times = dict.fromkeys(processes, 0.0)
     received_signals: list[int] = []
     for signal_number in _STOP_SIGNALS:
         signal.signal(signal_number, lambda number, _: received_signals.append(number))
     while not received_signals:
-        for config in [config for config, start_time in start_times.items() if start_time <= time.monotonic()]:
-            children[fork_process(partial(_run_child, config, log_directory, os.getpid()))] = config
-            del start_times[config]
+        for name in [name for name, start_time in start_times.items() if start_time <= time.monotonic()]:
+            run = partial(processes[name], _get_log_file(log_directory, name))
+            children[fork_process(partial(_run_child, run, os.getpid()))] = name
+            del start_times[name]
         time.sleep(0.2)
         while children and (result := os.waitpid(-1, os.WNOHANG))[0]:
-            config = children.pop(result[0])
-            start_times[config] = time.monotonic() + _RESTART_DELAY_S
-            logger.warning("%s exited with status %d", get_process_name(config), os.waitstatus_to_exitcode(result[1]))
+            name = children.pop(result[0])
+            start_times[name] = time.monotonic() + _RESTART_DELAY_S
+            logger.warning("%s exited with status %d", name, os.waitstatus_to_exitcode(result[1]))
     for pid in children:
         os.kill(pid, signal.SIGTERM)
         os.kill(pid, signal.SIGCONT)
@@ -55,14 +66,29 @@ def run_servers(configs: Sequence[ServerConfig], log_directory: Path | None) -> 
         os.waitpid(pid, 0)
 
 
-def _run_child(config: ServerConfig, log_directory: Path | None, supervisor_pid: int) -> None:
+def _list_processes(configs: Sequence[ServerConfig]) -> dict[str, RunProcess]:
+    """Return the servers by name. Nodes also get a topology relay, whose socket stays open across its restarts."""
+    processes: dict[str, RunProcess] = {}
+    if nodes := [config for config in configs if isinstance(config, NodeConfig)]:
+        first, listener = nodes[0], socket.create_server(("127.0.0.1", 0), backlog=4096)
+        name = f"{first.node_id}-relay"
+        processes[name] = partial(
+            run_server,
+            name,
+            lambda: serve_relay(connect_coordinator(first.coordinator, first.secret), first.secret, listener),
+        )
+        configs = [replace(config, relay_address=format_address(*listener.getsockname())) for config in nodes]
+    return processes | {get_process_name(config): partial(run_configured_server, config) for config in configs}
+
+
+def _run_child(run: Callable[[], object], supervisor_pid: int) -> None:
     for signal_number in _STOP_SIGNALS:
         signal.signal(signal_number, signal.SIG_DFL)
     if sys.platform == "linux":
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() == supervisor_pid:
-        run_configured_server(config, _get_log_file(log_directory, config))
+        run()
 
 
-def _get_log_file(log_directory: Path | None, config: ServerConfig) -> Path | None:
-    return log_directory / f"{get_process_name(config)}.log" if log_directory else None
+def _get_log_file(log_directory: Path | None, name: str) -> Path | None:
+    return log_directory / f"{name}.log" if log_directory else None

@@ -5,12 +5,14 @@ import logging
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
+from functools import partial
 
 from draftmark.config import CoordinatorConfig, GatewayConfig, NodeConfig, ProcessConfig
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.embedded import EmbeddedCoordinator
 from draftmark.coordinator.etcd import EtcdCoordinator
 from draftmark.coordinator.records import NodeRecord, encode_record, get_node_key
+from draftmark.coordinator.relay import watch_relay
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer, format_address
@@ -54,7 +56,9 @@ async def open_context(config: ProcessConfig, coordinator: Coordinator | None = 
             coordinator = connect_coordinator(config.coordinator, config.secret)
             stack.push_async_callback(coordinator.close)
         rpc_client, rpc_server = RpcClient(config.secret, config.tls), RpcServer(config.secret, config.tls)
-        context = ProcessContext(config, coordinator, Topology(coordinator), rpc_client, rpc_server)
+        relay_address = config.relay_address if isinstance(config, NodeConfig) else None
+        topology = Topology(coordinator, partial(watch_relay, relay_address, config.secret) if relay_address else None)
+        context = ProcessContext(config, coordinator, topology, rpc_client, rpc_server)
         for resource in (context.topology, rpc_client, rpc_server):
             stack.push_async_callback(resource.close)
         await context.topology.start()

@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
+from contextlib import suppress
 from typing import Any
 
 from draftmark.coordinator import records
@@ -16,6 +17,7 @@ logger = logging.getLogger(__name__)
 
 _WATCH_WAIT_TIMEOUT_S = 1.0
 _MAX_START_BACKOFF_S = 5.0
+_RELAY_RETRY_DELAY_S = 30.0
 
 
 class Topology:
@@ -24,7 +26,10 @@ class Topology:
     The dictionaries are updated in place, so copy one before iterating over it across an `await`.
     """
 
-    def __init__(self, coordinator: Coordinator) -> None:
+    def __init__(
+        self, coordinator: Coordinator, watch_relay: Callable[[Snapshot], AsyncIterator[Snapshot]] | None = None
+    ) -> None:
+        """Changes come from `watch_relay` if it is given, and from the coordinator while that fails."""
         self.nodes: dict[str, NodeRecord] = {}
         self.shards: dict[int, ShardRecord] = {}
         self.epochs: dict[int, EpochRecord] = {}
@@ -32,6 +37,7 @@ class Topology:
         self.controller: ControllerRecord | None = None
         self.settings = ClusterSettings()
         self._coordinator = coordinator
+        self._watch_relay = watch_relay
         self._snapshot = Snapshot()
         self._listeners: list[Callable[[], object]] = []
         self._watch_task: asyncio.Task[None] | None = None
@@ -119,7 +125,20 @@ class Topology:
         return entry.revision if entry else 0
 
     async def _follow_changes(self) -> None:
-        async for snapshot in self._coordinator.watch_prefix(records.TOPOLOGY_PREFIX, self._snapshot):
+        while self._watch_relay is not None:
+            try:
+                await self._apply_snapshots(self._watch_relay(self._snapshot))
+            except DraftmarkError as error:
+                logger.warning("watching the coordinator directly, because the topology relay failed: %s", error)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._follow_coordinator(), _RELAY_RETRY_DELAY_S)
+        await self._follow_coordinator()
+
+    async def _follow_coordinator(self) -> None:
+        await self._apply_snapshots(self._coordinator.watch_prefix(records.TOPOLOGY_PREFIX, self._snapshot))
+
+    async def _apply_snapshots(self, snapshots: AsyncIterator[Snapshot]) -> None:
+        async for snapshot in snapshots:
             self._apply_snapshot(snapshot)
 
     def _apply_snapshot(self, snapshot: Snapshot) -> None:

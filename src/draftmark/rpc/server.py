@@ -3,6 +3,7 @@
 import asyncio
 import hmac
 import logging
+import socket
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -87,15 +88,11 @@ class RpcServer:
 
     async def start(self, host: str, port: int) -> int:
         """Listen, and return the port."""
-        self._listener = await asyncio.get_running_loop().create_server(
-            lambda: _ServerConnection(self._secret, self._connections, self._start_request),
-            host,
-            port,
-            ssl=self._ssl_context,
-            backlog=4096,
-        )
-        self._tasks.add(asyncio.create_task(self._close_silent_connections()))
-        return self._listener.sockets[0].getsockname()[1]
+        return await self._create_listener(host=host, port=port)
+
+    async def accept_connections(self, listener: socket.socket) -> None:
+        """Like `start`, on a socket that is already bound."""
+        await self._create_listener(sock=listener)
 
     async def close(self) -> None:
         if self._listener is not None:
@@ -105,6 +102,16 @@ class RpcServer:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def _create_listener(self, **options: Any) -> int:
+        self._listener = await asyncio.get_running_loop().create_server(
+            lambda: _ServerConnection(self._secret, self._connections, self._start_request),
+            ssl=self._ssl_context,
+            backlog=4096,
+            **options,
+        )
+        self._tasks.add(asyncio.create_task(self._close_silent_connections()))
+        return self._listener.sockets[0].getsockname()[1]
 
     def _start_request(self, connection: Connection, request: Message) -> None:
         if len(self._tasks) > MAX_ACTIVE_REQUEST_COUNT:
