@@ -26,6 +26,16 @@ def test_tick_interval_follows_demand_and_load(
     assert cadence.compute_delay_s(shard_count, 30) == pytest.approx(expected_interval_s)
 
 
+def test_ticks_slow_down_without_rows_until_a_gateway_reports_a_write():
+    cadence = Cadence()
+    cadence.record_rows(1, 0)
+    cadence.record_rows(0, 59)
+    cadence.record_issue(100, 59)
+    assert (cadence.compute_delay_s(1000, 59), cadence.compute_delay_s(1000, 60)) == (2.0, 5.0)
+    cadence.record_demand(0, 101)
+    assert cadence.compute_delay_s(1000, 60) == 1.0
+
+
 def test_ticks_advance_and_rejoin_a_clock_that_stepped_back():
     tick, wall_time_us = 100_000_000, 40_000_000
     for _ in range(70):

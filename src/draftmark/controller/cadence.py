@@ -4,6 +4,8 @@ import math
 from dataclasses import dataclass
 
 MAX_INTERVAL_S = 2.0
+IDLE_INTERVAL_S = 6.0  # Once no rows have arrived for IDLE_DELAY_S. A tick costs every replica an fsync.
+IDLE_DELAY_S = 60.0
 _RATE_TIME_CONSTANT_S = 5.0
 _GATEWAY_TIMEOUT_S = 2.5
 
@@ -21,6 +23,7 @@ class Cadence:
         self._issued_at_s = -math.inf
         self._rows_per_s = 0.0
         self._rate_updated_at_s = -math.inf
+        self._active_at_s: float | None = None
         self._is_awaited = False
         self._has_new_rows = False
 
@@ -39,14 +42,18 @@ class Cadence:
         decay = math.exp((self._rate_updated_at_s - now_s) / _RATE_TIME_CONSTANT_S)
         self._rows_per_s = self._rows_per_s * decay + row_count / _RATE_TIME_CONSTANT_S
         self._rate_updated_at_s = now_s
+        if row_count or self._active_at_s is None:
+            self._active_at_s = now_s
 
     def compute_delay_s(self, shard_count: int, now_s: float) -> float:
-        interval_s = MAX_INTERVAL_S
         if self._is_awaited:
-            interval_s = max(0.1, shard_count / 500, min(1.0, self._rows_per_s / 1_000_000))
+            interval_s = min(MAX_INTERVAL_S, max(0.1, shard_count / 500, min(1.0, self._rows_per_s / 1_000_000)))
         elif self._has_new_rows:
-            interval_s = max(0.25, shard_count / 50, self._rows_per_s / 50_000)
-        return max(0.0, self._issued_at_s + min(interval_s, MAX_INTERVAL_S) - now_s)
+            interval_s = min(MAX_INTERVAL_S, max(0.25, shard_count / 50, self._rows_per_s / 50_000))
+        else:
+            is_idle = self._active_at_s is not None and now_s - self._active_at_s >= IDLE_DELAY_S
+            interval_s = IDLE_INTERVAL_S if is_idle else MAX_INTERVAL_S
+        return max(0.0, self._issued_at_s + interval_s - now_s)
 
 
 @dataclass(frozen=True)
