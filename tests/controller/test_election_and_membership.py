@@ -33,8 +33,9 @@ class FaultyLink:
 
 
 class Fleet(AsyncExitStack):
-    def __init__(self, **settings):
+    def __init__(self, nodes_per_host=1, **settings):
         super().__init__()
+        self.nodes_per_host = nodes_per_host
         self.coordinator = MemoryCoordinator()
         self.settings = ClusterSettings(**{"controller_timeout_s": 0.3} | settings)
         self.contexts = {}
@@ -52,7 +53,7 @@ class Fleet(AsyncExitStack):
         for index in range(len(self.contexts), len(self.contexts) + node_count):
             config = NodeConfig(
                 node_id=f"node-{index}",
-                host_id=f"host-{index}",
+                host_id=f"host-{index // self.nodes_per_host}",
                 data_directory=Path(),
                 coordinator=CoordinatorConfig("embedded", ()),
                 secret="secret",
@@ -195,6 +196,18 @@ async def test_controller_that_reaches_only_the_coordinator_resigns(fleet):
     (isolated_node_id,) = fleet.terms
     await wait_until(lambda: fleet.terms.keys() - {isolated_node_id})
     assert isolated_node_id not in fleet.terms
+
+
+@run_with_fleet(nodes_per_host=2, initial_node_count=6, controller_timeout_s=6)
+async def test_controller_that_reaches_only_its_own_host_resigns(fleet):
+    await fleet.start_with_shards(6)
+    ((node_id, term),) = fleet.terms.items()
+    for context in fleet.contexts.values():
+        if context.config.host_id != fleet.contexts[node_id].config.host_id:
+            context.rpc_server.unregister(PING_NODE)
+    await wait_until(lambda: fleet.terms.get(node_id) is not term)
+    await wait_until(lambda: fleet.terms)
+    assert await term.commit_transaction({}, {"key": b"value"}) is None
 
 
 @run_with_fleet(initial_node_count=4)

@@ -54,7 +54,7 @@ class Publisher:
         self._context = context
         self._term = term
         self._distributor = distributor
-        shard_client = ShardClient(context)
+        self._shard_client = shard_client = ShardClient(context)
         self._cadence = Cadence()
         self._gateways = GatewayTracker()
         self._collector = DeltaCollector(context, distributor, shard_client)
@@ -93,6 +93,7 @@ class Publisher:
             )
         finally:
             self._context.rpc_server.register(POLL_CONTROLLER, _refuse_gateway)
+            self._shard_client.close()
             await self._trainer.close()
             await self._collector.close()
 

@@ -29,6 +29,10 @@ class ShardClient:
         self._suspected_until_s: dict[str, float] = {}
         context.topology.add_listener(self._notify_route_changes)
 
+    def close(self) -> None:
+        """Needed only for a client that does not last as long as the topology."""
+        self._topology.remove_listener(self._notify_route_changes)
+
     async def call_primary(
         self, shard_id: int, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float
     ) -> ResponseT:
