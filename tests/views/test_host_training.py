@@ -3,9 +3,12 @@ import asyncio
 import pytest
 
 from draftmark.controller import training_policy
+from draftmark.controller.model_messages import RowSource
+from draftmark.controller.replica_placement import ReplicaPlanner
+from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node import piece_collector, shard_trainer
-from draftmark.node.piece_collector import group_sources
+from draftmark.node.shard_groups import group_sources
 from draftmark.sql.aggregation import Aggregation, And, Measure
 from tests.views.harness import TIMEOUT_S, InProcessCluster
 
@@ -13,12 +16,26 @@ COUNT_VALUES = Aggregation(predicate=And(), group_keys=(), measures=(Measure("co
 
 
 @pytest.mark.parametrize(
-    ("row_count", "expected_sizes"), [(1000, [6, 2]), (8_000_000, [3, 3, 2]), (10**9, [2, 2, 2, 1, 1])]
+    ("node_count", "host_count", "row_count", "expected_counts"),
+    [
+        (32, 1, 1000, [1]),
+        (32, 1, 5_000_000, [2]),
+        (32, 1, 10**9, [3]),
+        (200, 8, 20_000_000, [8]),
+        (200, 200, 20_000_000, range(67, 90)),
+        (200, 200, 10**9, [200]),
+    ],
 )
-def test_groups_stay_on_one_host_and_use_at_most_its_slots(row_count, expected_sizes):
-    groups = group_sources({"a": list("aaaaaa"), "b": list("bb")}, row_count, slot_count=3)
-    assert [len(group) for group in groups] == expected_sizes
-    assert all(len(set(group)) == 1 for group in groups)
+def test_groups_cover_each_shard_once_and_stay_on_one_host(node_count, host_count, row_count, expected_counts):
+    hosts = {f"node-{index}": f"host-{index % host_count}" for index in range(node_count)}
+    planner = ReplicaPlanner({node_id: NodeRecord(node_id, host, "") for node_id, host in hosts.items()}, {}, hosts, ())
+    planner.add_shards(range(node_count))
+    candidates = [[RowSource(node_id, shard) for node_id in replicas] for shard, replicas in planner.replicas.items()]
+    groups = group_sources(candidates, hosts, row_count, slot_count=3, controller_id="node-0")
+    assert len(groups) in expected_counts
+    assert sorted(source.rows for group in groups for source in group) == list(range(node_count))
+    assert all(source.node_id in planner.replicas[source.rows] for group in groups for source in group)
+    assert all(len({hosts[source.node_id] for source in group}) == 1 for group in groups)
 
 
 @pytest.mark.parametrize("failing_round", [None, "sketch", "piece"])

@@ -13,7 +13,8 @@ from draftmark.controller.view import ModelKind
 from draftmark.coordinator.context import ProcessContext
 from draftmark.model.delta import choose_sample_rate
 from draftmark.model.merger import WindowMerger
-from draftmark.node.piece_collector import Group, PieceCollector
+from draftmark.node.piece_collector import PieceCollector
+from draftmark.node.shard_groups import Group
 from draftmark.node.shard_trainer import count_training_slots, create_training_executor
 from draftmark.replication.client import ShardClient
 from draftmark.storage.model_files import FileReference

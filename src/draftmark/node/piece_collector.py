@@ -1,8 +1,4 @@
-"""Divides a window's shards into groups that each train one piece, and collects the groups' results.
-
-A piece's size follows its resolution more than its rows, so fewer pieces afford a finer model. The shards of a group
-share a host, so no row crosses the network.
-"""
+"""Runs the sketch and piece tasks of a window on groups of shards, and collects their results."""
 
 import asyncio
 import logging
@@ -14,27 +10,16 @@ from draftmark.controller.model_messages import TRAIN_PIECE, BuildModelRequest, 
 from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node.shard_groups import Group, group_sources
 from draftmark.storage.model_transfer import SuspectNodes, get_node_address
 from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
-Group = tuple[RowSource, ...]  # The first source's node trains.
 ResultHandler = Callable[[Group, bytes], Awaitable[None]]
 
-_MIN_GROUP_ROW_COUNT = 2_500_000
 _MAX_HELD_RESULT_COUNT = 6  # A large window's piece takes hundreds of megabytes.
 _REPLICA_ROUND_COUNT = 3
-
-
-def group_sources(sources_by_host: dict[str, list[RowSource]], row_count: int, slot_count: int) -> list[Group]:
-    """Return at most `slot_count` groups for each host; fewer if that gives each more of the `row_count` rows."""
-    rows_per_source = row_count / max(sum(map(len, sources_by_host.values())), 1)
-    groups: list[Group] = []
-    for sources in sources_by_host.values():
-        group_count = max(1, min(slot_count, len(sources), int(len(sources) * rows_per_source / _MIN_GROUP_ROW_COUNT)))
-        groups += [tuple(sources[first::group_count]) for first in range(group_count)]
-    return groups
 
 
 def _is_replica_failure(error: DraftmarkError) -> bool:
@@ -54,15 +39,15 @@ class PieceCollector:
         self._result_slots = asyncio.Semaphore(_MAX_HELD_RESULT_COUNT)
 
     def plan_groups(self, slot_count: int) -> list[Group]:
-        sources_by_host = defaultdict(list)
+        topology = self._context.topology
+        candidates = []
         for rows in self._request.list_shard_rows():
-            node_id = next(iter(self._list_replicas(rows.shard_id)), "")
-            node = self._context.topology.nodes.get(node_id)
-            sources_by_host[node.host_id if node else ""].append(RowSource(node_id, rows))
-        if controller := self._context.topology.controller:  # Its event loop sets the pace of the watermark.
-            for sources in sources_by_host.values():
-                sources.sort(key=lambda source: source.node_id == controller.node_id)
-        return group_sources(sources_by_host, self._request.row_count, slot_count)
+            node_ids = self._list_replicas(rows.shard_id)
+            node_ids = [node_id for node_id in node_ids if node_id not in self._suspects] or node_ids or [""]
+            candidates.append([RowSource(node_id, rows) for node_id in node_ids])
+        hosts = defaultdict(str, {node_id: node.host_id for node_id, node in topology.nodes.items()})
+        controller_id = topology.controller.node_id if topology.controller else ""
+        return group_sources(candidates, hosts, self._request.row_count, slot_count, controller_id)
 
     async def train_group(self, group: Group, layout: bytes | None, handle_result: ResultHandler) -> None:
         """Pass on the group's sketch or piece. After a failure, pass on one for each of its shards instead."""
