@@ -41,7 +41,7 @@ def _cover_with_few_hosts(candidates: Candidates, hosts: Mapping[str, str]) -> d
         for source in sources:
             remaining[hosts[source.node_id]].setdefault(index, source)
     sources_by_host = {}
-    while chosen := dict(max(remaining.values(), key=len)):
+    while chosen := max(remaining.values(), key=len).copy():
         sources_by_host[hosts[next(iter(chosen.values())).node_id]] = list(chosen.values())
         for index in chosen:
             for source in candidates[index]:
