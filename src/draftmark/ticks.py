@@ -5,12 +5,14 @@ ticks; a shard whose last closed tick is T stamps new rows with T + 1. Only the 
 """
 
 from datetime import UTC, datetime, timedelta
+from functools import lru_cache
 
 from draftmark.errors import DraftmarkError, ErrorCode
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 
+@lru_cache(16)
 def format_watermark(tick: int) -> str:
     return (_EPOCH + timedelta(microseconds=tick)).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 

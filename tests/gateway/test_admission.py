@@ -16,6 +16,7 @@ from draftmark.gateway.admission import (
     SlotQueue,
 )
 from draftmark.gateway.api import QueryResult
+from draftmark.gateway.shared_read import SharedRead
 
 
 def test_capacity_limit_refuses_retryably_and_recovers():
@@ -29,7 +30,7 @@ def test_capacity_limit_refuses_retryably_and_recovers():
 
 
 def test_backlog_is_bounded_but_waiting_queries_leave_it():
-    admission = QueryAdmission()
+    admission = QueryAdmission(SharedRead())
     with ExitStack() as stack:
         entries = [stack.enter_context(admission.admit_query()) for _ in range(MIN_PENDING_QUERY_COUNT)]
         with pytest.raises(DraftmarkError, match="pending queries"):
@@ -43,7 +44,7 @@ def test_backlog_shrinks_only_under_sustained_overload(monkeypatch):
     clock_s = 0.0
     for name in ("monotonic", "thread_time", "process_time"):
         monkeypatch.setattr(time, name, lambda: clock_s)
-    admission = QueryAdmission()
+    admission = QueryAdmission(SharedRead())
 
     def count_admitted_queries(offered_count):
         nonlocal clock_s
@@ -83,10 +84,20 @@ def test_loop_slicer_starts_queries_in_order_until_the_slice_ends(monkeypatch):
 
 
 def test_sequential_queries_are_not_contention():
-    admission = QueryAdmission()
+    admission = QueryAdmission(SharedRead())
     for _ in range(1000):
         with admission.admit_query():
             assert not admission.is_contended()
+
+
+def test_queries_that_overlap_in_other_processes_are_contention(monkeypatch):
+    monkeypatch.setattr(time, "monotonic", lambda: 100.0)
+    view_read = SharedRead()
+    admission = QueryAdmission(view_read)
+    view_read.shared_at_s = 99.99
+    for _ in range(4):
+        admission.admit_query().release()
+    assert admission.is_contended()
 
 
 def test_slot_queue_bounds_length_and_wait():
@@ -105,13 +116,17 @@ def test_slot_queue_bounds_length_and_wait():
     asyncio.run(run())
 
 
-def test_result_cache_evicts_by_size_and_age(monkeypatch):
+def test_result_cache_evicts_by_size_watermark_and_age(monkeypatch):
     monkeypatch.setattr(result_cache, "MAX_SIZE_BYTES", 100_000)
-    monkeypatch.setattr(result_cache, "MAX_AGE_S", 1000)
+    monkeypatch.setattr(result_cache, "MAX_CLOCK_AGE_S", 1000)
     cache, result = result_cache.ResultCache(), QueryResult(pa.table({"x": range(500)}), "", 0.95)
     for key in range(100):
-        cache.put_result(key, result, 0)
-    assert cache.get_result(0) is None and cache.get_result(99) is result
+        assert cache.get_result(1, key) is None
+        cache.put_result(1, key, result, 0, reads_clock=key == 99)
+    assert cache.get_result(1, 0) is None and cache.get_result(1, 99) == result
     now = time.monotonic()
     monkeypatch.setattr(time, "monotonic", lambda: now + 1001)
-    assert cache.get_result(99) is None
+    assert cache.get_result(1, 99) is None and cache.get_result(1, 98) == result
+    assert cache.get_result(0, 98) is None and cache.get_result(2, 98) is None
+    cache.put_result(1, 98, result, 0, reads_clock=False)
+    assert cache.get_result(2, 98) is None

@@ -69,7 +69,8 @@ def test_model_answer_is_kept_when_refinement_cannot_finish(open_gateway, shipme
     monkeypatch.setattr("draftmark.gateway.auditor.Auditor.offer_answer", lambda *arguments: None)
     if fault == "overloaded_gateway":
         monkeypatch.setattr(QueryAdmission, "is_contended", lambda self: True)
-        monkeypatch.setattr("draftmark.gateway.refinement.MAX_UTILIZATION", -1)
+        monkeypatch.setattr(refinement, "MAX_UTILIZATION", -1)
+        monkeypatch.setattr(refinement, "MAX_LIGHT_UTILIZATION", -1)
     sql = f"SELECT AVG(cost) FROM {shipments_table} WHERE lane = 'lane-251' AND {FILTER}"
     timeout_ms = None if fault == "overloaded_gateway" else 3000
 
@@ -94,6 +95,7 @@ def test_contended_gateway_scans_only_the_shards_of_a_drill_down(open_gateway, s
     monkeypatch.setattr("draftmark.gateway.auditor.Auditor.offer_answer", lambda *arguments: None)
     monkeypatch.setattr(QueryAdmission, "is_contended", lambda self: True)
     monkeypatch.setattr(refinement, "MAX_UTILIZATION", 2)
+    monkeypatch.setattr(refinement, "MAX_LIGHT_UTILIZATION", -1)
     monkeypatch.setattr(refinement, "_CONTENDED", replace(refinement._CONTENDED, timeout_s=30))
     monkeypatch.setattr("draftmark.gateway.queries.DEFAULT_TIMEOUT_S", 30)
     sql = f"SELECT COUNT(*) FROM {shipments_table} WHERE {FILTER} AND lane "

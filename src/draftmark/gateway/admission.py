@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.shared_read import SharedRead
 
 MIN_PENDING_QUERY_COUNT = 64
 MAX_PENDING_QUERY_COUNT = 2048
@@ -16,11 +17,14 @@ MAX_OVERLOAD_BACKLOG_S = 0.08
 LOOP_SLICE_S = 0.01
 
 _SAMPLE_INTERVAL_S = 0.25
+_UTILIZATION_WINDOW_S = 1.0
 # The gateway is overloaded after this many consecutive samples with a refusal. One stall does not cause that many.
 _OVERLOAD_SAMPLE_COUNT = 3
 # The gateway is contended if this many queries found another one pending within the window.
 _CONTENTION_OVERLAP_COUNT = 4
 _CONTENTION_WINDOW_S = 3.0
+# A query also counts if it arrives this soon after two queries on the host shared a read, in whichever processes.
+_HOST_OVERLAP_S = 0.02
 
 
 class CapacityLimit:
@@ -120,7 +124,8 @@ class QueryAdmission:
     the bound then drops to what the gateway answers in MAX_OVERLOAD_BACKLOG_S, until a sample has no refusal.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, view_read: SharedRead) -> None:
+        self._view_read = view_read
         self._pending = CapacityLimit(MIN_PENDING_QUERY_COUNT, "pending queries")
         self._overlap_times: deque[float] = deque(maxlen=_CONTENTION_OVERLAP_COUNT)
         self._sample_time = time.monotonic()
@@ -129,14 +134,14 @@ class QueryAdmission:
         self._sample_query_count = 0
         self._has_sample_refusal = False
         self._refusing_sample_count = 0
-        self.utilization = 0.0  # The event loop's CPU time per second, over the last sample.
+        self.utilization = 0.0  # The event loop's CPU time per second, as a moving average.
 
     def admit_query(self) -> Reservation:
         """Return the query's entry in the backlog, to be released early if it starts to wait for something else."""
         now = time.monotonic()
         if now - self._sample_time >= _SAMPLE_INTERVAL_S:
             self._sample_load(now)
-        if self._pending.used:
+        if self._pending.used or now - self._view_read.shared_at_s < _HOST_OVERLAP_S:
             self._overlap_times.append(now)
         self._has_sample_refusal |= self._pending.used >= self._pending.capacity
         reservation = self._pending.reserve()
@@ -152,7 +157,7 @@ class QueryAdmission:
         cpu_s = time.thread_time()
         used_s = max(cpu_s - self._sample_cpu_s, 1e-6)
         elapsed_s = now - self._sample_time
-        self.utilization = used_s / elapsed_s
+        self.utilization += (used_s / elapsed_s - self.utilization) * min(elapsed_s / _UTILIZATION_WINDOW_S, 1)
         is_refusing = self._has_sample_refusal and elapsed_s < _CONTENTION_WINDOW_S
         self._refusing_sample_count = self._refusing_sample_count + 1 if is_refusing else 0
         if self._refusing_sample_count >= _OVERLOAD_SAMPLE_COUNT:

@@ -1,6 +1,7 @@
 """The interface between client protocols and the gateway."""
 
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Annotated, Any, Literal, Protocol
 
 import msgspec
@@ -41,6 +42,12 @@ class QueryResult:
     rows_scanned: int = 0
     retained_since: str | None = None
     bound_indices: tuple[int, ...] = ()
+    # By content type. It is None unless the result is cached and has been requested again.
+    encoded_bodies: dict[str, list[bytes | memoryview]] | None = field(default=None, compare=False)
+
+    @cached_property
+    def size_bytes(self) -> int:
+        return self.table.get_total_buffer_size()
 
 
 class InsertResult(msgspec.Struct, frozen=True):

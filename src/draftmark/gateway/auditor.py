@@ -28,6 +28,9 @@ _MAX_BUDGET_SHARD_COUNT = 16  # Larger clusters have more gateways, and each of 
 _SAMPLED_GROUP_COUNT = 32
 _PREFERRED_AUDIT_COST_S = 1.0
 _CONCURRENT_SHARD_COUNT = 2
+# Most shards of a large cluster are on nodes that the gateway has no connection to, and a TLS handshake takes 5 ms of
+# its event loop. Audits are therefore paced, and gateways that start together begin them at different times.
+_SHARD_INTERVAL_S = 0.05
 
 logger = logging.getLogger(__name__)
 
@@ -83,9 +86,15 @@ class Auditor:
             self._widenings = dict(widenings)
 
     async def run_audits(self) -> None:
+        await asyncio.sleep(self._random.uniform(0, _SHARD_INTERVAL_S * len(self._context.topology.shards)))
         while True:
             self._next_answer = asyncio.get_running_loop().create_future()
-            job = ScanJob(0.0, max_concurrent_shards=_CONCURRENT_SHARD_COUNT, hedge_after_s=MAX_AUDIT_COST_S)
+            job = ScanJob(
+                0.0,
+                max_concurrent_shards=_CONCURRENT_SHARD_COUNT,
+                hedge_after_s=MAX_AUDIT_COST_S,
+                shard_interval_s=_SHARD_INTERVAL_S,
+            )
             try:
                 await self._audit_answer(await self._next_answer, job)
             except DraftmarkError as error:
@@ -113,7 +122,7 @@ class Auditor:
                 break
         else:
             return
-        job.deadline = time.monotonic() + 2 * MAX_AUDIT_COST_S
+        job.deadline = time.monotonic() + 2 * MAX_AUDIT_COST_S + _SHARD_INTERVAL_S * len(query.scope.shard_ids)
         exact = await self._planner.execute_plan(query.scope, plan, job)
         functions = [str(measure.function) for measure in query.aggregation.measures]
         counts = await asyncio.to_thread(count_covered_cells, take_groups(estimates, indices), exact, functions)

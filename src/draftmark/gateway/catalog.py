@@ -45,15 +45,21 @@ class Catalog:
 
     async def run_renewals(self) -> None:
         while True:
-            sent_at_s, revision = self._shared_read.get_result()
-            if revision <= self._revision and time.monotonic() - sent_at_s < _RENEWAL_INTERVAL_S / 2:
-                self._validated_at = max(self._validated_at, sent_at_s)
-            else:
+            start_time = time.monotonic()
+            if not self._is_validated_within(_RENEWAL_INTERVAL_S / 2):
                 await self._join_renewal()
-            await asyncio.sleep(_RENEWAL_INTERVAL_S)
+            await asyncio.sleep(start_time + _RENEWAL_INTERVAL_S - time.monotonic())
 
     def has_lease(self) -> bool:
-        return time.monotonic() - self._validated_at < LEASE_S
+        return self._is_validated_within(LEASE_S)
+
+    def _is_validated_within(self, max_age_s: float) -> bool:
+        min_time = time.monotonic() - max_age_s
+        if self._validated_at <= min_time:
+            sent_at_s, revision = self._shared_read.get_result()
+            if revision <= self._revision:
+                self._validated_at = max(self._validated_at, sent_at_s)
+        return self._validated_at > min_time
 
     async def ensure_lease(self, timeout_s: float) -> None:
         if not self.has_lease():

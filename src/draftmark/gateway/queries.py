@@ -105,10 +105,10 @@ class QueryRunner:
         await self._loop_slicer.wait_for_slice()
         model_set = None if schema is NO_TABLE else view.get_model_set(schema)
         options = (request.mode, request.confidence, request.max_error, request.timeout_ms, request.time_zone)
-        cache_key = (request.sql, options, view.tick, view.status, model_set)
-        if result := self._result_cache.get_result(cache_key):
+        cache_key = (request.sql, options, view.status, model_set)
+        if result := self._result_cache.get_result(view.tick, cache_key):
             self._metrics.cache_hits.inc()
-            return dataclasses.replace(result, rows_scanned=0)
+            return result
         # Without timeout_ms, the wait for min_watermark has a timeout of its own.
         start_time = time.monotonic() if request.min_watermark and not request.timeout_ms else query.arrival_time
         timeout_s = get_timeout_s(request, DEFAULT_TIMEOUT_S if query.plan.aggregations else DEFAULT_EXACT_TIMEOUT_S)
@@ -128,7 +128,7 @@ class QueryRunner:
             async with self._exact_slots.hold_slot(job.deadline):
                 result = await _execute_plan(query, source, view.status)
         if model_set is not None:
-            self._result_cache.put_result(cache_key, result, len(request.sql))
+            self._result_cache.put_result(view.tick, cache_key, result, len(request.sql), query.plan.reads_clock)
         return result
 
     async def _run_exact(self, query: PlannedQuery) -> QueryResult:

@@ -7,7 +7,7 @@ optional work: whatever fails or runs late leaves the model's answer in place.
 import asyncio
 import math
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import QueryAdmission
@@ -20,6 +20,7 @@ from draftmark.sql.aggregation import GroupEstimates
 from draftmark.sql.executor import GroupSelector
 
 MAX_UTILIZATION = 0.9
+MAX_LIGHT_UTILIZATION = 0.4
 
 _BURST_S = 2.0
 _MIN_HEDGE_AFTER_S = 0.01
@@ -41,7 +42,8 @@ class _Allowance:
     budget_rate: float
 
 
-_CONTENDED = _Allowance(timeout_s=0.09, max_broad_cost_s=0.02, max_group_count=1000, parallelism=1, budget_rate=0.4)
+_CONTENDED = _Allowance(timeout_s=0.09, max_broad_cost_s=0.02, max_group_count=1000, parallelism=2, budget_rate=0.4)
+_LIGHT = replace(_CONTENDED, timeout_s=0.2, budget_rate=1.0)
 _IDLE = _Allowance(math.inf, max_broad_cost_s=0.12, max_group_count=math.inf, parallelism=2, budget_rate=2.0)
 _UNRATIONED = _Allowance(math.inf, math.inf, math.inf, parallelism=4, budget_rate=math.inf)
 
@@ -65,12 +67,10 @@ class Refiner:
         allowance = _UNRATIONED if job.is_background else self._grant_allowance()
         if allowance is None or estimates.group_count > allowance.max_group_count:
             return estimates
-        is_broad = list_placement_keys(query.scope.schema, query.aggregation.predicate) is None
-        if (
-            is_broad
-            and allowance is _CONTENDED
-            and self._planner.predict_full_cost_s(query) > allowance.max_broad_cost_s
-        ):
+        placement_keys = list_placement_keys(query.scope.schema, query.aggregation.predicate)
+        is_broad = placement_keys is None
+        is_contended = allowance in (_CONTENDED, _LIGHT)
+        if is_broad and is_contended and self._planner.predict_full_cost_s(query) > allowance.max_broad_cost_s:
             return estimates
         now = time.monotonic()
         deadline = min(now + (job.deadline - now) * (1 - _RESPONSE_SHARE), job.start_time + allowance.timeout_s)
@@ -82,7 +82,11 @@ class Refiner:
                 indices = find_wide_groups(estimates, select_groups, max_error)
             if not len(indices):
                 break
-            parallelism = min(len(query.scope.shard_ids), allowance.parallelism)
+            try:
+                shard_count = len(await self._planner.find_shards(query.scope, placement_keys, deadline))
+            except DraftmarkError:
+                break
+            parallelism = max(1, min(shard_count, allowance.parallelism))
             max_cost_s = (deadline - time.monotonic()) * _PLANNED_SHARE * parallelism
             if not job.is_background:
                 max_cost_s = min(max_cost_s, _MAX_BUDGET_SHARE * self._budget_s)
@@ -92,7 +96,7 @@ class Refiner:
             if plan is None:
                 self._metrics.refinements.labels("too_costly").inc()
                 break
-            exact = await self._scan_groups(query, plan, job, deadline)
+            exact = await self._scan_groups(query, plan, job, deadline, plan.cost_s / parallelism)
             if exact is None:
                 break
             if plan.keys is None:
@@ -104,21 +108,23 @@ class Refiner:
 
     def _grant_allowance(self) -> _Allowance | None:
         now = time.monotonic()
-        allowance = _CONTENDED if self._admission.is_contended() else _IDLE
+        utilization = self._admission.utilization
+        allowance = _LIGHT if utilization <= MAX_LIGHT_UTILIZATION else _CONTENDED
+        allowance = allowance if self._admission.is_contended() else _IDLE
         self._budget_s = min(self._budget_s + allowance.budget_rate * (now - self._budget_time), _BURST_S)
         self._budget_time = now
-        is_busy = allowance is _CONTENDED and self._admission.utilization > MAX_UTILIZATION
+        is_busy = allowance is _CONTENDED and utilization > MAX_UTILIZATION
         return None if is_busy or self._budget_s <= 0 or self._active_count >= _MAX_CONCURRENT_COUNT else allowance
 
     async def _scan_groups(
-        self, query: ModelQuery, plan: ScanPlan, job: ScanJob, deadline: float
+        self, query: ModelQuery, plan: ScanPlan, job: ScanJob, deadline: float, duration_s: float
     ) -> GroupEstimates | None:
         timeout_s = deadline - time.monotonic()
         if timeout_s <= 0:
             return None
         is_rationed = not job.is_background
         if is_rationed:
-            job.hedge_after_s = min(_MIN_HEDGE_AFTER_S + 2 * plan.cost_s, timeout_s / 2)
+            job.hedge_after_s = min(_MIN_HEDGE_AFTER_S + 2 * duration_s, max(timeout_s / 2, 1.5 * duration_s))
             self._budget_s -= plan.cost_s
         self._active_count += is_rationed
         try:

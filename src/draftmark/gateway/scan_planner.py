@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Collection
 from dataclasses import dataclass
 
 import numpy as np
@@ -32,6 +33,7 @@ _ROW_COST_S = 40e-9
 _SHARD_COST_S = 1e-3
 _KEY_READ_SHARE = 0.05  # A key costs a whole row group of every segment: about this share of a shard's rows.
 _MIN_READ_SHARE = 0.02  # Late events limit how much of a table a time range prunes.
+_EXTRA_SEGMENT_SHARE = 0.1  # Segments outside a time range that hold late events, and rows not yet in a segment.
 _CORRECTION_HALF_LIFE_S = 30.0
 _MAX_KEY_COUNT = 1000
 
@@ -80,22 +82,20 @@ class ScanPlanner:
         key_column = schema.group_columns[0] if schema.group_columns else None
         placement_keys = list_placement_keys(schema, aggregation.predicate)
 
-        def create_plan(row_count: float) -> ScanPlan:
-            prior_cost_s = self._compute_prior_cost_s(query, row_count, placement_keys)
+        def create_plan(row_count: float, segment_share: float = 1.0) -> ScanPlan:
+            prior_cost_s = self._compute_prior_cost_s(query, row_count, placement_keys, segment_share)
             correction = self._get_correction(schema.table_id, placement_keys is not None)
             return ScanPlan(aggregation, prior_cost_s, prior_cost_s * correction, placement_keys)
 
-        if (plan := create_plan(query.scope.row_count)).cost_s <= max_cost_s:
+        if placement_keys is None and (plan := create_plan(query.scope.row_count)).cost_s <= max_cost_s:
             return plan
-        # Counting the rows to read takes a model query, which is skipped if even the best pruning would not do.
-        is_pruning_enough = (
-            create_plan(_MIN_READ_SHARE * query.scope.row_count * (not placement_keys)).cost_s <= max_cost_s
-        )
-        if (
-            is_pruning_enough
-            and (plan := create_plan(_estimate_read_rows(query, And(), ())[1].sum())).cost_s <= max_cost_s
-        ):
-            return plan
+        # Counting the rows to read takes model queries, which are skipped if even the best pruning would not do.
+        min_row_count = _MIN_READ_SHARE * query.scope.row_count if placement_keys is None else 0
+        if create_plan(min_row_count, _EXTRA_SEGMENT_SHARE).cost_s <= max_cost_s:
+            row_count = _estimate_read_rows(query, And(), ())[1].sum()
+            plan = create_plan(row_count, _estimate_segment_share(query) if placement_keys else 1.0)
+            if plan.cost_s <= max_cost_s:
+                return plan
         if key_column is None or ColumnKey(key_column) not in aggregation.group_keys:
             return None
         key_index = aggregation.group_keys.index(ColumnKey(key_column))
@@ -112,18 +112,24 @@ class ScanPlanner:
         self, scope: RowScope, aggregation: Aggregation, placement_keys: list[str | int | None] | None, job: ScanJob
     ) -> GroupEstimates:
         """Scan the shards that can hold `placement_keys`, or all shards if it is None."""
-        shard_ids = None
-        if placement_keys is not None and scope.schema.placement == "key":
-            try:
-                async with asyncio.timeout(job.deadline - time.monotonic()):
-                    shard_ids = await self._writer.find_shards(scope.schema, placement_keys, scope.tick)
-            except TimeoutError:
-                raise DraftmarkError(ErrorCode.TIMEOUT, "timeout_ms expired while reading the routing maps") from None
+        shard_ids = await self.find_shards(scope, placement_keys, job.deadline)
         return await self._scanner.aggregate_rows(scope, aggregation, job, shard_ids)
+
+    async def find_shards(
+        self, scope: RowScope, placement_keys: list[str | int | None] | None, deadline: float
+    ) -> Collection[int]:
+        if placement_keys is None or scope.schema.placement != "key":
+            return scope.shard_ids
+        try:
+            async with asyncio.timeout(deadline - time.monotonic()):
+                shard_ids = await self._writer.find_shards(scope.schema, placement_keys, scope.tick)
+        except TimeoutError:
+            raise DraftmarkError(ErrorCode.TIMEOUT, "timeout_ms expired while reading the routing maps") from None
+        return shard_ids.intersection(scope.shard_ids)
 
     def predict_full_cost_s(self, query: ModelQuery) -> float:
         """Return the cost of scanning every row of the table, without evaluating a model."""
-        prior_cost_s = self._compute_prior_cost_s(query, query.scope.row_count, None)
+        prior_cost_s = self._compute_prior_cost_s(query, query.scope.row_count, None, 1.0)
         return prior_cost_s * self._get_correction(query.scope.schema.table_id, False)
 
     def record_cost(self, scope: RowScope, plan: ScanPlan, cost_s: float) -> None:
@@ -159,10 +165,13 @@ class ScanPlanner:
         restricted = replace(aggregation, predicate=predicate)
         return ScanPlan(restricted, prior_cost_s, prior_cost_s * correction, keys.to_pylist(), key_index, keys)
 
-    def _compute_prior_cost_s(self, query: ModelQuery, row_count: float, keys: list[str | int | None] | None) -> float:
+    def _compute_prior_cost_s(
+        self, query: ModelQuery, row_count: float, keys: list[str | int | None] | None, segment_share: float
+    ) -> float:
         shard_count = len(query.scope.shard_ids)
         if keys is not None:
-            row_count = min(row_count + len(keys) * _estimate_key_overhead_rows(query.scope), query.scope.row_count)
+            overhead_row_count = len(keys) * segment_share * _estimate_key_overhead_rows(query.scope)
+            row_count = min(row_count + overhead_row_count, query.scope.row_count)
             if query.scope.schema.placement == "key":
                 shard_count = min(shard_count, len(keys))
         return _ROW_COST_S * row_count + _SHARD_COST_S * max(shard_count, 1)
@@ -186,15 +195,34 @@ def _estimate_key_overhead_rows(scope: RowScope) -> float:
     return _KEY_READ_SHARE * shard_share * scope.row_count
 
 
+def _estimate_segment_share(query: ModelQuery) -> float:
+    """Return the share of the table's segments that the query's time range does not prune."""
+    conjuncts = _list_column_conjuncts(query, query.scope.schema.time_column)
+    if not conjuncts or not query.scope.row_count:
+        return 1.0
+    return min(_count_rows(query, conjuncts, ())[1].sum() / query.scope.row_count + _EXTRA_SEGMENT_SHARE, 1.0)
+
+
 def _estimate_read_rows(
     query: ModelQuery, key_condition: Predicate, group_keys: tuple[ColumnKey, ...]
 ) -> tuple[GroupEstimates, np.ndarray]:
     """Count, from the models, the rows that pass the conditions by which storage prunes."""
     schema = query.scope.schema
-    pruning_columns = ({schema.time_column}, set(schema.group_columns[:1]))
-    conjuncts = [c for c in list_conjuncts(query.aggregation.predicate) if collect_columns(c) in pruning_columns]
-    predicate = And((*conjuncts, *list_conjuncts(key_condition)))
-    counts = query.model_set.estimate_groups(Aggregation(predicate, group_keys, (Measure("count"),)), 0.95)
+    conjuncts = _list_column_conjuncts(query, schema.time_column, *schema.group_columns[:1])
+    return _count_rows(query, [*conjuncts, *list_conjuncts(key_condition)], group_keys)
+
+
+def _list_column_conjuncts(query: ModelQuery, *columns: str | None) -> list[Predicate]:
+    """Return the conjuncts of the query's predicate that each depend on just one of `columns`."""
+    column_sets = [{column} for column in columns]
+    return [item for item in list_conjuncts(query.aggregation.predicate) if collect_columns(item) in column_sets]
+
+
+def _count_rows(
+    query: ModelQuery, conjuncts: list[Predicate], group_keys: tuple[ColumnKey, ...]
+) -> tuple[GroupEstimates, np.ndarray]:
+    aggregation = Aggregation(And(tuple(conjuncts)), group_keys, (Measure("count"),))
+    counts = query.model_set.estimate_groups(aggregation, 0.95)
     return counts, counts.measures[0].estimate.to_numpy()
 
 

@@ -46,7 +46,7 @@ class RowScope:
 
     @staticmethod
     def from_view(view: ServedView, schema: TableSchema) -> "RowScope":
-        row_count = view.get_table_statistics(schema).row_count
+        row_count = view.count_rows(schema)
         return RowScope(
             schema, view.shard_ids, view.get_retained_tick(schema), view.tick, view.lagging_shards, row_count
         )
@@ -64,6 +64,7 @@ class ScanJob:
     is_background: bool = True
     hedge_after_s: float | None = None
     max_concurrent_shards: int = 256
+    shard_interval_s: float = 0.0  # The least mean time between the starts of two shards' scans.
     start_time: float = 0.0  # When the timeout began to count.
     row_count: int = 0
     duration_s: float = 0.0  # Summed over shards.
@@ -79,11 +80,10 @@ class ShardScanner:
         self._merge_executor.shutdown(wait=False, cancel_futures=True)
 
     async def aggregate_rows(
-        self, scope: RowScope, aggregation: Aggregation, job: ScanJob, shard_ids: Iterable[int] | None = None
+        self, scope: RowScope, aggregation: Aggregation, job: ScanJob, shard_ids: Iterable[int]
     ) -> GroupEstimates:
-        """Evaluate `aggregation` exactly. `shard_ids` narrows the scan to the shards that can hold matching rows."""
-        selected = scope.shard_ids if shard_ids is None else set(shard_ids).intersection(scope.shard_ids)
-        partials = await self._scan_shards(scope, selected, job, aggregation)
+        """Evaluate `aggregation` exactly. `shard_ids` are the shards of `scope` that can hold matching rows."""
+        partials = await self._scan_shards(scope, shard_ids, job, aggregation)
         if sum(map(len, partials)) <= _MAX_INLINE_MERGE_BYTES:
             return merge_partials(scope.schema, aggregation, partials)
         return await asyncio.get_running_loop().run_in_executor(
@@ -123,7 +123,9 @@ class ShardScanner:
         """Return one payload per shard that has rows in `scope`. The first failure cancels the other scans."""
         slots = asyncio.Semaphore(job.max_concurrent_shards)
 
-        async def scan_in_slot(shard_id: int) -> bytes:
+        async def scan_in_slot(shard_id: int, delay_s: float) -> bytes:
+            if delay_s:
+                await asyncio.sleep(delay_s)
             async with slots:
                 response = await self._scan_shard(scope, shard_id, job, operation)
             job.row_count += response.row_count
@@ -135,7 +137,10 @@ class ShardScanner:
             random.Random(0).shuffle(selected)  # Consecutive shards often share a host.
         try:
             async with asyncio.TaskGroup() as group:
-                tasks = [group.create_task(scan_in_slot(shard_id)) for shard_id in selected]
+                tasks = [
+                    group.create_task(scan_in_slot(shard_id, index * job.shard_interval_s))
+                    for index, shard_id in enumerate(selected)
+                ]
         except* DraftmarkError as errors:
             raise errors.exceptions[0] from None
         return [task.result() for task in tasks]

@@ -75,12 +75,15 @@ class ServedView:
             table = self._loaded.tables[schema.table_id] = TableModels((), [])
         return table.get_model_set(schema)
 
+    def count_rows(self, schema: TableSchema) -> int:
+        return sum([record.rows.row_count for record in self._get_table_view(schema).models])
+
     def get_table_statistics(self, schema: TableSchema) -> TableStatistics:
         records = self._get_table_view(schema).models
         table = self._loaded.tables.get(schema.table_id)
         delta_count = sum(record.kind is ModelKind.DELTA for record in records)
         return TableStatistics(
-            row_count=sum(record.rows.row_count for record in records),
+            row_count=self.count_rows(schema),
             model_bytes=sum(record.file.size_bytes for record in records if record.file),
             point_bytes=sum(model.point_bytes for model in table.models) if table else 0,
             window_count=len(records) - delta_count,

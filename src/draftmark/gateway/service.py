@@ -19,7 +19,6 @@ from draftmark.gateway.ddl import CATALOG_COMMANDS, CatalogStatement, change_cat
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.model_executor import ModelExecutor
 from draftmark.gateway.queries import (
-    DEFAULT_TIMEOUT_S,
     EXPLAIN_SCHEMA,
     NO_TABLE,
     PlannedQuery,
@@ -34,7 +33,7 @@ from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import SharedReads
 from draftmark.gateway.sources import Engines
 from draftmark.gateway.users import require_role
-from draftmark.gateway.view_cache import ViewCache
+from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
 from draftmark.ingest.writer import BatchWriter
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
@@ -61,7 +60,7 @@ class GatewayService:
         self._shard_client = ShardClient(context)
         self._view_cache = ViewCache(context, shared_reads.view)
         self._writer = BatchWriter(context, self._shard_client, lambda: self._view_cache.latest_view.tick)
-        self._admission = QueryAdmission()
+        self._admission = QueryAdmission(shared_reads.view)
         self._statement_limit = CapacityLimit(MAX_STATEMENT_COUNT, "statements in progress")
         self._replica_status = (0, -math.inf)  # The under-replicated shard count, and when it was requested.
         scanner = ShardScanner(context, self._shard_client)
@@ -121,7 +120,8 @@ class GatewayService:
                 backlog_entry.release()
                 return await self._execute_command(statement, request, user)
             is_slow_allowed = request.mode == "exact" or request.min_watermark is not None
-            timeout_s = max(get_timeout_s(request, _CATALOG_TIMEOUT_S if is_slow_allowed else 0), DEFAULT_TIMEOUT_S)
+            timeout_s = get_timeout_s(request, _CATALOG_TIMEOUT_S if is_slow_allowed else 0)
+            timeout_s = max(timeout_s, MIN_COORDINATOR_TIMEOUT_S)
             await self._authorize_user(user, "reader", timeout_s)
             select = statement.select if isinstance(statement, Explain) else statement
             schema, plan = await self._plan_select(select, request.sql, request.time_zone, timeout_s)

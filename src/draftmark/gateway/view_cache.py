@@ -29,7 +29,7 @@ from draftmark.ticks import format_watermark
 logger = logging.getLogger(__name__)
 
 START_TIMEOUT_S = 10.0
-_MIN_FLOOR_TIMEOUT_S = 1.0
+MIN_COORDINATOR_TIMEOUT_S = 1.0  # For the reads that every answer needs, whatever its timeout_ms.
 _TICK_READ_INTERVAL_S = 1.0
 _CLEANUP_INTERVAL_S = 5.0
 _RETRY_DELAY_S = 0.2
@@ -87,7 +87,7 @@ class ViewCache:
     async def acquire_view(self, min_tick: int, timeout_s: float) -> ServedView:
         """Return a view at or after `min_tick` and every watermark that any gateway has served before this call."""
         started_at_s = time.monotonic()
-        floor_timeout_s = max(timeout_s, _MIN_FLOOR_TIMEOUT_S)
+        floor_timeout_s = max(timeout_s, MIN_COORDINATOR_TIMEOUT_S)
         try:
             async with asyncio.timeout(floor_timeout_s):
                 floor_tick = await self._floor.read_floor()

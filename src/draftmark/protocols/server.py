@@ -6,6 +6,8 @@ import logging
 import sys
 from contextlib import AsyncExitStack
 
+import psutil
+
 from draftmark.config import GatewayConfig
 from draftmark.coordinator.context import open_context
 from draftmark.gateway.service import GatewayService
@@ -19,8 +21,8 @@ _SWITCH_INTERVAL_S = 0.0005
 # Syntax trees are cyclic, so each query leaves garbage. Frequent collections of the youngest generation keep the pauses
 # short, and rare full ones keep a large result's tuples from triggering them; see journal/gateway-tail-latency.md.
 _GC_THRESHOLDS = (2000, 10, 100)
-# A cycle, such as an exception's traceback, can hold a replaced view and its models; see journal/scale.md.
-_FULL_COLLECTION_INTERVAL_S = 20.0
+_MEMORY_CHECK_INTERVAL_S = 20.0
+_FULL_COLLECTION_GROWTH_BYTES = 128 << 20
 # The supervisor imports this module before it forks the gateways of a host, so they inherit the same memory.
 _SHARED_READS = SharedReads()
 
@@ -43,6 +45,18 @@ async def run_gateway(config: GatewayConfig) -> None:
         http_port = await http_server.start(config.listen_host, config.http_port, ssl_context)
         stack.push_async_callback(http_server.close)
         logger.info("gateway %s serves HTTP on port %d", config.gateway_id, http_port)
-        while True:
-            await asyncio.sleep(_FULL_COLLECTION_INTERVAL_S)
+        await _collect_garbage_on_growth()
+
+
+async def _collect_garbage_on_growth() -> None:
+    """A cycle, such as an exception's traceback, can hold a replaced view and its models; see journal/scale.md."""
+    process = psutil.Process()
+    min_size_bytes = process.memory_info().rss  # Since the last full collection.
+    while True:
+        await asyncio.sleep(_MEMORY_CHECK_INTERVAL_S)
+        size_bytes = process.memory_info().rss
+        if size_bytes > min_size_bytes + _FULL_COLLECTION_GROWTH_BYTES:
             gc.collect()
+            min_size_bytes = process.memory_info().rss
+        else:
+            min_size_bytes = min(min_size_bytes, size_bytes)

@@ -26,7 +26,7 @@ USER_KEY = web.RequestKey("user", User)
 _MIN_BATCH_CHARGE_BYTES = 256 << 10  # Bounds the number of small batches in flight.
 _MAX_SMALL_BATCH_BYTES = 64 << 10
 _MAX_INLINE_CELL_COUNT = 30_000
-_MAX_INLINE_ARROW_BYTES = 512 << 10
+_MAX_INLINE_ARROW_BYTES = 2 << 20
 _WRITE_SIZE_BYTES = 1 << 20
 
 _query_decoder = msgspec.json.Decoder(QueryRequest)
@@ -55,15 +55,20 @@ class Handlers:
         result = await self._gateway.execute_statement(query, request[USER_KEY])
         if ARROW_CONTENT_TYPE in request.headers.get("Accept", ""):
             encode_result, content_type = encode_arrow, ARROW_CONTENT_TYPE
-            is_small = result.table.get_total_buffer_size() <= _MAX_INLINE_ARROW_BYTES
+            is_small = result.size_bytes <= _MAX_INLINE_ARROW_BYTES
         else:
             encode_result, content_type = encode_json, "application/json"
             is_small = result.table.num_rows * result.table.num_columns <= _MAX_INLINE_CELL_COUNT
+        bodies = {} if result.encoded_bodies is None else result.encoded_bodies
         if is_small:
-            return web.Response(body=b"".join(encode_result(result)), content_type=content_type)
-        with self._result_bytes.reserve(result.table.get_total_buffer_size()):
-            pieces = await asyncio.get_running_loop().run_in_executor(self._encoding_executor, encode_result, result)
-            return await _stream_response(request, pieces, content_type)
+            if content_type not in bodies:
+                bodies[content_type] = [b"".join(encode_result(result))]
+            return web.Response(body=bodies[content_type][0], content_type=content_type)
+        with self._result_bytes.reserve(result.size_bytes):
+            if content_type not in bodies:
+                loop = asyncio.get_running_loop()
+                bodies[content_type] = await loop.run_in_executor(self._encoding_executor, encode_result, result)
+            return await _stream_response(request, bodies[content_type], content_type)
 
     async def insert_rows(self, request: web.Request) -> web.Response:
         require_role(request[USER_KEY], "writer")
