@@ -6,13 +6,12 @@ from collections import Counter
 import msgspec
 import pytest
 
-from draftmark.controller.training_policy import MAX_WINDOW_ROW_COUNT, JobKind, TrainingPolicy
+from draftmark.controller.training_policy import MAX_SETTLE_ROW_COUNT, JobKind, TrainingPolicy
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.storage.model_files import FileReference
 
 FILE = FileReference("0" * 32, 1, ("node-0",))
 SHARD_IDS = range(3)
-TRAINED_ROWS_PER_S = 20_000_000
 
 
 class SimulatedTable:
@@ -20,6 +19,7 @@ class SimulatedTable:
         self.random = random.Random(seed)
         self.retention_us = retention_us
         self.job_kinds = set(JobKind)
+        self.trained_rows_per_s = 20_000_000
         self.view = TableView()
         self.cut = Cut(1)
         self.cumulative_rows = {shard_id: {0: 0, 1: 0} for shard_id in SHARD_IDS}  # By closed tick.
@@ -59,7 +59,7 @@ class SimulatedTable:
             parts = job.split_rows(len(SHARD_IDS))
             assert sum(self.count_rows(part.start, part.end) for part in parts) == job.rows.row_count
             read_row_count = 0 if job.kind is JobKind.COALESCE else job.rows.row_count
-            self.jobs.append((job, tick + 1e6 * read_row_count / TRAINED_ROWS_PER_S))
+            self.jobs.append((job, tick + 1e6 * read_row_count / self.trained_rows_per_s))
             self.processed_rows[job.kind] += job.rows.row_count
         delta_count = sum(model.kind is ModelKind.DELTA for model in self.view.models)
         self.max_delta_count = max(self.max_delta_count, delta_count)
@@ -99,8 +99,8 @@ def test_steady_ingest_keeps_few_models_and_retrains_each_row_a_few_times():
     total_row_count = table.count_rows(Cut(0), table.cut)
     assert table.processed_rows[JobKind.COALESCE] == 0
     assert 0.99 < table.processed_rows[JobKind.FIRST_LEVEL] / total_row_count <= 1
-    assert table.processed_rows[JobKind.MERGE] / total_row_count < 2.3
-    assert table.max_delta_count <= 8 and table.max_window_count <= 17
+    assert table.processed_rows[JobKind.MERGE] / total_row_count < 2.5
+    assert table.max_delta_count <= 8 and table.max_window_count <= 16
 
 
 def test_deltas_are_coalesced_while_training_is_unavailable():
@@ -137,9 +137,34 @@ def test_optimize_plans_one_settled_window_per_size_limit():
     optimize_tick = table.cut.tick
     table.advance_tick(5)
     jobs = table.policy.plan_optimize(optimize_tick)
-    assert len(jobs) == 3 and all(job.rows.row_count <= MAX_WINDOW_ROW_COUNT for job in jobs)
+    assert len(jobs) == 2 and all(job.rows.row_count <= MAX_SETTLE_ROW_COUNT for job in jobs)
     assert sum(job.rows.row_count for job in jobs) == 9_000_000_000
     for job in jobs:
         table.view = table.view.replace_models(ModelRecord(job.rows, job.output_kind, FILE))
     table.check_partition()
     assert table.policy.plan_optimize(optimize_tick) == []
+
+
+def test_a_trillion_rows_take_few_windows_and_optimize_retrains_only_the_newest():
+    table = SimulatedTable()
+    table.trained_rows_per_s = 1e9
+    for _ in range(5000):
+        table.advance_tick(66_666_667, interval_s=100)
+    table.check_partition()
+    assert table.count_rows(Cut(0), table.cut) > 1e12 and table.max_window_count <= 20
+    assert table.processed_rows[JobKind.MERGE] < 8e12
+    jobs = table.policy.plan_optimize(table.cut.tick)
+    assert 0 < sum(job.rows.row_count for job in jobs) <= 3 * MAX_SETTLE_ROW_COUNT
+
+
+def test_many_equal_windows_merge_into_few():
+    table = SimulatedTable()
+    table.trained_rows_per_s, table.job_kinds = 1e9, {JobKind.FIRST_LEVEL}
+    for _ in range(235):
+        table.advance_tick(1_400_000_000, interval_s=100)
+    assert len(table.view.models) >= 117
+    table.job_kinds = set(JobKind)
+    for _ in range(100):
+        table.advance_tick(0, interval_s=100)
+    table.check_partition()
+    assert not table.jobs and len(table.view.models) <= 6

@@ -33,6 +33,7 @@ class TrainingQueue(StrEnum):
     URGENT = "urgent"
     MERGE = "merge"
     BULK = "bulk"
+    HISTORY = "history"
 
 
 class RowSource(msgspec.Struct, frozen=True):
@@ -63,6 +64,7 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     schema: TableSchema
     parts: tuple[RowRange, ...]
     kind: ModelKind
+    max_bytes: int
     shard_ids: tuple[int, ...]
     queue: TrainingQueue
     delta_files: tuple[FileReference, ...]  # If given, the model is their concatenation and no rows are read.

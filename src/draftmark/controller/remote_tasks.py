@@ -16,9 +16,10 @@ ResponseT = TypeVar("ResponseT")
 
 _HEARTBEAT_INTERVAL_S = 1.0
 _HEARTBEAT_TIMEOUT_S = 4.0
+_MAX_HEARTBEAT_TIMEOUT_S = 60.0
 _ROWS_PER_HEARTBEAT_TIMEOUT_S = 100_000_000
 _MAX_MISSED_HEARTBEAT_COUNT = 30
-_MAX_DURATION_S = 86_400.0
+_MAX_DURATION_S = 30 * 86_400.0
 
 
 async def run_remote_task(
@@ -30,7 +31,7 @@ async def run_remote_task(
     row_count: int = 0,
 ) -> ResponseT:
     """A task of a larger `row_count` gets a longer heartbeat timeout: its node lags more, and a retry costs more."""
-    timeout_s = _HEARTBEAT_TIMEOUT_S + row_count / _ROWS_PER_HEARTBEAT_TIMEOUT_S
+    timeout_s = min(_HEARTBEAT_TIMEOUT_S + row_count / _ROWS_PER_HEARTBEAT_TIMEOUT_S, _MAX_HEARTBEAT_TIMEOUT_S)
     call = asyncio.create_task(client.call(address, method, request, _MAX_DURATION_S))
     try:
         while not (await asyncio.wait([call], timeout=_HEARTBEAT_INTERVAL_S))[0]:

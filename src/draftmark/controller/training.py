@@ -8,10 +8,11 @@ import time
 import uuid
 from collections import Counter
 from collections.abc import Callable, Collection
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 
+from draftmark.controller.model_budget import ModelBudget
 from draftmark.controller.model_messages import BUILD_MODEL, BuildModelRequest, TrainingQueue
 from draftmark.controller.remote_tasks import run_remote_task
 from draftmark.controller.training_policy import JobKind, TrainingJob, TrainingPolicy
@@ -39,9 +40,12 @@ _MIN_PREFETCH_TIMEOUT_S = 10.0
 _MAX_BACKOFF_S = 60.0
 _MAX_OPTIMIZE_FAILURE_COUNT = 3
 _MIN_BULK_ROW_COUNT = 400_000_000
+_MIN_HISTORY_ROW_COUNT = 10_000_000_000
 
 
 def _choose_queue(job: TrainingJob) -> TrainingQueue:
+    if job.rows.row_count >= _MIN_HISTORY_ROW_COUNT:
+        return TrainingQueue.HISTORY
     if job.rows.row_count >= _MIN_BULK_ROW_COUNT:
         return TrainingQueue.BULK
     return TrainingQueue.URGENT if job.kind <= JobKind.FIRST_LEVEL else TrainingQueue.MERGE
@@ -50,6 +54,7 @@ def _choose_queue(job: TrainingJob) -> TrainingQueue:
 @dataclass
 class _RunningJob:
     job: TrainingJob
+    max_bytes: int
     node_id: str
     task: asyncio.Task[FileReference | None]
 
@@ -97,7 +102,7 @@ class Trainer:
         finished = [running for running in state.jobs if running.task.done()]
         state.jobs = [running for running in state.jobs if running not in finished]
         results = [
-            ModelRecord(running.job.rows, running.job.output_kind, file)
+            ModelRecord(running.job.rows, running.job.output_kind, file, running.max_bytes)
             for running in finished
             if (file := running.task.result())
         ]
@@ -122,25 +127,27 @@ class Trainer:
         live_digests = {file.digest for file in manifest.iterate_files()}
         self._announced_at_s = {key: value for key, value in self._announced_at_s.items() if key in live_digests}
         free_counts = Counter(_MAX_JOB_COUNTS) - Counter(running.job.kind for running in self._list_jobs())
+        budget = ModelBudget(self._context.topology.settings.model_budget_bytes, schemas, manifest)
+        oversize_bytes = budget.compute_oversize_bytes()
         planned = [
             (job, schemas[table_id])
             for table_id, table in manifest.tables.items()
             if table_id in schemas
-            for job in self._plan_jobs(schemas[table_id], table, cut, free_counts.keys())
+            for job in self._plan_jobs(schemas[table_id], table, cut, free_counts.keys(), oversize_bytes)
         ]
         for job, schema in sorted(planned, key=lambda entry: (entry[0].kind, entry[0].rows.start.tick)):
-            state = self._tables[schema.table_id]
             if free_counts[job.kind]:
                 free_counts[job.kind] -= 1
                 node_id = self._choose_node(job.kind)
-                task = asyncio.create_task(self._run_job(job, schema, state, node_id, manifest.shard_ids))
-                state.jobs.append(_RunningJob(job, node_id, task))
+                max_bytes = budget.compute_max_bytes(schema, job.rows, job.output_kind)
+                task = asyncio.create_task(self._run_job(job, max_bytes, schema, node_id, manifest.shard_ids))
+                self._tables[schema.table_id].jobs.append(_RunningJob(job, max_bytes, node_id, task))
 
     def _plan_jobs(
-        self, schema: TableSchema, table: TableView, cut: Cut, free_kinds: Collection[JobKind]
+        self, schema: TableSchema, table: TableView, cut: Cut, free_kinds: Collection[JobKind], oversize_bytes: float
     ) -> list[TrainingJob]:
         state = self._tables.setdefault(schema.table_id, _TableState())
-        policy = self._create_policy(schema, table, cut)
+        policy = replace(self._create_policy(schema, table, cut), oversize_bytes=oversize_bytes)
         self._cancel_jobs(state, lambda job: job.rows.start.tick < table.retained_tick)
         kinds = [kind for kind in free_kinds if state.retry_at_s.get(kind, 0) <= time.monotonic()]
         requested = []
@@ -204,13 +211,15 @@ class Trainer:
         ).node_id
 
     async def _run_job(
-        self, job: TrainingJob, schema: TableSchema, state: _TableState, node_id: str, shard_ids: tuple[int, ...]
+        self, job: TrainingJob, max_bytes: int, schema: TableSchema, node_id: str, shard_ids: tuple[int, ...]
     ) -> FileReference | None:
+        state = self._tables[schema.table_id]
         request = BuildModelRequest(
             task_id=uuid.uuid4().hex,
             schema=schema,
             parts=job.split_rows(len(shard_ids)),
             kind=job.output_kind,
+            max_bytes=max_bytes,
             shard_ids=shard_ids,
             queue=_choose_queue(job),
             delta_files=tuple(model.file for model in job.inputs if model.file and job.kind is JobKind.COALESCE),

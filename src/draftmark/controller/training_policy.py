@@ -1,17 +1,26 @@
 """Decides which runs of a table's models to replace with one model. No I/O and no state; time is in ticks."""
 
 import itertools
+import math
 from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
+from typing import NamedTuple
 
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, join_ranges
 
 FIRST_LEVEL_INTERVAL_US = 10_000_000
 IDLE_INTERVAL_US = 30_000_000
-MAX_WINDOW_ROW_COUNT = 4_000_000_000
-MAX_WINDOW_COUNT = 12  # Windows that can no longer merge because of a size limit are not counted.
-MERGE_GROWTH = 6.5  # Rows of a merged window over the rows of its largest input.
+# Settling joins models up to this size. A larger window is always trained as a settled one, so it is left as it is.
+MAX_SETTLE_ROW_COUNT = 8_000_000_000
+MAX_WINDOW_COUNT = 16  # Windows that can no longer merge because of the retention period are not counted.
+# A merge's growth is its rows over those of its largest input. The required growth falls with that input's size: a
+# large window costs a query more, and per row it costs the gateways less to replace (journal/training-schedule.md).
+MAX_MERGE_GROWTH = 6.5
+MIN_MERGE_GROWTH = 2.5
+GROWTH_REFERENCE_ROW_COUNT = 20_000_000
+GROWTH_EXPONENT = 0.2
+MAX_INPUT_RATIO = 16  # Of a merge's largest input to its newest, so that recent rows stay in small, precise windows.
 COALESCE_GROWTH = 2.5
 MAX_SMALL_DELTA_COUNT = 3
 MAX_DELTA_COUNT = 12
@@ -55,12 +64,34 @@ class TrainingJob:
         return tuple(join_ranges(part) for part in parts if part)
 
 
+class _Merge(NamedTuple):
+    inputs: Run
+    row_count: int
+    largest_row_count: int
+
+    @property
+    def growth(self) -> float:
+        """It bounds how often a row is retrained, whatever the sizes of the windows."""
+        return self.row_count / self.largest_row_count
+
+    @property
+    def readiness(self) -> float:
+        """The growth over the required growth."""
+        required_growth = MAX_MERGE_GROWTH * (GROWTH_REFERENCE_ROW_COUNT / self.largest_row_count) ** GROWTH_EXPONENT
+        return self.growth / min(max(required_growth, MIN_MERGE_GROWTH), MAX_MERGE_GROWTH)
+
+    @property
+    def is_balanced(self) -> bool:
+        return self.inputs[-1].rows.row_count * MAX_INPUT_RATIO >= self.largest_row_count
+
+
 @dataclass(frozen=True)
 class TrainingPolicy:
     models: Run
     cut: Cut  # The position through which `models` cover the table.
     retention_us: int | None
     max_exact_row_count: int  # A run of at most this many rows is kept whole, so training it gains nothing.
+    oversize_bytes: float = math.inf  # A larger window is retrained, so that it fits the model budget.
 
     def plan_optimize(self, optimize_tick: int) -> list[TrainingJob]:
         """Return the jobs that remain until the published rows through `optimize_tick` are in settled windows."""
@@ -77,6 +108,7 @@ class TrainingPolicy:
             self._plan_first_level,
             self._plan_coalesce,
             self._plan_merge,
+            self._plan_shrinking,
         ):
             for job in [job for job in plan(busy) if job.kind in kinds]:
                 jobs.append(job)
@@ -89,7 +121,7 @@ class TrainingPolicy:
     def _plan_rebuilds(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
         for run in self._find_trainable_runs(busy, lambda model: model.needs_rebuild):
             for group in self._split_run(run):
-                yield TrainingJob(JobKind.REBUILD, group, max(ModelKind.WINDOW, min(model.kind for model in group)))
+                yield _create_job(JobKind.REBUILD, group)
 
     def _plan_idle(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
         if busy or not self.models or self.cut.tick - self.models[-1].rows.end.tick < IDLE_INTERVAL_US:
@@ -119,22 +151,30 @@ class TrainingPolicy:
             # Gateways fetch a coalesced delta again, so large deltas are coalesced only if training falls behind.
             is_small = _count_rows(run) <= len(run) * self.max_exact_row_count
             if len(run) > (MAX_SMALL_DELTA_COUNT if is_small else MAX_DELTA_COUNT):
-                growth, inputs = max(self._rate_merges(run), key=lambda merge: merge[0], default=(0.0, run))
-                if growth >= COALESCE_GROWTH:
-                    yield TrainingJob(JobKind.COALESCE, inputs, ModelKind.DELTA)
+                merge = max(self._list_merges(run), key=lambda merge: merge.growth, default=None)
+                if merge and merge.growth >= COALESCE_GROWTH:
+                    yield TrainingJob(JobKind.COALESCE, merge.inputs, ModelKind.DELTA)
 
     def _plan_merge(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
         runs = self._find_trainable_runs(busy, lambda model: model.kind is not ModelKind.DELTA)
-        merges = [merge for run in runs for merge in self._rate_merges(run)]
-        if not merges:
-            return
-        growth, inputs = max(merges, key=lambda merge: merge[0])
-        if growth < MERGE_GROWTH:
-            if len({model.rows.end.tick for _, run in merges for model in run}) <= MAX_WINDOW_COUNT:
+        merges = [merge for run in runs for merge in self._list_merges(run)]
+        balanced = [merge for merge in merges if merge.is_balanced]
+        best = max(balanced, key=lambda merge: merge.readiness, default=None)
+        if best is None or best.readiness < 1:
+            if len({model.rows.end.tick for merge in merges for model in merge.inputs}) <= MAX_WINDOW_COUNT:
                 return
-            if growth < 2:
-                inputs = min((run for _, run in merges), key=_count_rows)
-        yield TrainingJob(JobKind.MERGE, inputs, min(model.kind for model in inputs))
+            if best is None or best.growth < 2:
+                best = min(merges, key=lambda merge: merge.row_count)
+        yield _create_job(JobKind.MERGE, best.inputs)
+
+    def _plan_shrinking(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
+        def is_oversized(model: ModelRecord) -> bool:
+            # Every key takes some bytes, so a window can exceed its `max_bytes`, and retraining would not change that.
+            size_bytes = model.file.size_bytes if model.file and model.kind is not ModelKind.DELTA else 0
+            return min(size_bytes, model.max_bytes or size_bytes) > self.oversize_bytes
+
+        for run in self._find_trainable_runs(busy, is_oversized)[:1]:
+            yield _create_job(JobKind.MERGE, run[:1])
 
     def _plan_settling(self, run: Run, kind: JobKind) -> list[TrainingJob]:
         return [
@@ -152,33 +192,36 @@ class TrainingPolicy:
     def _find_trainable_runs(self, busy: list[RowRange], is_eligible: Callable[[ModelRecord], bool]) -> list[Run]:
         return self._find_runs(busy, lambda model: is_eligible(model) and self.is_readable(model.rows))
 
-    def _rate_merges(self, run: Run) -> Iterator[tuple[float, Run]]:
-        """Yield each mergeable slice of `run` with its growth, which bounds how often a row is retrained."""
+    def _list_merges(self, run: Run) -> Iterator[_Merge]:
         for first, model in enumerate(run):
             row_count = largest_row_count = model.rows.row_count
             for last in range(first + 1, min(len(run), first + 4 * MAX_WINDOW_COUNT)):
                 row_count += run[last].rows.row_count
                 largest_row_count = max(largest_row_count, run[last].rows.row_count)
-                if not self._fits_window(model, run[last], row_count):
+                if not self._fits_retention(model, run[last]):
                     break
-                yield row_count / largest_row_count, run[first : last + 1]
+                yield _Merge(run[first : last + 1], row_count, largest_row_count)
 
     def _split_run(self, run: Run) -> list[Run]:
         groups: list[list[ModelRecord]] = []
         row_count = 0
         for model in run:
             row_count += model.rows.row_count
-            if groups and self._fits_window(groups[-1][0], model, row_count):
+            if groups and row_count <= MAX_SETTLE_ROW_COUNT and self._fits_retention(groups[-1][0], model):
                 groups[-1].append(model)
             else:
                 groups.append([model])
                 row_count = model.rows.row_count
         return [tuple(group) for group in groups]
 
-    def _fits_window(self, first: ModelRecord, last: ModelRecord, row_count: int) -> bool:
+    def _fits_retention(self, first: ModelRecord, last: ModelRecord) -> bool:
         span_us = last.rows.end.tick - first.rows.start.tick
-        is_short = self.retention_us is None or span_us * WINDOWS_PER_RETENTION <= self.retention_us
-        return is_short and row_count <= MAX_WINDOW_ROW_COUNT
+        return self.retention_us is None or span_us * WINDOWS_PER_RETENTION <= self.retention_us
+
+
+def _create_job(kind: JobKind, inputs: Run) -> TrainingJob:
+    is_settled = _count_rows(inputs) > MAX_SETTLE_ROW_COUNT or all(model.kind is ModelKind.SETTLED for model in inputs)
+    return TrainingJob(kind, inputs, ModelKind.SETTLED if is_settled else ModelKind.WINDOW)
 
 
 def _count_rows(run: Sequence[ModelRecord]) -> int:

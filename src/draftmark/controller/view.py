@@ -60,6 +60,7 @@ class ModelRecord(msgspec.Struct, frozen=True, array_like=True):
     rows: RowRange
     kind: ModelKind
     file: FileReference | None
+    max_bytes: int | None = None  # The limit under which a window was trained, if it is known.
 
     @property
     def needs_rebuild(self) -> bool:
@@ -87,7 +88,7 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
 
         def update(models: tuple[ModelRecord, ...]) -> tuple[ModelRecord, ...]:
             return tuple(
-                ModelRecord(model.rows, model.kind, model.file and files.get(model.file.digest, model.file))
+                msgspec.structs.replace(model, file=model.file and files.get(model.file.digest, model.file))
                 for model in models
             )
 

@@ -33,6 +33,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     replica_replacement_delay_s: Duration = 300.0  # The replicas of a node unreachable for this long are replaced.
     max_concurrent_replica_moves: PositiveInt = 16
     audit_cores_per_shard: float = 0.005  # The scan time that each gateway may spend on audits; 0 disables them.
+    model_budget_bytes: PositiveInt = 32_000_000_000  # The models of all tables, which each gateway host maps.
 
 
 class NodeRecord(msgspec.Struct, frozen=True):

@@ -1,5 +1,6 @@
 """The byte budget of a window, and its division among the keys."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -7,9 +8,10 @@ import numpy as np
 from draftmark.model.tiers import BINS, COUNT_TIER, FIRST_SHAPED_TIER, PROBE, TOTALS_TIER, WINDOW, Tiers
 
 _MIN_BUDGET_BYTES = 256 << 10
-# A settled model takes _REFERENCE_SHARE of _REFERENCE_RAW_BYTES, and grows with the square root of the raw bytes.
-_REFERENCE_RAW_BYTES = 64e9
-_REFERENCE_SHARE = 0.0095
+# The merger holds about four times a window's bytes, and each host sends it up to as much.
+MAX_WINDOW_BYTES = 2_000_000_000
+# (Raw bytes, a settled model's share of them.) Outside this range, a model grows with the square root of the raw bytes.
+_SETTLED_SHARES = ((64e9, 0.0095), (320e9, 0.00295))
 _MAX_SETTLED_SHARE = 0.08
 _MAX_BACKGROUND_SHARE = 0.02
 _SMALL_BACKGROUND_BYTES = 12e6  # Below this size, a background window gets as much as a settled one.
@@ -35,8 +37,11 @@ class PieceSizes(NamedTuple):
 
 
 def compute_budget_bytes(raw_bytes: float, is_settled: bool) -> float:
-    share = _REFERENCE_SHARE * (_REFERENCE_RAW_BYTES / max(raw_bytes, 1)) ** 0.5
-    budget_bytes = raw_bytes * min(share, _MAX_SETTLED_SHARE)
+    (low_bytes, low_share), (high_bytes, high_share) = _SETTLED_SHARES
+    reference_bytes = min(max(raw_bytes, low_bytes), high_bytes)
+    share = low_share * (high_share / low_share) ** math.log(reference_bytes / low_bytes, high_bytes / low_bytes)
+    share *= (reference_bytes / max(raw_bytes, 1)) ** 0.5
+    budget_bytes = min(raw_bytes * min(share, _MAX_SETTLED_SHARE), MAX_WINDOW_BYTES)
     if not is_settled:
         budget_bytes = min(budget_bytes, max(raw_bytes * _MAX_BACKGROUND_SHARE, _SMALL_BACKGROUND_BYTES))
     return max(_MIN_BUDGET_BYTES, budget_bytes)
@@ -97,6 +102,7 @@ def assign_tiers(
     first_combination: int,
     raw_row_bytes: int,
     is_settled: bool,
+    max_bytes: float,
 ) -> np.ndarray:
     """Return each key's tier: the finest within its allowance, with allowances scaled to fill the budget.
 
@@ -116,7 +122,7 @@ def assign_tiers(
     allowances = row_counts**_ALLOWANCE_EXPONENT
     allowances[first_combination:] *= _COMBINATION_ALLOWANCE
     allowances[0] *= 8  # Totals and time series, a third of all queries, read only this key.
-    budget_bytes = compute_budget_bytes(raw_bytes[0], is_settled)
+    budget_bytes = min(compute_budget_bytes(raw_bytes[0], is_settled), max_bytes)
     available_bytes = max(budget_bytes - _KEY_OVERHEAD_BYTES * len(row_counts), budget_bytes / 2)
     key_tiers, low, high = lowest, -10.0, 30.0
     for _ in range(16):

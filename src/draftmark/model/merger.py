@@ -60,7 +60,8 @@ def _add_sections(target: np.ndarray, starts: np.ndarray, keys: np.ndarray, sour
 class WindowMerger:
     """Call add_sketch for each shard, plan_layout, get_layout and add_piece for each shard, then build_model."""
 
-    def __init__(self, schema: TableSchema, is_settled: bool) -> None:
+    def __init__(self, schema: TableSchema, is_settled: bool, max_bytes: float = np.inf) -> None:
+        self._max_bytes = max_bytes
         self._schema = schema
         self._is_settled = is_settled
         self._sketches: dict[int, Sketch] = {}
@@ -104,6 +105,7 @@ class WindowMerger:
             sketch.keys.first_combination,
             schema.raw_row_bytes,
             self._is_settled,
+            self._max_bytes,
         )
         grid_starts = compute_starts(tiers.offsets["grid_bytes"][key_tiers])
         grids = np.zeros(grid_starts[-1], np.uint8)

@@ -78,7 +78,7 @@ class ModelBuilder:
         return [result.content for result in results if result.row_count]
 
     async def _train_window(self, request: BuildModelRequest) -> bytes:
-        merger = WindowMerger(request.schema, request.kind is ModelKind.SETTLED)
+        merger = WindowMerger(request.schema, request.kind is ModelKind.SETTLED, request.max_bytes)
         collector = PieceCollector(self._context, self._receiver, self._distributor.suspects, request)
         sketched_groups: list[Group] = []
 

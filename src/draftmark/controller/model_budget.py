@@ -1,0 +1,60 @@
+"""Divides the gateways' model budget among the windows of all tables. The largest windows are limited first."""
+
+import math
+from collections.abc import Iterable, Mapping
+
+from draftmark.controller.view import Manifest, ModelKind, ModelRecord, RowRange
+from draftmark.model.budget import compute_budget_bytes
+from draftmark.schema import TableSchema
+
+# Shares of the budget. What windows leave is for deltas, and for windows that gateways prefetch.
+_TARGET_SHARE = 0.6
+_RETRAINING_SHARE = 0.75
+_MAX_WINDOW_SHARE = 0.25
+_OVERSIZE_RATIO = 1.2  # Less than _RETRAINING_SHARE / _TARGET_SHARE, so that an excess implies an oversized window.
+
+
+def _compute_default_bytes(schema: TableSchema, rows: RowRange, kind: ModelKind) -> int:
+    return int(compute_budget_bytes(rows.row_count * schema.raw_row_bytes, kind is ModelKind.SETTLED))
+
+
+def _estimate_demand_bytes(schema: TableSchema, model: ModelRecord) -> int:
+    """Return the size that the window would have without the budget."""
+    default_bytes = _compute_default_bytes(schema, model.rows, model.kind)
+    is_limited = model.max_bytes is not None and model.max_bytes < default_bytes
+    return default_bytes if is_limited or model.file is None else model.file.size_bytes
+
+
+class ModelBudget:
+    def __init__(self, budget_bytes: int, schemas: Mapping[str, TableSchema], manifest: Manifest) -> None:
+        self._budget_bytes = budget_bytes
+        self._windows = [
+            (schemas[table_id], model)
+            for table_id, table in manifest.tables.items()
+            for model in table.models
+            if table_id in schemas and model.kind is not ModelKind.DELTA
+        ]
+
+    def compute_max_bytes(self, schema: TableSchema, rows: RowRange, kind: ModelKind) -> int:
+        """Return the byte limit of a new window of `rows`."""
+        default_bytes = _compute_default_bytes(schema, rows, kind)
+        other_demands = (
+            _estimate_demand_bytes(owner, model)
+            for owner, model in self._windows
+            if owner.table_id != schema.table_id or not rows.contains_range(model.rows)
+        )
+        return min(default_bytes, self._compute_limit([default_bytes, *other_demands]))
+
+    def compute_oversize_bytes(self) -> float:
+        """Return the size above which a window must be retrained, which is infinite while the windows fit."""
+        used_bytes = sum(model.file.size_bytes for _, model in self._windows if model.file)
+        if used_bytes <= _RETRAINING_SHARE * self._budget_bytes:
+            return math.inf
+        return _OVERSIZE_RATIO * self._compute_limit(_estimate_demand_bytes(*window) for window in self._windows)
+
+    def _compute_limit(self, demands: Iterable[int]) -> int:
+        """Return the largest limit under which `demands` sum to at most the target."""
+        pending, available_bytes = sorted(demands, reverse=True), _TARGET_SHARE * self._budget_bytes
+        while len(pending) > 1 and pending[-1] * len(pending) <= available_bytes:
+            available_bytes -= pending.pop()
+        return max(1, int(min(available_bytes / len(pending), _MAX_WINDOW_SHARE * self._budget_bytes)))
