@@ -237,5 +237,5 @@ def test_tls_is_verified_and_required(tmp_path):
 def test_connection_past_the_limit_is_refused(fake_gateway, connection, monkeypatch):
     monkeypatch.setattr("draftmark.protocols.postgres.server.MAX_CONNECTION_COUNT", 1)
     with pytest.raises(psycopg.OperationalError, match="limit of 1 PostgreSQL connections"):
-        psycopg.connect(fake_gateway.get_url(), sslmode="disable")
+        psycopg.connect(fake_gateway.get_url(), sslmode="prefer")
     assert connection.execute(QUERY).rowcount == 2

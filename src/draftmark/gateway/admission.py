@@ -15,6 +15,8 @@ MAX_BACKLOG_S = 0.2
 MIN_OVERLOAD_PENDING_QUERY_COUNT = 6
 MAX_OVERLOAD_BACKLOG_S = 0.08
 LOOP_SLICE_S = 0.01
+MAX_IN_FLIGHT_REQUEST_BYTES = 128 << 20
+MAX_UNCOUNTED_REQUEST_BYTES = 16 << 10  # The limit on connections bounds the total of smaller requests.
 
 _SAMPLE_INTERVAL_S = 0.25
 _UTILIZATION_WINDOW_S = 1.0
@@ -67,6 +69,11 @@ class Reservation:
 
     def __exit__(self, *exception_info: object) -> None:
         self.release()
+
+
+def create_request_limit() -> CapacityLimit:
+    """Return the limit on the large statements that one listener is receiving or executing."""
+    return CapacityLimit(MAX_IN_FLIGHT_REQUEST_BYTES, "bytes of large statements in flight")
 
 
 class SlotQueue:

@@ -29,6 +29,7 @@ from draftmark.sql.aggregation import (
 )
 from draftmark.sql.arrays import convert_to_numpy, encode_groups, get_null_mask
 from draftmark.sql.buckets import compute_bucket_labels
+from draftmark.sql.cell_limit import MAX_CELL_COUNT, check_cell_count
 
 MAX_PERCENTILE_VALUE_COUNT = 5_000_000
 
@@ -86,6 +87,7 @@ def _aggregate_rows(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
         rows, row_count = rows.filter(pa.array(is_match)) if columns else rows, match_count
     arrays = {name: rows[name].chunk(0) if row_count else pa.array([], rows[name].type) for name in columns}
     groups, keys = _group_by_keys([_compute_key(key, arrays[key.column]) for key in aggregation.group_keys], row_count)
+    check_cell_count(groups.group_count, len(aggregation.measures))
     row_counts = groups.count_inputs()
     states = []
     for measure in aggregation.measures:
@@ -122,8 +124,9 @@ class _Accumulator:
     def add_table(self, table: _StateTable) -> None:
         self._tables.append(table)
         pending_count = sum(pending.group_count for pending in self._tables[1:])
+        min_batch_count = min(_CHUNK_ROW_COUNT, MAX_CELL_COUNT // len(self.aggregation.measures))
         if (
-            pending_count > max(self._tables[0].group_count, _CHUNK_ROW_COUNT)
+            pending_count > max(self._tables[0].group_count, min_batch_count)
             or len(self._tables) > _MAX_PENDING_TABLE_COUNT
         ):
             self.merge_tables()
@@ -134,6 +137,7 @@ class _Accumulator:
         keys = [pa.concat_arrays(parts) for parts in zip(*(table.keys for table in self._tables), strict=True)]
         groups, keys = _group_by_keys(keys, sum(table.group_count for table in self._tables))
         self._check_group_count(groups.group_count)
+        check_cell_count(groups.group_count, len(self.aggregation.measures))
         states = []
         for index, measure in enumerate(self.aggregation.measures):
             parts = zip(*(table.states[index] for table in self._tables), strict=True)

@@ -19,6 +19,7 @@ from draftmark.sql.aggregation import (
     TimeBucketKey,
 )
 from draftmark.sql.arrays import convert_to_numpy
+from draftmark.sql.cell_limit import check_cell_count
 from draftmark.sql.evaluator import evaluate_expression
 from draftmark.sql.expressions import (
     TIME_TYPES,
@@ -132,6 +133,7 @@ class _Executor:
         frame, indices = select_rows(stage, frame, keeps_possible_rows)
         if indices is not None:
             frame = frame.take_rows(indices, stage.output_slot_indices)
+        check_cell_count(frame.row_count, len(stage.outputs))
         columns = [evaluate_expression(output, frame) for output in stage.outputs]
         return Frame(columns, frame.row_count, frame.is_likely, frame.is_certain)
 
@@ -180,13 +182,15 @@ class _Executor:
             indices = select_rows(stage, _build_frame(scan, *aggregations[0], estimates), keeps_possible_rows)[1]
             return _select_all_groups(estimates) if indices is None else indices
 
-        frames = []
+        frames, group_count = [], 0
         for cases, aggregation in aggregations:
             selector = select_groups if len(aggregations) == 1 else _select_all_groups
             frames.append(
                 _build_frame(scan, cases, aggregation, await self._aggregate(aggregation, selector, is_empty))
             )
-            check_limit("the number of groups", sum(frame.row_count for frame in frames), MAX_GROUP_COUNT)
+            group_count += frames[-1].row_count
+            check_limit("the number of groups", group_count, MAX_GROUP_COUNT)
+            check_cell_count(group_count, len(aggregation.measures))
         return concatenate_frames(frames)
 
     async def _run_preview_scan(self, scan: PreviewScan, is_empty: bool) -> Frame:

@@ -165,8 +165,9 @@ class SelectPlan:
 
     def replace_condition(self, condition: Expression) -> "SelectPlan":
         """Return the plan with another WHERE clause. The query must aggregate the table, without subqueries."""
-        assert isinstance(self.stage.source, AggregateScan)
-        scan = replace(self.stage.source, rows=TableRows(condition))
+        scan = self.stage.source
+        assert isinstance(scan, AggregateScan)
+        scan = AggregateScan(TableRows(condition), scan.key_cases, scan.measures, scan.measure_types, scan.top_groups)
         aggregations = tuple([aggregation for _, aggregation in scan.static_aggregations])
         return replace(self, stage=replace(self.stage, source=scan), aggregations=aggregations)
 

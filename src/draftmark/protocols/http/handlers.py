@@ -9,7 +9,7 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.admission import CapacityLimit
+from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit, Reservation, create_request_limit
 from draftmark.gateway.api import Gateway, QueryRequest, User
 from draftmark.gateway.users import require_role
 from draftmark.ingest.decoding import MAX_BODY_BYTES, decode_rows
@@ -37,6 +37,7 @@ class Handlers:
         self._gateway = gateway
         self._registry = registry
         self._ingest_bytes = CapacityLimit(MAX_IN_FLIGHT_INGEST_BYTES, "bytes of batches in flight")
+        self._query_bytes = create_request_limit()
         self._result_bytes = CapacityLimit(MAX_IN_FLIGHT_RESULT_BYTES, "bytes of results in flight")
         self._decoding_executor = ThreadPoolExecutor(4, "decode")
         # Small batches are decoded mostly under the GIL, and several threads halve their rate by contending for it.
@@ -48,11 +49,9 @@ class Handlers:
             executor.shutdown(wait=False, cancel_futures=True)
 
     async def execute_query(self, request: web.Request) -> web.StreamResponse:
-        try:
-            query = _query_decoder.decode(b"".join(await _read_body(request, MAX_QUERY_BODY_BYTES)))
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"invalid request body: {error}") from None
-        result = await self._gateway.execute_statement(query, request[USER_KEY])
+        with self._query_bytes.reserve(0) as reservation:
+            query = await _read_query(request, reservation)
+            result = await self._gateway.execute_statement(query, request[USER_KEY])
         if ARROW_CONTENT_TYPE in request.headers.get("Accept", ""):
             encode_result, content_type = encode_arrow, ARROW_CONTENT_TYPE
             is_small = result.size_bytes <= _MAX_INLINE_ARROW_BYTES
@@ -133,6 +132,21 @@ async def _stream_response(
         if request.transport:
             request.transport.abort()
     return response
+
+
+async def _read_query(request: web.Request, reservation: Reservation) -> QueryRequest:
+    size_bytes = request.content_length
+    if size_bytes is not None and size_bytes <= MAX_UNCOUNTED_REQUEST_BYTES:
+        is_received = request.content.is_eof()
+        chunks = [request.content.read_nowait()] if is_received else await _read_body(request, size_bytes)
+    else:
+        _check_body_size(size_bytes or 0, MAX_QUERY_BODY_BYTES)
+        reservation.grow_to(size_bytes or 0)
+        chunks = await _read_body(request, MAX_QUERY_BODY_BYTES, reservation.grow_to)
+    try:
+        return _query_decoder.decode(b"".join(chunks))
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"invalid request body: {error}") from None
 
 
 async def _read_body(

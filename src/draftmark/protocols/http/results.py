@@ -8,6 +8,8 @@ import pyarrow as pa
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.http.json_rows import encode_rows
 
+_ARROW_OPTIONS = pa.ipc.IpcWriteOptions(use_threads=False)
+
 
 def encode_json(result: QueryResult) -> list[bytes | memoryview]:
     """Return the body in pieces: joining those of a large result would hold the GIL for long."""
@@ -23,7 +25,7 @@ def encode_arrow(result: QueryResult) -> list[bytes | memoryview]:
     }
     table = result.table.replace_schema_metadata(metadata)
     sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, table.schema) as writer:
+    with pa.ipc.new_stream(sink, table.schema, options=_ARROW_OPTIONS) as writer:
         writer.write_table(table)
     return [memoryview(sink.getvalue()).cast("B")]
 

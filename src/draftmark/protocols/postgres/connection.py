@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 
+from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.frontend import FrameDecoder
 
@@ -13,15 +14,19 @@ _MAX_BUFFERED_BYTES = 1 << 16
 class Connection:
     """Output is held until the client has nothing more to process, so that a pipelined query costs one write."""
 
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, limit: CapacityLimit) -> None:
+        self._reservation = limit.reserve(0)  # For a large frame, until the next one is read.
         self._reader = reader
         self._writer = writer
         self._decoder = FrameDecoder()
         self._output = bytearray()
 
     async def read_frame(self, max_bytes: int, has_type: bool = True) -> tuple[bytes, bytes]:
+        self._reservation.release()
         await self.apply_backpressure()
         while (frame := self._decoder.take_frame(has_type, max_bytes)) is None:
+            if self._decoder.size_bytes > MAX_UNCOUNTED_REQUEST_BYTES:
+                self._reservation.grow_to(self._decoder.size_bytes)
             await self.flush()
             data = await self._reader.read(_READ_BYTES)
             if not data:
@@ -43,12 +48,13 @@ class Connection:
             await self._writer.drain()
 
     async def start_tls(self, ssl_context: ssl.SSLContext) -> None:
-        if not self._decoder.is_empty:
+        if self._decoder.size_bytes:
             raise PostgresError(SqlState.PROTOCOL_VIOLATION, "received unencrypted data after the SSL request")
         self._writer.write(b"S")
         await self._writer.start_tls(ssl_context)
 
     def close(self) -> None:
+        self._reservation.release()
         self._write_output()
         self._writer.close()
 

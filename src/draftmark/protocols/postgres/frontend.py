@@ -130,8 +130,8 @@ class FrameDecoder:
         self._buffer = bytearray()
 
     @property
-    def is_empty(self) -> bool:
-        return not self._buffer
+    def size_bytes(self) -> int:
+        return len(self._buffer)
 
     def add_bytes(self, data: bytes) -> None:
         self._buffer += data

@@ -4,12 +4,14 @@ import asyncio
 import logging
 import ssl
 
+from draftmark.errors import DraftmarkError
+from draftmark.gateway.admission import create_request_limit
 from draftmark.gateway.api import Gateway
 from draftmark.protocols.postgres.backend import encode_report
 from draftmark.protocols.postgres.backends import BackendRegistry
 from draftmark.protocols.postgres.catalog.engine import CatalogEngine
 from draftmark.protocols.postgres.connection import Connection
-from draftmark.protocols.postgres.errors import PostgresError, SqlState
+from draftmark.protocols.postgres.errors import PostgresError, SqlState, convert_error
 from draftmark.protocols.postgres.executor import Executor
 from draftmark.protocols.postgres.frontend import CancelRequest
 from draftmark.protocols.postgres.session import Session
@@ -18,6 +20,8 @@ from draftmark.protocols.postgres.startup import authenticate_user, collect_sett
 
 MAX_CONNECTION_COUNT = 4096
 AUTHENTICATION_TIMEOUT_S = 30.0
+
+_MAX_REFUSING_CONNECTION_COUNT = 256  # Past the limit, these are still read up to their startup message.
 
 logger = logging.getLogger(__name__)
 
@@ -28,6 +32,7 @@ class PostgresServer:
         self._ssl_context = ssl_context
         self._registry = BackendRegistry()
         self._catalog_engine = CatalogEngine()
+        self._request_bytes = create_request_limit()
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def start(self, host: str, port: int) -> None:
@@ -42,36 +47,48 @@ class PostgresServer:
         await self._catalog_engine.close()
 
     def _accept_client(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        connection = Connection(reader, writer)
-        if len(self._tasks) >= MAX_CONNECTION_COUNT:
-            message = f"the gateway has reached its limit of {MAX_CONNECTION_COUNT} PostgreSQL connections"
-            connection.write(encode_report("FATAL", SqlState.TOO_MANY_CONNECTIONS, message))
+        connection = Connection(reader, writer, self._request_bytes)
+        if len(self._tasks) >= MAX_CONNECTION_COUNT + _MAX_REFUSING_CONNECTION_COUNT:
+            _send_fatal_error(connection, _build_connection_limit_error())
             connection.close()
             return
-        task = asyncio.create_task(self._serve_client(connection))
+        task = asyncio.create_task(self._serve_client(connection, is_refused=len(self._tasks) >= MAX_CONNECTION_COUNT))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    async def _serve_client(self, connection: Connection) -> None:
+    async def _serve_client(self, connection: Connection, is_refused: bool) -> None:
         try:
             async with asyncio.timeout(AUTHENTICATION_TIMEOUT_S):
                 startup = await read_startup(connection, self._ssl_context)
                 if isinstance(startup, CancelRequest):
                     self._registry.cancel_statement(startup.process_id, startup.secret_key)
                     return
+                if is_refused:  # libpq would not show an error that came in reply to its SSL request.
+                    raise _build_connection_limit_error()
                 user = await authenticate_user(connection, startup, self._gateway)
             settings = Settings(collect_settings(startup, user))
             with self._registry.register_backend(user, startup.parameters.get("database") or user.name) as backend:
                 executor = Executor(self._gateway, self._catalog_engine, self._registry, backend, settings)
                 await Session(connection, executor, backend, settings).run()
         except PostgresError as error:
-            connection.write(encode_report("FATAL", error.state, error.message))
+            _send_fatal_error(connection, error)
+        except DraftmarkError as error:
+            _send_fatal_error(connection, convert_error(error))
         except OSError as error:
             logger.debug("PostgreSQL connection ended: %r", error)
         except Exception:
             logger.exception("PostgreSQL session failed")
         finally:
             connection.close()
+
+
+def _build_connection_limit_error() -> PostgresError:
+    message = f"the gateway has reached its limit of {MAX_CONNECTION_COUNT} PostgreSQL connections"
+    return PostgresError(SqlState.TOO_MANY_CONNECTIONS, message)
+
+
+def _send_fatal_error(connection: Connection, error: PostgresError) -> None:
+    connection.write(encode_report("FATAL", error.state, error.message))
 
 
 async def start_postgres_server(

@@ -15,6 +15,7 @@ MAX_CATALOG_SQL_LENGTH = 100_000
 _TABLE_REFERENCE = re.compile(
     r'(?<!distinct )\bfrom\s+[a-z_"][\w."]*+(?:\s+(?:as\s+)?[\w"]+)??\s*(?:$|(?:where|group|order|limit|join)\b)'
 )
+_CATALOG_REFERENCE = re.compile(r"(?<!distinct )\bfrom\s+(?:pg_[\w.]++(?!\s*\))|information_schema\.)")
 
 
 def is_plain_table_query(statement: Statement) -> bool:
@@ -22,7 +23,11 @@ def is_plain_table_query(statement: Statement) -> bool:
     text = " ".join(statement.fragments).lower()
     if "pg_" in text or "information_schema" in text or statement.keyword == "with":
         return False
-    return _TABLE_REFERENCE.search(" ".join(text.split("'")[::2])) is not None
+    return _TABLE_REFERENCE.search(_remove_strings(statement)) is not None
+
+
+def _remove_strings(statement: Statement) -> str:
+    return " ".join(" ".join(statement.fragments).lower().split("'")[::2])
 
 
 def parse_query(sql: str) -> exp.Expr:
@@ -67,7 +72,9 @@ def reads_only_catalog(statement: Statement) -> bool:
     """As in PostgreSQL, pg_catalog precedes public: a user table named pg_* must be qualified."""
     try:
         tree = parse_template(statement)
-    except PostgresError:
+    except PostgresError as error:
+        if error.state is SqlState.PROGRAM_LIMIT_EXCEEDED and _CATALOG_REFERENCE.search(_remove_strings(statement)):
+            raise
         return False  # The gateway reports the syntax error or the exceeded limit.
     return all(
         table.db.lower() in CATALOG_SCHEMAS if table.db else table.name.lower().startswith("pg_")
