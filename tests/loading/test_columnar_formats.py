@@ -13,15 +13,15 @@ import pyarrow.parquet
 import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.decoding import decode_rows, limits
+from draftmark.ingest.decoding import columnar, decode_rows, limits
 from tests.loading.samples import ARROW, CLEAN_CSV, EXPECTED_ROWS, SCHEMA, encode_arrow
 
 PARQUET = "application/vnd.apache.parquet"
 
 
-def encode_parquet(table):
+def encode_parquet(table, **options):
     sink = io.BytesIO()
-    pyarrow.parquet.write_table(table, sink, row_group_size=max(1, table.num_rows // 2))
+    pyarrow.parquet.write_table(table, sink, row_group_size=max(1, table.num_rows // 2), **options)
     return sink.getvalue()
 
 
@@ -65,6 +65,15 @@ def test_every_format_gives_identical_rows():
 )
 def test_value_is_converted(name, values, expected):
     assert decode_column(name, values).to_pylist() == expected
+
+
+def test_text_may_be_empty_or_have_the_maximum_length():
+    longest = "A" * limits.MAX_TEXT_BYTES
+    for values in ([""], [longest, "B"]):
+        assert decode_column("lane", values).to_pylist() == values
+    for value, cause in ((longest + "A", "exceeds"), ("A\0", "NUL")):
+        with pytest.raises(DraftmarkError, match=f"row 2.*{cause}"):
+            decode_column("lane", ["B", value])
 
 
 def test_dictionary_is_canonical():
@@ -114,6 +123,42 @@ def test_small_body_that_expands_past_the_limit_is_refused(monkeypatch):
         with pytest.raises(DraftmarkError) as error:
             decode_rows(SCHEMA, body, content_type, content_encoding)
         assert len(body) < 100_000 and error.value.code is ErrorCode.LIMIT_EXCEEDED
+
+
+def test_parquet_page_size_is_checked_before_decompression(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_DECODED_BYTES", 1 << 20)
+    body = encode_parquet(pa.table({"lane": ["A" * (2 << 20)]}), compression="zstd", write_statistics=False)
+    # The footer claims a small size, and the page's contents are invalid: only its header shows the real size.
+    footer_start = len(body) - 8 - int.from_bytes(body[-8:-4], "little")
+    declared_bytes = pyarrow.parquet.read_metadata(pa.BufferReader(body)).row_group(0).total_byte_size
+    varint = bytes((2 * declared_bytes >> shift) & 127 | (shift < 21) * 128 for shift in (0, 7, 14, 21))
+    assert varint in body[footer_start:]
+    body = body[:footer_start].replace(b"\x28\xb5\x2f\xfd", bytes(4)) + body[footer_start:].replace(
+        varint, b"\x82\x80\x80\0"
+    )
+    with pytest.raises(DraftmarkError, match="exceeds 1 MiB"):
+        decode_rows(SCHEMA, body, PARQUET)
+
+
+@pytest.mark.parametrize("page_version", ["1.0", "2.0"])
+@pytest.mark.parametrize("encoding", ["DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY", "PLAIN"])
+def test_parquet_text_encodings_give_identical_rows(encoding, page_version):
+    options = {"use_dictionary": False, "column_encoding": {"lane": encoding}, "data_page_version": page_version}
+    body = encode_parquet(pa.Table.from_pylist(EXPECTED_ROWS), write_page_checksum=True, **options)
+    assert decode_rows(SCHEMA, body, PARQUET).to_pylist() == EXPECTED_ROWS
+
+
+def test_delta_encoded_text_is_refused_before_it_expands(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_DECODED_BYTES", 1 << 20)
+    monkeypatch.setattr(columnar, "_MAX_PARQUET_BATCH_BYTES", 1 << 20)
+    sizes = []
+    monkeypatch.setattr(
+        columnar, "check_decoded_size", lambda *size: sizes.append(size[0]) or limits.check_decoded_size(*size)
+    )
+    table = pa.table({"lane": ["A" * 60_000] * 400})
+    with pytest.raises(DraftmarkError, match="exceeds 1 MiB"):
+        decode_rows(SCHEMA, encode_parquet(table, use_dictionary=False, column_encoding="DELTA_BYTE_ARRAY"), PARQUET)
+    assert max(sizes) < 2 << 20
 
 
 @pytest.mark.parametrize("content_type", [ARROW, PARQUET, "text/csv", "application/x-ndjson"])

@@ -59,6 +59,25 @@ def test_inference_reads_every_row(tmp_path):
     assert (schema.group_columns, rows[1]["zip"]) == (("lane",), "00001")
 
 
+@pytest.mark.parametrize(
+    "values", [["1.2.3", "1.2.10", "1.2.11", "2.4.12"], ["10.0.19", "3.0.11"], ["192.168.1.20", "10.0.0.1"]]
+)
+def test_versions_and_addresses_are_text(tmp_path, values):
+    _, rows = read_file(tmp_path, "\n".join(["release", *values]))
+    assert [row["release"] for row in rows] == values
+
+
+def test_dotted_dates_and_grouped_numbers_are_not_versions(tmp_path):
+    _, rows = read_file(tmp_path, "day;amount\n1.2.27;1.234.567\n13.2.27;2.000.000\n", date_order="dmy")
+    assert rows[0] == {"day": datetime(2027, 2, 1), "amount": 1_234_567}
+
+
+def test_parquet_file_with_delta_encoded_text_is_read(tmp_path):
+    sink = pa.BufferOutputStream()
+    pq.write_table(pa.table({"note": ["ab", "ac"]}), sink, use_dictionary=False, column_encoding="DELTA_BYTE_ARRAY")
+    assert read_file(tmp_path, sink.getvalue().to_pybytes())[1] == [{"note": "ab"}, {"note": "ac"}]
+
+
 def test_parquet_boolean_date_and_decimal_columns_lose_no_value(tmp_path):
     columns = {
         "is_paid": pa.array([True]),

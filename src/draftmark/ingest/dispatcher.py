@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 # With concurrent batches, n messages that open batches are followed by a delay of n times this.
 OPEN_DELAY_PER_MESSAGE_S = 0.001
 BACKGROUND_FLUSH_S = 1.0
+MAX_INLINE_ROUND_BYTES = 2 << 20  # Splitting less on another thread would cost more in GIL handoffs than it saves.
 
 PieceTicks = dict[int, int | None]  # By shard id; None where the chunk's lease has expired.
 
@@ -136,7 +137,11 @@ class Dispatcher:
         """Queue the pieces of `group` and return their shards."""
         chunks = [pending.chunk for pending in group]
         try:
-            commands = await asyncio.get_running_loop().run_in_executor(self._executor, split_chunks, schema, chunks)
+            if sum(chunk.size_bytes for chunk in chunks) <= MAX_INLINE_ROUND_BYTES:
+                commands = split_chunks(schema, chunks)
+            else:
+                loop = asyncio.get_running_loop()
+                commands = await loop.run_in_executor(self._executor, split_chunks, schema, chunks)
         except Exception as error:
             logger.exception("cannot encode rows of table %s", schema.name)
             for pending in group:

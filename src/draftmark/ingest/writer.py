@@ -39,7 +39,7 @@ from draftmark.storage.commands import (
 )
 
 CHUNK_BYTES = 8 << 20
-MAX_INLINE_BYTES = 256 << 10  # A smaller batch is hashed on the event loop, which is cheaper than a thread switch.
+MAX_INLINE_BYTES = 2 << 20  # A smaller batch is hashed on the event loop, which is cheaper than a thread switch.
 LEASE_RETRY_S = 0.1
 _BATCH_ID_BYTES = 12
 
@@ -81,7 +81,7 @@ class BatchWriter:
         After OVERLOADED or IDEMPOTENCY_CONFLICT this call has stored nothing. After another error the batch may be
         partly stored, and a call with the same `idempotency_key` completes it. Cancellation does not stop the write.
         """
-        size_bytes = rows.nbytes
+        size_bytes = rows.get_total_buffer_size()
         self._admission.admit_batch(size_bytes, self._get_published_tick(), time.monotonic())
         task = asyncio.create_task(self._write_admitted_batch(schema, rows, size_bytes, idempotency_key))
         self._tasks.add(task)

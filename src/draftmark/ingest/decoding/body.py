@@ -1,9 +1,11 @@
 """Decoding of one HTTP request body."""
 
+import dataclasses
 import struct
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from email.message import Message
+from functools import lru_cache
 
 import msgspec
 import pyarrow as pa
@@ -12,7 +14,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.columnar import drop_pandas_index, read_arrow_stream, read_parquet_body
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.delimited import NumberedRows, read_delimited
-from draftmark.ingest.decoding.limits import MAX_DECODED_BYTES, check_decoded_size, make_input_error, quote_value
+from draftmark.ingest.decoding.limits import check_decoded_size, make_input_error, quote_value
 from draftmark.ingest.decoding.ndjson import read_ndjson
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.sequence import convert_blocks
@@ -31,21 +33,16 @@ def decode_rows(schema: TableSchema, body: bytes, content_type: str, content_enc
 
     `content_type` is the whole header; its parameters set the notation.
     """
-    header = Message()
-    header["Content-Type"] = content_type
-    format_name = _FORMAT_NAMES.get(header.get_content_type())
-    if format_name is None:
-        raise DraftmarkError(
-            ErrorCode.INVALID_REQUEST,
-            f"Content-Type {quote_value(content_type)} is not one of {', '.join(_FORMAT_NAMES)}",
-        )
-    notation = _parse_notation(header, format_name)
+    format_name, declared_notation = _parse_content_type(content_type)
+    notation = dataclasses.replace(declared_notation)  # Decoding fills in the fields that are None.
     with translate_read_errors(format_name):
         buffer = _decompress_body(pa.py_buffer(body), (content_encoding or "identity").strip().lower())
         if format_name == "Arrow":
             return convert_table(schema, drop_pandas_index(read_arrow_stream(buffer)), notation)
         if format_name == "Parquet":
             return convert_table(schema, read_parquet_body(buffer), notation)
+        if format_name == "NDJSON" and buffer.size and buffer[-1] != ord("\n"):
+            buffer = pa.py_buffer(b"".join((buffer, b"\n")))  # The last line would be converted as a block of its own.
 
         def read_blocks() -> Iterator[NumberedRows]:
             if format_name == "CSV":
@@ -59,8 +56,24 @@ def decode_rows(schema: TableSchema, body: bytes, content_type: str, content_enc
 def translate_read_errors(format_name: str) -> Iterator[None]:
     try:
         yield
+    except MemoryError:
+        message = f"there is not enough memory to decode the {format_name} input; retry, or split it"
+        raise DraftmarkError(ErrorCode.OVERLOADED, message) from None
     except (pa.ArrowException, OSError, UnicodeError, struct.error, OverflowError) as error:
         raise make_input_error(f"the input is not valid {format_name}: {str(error)[:300]}") from None
+
+
+@lru_cache(maxsize=64)
+def _parse_content_type(content_type: str) -> tuple[str, Notation]:
+    header = Message()
+    header["Content-Type"] = content_type
+    format_name = _FORMAT_NAMES.get(header.get_content_type())
+    if format_name is None:
+        raise DraftmarkError(
+            ErrorCode.INVALID_REQUEST,
+            f"Content-Type {quote_value(content_type)} is not one of {', '.join(_FORMAT_NAMES)}",
+        )
+    return format_name, _parse_notation(header, format_name)
 
 
 def _parse_notation(header: Message, format_name: str) -> Notation:
@@ -83,8 +96,9 @@ def _decompress_body(body: pa.Buffer, content_encoding: str) -> pa.Buffer:
     if content_encoding in ("gzip", "zstd"):
         decompressed = bytearray()
         with pa.CompressedInputStream(pa.BufferReader(body), content_encoding) as stream:
-            while len(decompressed) <= MAX_DECODED_BYTES and (block := stream.read(1 << 20)):
+            while block := stream.read(1 << 20):
                 decompressed += block
+                check_decoded_size(len(decompressed))
         body = pa.py_buffer(decompressed)
     elif content_encoding != "identity":
         raise DraftmarkError(

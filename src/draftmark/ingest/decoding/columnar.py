@@ -1,29 +1,38 @@
 """Arrow streams and Parquet files. Declared sizes are checked before anything is decompressed."""
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import pyarrow as pa
 import pyarrow.parquet
 
-from draftmark.ingest.decoding.limits import check_decoded_size, make_input_error
+from draftmark.ingest.decoding.limits import check_decoded_size, check_slow_step, make_input_error
+from draftmark.ingest.decoding.parquet_pages import ParquetLayout
 
 _PARQUET_BATCH_CELLS = 1 << 20
+_MAX_PARQUET_BATCH_BYTES = 128 << 20
+_MAX_INLINE_MESSAGE_COUNT = 64
+_MAX_INLINE_CELL_COUNT = 1 << 17
 
 
 def read_arrow_stream(body: pa.Buffer) -> pa.Table:
     """Return a table that refers to `body` without copying it."""
     size_bytes = 0
-    for message in pa.ipc.MessageReader.open_stream(body):
+    for index, message in enumerate(pa.ipc.MessageReader.open_stream(body)):
+        if index == _MAX_INLINE_MESSAGE_COUNT:
+            check_slow_step()
         if message.type in ("record batch", "dictionary"):
             size_bytes += _measure_decompressed_size(message)
             check_decoded_size(size_bytes)
     table = pa.ipc.open_stream(body, options=pa.ipc.IpcReadOptions(use_threads=False)).read_all()
     check_decoded_size(size_bytes, table.num_rows)
-    for column in table.columns:
-        for chunk in column.chunks:
-            # Offsets and indices come from the client. UTF-8 is checked later, where the row can be named.
-            _view_as_binary(chunk).validate(full=True)
+    try:
+        table.validate(full=True)  # Offsets and indices come from the client.
+    except pa.ArrowException:
+        # Invalid UTF-8 is refused later, where the row can be named.
+        for column in table.columns:
+            for chunk in column.chunks:
+                _view_as_binary(chunk).validate(full=True)
     return table
 
 
@@ -59,33 +68,51 @@ def _measure_decompressed_size(message: pa.ipc.Message) -> int:
     buffers, is_compressed = find_field(record_batch, 2), find_field(record_batch, 3) != 0
     if not buffers:
         return 0
-    size_bytes = 0
-    for index in range(struct.unpack_from("<I", metadata, buffers)[0]):
-        offset, length = struct.unpack_from("<QQ", metadata, buffers + 4 + 16 * index)
-        size_bytes += max(length, struct.unpack_from("<q", message.body, offset)[0] if is_compressed and length else 0)
-    return size_bytes
-
-
-def _open_parquet(source: pa.NativeFile) -> pyarrow.parquet.ParquetFile:
-    metadata = pyarrow.parquet.read_metadata(source)
-    for column in metadata.schema:
-        if column.max_repetition_level:
-            raise make_input_error(f'column "{column.path}": lists and maps cannot be stored')
-    # Reading text as dictionaries is faster, and keeps a long repeated value from expanding.
-    text_paths = [column.path for column in metadata.schema if column.physical_type == "BYTE_ARRAY"]
-    return pyarrow.parquet.ParquetFile(
-        source, metadata=metadata, read_dictionary=text_paths, coerce_int96_timestamp_unit="us"
+    ranges = struct.unpack_from(f"<{2 * struct.unpack_from('<I', metadata, buffers)[0]}Q", metadata, buffers + 4)
+    if not is_compressed:
+        return sum(ranges[1::2])
+    return sum(
+        max(length, struct.unpack_from("<q", message.body, offset)[0])
+        for offset, length in zip(ranges[::2], ranges[1::2], strict=True)
+        if length
     )
 
 
+def _open_parquet(
+    source: pa.NativeFile, check_size: Callable[[int], None]
+) -> tuple[pyarrow.parquet.ParquetFile, ParquetLayout]:
+    metadata = pyarrow.parquet.read_metadata(source)
+    columns = list(metadata.schema)
+    for column in columns:
+        if column.max_repetition_level:
+            raise make_input_error(f'column "{column.path}": lists and maps cannot be stored')
+    # pyarrow's own column chunk metadata is not used: it aborts the process if it is damaged.
+    layout = ParquetLayout(metadata, check_size)
+    # Reading text as dictionaries is faster and keeps a long repeated value from expanding. Delta encodings lack that.
+    text_paths = [
+        column.path
+        for index, column in enumerate(columns)
+        if column.physical_type == "BYTE_ARRAY" and index not in layout.delta_text_indices
+    ]
+    file = pyarrow.parquet.ParquetFile(
+        source, metadata=metadata, read_dictionary=text_paths, coerce_int96_timestamp_unit="us", pre_buffer=False
+    )
+    return file, layout
+
+
 def read_parquet_body(body: pa.Buffer) -> pa.Table:
-    file = _open_parquet(pa.BufferReader(body))
-    # Column chunk metadata is not read here: pyarrow aborts the process if it is damaged.
-    groups = [file.metadata.row_group(index) for index in range(file.num_row_groups)]
-    check_decoded_size(sum(group.total_byte_size for group in groups), file.metadata.num_rows)
+    file, layout = _open_parquet(pa.BufferReader(body), check_decoded_size)
+    check_decoded_size(0, file.metadata.num_rows)
+    max_page_sizes = layout.check_pages(body)
+    # Each delta-encoded value can repeat up to a page of text, and each fixed-length value has its declared length.
+    max_row_bytes = sum(max_page_sizes[index] for index in layout.delta_text_indices)
+    max_row_bytes += sum(column.length for column in file.schema if column.physical_type == "FIXED_LEN_BYTE_ARRAY")
+    batch_row_count = max(1, min(_count_batch_rows(file), _MAX_PARQUET_BATCH_BYTES // max(1, max_row_bytes)))
+    if max_row_bytes or file.metadata.num_rows * file.metadata.num_columns > _MAX_INLINE_CELL_COUNT:
+        check_slow_step()
     batches, size_bytes, row_count = [], 0, 0
-    # The footer's sizes are only a claim, so the limit is applied again while reading.
-    for batch in _read_batches(file):
+    # Encoded values expand beyond the size of their pages, so the limit is applied again while reading.
+    for batch in file.iter_batches(batch_row_count, use_threads=False):
         size_bytes, row_count = size_bytes + batch.nbytes, row_count + batch.num_rows
         check_decoded_size(size_bytes, row_count)
         batches.append(batch)
@@ -93,17 +120,18 @@ def read_parquet_body(body: pa.Buffer) -> pa.Table:
 
 
 def read_parquet_file(source: pa.NativeFile) -> Iterator[pa.Table]:
-    file = _open_parquet(source)
+    file, _ = _open_parquet(source, lambda _: None)
     if file.metadata.num_rows == 0:
         yield drop_pandas_index(file.schema_arrow.empty_table())
-    for batch in _read_batches(file):
+    for batch in file.iter_batches(_count_batch_rows(file), use_threads=False):
         yield drop_pandas_index(pa.Table.from_batches([batch]))
 
 
-def _read_batches(file: pyarrow.parquet.ParquetFile) -> Iterator[pa.RecordBatch]:
-    return file.iter_batches(_PARQUET_BATCH_CELLS // max(file.metadata.num_columns, 1), use_threads=False)
+def _count_batch_rows(file: pyarrow.parquet.ParquetFile) -> int:
+    return _PARQUET_BATCH_CELLS // max(file.metadata.num_columns, 1)
 
 
 def drop_pandas_index(table: pa.Table) -> pa.Table:
     """Drop the column in which pandas saves the unnamed row labels of a filtered DataFrame."""
-    return table.drop_columns([name for name in table.column_names if name == "__index_level_0__"])
+    index_names = [name for name in table.column_names if name == "__index_level_0__"]
+    return table.drop_columns(index_names) if index_names else table

@@ -35,6 +35,9 @@ def normalize_name(name: str) -> str:
 
 def match_columns(schema: TableSchema, input_names: Sequence[str]) -> list[str]:
     """Return the table's column name for each input name: an exact match, or else the only normalized match."""
+    names = {column.name for column in schema.columns}
+    if len(names.intersection(input_names)) == len(input_names):
+        return list(input_names)
     candidates: dict[str, list[str]] = {}
     for column in schema.columns:
         candidates.setdefault(normalize_name(column.name), []).append(column.name)
@@ -69,8 +72,10 @@ def convert_table(
     try:
         for column in schema.columns:
             arrays[column.name] = _flatten_column(inputs.get(column.name), column.type, table.num_rows)
-        number_names = [item.name for item in schema.columns if item.type in (ColumnType.BIGINT, ColumnType.DOUBLE)]
-        number_names.sort(key=lambda name: schema.get_column(name).type is ColumnType.BIGINT)
+        number_types = (ColumnType.DOUBLE, ColumnType.BIGINT)
+        number_names = [
+            item.name for number_type in number_types for item in schema.columns if item.type is number_type
+        ]
         detect_decimal_mark((arrays[name] for name in number_names if arrays[name].type == pa.string()), notation)
         for column in schema.columns:
             values = arrays[column.name] = _convert_column(arrays[column.name], column.type, notation)
@@ -110,7 +115,7 @@ def _flatten_column(column: pa.ChunkedArray | None, column_type: ColumnType, row
 
 
 def decode_utf8(values: pa.Array) -> pa.Array:
-    binary = values.cast(pa.binary())
+    binary = values if values.type == pa.binary() else values.cast(pa.binary())
     try:
         return binary.cast(pa.string())
     except pa.ArrowInvalid:
@@ -147,12 +152,13 @@ def _convert_column(values: pa.Array, column_type: ColumnType, notation: Notatio
     elif not (pa.types.is_integer(values.type) or pa.types.is_floating(values.type)):
         raise _make_type_error(values, column_type)
     if pa.types.is_floating(values.type):
-        values = values.cast(pa.float64())
-        _refuse_values(values, pc.invert(pc.is_finite(values)), "is not finite; NaN and infinities cannot be stored")
+        values = values if values.type == pa.float64() else values.cast(pa.float64())
+        if (is_finite := pc.is_finite(values)).false_count:
+            _refuse_values(values, pc.invert(is_finite), "is not finite; NaN and infinities cannot be stored")
         if column_type is ColumnType.BIGINT:
             _refuse_values(values, pc.greater_equal(values, 2.0**63), "is out of range for BIGINT")
     try:
-        return values.cast(target_type)
+        return values if values.type == target_type else values.cast(target_type)
     except pa.ArrowInvalid:
         index = find_first_failure(values, lambda part: part.cast(target_type))
         cause = f"{values[index].as_py()} is out of range for {column_type.upper()} or would lose digits"
@@ -174,11 +180,21 @@ def _convert_timestamps(values: pa.Array, notation: Notation) -> pa.Array:
         counts, unit_us = pa.array(nanoseconds // 1_000, mask=values.is_null().to_numpy(zero_copy_only=False)), 1
     else:
         counts, unit_us = values.view(pa.int64()), _UNIT_US[values.type.unit]
-    is_outside = pc.or_(pc.less(counts, _MIN_TIMESTAMP_US // unit_us), pc.greater(counts, _MAX_TIMESTAMP_US // unit_us))
-    index = find_first(is_outside)
-    if index is not None:
+    low, high = _MIN_TIMESTAMP_US // unit_us, _MAX_TIMESTAMP_US // unit_us
+    if any(bound.is_valid and not low <= bound.as_py() <= high for bound in pc.min_max(counts).values()):
+        index = find_first(pc.or_(pc.less(counts, low), pc.greater(counts, high))) or 0
         raise InvalidValueError(index, "the timestamp is outside the years 1 to 9999")
     return (counts if unit_us == 1 else pc.multiply(counts, unit_us)).view(pa.timestamp("us"))
+
+
+def _is_short_ascii(entries: pa.Array) -> bool:
+    """Return whether the buffers alone show that every value is valid TEXT, which saves five Arrow calls."""
+    if entries.type not in (pa.string(), pa.binary()) or len(entries) == 0:
+        return False
+    _, offsets, text = (buffer or b"" for buffer in entries.buffers())
+    if len(text) > MAX_TEXT_BYTES and np.diff(np.frombuffer(offsets, np.int32)).max() > MAX_TEXT_BYTES:
+        return False
+    return bool(np.frombuffer(text, np.int8).min(initial=1) > 0)
 
 
 def _convert_text(values: pa.Array) -> pa.Array:
@@ -194,6 +210,8 @@ def _convert_text(values: pa.Array) -> pa.Array:
         if len(distinct.dictionary) != len(entries):
             indices = distinct.indices.take(indices)
         entries = distinct.dictionary
+    if _is_short_ascii(entries):
+        return pa.DictionaryArray.from_arrays(indices, entries.view(pa.string()), safe=False)
     try:
         entries = decode_utf8(entries) if is_string_type(value_type) else entries.cast(pa.string())
         _refuse_values(

@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from draftmark.ingest.decoding.columns import normalize_name
-from draftmark.ingest.decoding.limits import MAX_INPUT_COLUMNS, make_input_error, quote_value
+from draftmark.ingest.decoding.limits import MAX_INPUT_COLUMNS, check_slow_step, make_input_error, quote_value
 from draftmark.ingest.decoding.notation import Notation, describe_option
 from draftmark.schema import TableSchema
 
@@ -44,7 +44,8 @@ def read_delimited(open_stream: StreamOpener, schema: TableSchema | None, notati
     notation.is_decimal_point_assumed = header.delimiter != ";"
     row_count = 0
     is_quoting_checked = False
-    for block in _read_blocks(open_stream, header, notation):
+    block_bytes = min(BLOCK_BYTES, len(sample) + 1) if len(sample) < _SAMPLE_BYTES else BLOCK_BYTES
+    for block in _read_blocks(open_stream, header, notation, block_bytes):
         if not is_quoting_checked and any(_has_line_break(values) for values in block.columns):
             # Arrow's parser accepts an unclosed quote, by merging the following rows into one value.
             deque(_read_rows_strictly(open_stream, header), maxlen=0)
@@ -65,12 +66,13 @@ def _split_line(line: str, delimiter: str) -> list[str]:
 def _find_header(sample: bytes, schema: TableSchema | None) -> _Header:
     if sample.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) or b"\0" in sample[:4]:
         raise make_input_error("the input is not UTF-8 text; save it as UTF-8, or pass --encoding to draftmark load")
-    raw_lines = sample.splitlines(keepends=True)[:_SAMPLE_LINE_COUNT]
-    if schema is not None and raw_lines:
+    if schema is not None and (raw_lines := sample[: sample.find(b"\n") + 1].splitlines(keepends=True)):
         # A program's header needs no search, which would take most of the time for a small batch.
         names = raw_lines[0].decode(errors="replace").rstrip("\r\n").replace('"', "").split(",")
         if sorted(names) == sorted(column.name for column in schema.columns):
             return _Header(names, ",", len(raw_lines[0]), is_padded=False)
+    check_slow_step()
+    raw_lines = sample.splitlines(keepends=True)[:_SAMPLE_LINE_COUNT]
     lines = [line.decode("utf-8-sig", "replace").rstrip("\r\n") for line in raw_lines]
     if not any(line.strip() for line in lines):
         raise make_input_error("the CSV input is empty; expected a header row")
@@ -116,7 +118,9 @@ def _score_lines(rows: list[list[str]], schema: TableSchema | None) -> list[floa
     return [score if len(fields) == width and 2 * _count_filled(fields) > used_width else 0 for fields in rows]
 
 
-def _read_blocks(open_stream: StreamOpener, header: _Header, notation: Notation) -> Iterator[pa.Table]:
+def _read_blocks(
+    open_stream: StreamOpener, header: _Header, notation: Notation, block_bytes: int
+) -> Iterator[pa.Table]:
     """Use Arrow's parser until it fails, then Python's, which skips lines of spaces and names a malformed row.
 
     Arrow's invalid_row_handler cannot do this: its threads release the callback late, which can abort Python's exit.
@@ -129,7 +133,7 @@ def _read_blocks(open_stream: StreamOpener, header: _Header, notation: Notation)
             stream.read(header.end_offset)
             for batch in pyarrow.csv.open_csv(
                 stream,
-                pyarrow.csv.ReadOptions(use_threads=False, block_size=BLOCK_BYTES, column_names=block_schema.names),
+                pyarrow.csv.ReadOptions(use_threads=False, block_size=block_bytes, column_names=block_schema.names),
                 pyarrow.csv.ParseOptions(
                     delimiter=header.delimiter, newlines_in_values=True, ignore_empty_lines=len(header.names) > 1
                 ),
@@ -153,6 +157,7 @@ def _read_blocks(open_stream: StreamOpener, header: _Header, notation: Notation)
 
 def _read_rows_strictly(open_stream: StreamOpener, header: _Header) -> Iterator[list[str]]:
     """Yield the fields of each row as Latin-1, which preserves every byte."""
+    check_slow_step()
     with open_stream() as stream:
         stream.read(header.end_offset)
         lines = io.TextIOWrapper(stream, encoding="latin-1", newline="")

@@ -22,6 +22,11 @@ _NUMBER_PATTERN = "|".join(NUMBER_PATTERNS.values())
 _AMOUNT_PATTERN = r"^[-(]?[$€£¥]? ?-?[\d.,]*\d ?[$€£¥%)]?$"
 _FRACTION_PATTERNS = {"point": "[.eE]", "comma": "[,eE]", None: "[.,eE]"}
 _DOTTED_DATE_PATTERN = r"^\d+\.\d{1,2}\.\d"
+# Versions and IP addresses, unless they are also numbers with digit groups or dates with two-digit years.
+_VERSION_PATTERN = r"^(\d{1,3}\.\d{1,3}\.\d{1,3}|\d+(\.\d+){3,})$"
+_DAY, _MONTH = r"(0?[1-9]|[12]\d|3[01])", r"(0?[1-9]|1[0-2])"
+_SHORT_DATE_PATTERN = rf"^({_DAY}\.{_MONTH}|{_MONTH}\.{_DAY})\.\d\d$"
+_VERSION_WEIGHT = 10  # Most versions in a column can look like dates, as 1.2.10 does.
 _MISSING_PATTERN = r"(?i)^(#?n/?a|null|none|[-+]?nan|[-+]?inf|[-+]?infinity|\\N|-)$"
 # Leading zeros or more digits than BIGINT holds mark an identifier, such as a postal code.
 _IDENTIFIER_PATTERN = r"^ *(0\d+|9[3-9]\d{17}|\d{20,}) *$"
@@ -70,6 +75,12 @@ class _ColumnEvidence:
         step = max(1, len(values) // _SAMPLE_SIZE)
         sample = trim_values(values[::step]).drop_null()
         sample = sample.filter(pc.invert(pc.match_substring_regex(sample, _MISSING_PATTERN)))
+        is_version = pc.and_not(
+            pc.match_substring_regex(sample, _VERSION_PATTERN),
+            pc.match_substring_regex(sample, f"{_NUMBER_PATTERN}|{_SHORT_DATE_PATTERN}"),
+        )
+        self.counts[ColumnType.TEXT] += _VERSION_WEIGHT * step * is_version.true_count
+        sample = sample.filter(pc.invert(is_version))
         is_number = pc.match_substring_regex(sample, f"{_NUMBER_PATTERN}|{_AMOUNT_PATTERN}")
         is_number = pc.and_not(is_number, pc.match_substring_regex(sample, _DOTTED_DATE_PATTERN))
         if is_number.true_count and not is_typed:

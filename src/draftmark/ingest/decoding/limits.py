@@ -1,5 +1,10 @@
 """Limits on one batch, and the errors that name a bad value."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from typing import NamedTuple
+
 from draftmark.errors import DraftmarkError, ErrorCode
 
 MAX_BODY_BYTES = 512 << 20
@@ -7,6 +12,18 @@ MAX_DECODED_BYTES = 512 << 20
 MAX_BATCH_ROWS = 10_000_000
 MAX_TEXT_BYTES = 65_535
 MAX_INPUT_COLUMNS = 2_000
+
+
+class DecodingBudget(NamedTuple):
+    max_decoded_bytes: int = MAX_DECODED_BYTES
+    allows_slow_steps: bool = True
+
+
+class BudgetExceededError(Exception):
+    """The body may be valid, but decoding it needs a larger DecodingBudget."""
+
+
+_budget: ContextVar[DecodingBudget | None] = ContextVar("decoding_budget", default=None)
 
 
 class InvalidValueError(Exception):
@@ -32,6 +49,22 @@ def quote_value(value: object) -> str:
     return text if len(text) <= 80 else text[:77] + "..."
 
 
+@contextmanager
+def apply_budget(budget: DecodingBudget) -> Iterator[None]:
+    """Make the checks below raise BudgetExceededError before decoding exceeds `budget`."""
+    token = _budget.set(budget)
+    try:
+        yield
+    finally:
+        _budget.reset(token)
+
+
+def check_slow_step() -> None:
+    """Call before a step whose time is not bounded by the decoded size, or that runs Python code for each value."""
+    if (budget := _budget.get()) and not budget.allows_slow_steps:
+        raise BudgetExceededError
+
+
 def check_decoded_size(size_bytes: int, row_count: int = 0) -> None:
     if row_count > MAX_BATCH_ROWS:
         raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"the batch exceeds {MAX_BATCH_ROWS:,} rows; split it")
@@ -39,3 +72,5 @@ def check_decoded_size(size_bytes: int, row_count: int = 0) -> None:
         raise DraftmarkError(
             ErrorCode.LIMIT_EXCEEDED, f"the decoded batch exceeds {MAX_DECODED_BYTES >> 20} MiB; split it"
         )
+    if (budget := _budget.get()) and size_bytes > budget.max_decoded_bytes:
+        raise BudgetExceededError

@@ -11,7 +11,13 @@ import pyarrow.json
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding.columns import match_columns, normalize_name
 from draftmark.ingest.decoding.delimited import BLOCK_BYTES, NumberedRows, StreamOpener
-from draftmark.ingest.decoding.limits import MAX_INPUT_COLUMNS, check_decoded_size, make_input_error, quote_value
+from draftmark.ingest.decoding.limits import (
+    MAX_INPUT_COLUMNS,
+    check_decoded_size,
+    check_slow_step,
+    make_input_error,
+    quote_value,
+)
 from draftmark.schema import ColumnType, TableSchema
 
 _JSON_TYPES = {ColumnType.BIGINT: pa.int64(), ColumnType.DOUBLE: pa.float64()}
@@ -68,6 +74,7 @@ def _parse_uniform_block(block: bytes, schema: TableSchema) -> pa.Table | None:
 
 def _parse_lines(block: bytes, schema: TableSchema | None, row_offset: int) -> pa.Table:
     """Return every value as text, to be converted as CSV values are."""
+    check_slow_step()
     lines = [line for line in block.splitlines() if line.strip()]
     columns: dict[str, list[bytes | None]] = {}
     keys: list[str] | None = None

@@ -6,7 +6,7 @@ from datetime import datetime, timedelta
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.ingest.decoding.limits import InvalidValueError, quote_value
+from draftmark.ingest.decoding.limits import InvalidValueError, check_slow_step, quote_value
 from draftmark.ingest.decoding.notation import Notation, describe_option
 from draftmark.ingest.decoding.numbers import find_first, trim_values
 
@@ -60,6 +60,7 @@ def parse_timestamps(values: pa.Array, notation: Notation) -> pa.Array:
             return values.cast(iso_type).view(pa.int64())
         except pa.ArrowInvalid:
             pass
+    check_slow_step()
     encoded = pc.dictionary_encode(trim_values(values))
     texts = encoded.dictionary.to_pylist()
     _detect_date_order(encoded.dictionary, notation)

@@ -12,7 +12,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit, Reservation, create_request_limit
 from draftmark.gateway.api import Gateway, QueryRequest, User
 from draftmark.gateway.users import require_role
-from draftmark.ingest.decoding import MAX_BODY_BYTES, decode_rows
+from draftmark.ingest.decoding import MAX_BODY_BYTES, BodyDecoder
 from draftmark.protocols.http.results import encode_arrow, encode_json
 
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
@@ -24,7 +24,6 @@ BODY_TIMEOUT_S = 120
 USER_KEY = web.RequestKey("user", User)
 
 _MIN_BATCH_CHARGE_BYTES = 256 << 10  # Bounds the number of small batches in flight.
-_MAX_SMALL_BATCH_BYTES = 64 << 10
 _MAX_INLINE_CELL_COUNT = 30_000
 _MAX_INLINE_ARROW_BYTES = 2 << 20
 _WRITE_SIZE_BYTES = 1 << 20
@@ -39,14 +38,12 @@ class Handlers:
         self._ingest_bytes = CapacityLimit(MAX_IN_FLIGHT_INGEST_BYTES, "bytes of batches in flight")
         self._query_bytes = create_request_limit()
         self._result_bytes = CapacityLimit(MAX_IN_FLIGHT_RESULT_BYTES, "bytes of results in flight")
-        self._decoding_executor = ThreadPoolExecutor(4, "decode")
-        # Small batches are decoded mostly under the GIL, and several threads halve their rate by contending for it.
-        self._small_decoding_executor = ThreadPoolExecutor(1, "decode-small")
+        self._decoder = BodyDecoder()
         self._encoding_executor = ThreadPoolExecutor(4, "encode")
 
     def close(self) -> None:
-        for executor in (self._decoding_executor, self._small_decoding_executor, self._encoding_executor):
-            executor.shutdown(wait=False, cancel_futures=True)
+        self._decoder.close()
+        self._encoding_executor.shutdown(wait=False, cancel_futures=True)
 
     async def execute_query(self, request: web.Request) -> web.StreamResponse:
         with self._query_bytes.reserve(0) as reservation:
@@ -83,13 +80,9 @@ class Handlers:
             chunks = await _read_body(request, MAX_BODY_BYTES, reservation.grow_to)
             content_type = request.headers.get("Content-Type", "")
             content_encoding = request.headers.get("Content-Encoding")
-            is_small = sum(map(len, chunks)) <= _MAX_SMALL_BATCH_BYTES
-            rows = await asyncio.get_running_loop().run_in_executor(
-                self._small_decoding_executor if is_small else self._decoding_executor,
-                lambda: decode_rows(schema, b"".join(chunks), content_type, content_encoding),
-            )
+            rows = await self._decoder.decode_body(schema, chunks, content_type, content_encoding)
             chunks.clear()
-            reservation.grow_to(rows.nbytes)
+            reservation.grow_to(rows.get_total_buffer_size())
             result = await self._gateway.insert_rows(schema, rows, idempotency_key, request[USER_KEY])
         return create_json_response(result)
 

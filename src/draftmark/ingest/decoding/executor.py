@@ -1,0 +1,58 @@
+"""Chooses the thread that decodes a request body. journal/ingest-throughput.md has the measurements."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pyarrow as pa
+
+from draftmark.ingest.decoding.body import decode_rows
+from draftmark.ingest.decoding.limits import BudgetExceededError, DecodingBudget, apply_budget
+from draftmark.schema import TableSchema
+
+# Either takes up to 4 ms. On another thread, each of some thirty Arrow calls would also wait for the GIL.
+MAX_INLINE_BINARY_BYTES = 1 << 20
+MAX_INLINE_TEXT_BYTES = 256 << 10
+_MAX_INLINE_COLUMN_COUNT = 100
+_MAX_SMALL_BODY_BYTES = 512 << 10
+# Bodies that expand further are decoded one at a time, since only their own size is reserved until then.
+_MAX_CONCURRENT_EXPANSION = 5
+MIN_CONCURRENT_DECODED_BYTES = 32 << 20
+_MAX_CONCURRENT_DECODED_BYTES = 256 << 20
+
+
+class BodyDecoder:
+    def __init__(self) -> None:
+        # Several threads would spend more time contending for the GIL than decoding small bodies.
+        self._small_executor = ThreadPoolExecutor(1, "decode-small")
+        self._concurrent_executor = ThreadPoolExecutor(4, "decode")
+        self._exclusive_executor = ThreadPoolExecutor(1, "decode-exclusive")
+
+    def close(self) -> None:
+        for executor in (self._small_executor, self._concurrent_executor, self._exclusive_executor):
+            executor.shutdown(wait=False, cancel_futures=True)
+
+    async def decode_body(
+        self, schema: TableSchema, chunks: list[bytes], content_type: str, content_encoding: str | None
+    ) -> pa.Table:
+        """Return `decode_rows` of the concatenated `chunks`, which replace the items of that list."""
+
+        def decode_chunks(budget: DecodingBudget) -> pa.Table | None:
+            chunks[:] = [b"".join(chunks)]
+            with suppress(BudgetExceededError), apply_budget(budget):
+                return decode_rows(schema, chunks[0], content_type, content_encoding)
+            return None
+
+        size_bytes, loop, rows = sum(map(len, chunks)), asyncio.get_running_loop(), None
+        is_binary = content_type.startswith("application/vnd.apache.")
+        max_inline_bytes = MAX_INLINE_BINARY_BYTES if is_binary else MAX_INLINE_TEXT_BYTES
+        if size_bytes <= max_inline_bytes and len(schema.columns) <= _MAX_INLINE_COLUMN_COUNT:
+            rows = decode_chunks(DecodingBudget(max_inline_bytes, allows_slow_steps=False))
+        if rows is None:
+            executor = self._small_executor if size_bytes <= _MAX_SMALL_BODY_BYTES else self._concurrent_executor
+            expanded_bytes = max(_MAX_CONCURRENT_EXPANSION * size_bytes, MIN_CONCURRENT_DECODED_BYTES)
+            budget = DecodingBudget(min(expanded_bytes, _MAX_CONCURRENT_DECODED_BYTES))
+            rows = await loop.run_in_executor(executor, decode_chunks, budget)
+        if rows is None:
+            rows = await loop.run_in_executor(self._exclusive_executor, decode_chunks, DecodingBudget())
+        return rows
