@@ -1,0 +1,114 @@
+"""Each archive here is the directory of a cluster that a released version wrote; see snapshot.py."""
+
+import json
+import tarfile
+from itertools import chain
+from pathlib import Path
+
+import pytest
+
+from draftmark.cluster import restart_node, start_cluster, stop_cluster
+from draftmark.cluster.credentials import create_secret_file
+from draftmark.cluster.directory import ClusterDirectory
+from draftmark.cluster.processes import allocate_ports, start_processes
+from tests.gateway.session import Session, assert_error
+from tests.upgrade.snapshot import EXPECTATIONS_FILE_NAME, PASSWORD, REPLAYED_BATCH, TABLE_OPTIONS, generate_columns
+
+ARCHIVE_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
+MAX_MEDIAN_ERROR = 0.05  # Of cells with a true value of at least 100. Wide intervals alone would cover anything.
+
+
+def extract_cluster(archive_path, directory):
+    with tarfile.open(archive_path) as archive:
+        archive.extractall(directory)
+    for name in ("secret", "token"):
+        create_secret_file(directory / name)
+    layout = json.loads((directory / "layout.json").read_text())
+    if layout["coordinator"] == "embedded":  # The other processes move by themselves if their ports are taken.
+        layout["coordinators"]["coordinator-0"] = allocate_ports(1)
+    (directory / "layout.json").write_text(json.dumps(layout))
+    return json.loads((directory / EXPECTATIONS_FILE_NAME).read_text())
+
+
+def start_without_nodes(path):
+    directory = ClusterDirectory(path)
+    layout = directory.read_layout()
+    start_processes(directory, layout, layout.coordinators)
+    return restart_node(path, "gateway-0")
+
+
+def check_exact_answers(session, expected_rows, **options):
+    for sql, rows in expected_rows.items():
+        answer = session.run_query(sql, mode="exact", **options)
+        expected_cells = [pytest.approx(cell, rel=1e-12) if isinstance(cell, float) else cell for cell in chain(*rows)]
+        assert list(chain(*answer["rows"])) == expected_cells, sql
+
+
+def check_model_answers(session, expected_rows):
+    outcomes, errors = [], []
+    for sql, rows in expected_rows.items():
+        estimates = {row[0]: row for row in session.run_query(sql, mode="model")["rows"]}
+        for row in rows:
+            for index in range(1, len(row), 3):
+                if (truth := row[index]) is not None:
+                    value, low, high = estimates[row[0]][index : index + 3]
+                    tolerance = 1e-9 * abs(truth)
+                    is_covered = (low is None or low <= truth + tolerance) and (
+                        high is None or truth - tolerance <= high
+                    )
+                    assert is_covered or "WHERE TRUE" not in sql or "SELECT lane" not in sql, (sql, row)
+                    outcomes.append(is_covered)
+                    errors += [abs((value or 0) / truth - 1)] if abs(truth) >= 100 else []
+    median_error = sorted(errors)[len(errors) // 2]
+    print(f"{sum(outcomes)} of {len(outcomes)} intervals hold the true value; the median error is {median_error:.2%}")
+    assert sum(outcomes) >= 0.95 * len(outcomes) and median_error <= MAX_MEDIAN_ERROR
+
+
+def check_catalog(url, session):
+    assert {table["name"] for table in session.get("/v1/tables").json()["tables"]} == set(TABLE_OPTIONS)
+    assert "retained_since" in session.run_query("SELECT COUNT(*) FROM streaming")
+    with Session(url, f"reader_user:{PASSWORD}") as reader:
+        assert reader.run_query("SELECT COUNT(*) FROM empty")["rows"] == [[0, 0, 0]]
+        assert_error(reader.post_rows("empty", REPLAYED_BATCH), 403, "forbidden")
+
+
+def check_writes(writer, expectations):
+    """The new rows are in a lane of their own, so the expected rows of the other lanes still hold."""
+    assert (
+        writer.post_rows("settled", REPLAYED_BATCH, idempotency_key="replayed").json()
+        == expectations["acknowledgement"]
+    )
+    response = writer.post_rows("settled", REPLAYED_BATCH.replace("1.5", "2.5"), idempotency_key="replayed")
+    assert_error(response, 409, "idempotency_conflict")
+    for table in ("settled", "streaming"):
+        watermark = writer.insert_columns(table, **generate_columns(7, 10_000) | {"lane": ["upgraded"] * 10_000})
+        assert watermark > expectations["watermark"]
+        writer.run_query(f"OPTIMIZE TABLE {table}")
+        sql = f"SELECT COUNT(*) FROM {table} WHERE lane = 'upgraded'"
+        assert writer.run_query(sql, mode="model")["rows"] == [[10_000] * 3]
+    check_exact_answers(writer, expectations["rows"], as_of=expectations["watermark"])
+    check_model_answers(writer, {sql: rows for sql, rows in expectations["rows"].items() if "SELECT lane" in sql})
+
+
+@pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.name)
+def test_released_directory_opens_whole(archive_path, tmp_path):
+    expectations = extract_cluster(archive_path, tmp_path)
+    try:
+        # Nodes would soon retrain the idle tables, so the released models are first read from the gateway's cache.
+        cluster = start_without_nodes(tmp_path)
+        with Session(cluster.gateways[0].http_url, cluster.token) as session:
+            check_model_answers(session, expectations["rows"])
+        cluster = start_cluster(tmp_path)
+        url = cluster.gateways[0].http_url
+        with Session(url, cluster.token) as session, Session(url, f"writer_user:{PASSWORD}") as writer:
+            check_exact_answers(session, expectations["rows"])
+            check_model_answers(session, expectations["rows"])
+            check_catalog(url, session)
+            check_writes(writer, expectations)
+    finally:
+        stop_cluster(tmp_path)
+    assert not list(tmp_path.rglob("corrupt"))
+    for path in (*tmp_path.glob("logs/node-*"), *tmp_path.glob("logs/gateway-*")):
+        assert not [
+            line for line in path.read_text().splitlines() if json.loads(line)["level"] in ("error", "critical")
+        ]
