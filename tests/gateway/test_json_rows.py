@@ -32,6 +32,15 @@ def test_floats_parse_back_to_the_same_bits():
     assert np.array(decoded).tobytes() == np.column_stack([values, -values]).tobytes()
 
 
+def test_integers_of_every_length_are_exact():
+    random = np.random.default_rng(0)
+    boundaries = 10 ** np.arange(19)
+    values = np.concatenate(
+        [np.arange(10_001), boundaries - 1, boundaries, random.integers(0, 2**63, 50_000) >> np.arange(50_000) % 63]
+    )
+    assert decode_rows(pa.table({"positive": values, "negative": -values})) == [[x, -x] for x in values.tolist()]
+
+
 def test_short_decimals_stay_short():
     assert b"".join(encode_rows(pa.table({"x": [0.1, 1234.5, 7.0, 0.00025] * 1000}))).startswith(
         b"[0.1],[1234.5],[7.0],[0.00025],"

@@ -1,29 +1,35 @@
 """Writes the rows of a table as JSON arrays, losslessly, and for a large table mostly without the GIL.
 
-The kernel formats integers and floats of ordinary magnitude. msgspec encodes the other cells beforehand, one per line,
-and the kernel copies those lines into place.
+Kernels format integers and floats of ordinary magnitude. msgspec encodes the other cells beforehand, one per line,
+and a kernel copies those lines into place.
 """
 
 from datetime import UTC
+from itertools import accumulate
 from typing import Any
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+from numba.cpython.unsafe import numbers as bit_counts
 
 from draftmark.kernel_cache import create_kernel_decorator
+from draftmark.sql.arrays import convert_to_numpy, get_null_mask
 
 _MIN_KERNEL_CELL_COUNT = 2000
 _CHUNK_CELL_COUNT = 65_536  # Bounds how long one call of msgspec holds the GIL.
 _MAX_NUMBER_BYTES = 26
 _MIN_EXPONENT, _MAX_EXPONENT = -5, 15
-_DECADES = np.array([float(f"1e{exponent}") for exponent in range(_MIN_EXPONENT, _MAX_EXPONENT + 1)])
-_POWERS_OF_TEN = np.array([float(10**exponent) for exponent in range(23)])  # All are exact.
-_INTEGER_POWERS_OF_TEN = 10 ** np.arange(19, dtype=np.int64)
-_DIGIT_PAIRS = np.frombuffer(b"".join(b"%02d" % pair for pair in range(100)), np.uint8)
-_ENCODED, _INTEGER, _FLOAT = 0, 1, 2
+_DECADES = np.array([float(f"1e{exponent}") for exponent in range(_MIN_EXPONENT, _MAX_EXPONENT)])
+_SCALES = np.array([float(10 ** (14 - exponent)) for exponent in range(_MIN_EXPONENT, _MAX_EXPONENT)])  # All exact.
+_SLACK_BYTES = 32  # Whole words are written past the end of a number.
+_WORD_BASE = np.uint64(10**8)  # A word holds eight digits.
+_ZEROS_WORD, _ZERO_FRACTION_WORD, _NULL_WORD = np.frombuffer(b"000000000.000000null    ", "<u8")
+_ENCODED, _NULL, _INTEGER, _FLOAT = 0, 1, 2, 16  # The kind of a float is _FLOAT plus its decimal exponent.
 _COMMA, _MINUS, _POINT, _ZERO, _OPEN, _CLOSE, _NEWLINE = b",-.0[]\n"
 
+_count_leading_zeros: Any = bit_counts.leading_zeros
+_count_trailing_zeros: Any = bit_counts.trailing_zeros
 _encoder = msgspec.json.Encoder(decimal_format="number")
 _compile_kernel: Any = create_kernel_decorator(error_model="numpy", _nrt=False, forceinline=True)
 
@@ -39,7 +45,7 @@ def encode_rows(table: pa.Table) -> list[bytes | memoryview]:
 
 
 def compile_json_kernel() -> None:
-    encode_rows(pa.table({"x": np.zeros(_MIN_KERNEL_CELL_COUNT)}))
+    encode_rows(pa.table({"x": np.zeros(_MIN_KERNEL_CELL_COUNT), "n": np.arange(_MIN_KERNEL_CELL_COUNT)}))
 
 
 def _list_values(column: pa.Array | pa.ChunkedArray) -> list[Any]:
@@ -55,51 +61,78 @@ def _encode_batch(batch: pa.RecordBatch) -> memoryview:
     kinds = np.full(values.shape, _ENCODED, np.uint8)
     lines = []
     for index, column in enumerate(batch.columns):
-        if column.type in (pa.float64(), pa.int64()):
-            numbers = (column.fill_null(0) if column.null_count else column).to_numpy()
-            values[index] = numbers.view(np.int64)
-            magnitudes = np.abs(numbers)
-            if column.type == pa.float64():
-                kind, is_ordinary = _FLOAT, (magnitudes >= _DECADES[0]) & (magnitudes < _DECADES[-1])
-            else:
-                kind, is_ordinary = _INTEGER, magnitudes >= 0  # False for the one int64 without a negation.
+        if (convert_numbers := _CONVERTERS.get(column.type)) is not None:
+            numbers = convert_to_numpy(column)
+            numbers.flags.writeable = False  # So that one compiled signature serves every buffer.
+            convert_numbers(numbers, values[index], kinds[index])
             if column.null_count:
-                is_ordinary &= column.is_valid().to_numpy(zero_copy_only=False)
-            kinds[index] = is_ordinary * np.uint8(kind)
-            column = column.take(np.flatnonzero(~is_ordinary))
-        lines.append(_encoder.encode_lines(_list_values(column)))
-    line_cursors = np.cumsum([0, *map(len, lines)])
-    output = np.empty(line_cursors[-1] + values.size * _MAX_NUMBER_BYTES + 2 * batch.num_rows, np.uint8)
-    size_bytes = _write_rows(
-        kinds, values, values.view(np.float64), np.frombuffer(b"".join(lines), np.uint8), line_cursors, output
-    )
+                kinds[index, get_null_mask(column)] = _NULL
+            column = None if kinds[index].min() > _ENCODED else column.filter(kinds[index] == _ENCODED)
+        lines.append(b"" if column is None else _encoder.encode_lines(_list_values(column)))
+    line_cursors = np.array([0, *accumulate(map(len, lines))])
+    output = np.empty(line_cursors[-1] + values.size * _MAX_NUMBER_BYTES + 2 * batch.num_rows + _SLACK_BYTES, np.uint8)
+    words = np.ndarray(len(output) - 7, np.uint64, output, strides=(1,))  # The 8 bytes at each offset.
+    size_bytes = _write_rows(kinds, values, np.frombuffer(b"".join(lines), np.uint8), line_cursors, output, words)
     return output.data[:size_bytes]
 
 
 @_compile_kernel
+def _convert_integers(integers: np.ndarray, values: np.ndarray, kinds: np.ndarray) -> None:
+    for row in range(len(integers)):
+        values[row] = integers[row]
+        kinds[row] = _ENCODED if integers[row] == -(2**63) else _INTEGER  # That one has no negation.
+
+
+@_compile_kernel
+def _convert_floats(floats: np.ndarray, values: np.ndarray, kinds: np.ndarray) -> None:
+    """Store the sign bit and 17 digits of each float. The last two are zero if the other 15 parse back to it."""
+    for row in range(len(floats)):
+        magnitude = abs(floats[row])
+        is_ordinary = (magnitude >= _DECADES[0]) & (magnitude < 10 * _DECADES[-1])
+        value = magnitude if is_ordinary else 1.0
+        exponent, scale = _MIN_EXPONENT, _SCALES[0]
+        for index in range(1, len(_DECADES)):  # Unlike a lookup, this is vectorized.
+            exponent += value >= _DECADES[index]
+            scale = _SCALES[index] if value >= _DECADES[index] else scale
+        rounded = np.rint(value * scale)
+        product, error = _multiply_exactly(value, 100 * scale)
+        short_digits, long_digits = 100 * np.int64(rounded), np.int64(product) + np.int64(np.rint(error))
+        # Both operands are exact, so the quotient is correctly rounded, as a parser's result is.
+        digits = short_digits if rounded / scale == value else long_digits
+        values[row] = digits * is_ordinary | np.float64(floats[row]).view(np.int64) & -(2**63)
+        kinds[row] = _FLOAT + exponent if is_ordinary | (magnitude == 0) else _ENCODED
+
+
+_CONVERTERS = {pa.int64(): _convert_integers, pa.float64(): _convert_floats}
+
+
+@_compile_kernel
 def _write_rows(
-    kinds: np.ndarray, integers: np.ndarray, floats: np.ndarray, lines: np.ndarray, cursors: np.ndarray, output: Any
+    kinds: np.ndarray, values: np.ndarray, lines: np.ndarray, cursors: np.ndarray, output: Any, words: Any
 ) -> int:
     position = 0
     for row in range(kinds.shape[1]):
         output[position] = _OPEN
         position += 1
         for column in range(kinds.shape[0]):
-            if kinds[column, row] == _ENCODED:
+            kind, bits = kinds[column, row], values[column, row]
+            if kind == _ENCODED:
                 cursor = cursors[column]
                 while lines[cursor] != _NEWLINE:
                     output[position] = lines[cursor]
                     position += 1
                     cursor += 1
                 cursors[column] = cursor + 1
+            elif kind == _NULL:
+                words[position] = _NULL_WORD
+                position += 4
             else:
-                # The sign bit is the same in both representations.
                 output[position] = _MINUS
-                position += integers[column, row] < 0
-                if kinds[column, row] == _INTEGER:
-                    position = _write_digits(abs(integers[column, row]), 1, output, position)
+                position += bits < 0
+                if kind == _INTEGER:
+                    position = _write_integer(np.uint64(abs(bits)), words, position)
                 else:
-                    position = _write_float(abs(floats[column, row]), integers[column, row], output, position)
+                    position = _write_float(np.uint64(bits & (2**63 - 1)), kind - _FLOAT, output, words, position)
             output[position] = _COMMA
             position += 1
         output[position - 1] = _CLOSE
@@ -109,29 +142,19 @@ def _write_rows(
 
 
 @_compile_kernel
-def _write_float(value: float, bits: int, output: np.ndarray, position: int) -> int:
-    """Write 15 significant digits if they parse back to `value`, else 17, which always do."""
-    # 1233 / 4096 approximates log10(2), so this is the decimal exponent or one less.
-    exponent = ((bits >> 52 & 0x7FF) - 1023) * 1233 >> 12
-    exponent += value >= _DECADES[exponent + 1 - _MIN_EXPONENT]
-    decimal_count = 14 - exponent
-    rounded = np.rint(value * _POWERS_OF_TEN[decimal_count])
-    # Both operands are exact, so the quotient is correctly rounded, as a parser's result is.
-    if rounded / _POWERS_OF_TEN[decimal_count] == value:
-        digits = np.int64(rounded)
-    else:
-        decimal_count += 2
-        product, error = _multiply_exactly(value, _POWERS_OF_TEN[decimal_count])
-        digits = np.int64(product) + np.int64(np.rint(error))
-    # No integer lies between `value` and its digits, since an integer of this size is itself a float.
-    whole = np.int64(value)
-    position = _write_digits(whole, 1, output, position)
-    output[position] = _POINT
-    fraction = digits - whole * _INTEGER_POWERS_OF_TEN[decimal_count] if whole else digits
-    end = _write_digits(fraction, max(decimal_count, 1) if fraction else 1, output, position + 1)
-    while end > position + 2 and output[end - 1] == _ZERO:
-        end -= 1
-    return end
+def _write_float(digits: Any, exponent: int, output: np.ndarray, words: np.ndarray, position: int) -> int:
+    words[position] = _ZERO_FRACTION_WORD
+    middle, low = _split_digits(digits // _WORD_BASE % _WORD_BASE), _split_digits(digits % _WORD_BASE)
+    zero_count = int(np.int64(_count_leading_zeros(low) if low else 64 + _count_leading_zeros(middle))) >> 3
+    start = position if exponent >= 0 else position + 1 - exponent
+    output[start] = _ZERO + digits // (_WORD_BASE * _WORD_BASE)
+    words[start + 1], words[start + 9] = middle + _ZEROS_WORD, low + _ZEROS_WORD
+    if exponent < 0:
+        return start + 17 - zero_count
+    point = position + exponent + 1
+    words[point + 1], words[point + 9] = words[point], words[point + 8]
+    output[point] = _POINT
+    return max(position + 18 - zero_count, point + 2)
 
 
 @_compile_kernel
@@ -145,19 +168,28 @@ def _multiply_exactly(a: float, b: float) -> tuple[float, float]:
 
 
 @_compile_kernel
-def _write_digits(value: int, digit_count: int, output: np.ndarray, position: int) -> int:
-    """Write a nonnegative `value`, padded with zeros to at least `digit_count` digits."""
-    while digit_count < len(_INTEGER_POWERS_OF_TEN) and value >= _INTEGER_POWERS_OF_TEN[digit_count]:
-        digit_count += 1
-    # Unsigned arithmetic avoids the sign corrections of division and of indexing.
-    one, two, hundred = np.uint64(1), np.uint64(2), np.uint64(100)
-    remainder, cursor = np.uint64(value), np.uint64(position + digit_count)
-    for _ in range(digit_count >> 1):
-        pair_index = remainder % hundred * two
-        remainder //= hundred
-        cursor -= two
-        output[cursor] = _DIGIT_PAIRS[pair_index]
-        output[cursor + one] = _DIGIT_PAIRS[pair_index + one]
-    if digit_count & 1:
-        output[position] = _ZERO + remainder
-    return position + digit_count
+def _write_integer(value: Any, words: np.ndarray, position: int) -> int:
+    leading, word_count = value, 0
+    while leading >= _WORD_BASE:
+        leading, word_count = leading // _WORD_BASE, word_count + 1
+    digits = _split_digits(leading)
+    zero_bit_count = _count_trailing_zeros(digits | np.uint64(1 << 56)) & np.uint64(56)
+    words[position] = (digits + _ZEROS_WORD) >> zero_bit_count
+    position += 8 - int(np.int64(zero_bit_count) >> 3)
+    for index in range(word_count - 1, -1, -1):
+        words[position + 8 * index] = _split_digits(value % _WORD_BASE) + _ZEROS_WORD
+        value //= _WORD_BASE
+    return position + 8 * word_count
+
+
+@_compile_kernel
+def _split_digits(value: Any) -> Any:
+    """Return the eight decimal digits of `value`, one per byte, the most significant in the lowest byte.
+
+    Each step halves every lane at once. The multiplications and shifts divide by 100 and by 10.
+    """
+    lanes = np.int64(value // np.uint64(10_000)) | np.int64(value % np.uint64(10_000)) << 32
+    quotients = lanes * 10_486 >> 20 & 0x0000007F_0000007F
+    lanes = quotients | (lanes - 100 * quotients) << 16
+    quotients = lanes * 103 >> 10 & 0x000F_000F_000F_000F
+    return np.uint64(quotients | (lanes - 10 * quotients) << 8)
