@@ -7,7 +7,7 @@ python -m experiments.query_cpu measure models/settled
 import json
 import time
 from collections import defaultdict
-from itertools import count
+from itertools import count, repeat
 from pathlib import Path
 from statistics import fmean
 
@@ -56,19 +56,23 @@ def list_aggregations(generator, mix, query_count, seed):
 
 
 def iterate_model_sets(schema, files):
-    """Yield the model set of each tick. Opening a file again stands for a new model, which has no cached state."""
+    """Yield the model set of each tick. Opening a file again stands for a new model, which has no cached state.
+
+    Each tick adds a delta. Every _TICKS_PER_WINDOW ticks, the oldest deltas go and one window but the first is new.
+    """
     models = [open_model(file) for file in files]
-    deltas = [index for index, model in enumerate(models) if isinstance(model, PointModel)]
-    windows = [index for index in range(1, len(models)) if index not in deltas]
+    windows = [model for model in models if not isinstance(model, PointModel)]
+    delta_files = files[len(windows) :]
+    if not delta_files:
+        yield from repeat(ModelSet(schema, models))
+    deltas, min_delta_count = models[len(windows) :], len(delta_files) - _TICKS_PER_WINDOW // 2
     for tick in count():
-        replaced = [deltas[tick % len(deltas)]] if deltas else []
-        if windows and tick % _TICKS_PER_WINDOW == 0:
-            replaced.append(windows[tick // _TICKS_PER_WINDOW % len(windows)])
-        for index in replaced:
-            models[index] = open_model(files[index])
-        if replaced or tick == 0:
-            model_set = ModelSet(schema, models)
-        yield model_set
+        deltas.append(open_model(delta_files[tick % len(delta_files)]))
+        if tick % _TICKS_PER_WINDOW == 0:
+            deltas = deltas[-min_delta_count:]
+            index = 1 + tick // _TICKS_PER_WINDOW % (len(windows) - 1)
+            windows[index] = open_model(files[index])
+        yield ModelSet(schema, windows + deltas)
 
 
 @main.command("measure")

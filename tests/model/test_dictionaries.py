@@ -49,6 +49,21 @@ def test_overlapping_model_sets_answer_for_their_own_rows():
             assert_groups_close(actual, compute_truth(SCHEMA, pa.concat_tables(tick_rows[ticks]), aggregation))
 
 
+def test_pooled_samples_do_not_depend_on_earlier_model_sets():
+    def open_delta(tick):
+        return sample_model(SCHEMA, generate_tick_rows(tick % 3), 0.5, tick)
+
+    models = [open_delta(tick) for tick in range(5)]
+    aggregation = Aggregation(RangeCondition("weight", ((50.0, None),)), (LANE,), (*MEASURES, Measure("avg", "margin")))
+    # Deltas are appended, an older view is queried, and deltas are replaced and dropped.
+    for ticks in ([0, 1, 2], [0, 1, 2, 3], [0, 1], [0, 1, 2, 3, 4], [0, 2, 4], [0, 2], [2, 3, 4]):
+        reused, fresh = (
+            list_groups(ModelSet(SCHEMA, each).estimate_groups(aggregation, 0.95))
+            for each in ([models[tick] for tick in ticks], list(map(open_delta, ticks)))
+        )
+        assert_groups_close(reused, fresh)
+
+
 def test_a_model_keeps_its_codes_in_the_next_model_set():
     models = [sample_model(SCHEMA, generate_tick_rows(tick), 1.0) for tick in range(4)]
     ModelSet(SCHEMA, models[:3])

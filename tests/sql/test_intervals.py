@@ -62,6 +62,7 @@ def test_selection_uses_estimates_and_empty_groups_displace_no_others(clauses, e
     [
         ("ORDER BY sum(cost) DESC, lane LIMIT 10 OFFSET 5", TopGroups(1, 15)),
         ("ORDER BY count(*) DESC LIMIT 10", TopGroups(2, 10)),
+        ("ORDER BY sum(cost) DESC NULLS LAST LIMIT 10", TopGroups(1, 10, are_nulls_first=False)),
         ("ORDER BY sum(cost) LIMIT 10", None),
         ("ORDER BY avg(cost) DESC LIMIT 10", None),
         ("ORDER BY sum(-cost) DESC LIMIT 10", None),

@@ -1,17 +1,20 @@
 """Cells: the part of a group's identity that comes from columns other than the group columns."""
 
+import math
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.arrow_arrays import build_validity, take_values, wrap_values
 from draftmark.model.base_model import Model
-from draftmark.model.columns import NULL_VALUE, ColumnSummary
+from draftmark.model.columns import NULL_VALUE, ColumnSummary, get_time_index
 from draftmark.model.regions import ALL_VALUES, LOWEST_NUMBER, Box, RangeSet, ValueSet
-from draftmark.schema import ColumnType
+from draftmark.schema import ColumnType, TableSchema
 from draftmark.sql.aggregation import BucketKey, ColumnKey, GroupKey, NumericBucketKey, TimeBucketKey
 from draftmark.sql.buckets import compute_bucket_edges
 
@@ -21,7 +24,9 @@ class Axis:
     """The division of one column by its group keys. Text is divided by its dictionary, and has no `edges`."""
 
     size: int
-    labels: dict[GroupKey, pa.Array]  # The value of each group key at each position of the axis.
+    # The value of each group key at each position of the axis. Numbers lack the last position, which is NULL.
+    labels: dict[GroupKey, pa.Array | np.ndarray]
+    is_timestamp: bool = False
     edges: np.ndarray | None = None
     positions: np.ndarray | None = None  # The position of [edges[i], edges[i + 1]).
 
@@ -39,6 +44,11 @@ class Region(NamedTuple):
     cells: np.ndarray
 
 
+def build_unbounded_region(schema: TableSchema) -> Region:
+    lows, highs = np.array([NULL_VALUE]), np.array([np.inf])
+    return Region(np.array([get_time_index(schema)]), np.array([0, 1]), lows, highs, np.array([0]))
+
+
 def _get_bucket_key(key: GroupKey, summary: ColumnSummary) -> BucketKey:
     if not isinstance(key, ColumnKey):
         return key
@@ -54,44 +64,48 @@ def _get_bucket_key(key: GroupKey, summary: ColumnSummary) -> BucketKey:
 
 def build_numeric_axis(keys: Sequence[GroupKey], summary: ColumnSummary, value_sets: Sequence[ValueSet]) -> Axis:
     """Divide the part of a column that `value_sets` can match. The last position is NULL."""
-    numbers = RangeSet([(summary.minimum, np.nextafter(summary.maximum, np.inf))])
+    numbers = RangeSet([(summary.minimum, math.nextafter(summary.maximum, math.inf))])
     ranges = [pair for values in value_sets if isinstance(values, RangeSet) for pair in (values & numbers).ranges]
     low, high = min((pair[0] for pair in ranges), default=0.0), max((pair[1] for pair in ranges), default=0.0)
     high = max(low, min(high, summary.maximum))
     bounds = (low, high) if summary.type is ColumnType.DOUBLE else (int(low), min(int(high), 2**63 - 2))
     divisions = [compute_bucket_edges(_get_bucket_key(key, summary), *bounds) for key in keys]
     if len(divisions) == 1:
-        edges = divisions[0][0]
-        distinct, positions = np.unique(divisions[0][1], return_inverse=True)
-        distinct = distinct[None]
+        (edges, values), positions = divisions[0], np.arange(len(divisions[0][1]))
+        if np.count_nonzero(values[1:] <= values[:-1]):
+            values, positions = np.unique(values, return_inverse=True)
+        distinct = values[None]
     else:
         edges = np.unique(np.concatenate([key_edges for key_edges, _ in divisions]))
         labels = [labels[np.searchsorted(key_edges[1:-1], edges[:-1], "right")] for key_edges, labels in divisions]
         distinct, positions = np.unique(np.array(labels), axis=1, return_inverse=True)
     size = distinct.shape[1] + 1
-    label_arrays = {}
-    for key, values in zip(keys, distinct, strict=True):
-        is_timestamp = isinstance(key, ColumnKey) and summary.type is ColumnType.TIMESTAMP
-        value_type = pa.timestamp("us") if is_timestamp else pa.int64()
-        label_arrays[key] = pa.array(np.append(values, 0), value_type, mask=np.arange(size) == size - 1)
-    all_edges = np.concatenate([[NULL_VALUE, LOWEST_NUMBER], edges[1:-1], [np.inf]])
-    return Axis(size, label_arrays, all_edges, np.append(size - 1, positions))
+    all_edges, all_positions = np.empty(len(edges) + 1), np.empty(len(edges), np.int64)
+    all_edges[0], all_edges[1], all_edges[2:-1], all_edges[-1] = NULL_VALUE, LOWEST_NUMBER, edges[1:-1], np.inf
+    all_positions[0], all_positions[1:] = size - 1, positions
+    is_timestamp = summary.type is ColumnType.TIMESTAMP
+    return Axis(size, dict(zip(keys, distinct, strict=True)), is_timestamp, all_edges, all_positions)
 
 
-_Ranges = tuple[Sequence[float] | np.ndarray, Sequence[float] | np.ndarray, Sequence[int] | np.ndarray]
+_Ranges = tuple[list[float], list[float], list[int]]
 
 
 def _divide_ranges(values: RangeSet, axis: Axis | None, stride: int) -> _Ranges:
     if axis is None:
         return [low for low, _ in values.ranges], [high for _, high in values.ranges], [0] * len(values.ranges)
     assert axis.edges is not None and axis.positions is not None
-    lows, highs, cells = [], [], []
+    lows: list[float] = []
+    highs: list[float] = []
+    cells: list[int] = []
+    edges: Any = axis.edges.data
     for low, high in values.ranges:
-        first, last = axis.edges.searchsorted(low, "right") - 1, axis.edges.searchsorted(high)
-        lows.append(np.maximum(axis.edges[first:last], low))
-        highs.append(np.minimum(axis.edges[first + 1 : last + 1], high))
-        cells.append(axis.positions[first:last] * stride)
-    return np.concatenate(lows), np.concatenate(highs), np.concatenate(cells)
+        first, last = bisect_right(edges, low) - 1, bisect_left(edges, high)
+        if first < last:
+            inner_edges = edges[first + 1 : last].tolist()
+            lows += [low, *inner_edges]
+            highs += [*inner_edges, high]
+            cells += (axis.positions[first:last] * stride).tolist()
+    return lows, highs, cells
 
 
 def _list_text_ranges(positions: Sequence[int], mask: np.ndarray | None, stride: int) -> _Ranges:
@@ -128,7 +142,12 @@ class CellSpace:
 
     def get_labels(self, key: GroupKey, cells: np.ndarray) -> pa.Array:
         axis = self._axes[key.column]
-        return axis.labels[key].take(cells // self._strides[key.column] % axis.size)
+        labels = axis.labels[key]
+        positions = cells // self._strides[key.column] % axis.size if len(self._axes) > 1 else cells
+        if not isinstance(labels, np.ndarray):
+            return take_values(labels, positions)
+        value_type = pa.timestamp("us") if axis.is_timestamp and isinstance(key, ColumnKey) else pa.int64()
+        return wrap_values(labels.take(positions, mode="clip"), value_type, build_validity(positions < len(labels)))
 
     def build_regions(self, box: Box, models: Sequence[Model]) -> list[Region | None]:
         """Return `box`, which has no group column, in each model's terms; None where it matches no row."""
@@ -151,23 +170,19 @@ class CellSpace:
         return _divide_ranges(values or ALL_VALUES, self._axes.get(name), stride)
 
     def _build_region(self, box: Box, columns: list[int], model: Model) -> Region | None:
-        dimensions = [self._list_ranges(box, self._time_column, ())]
+        lows, highs, cells = self._list_ranges(box, self._time_column, ())
         kept_columns = [self._column_names.index(self._time_column) if self._time_column else -1]
-        null_cell = 0
+        starts = [0, len(lows)]
         for index in columns:
             is_stored = index < len(model.summaries)
             ranges = self._list_ranges(box, self._column_names[index], model.text_orders[index] if is_stored else ())
-            if len(ranges[0]) == 0 or (not is_stored and ranges[0][0] != NULL_VALUE):
+            if not ranges[0] or (not is_stored and ranges[0][0] != NULL_VALUE):
                 return None
             if is_stored:
-                dimensions.append(ranges)
+                lows, highs, cells = lows + ranges[0], highs + ranges[1], cells + ranges[2]
                 kept_columns.append(index)
+                starts.append(len(lows))
             else:  # The column was added later, so every row is NULL in it.
-                null_cell += ranges[2][0]
-        lows, highs, cells = (
-            np.concatenate([ranges[part] for ranges in dimensions], dtype=dtype)
-            for part, dtype in enumerate((np.float64, np.float64, np.int64))
-        )
-        starts = np.cumsum([0] + [len(ranges[0]) for ranges in dimensions])
-        cells[: starts[1]] += null_cell
-        return Region(np.array(kept_columns), starts, lows, highs, cells)
+                cells[: starts[1]] = [cell + ranges[2][0] for cell in cells[: starts[1]]]
+        edges = np.array(lows, np.float64), np.array(highs, np.float64)
+        return Region(np.array(kept_columns), np.array(starts), *edges, np.array(cells, np.int64))

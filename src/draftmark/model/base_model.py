@@ -1,10 +1,10 @@
 """What leaf models and point models have in common."""
 
-from collections.abc import Callable, Hashable
+from collections.abc import Hashable
 from functools import cached_property
+from typing import Any
 
 import msgspec
-import numpy as np
 
 from draftmark.model.columns import NULL_VALUE, ColumnSummary
 from draftmark.model.container import Arrays
@@ -33,14 +33,8 @@ class Model:
         self.keys = load_key_set(header.schema, arrays)
         self.weights = WeightSet(header.summaries)
         self.code_maps: dict[str, CodeMap] = {}  # By group column, from the latest model set.
-        self._arrays: dict[Hashable, np.ndarray] = {}
-
-    def get_cached_array(self, key: Hashable, compute_array: Callable[[], np.ndarray]) -> np.ndarray:
-        """Return the result of `compute_array`, which depends only on `key`. The caller must not modify it."""
-        array = self._arrays.get(key)
-        if array is None:
-            array = self._arrays[key] = compute_array()
-        return array
+        # What queries derive per (family, weight), shared by all model sets. No value may refer to a model.
+        self.query_cache: dict[Hashable, Any] = {}
 
     @cached_property
     def extremes(self) -> list[tuple[float, float, float]]:
@@ -57,11 +51,6 @@ class Model:
     def text_orders(self) -> tuple[tuple[str, ...], ...]:
         """The listed values of each column, by code."""
         return tuple(tuple(summary.text_counts or ()) for summary in self.summaries)
-
-    @cached_property
-    def combination_starts(self) -> np.ndarray:
-        """Where the combinations of each value of the first group column begin."""
-        return np.searchsorted(self.keys.combinations[0], np.arange(len(self.keys.dictionaries[0]) + 1))
 
     def describe_contents(self) -> str:
         raise NotImplementedError

@@ -5,17 +5,17 @@ from collections.abc import Sequence
 import numpy as np
 
 from draftmark.model.axes import CellSpace
+from draftmark.model.group_slots import allocate_query_slots
 from draftmark.model.key_groups import KeyGroups
 from draftmark.model.leaf_model import LeafModel
 from draftmark.model.leaf_threads import integrate_leaf_tasks
-from draftmark.model.partials import allocate_partials, allocate_slots
+from draftmark.model.partials import allocate_partials
 from draftmark.model.point_integration import integrate_points
 from draftmark.model.point_model import PointModel
 from draftmark.model.regions import Box
 from draftmark.model.table_index import TableIndex
-from draftmark.model.tasks import RangeFinder, Task, allocate_group_slots
+from draftmark.model.tasks import RangeFinder, Task
 from draftmark.model.weights import Weight
-from draftmark.sql.aggregation import MAX_GROUP_COUNT
 
 
 class Integrator:
@@ -25,11 +25,7 @@ class Integrator:
         self._index = index
         self._cell_space = cell_space
         self.key_groups = key_groups
-        self.has_group_slots = cell_space.cell_count == 1 and 0 < key_groups.group_count <= MAX_GROUP_COUNT
-        if self.has_group_slots:
-            self.slots = allocate_group_slots(key_groups.group_count)
-        else:
-            self.slots = allocate_slots(key_groups.group_count, cell_space.cell_count)
+        self.slots = allocate_query_slots(key_groups.group_count, cell_space.cell_count)
 
     def integrate_boxes(self, boxes: Sequence[Box], weights: Sequence[Weight]) -> np.ndarray:
         """Return partials[slot, weight, field]. The first of `weights` is the count."""

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from draftmark.model.arrow_arrays import take_values
 from draftmark.model.base_model import Model
 from draftmark.model.dictionaries import SharedDictionary, share_dictionary
 from draftmark.model.keys import encode_tuples, get_value_types
@@ -133,9 +134,8 @@ class KeyGroups:
         # Combinations are ordered by the first column, so its mask selects them without a pass over the others.
         if names[0] in matches:
             values = code_maps[names[0]].find_indices(matches[names[0]])
-            values = values[values >= 0]
-            stops = model.combination_starts[values + 1]
-            counts = stops - model.combination_starts[values]
+            stops = model.keys.combinations[0].searchsorted(values, "right")
+            counts = stops - model.keys.combinations[0].searchsorted(values)
             indices = ((stops - counts.cumsum()).repeat(counts) + np.arange(counts.sum())).astype(np.int32)
         else:
             indices = np.arange(stop - start, dtype=np.int32)
@@ -147,4 +147,8 @@ class KeyGroups:
         return selection.restrict({name: mask for name, mask in self.masks.items() if name != names[0]})
 
     def get_labels(self, name: str, groups: np.ndarray) -> pa.Array:
-        return self._dictionaries[name].values.take(self._group_codes[name][groups] if self._group_codes else groups)
+        values = self._dictionaries[name].values
+        if self._group_codes:
+            return take_values(values, self._group_codes[name][groups].astype(np.int64))
+        is_whole = len(groups) == len(values) and not np.count_nonzero(groups[1:] <= groups[:-1])
+        return values if is_whole else take_values(values, groups)

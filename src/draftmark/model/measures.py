@@ -3,6 +3,7 @@
 import numpy as np
 import pyarrow as pa
 
+from draftmark.model.arrow_arrays import build_validity, wrap_values
 from draftmark.model.distributions import bound_deviations, bound_quantiles
 from draftmark.model.evaluation import Evaluation, Integral
 from draftmark.model.intervals import Scales, bound_averages, bound_sums
@@ -69,13 +70,11 @@ def bound_measure(
         result = _bound_means(index, name, slots, integral, scales)
     else:
         result = _bound_distribution(index, evaluation, measure, integral, scales)
+    value_type, validity = pa.float64(), None
     if is_integer and np.abs(result).max(initial=0) < 2.0**63:
-        result = np.rint(result).astype(np.int64)
-    is_null = None
+        is_timestamp = function in ("min", "max") and index.summaries[name].type is ColumnType.TIMESTAMP
+        result, value_type = np.rint(result).astype(np.int64), pa.timestamp("us") if is_timestamp else pa.int64()
     if function != "count":
-        is_null = integral.partials[slots, integral.count, LIMIT_HIGH] <= 0.5 + (function == "stddev")
-        is_null |= integral.count == ZERO_WEIGHT
-    is_timestamp = function in ("min", "max") and index.summaries[name].type is ColumnType.TIMESTAMP
-    return Interval(
-        *(pa.array(values, pa.timestamp("us") if is_timestamp else None, mask=is_null) for values in result)
-    )
+        min_count = np.inf if integral.count == ZERO_WEIGHT else 0.5 + (function == "stddev")
+        validity = build_validity(integral.partials[:, integral.count, LIMIT_HIGH][slots] > min_count)
+    return Interval(*[wrap_values(values, value_type, validity) for values in np.ascontiguousarray(result)])

@@ -1,6 +1,7 @@
 """The models of one table at one watermark: the entry point of query answering."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 from statistics import NormalDist
 from typing import Any
 
@@ -30,6 +31,7 @@ def open_model(buffer: Any) -> Model:
     return PointModel(header, arrays, len(buffer))
 
 
+@lru_cache(64)
 def _compute_scales(confidence: float, widening: float) -> Scales:
     """Misfit bounds are calibrated at 0.95. Misfit has heavier tails than noise, so they grow faster from there."""
     quantile = NormalDist().inv_cdf((1 + confidence) / 2)

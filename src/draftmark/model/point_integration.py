@@ -9,17 +9,17 @@ from draftmark.model.key_groups import KeyGroups
 from draftmark.model.partials import Slots
 from draftmark.model.point_kernel import add_exact_sums, add_sample_estimates
 from draftmark.model.point_model import PointModel
-from draftmark.model.point_scan import SQUARES, allocate_matches, sum_matching_points
+from draftmark.model.point_scan import allocate_sums, sum_matching_points
 from draftmark.model.strata import pool_strata
 from draftmark.model.tasks import PossibleRanges, RangeFinder, Task
-from draftmark.model.weights import ZERO_WEIGHT
 
 
 def integrate_points(
     tasks: Sequence[Task[PointModel]], key_groups: KeyGroups, slots: Slots, partials: np.ndarray
 ) -> None:
     if exact_tasks := [task for task in tasks if task.model.is_exact]:
-        add_exact_sums(_sum_points(exact_tasks, key_groups.family, slots)[: slots.slot_count[0]], partials)
+        sums = _sum_points(exact_tasks, key_groups.family, slots, partials.shape[1])
+        add_exact_sums(sums[: slots.slot_count[0]], partials)
     _estimate_from_samples([task for task in tasks if not task.model.is_exact], key_groups, slots, partials)
 
 
@@ -51,16 +51,21 @@ def _select_samples(tasks: Sequence[Task[PointModel]]) -> tuple[list[Task[PointM
     return selected, cells, matches_all
 
 
-def _allocate_sums(slots: Slots, weight_count: int) -> np.ndarray:
-    return np.zeros((len(slots.group_of_slot), weight_count, SQUARES + 1))
-
-
-def _sum_points(tasks: Sequence[Task[PointModel]], family: int, slots: Slots) -> np.ndarray:
-    sums, matches = _allocate_sums(slots, len(tasks[0].weights)), allocate_matches()
+def _sum_points(tasks: Sequence[Task[PointModel]], family: int, slots: Slots, weight_count: int) -> np.ndarray:
+    sums = allocate_sums(len(slots.group_of_slot), weight_count)
     for task in tasks:
         points, key_map = task.model.family_points[family], task.selection.key_map
-        sum_matching_points(points, task.region, key_map, task.weights, matches, slots, sums)
-    return sums
+        sum_matching_points(points, task.region, key_map, task.weights, slots, sums)
+    return sums.values
+
+
+def _find_maxima(tasks: Sequence[Task[PointModel]], tables: Sequence[np.ndarray], first_weight: int) -> np.ndarray:
+    """Return, per weight of the query, the largest entry of the tasks' `tables` from the stored `first_weight` on."""
+    rows = [
+        [table[weight] if weight >= first_weight else 0.0 for weight in task.weights.tolist()]
+        for task, table in zip(tasks, map(np.ndarray.tolist, tables), strict=True)
+    ]
+    return np.array([max(column) for column in zip(*rows, strict=True)])
 
 
 def _estimate_from_samples(
@@ -70,17 +75,11 @@ def _estimate_from_samples(
     tasks, cells, matches_all = _select_samples(all_tasks)
     if not tasks:
         return
-    weight_count, weights = partials.shape[1], np.array([task.weights for task in tasks])
-    grains = np.array([task.model.grains[task.weights] for task in tasks]).max(
-        0, where=weights != ZERO_WEIGHT, initial=0
-    )
-    value_limits = np.zeros(weight_count)
+    weight_count, grains = partials.shape[1], _find_maxima(tasks, [task.model.grains for task in tasks], 0)
+    value_limits, needs_points = np.zeros(weight_count), not matches_all  # Otherwise the totals are the answer.
     if key_groups.has_combinations:
-        maxima = np.array([task.model.weights.maxima[task.weights] for task in tasks])
-        value_limits = maxima.max(0, where=weights > 0, initial=0)
-    if matches_all and not value_limits.any():  # The totals are the answer.
-        sums = _allocate_sums(slots, weight_count)
-    else:
-        sums = _sum_points(tasks, key_groups.family, slots)
+        value_limits = _find_maxima(tasks, [task.model.weights.maxima for task in tasks], 1)
+        needs_points |= bool(value_limits.any())
+    sums = _sum_points(tasks if needs_points else [], key_groups.family, slots, weight_count)
     strata, prior_shares = pool_strata(tasks, key_groups), np.zeros((len(cells), weight_count))
     add_sample_estimates(strata, sums, cells, prior_shares, grains, value_limits, matches_all, slots, partials)

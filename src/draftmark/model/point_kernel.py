@@ -27,7 +27,7 @@ def add_strata(source: np.ndarray, first_key: int, keys: np.ndarray, groups: np.
 @compile_hot_kernel
 def add_exact_sums(sums: np.ndarray, partials: np.ndarray) -> None:
     for slot in range(len(sums)):
-        for weight in range(sums.shape[1]):
+        for weight in range(partials.shape[1]):
             total = sums[slot, weight, SAMPLED]
             if total != 0:
                 add_partial(partials[slot, weight], total, 0.0, 0.0, 0.0, total, total, 0.0)

@@ -49,14 +49,13 @@ class TableIndex:
             if summary.text_counts is not None
         }
         self._text_values = {name: pa.array(list(texts), pa.string()) for name, texts in self._text_positions.items()}
-        self._key_groups: dict[tuple[str, ...], KeyGroups] = {}
+        groupings = [(), *((name,) for name in self.dictionaries)]
+        self._key_groups = {grouped: KeyGroups(self.dictionaries, models, grouped, []) for grouped in groupings}
 
     def get_key_groups(self, grouped: Sequence[str], boxes: Sequence[Box]) -> KeyGroups:
         """Queries that filter no group column, and group by at most one, share their key groups."""
         if len(grouped) > 1 or any(name in box for box in boxes for name in self.dictionaries):
             return KeyGroups(self.dictionaries, self.models, grouped, boxes)
-        if tuple(grouped) not in self._key_groups:
-            self._key_groups[tuple(grouped)] = KeyGroups(self.dictionaries, self.models, grouped, [])
         return self._key_groups[tuple(grouped)]
 
     def get_dictionary(self, name: str) -> pa.Array | None:

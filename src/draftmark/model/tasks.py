@@ -10,7 +10,6 @@ from draftmark.model.axes import Region
 from draftmark.model.base_model import Model
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.key_groups import Selection
-from draftmark.model.partials import Slots
 
 _Model = TypeVar("_Model", bound=Model)
 
@@ -21,12 +20,6 @@ class Task(Generic[_Model]):
     region: Region
     selection: Selection
     weights: np.ndarray  # The stored index of each of the query's weights.
-
-
-def allocate_group_slots(group_count: int) -> Slots:
-    """Return slots for groups of one cell, in which each group has the slot with its own index."""
-    slot_of_group, group_of_slot = np.arange(1, group_count + 1, dtype=np.int32), np.arange(group_count + 1)
-    return Slots(slot_of_group, group_of_slot, np.array([group_count]), 1)
 
 
 class PossibleRanges(NamedTuple):

@@ -24,7 +24,7 @@ _BOUND_MARGIN = 1 + 1e-6  # Covers the rounding of estimates, and that of subtra
 
 
 class TopGroupSearch:
-    """Ranks by the difference of the weights `positive` and `negative`, and needs `integrator.has_group_slots`.
+    """Ranks by the difference of the weights `positive` and `negative`, and needs an integrator with group slots.
 
     `partials` is complete only for the groups in `is_complete`.
     """

@@ -4,14 +4,15 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from draftmark.model.axes import Region, build_unbounded_region
+from draftmark.model.group_slots import allocate_group_slots
 from draftmark.model.jit import compile_hot_kernel
 from draftmark.model.key_groups import KeyGroups, Selection
 from draftmark.model.leaf_model import LeafModel
 from draftmark.model.leaf_threads import integrate_leaf_tasks
-from draftmark.model.partials import allocate_partials
+from draftmark.model.partials import ESTIMATE, allocate_partials
 from draftmark.model.spans import convert_to_spans
-from draftmark.model.tasks import Task, allocate_group_slots
-from draftmark.model.tiers import TOTALS_TIER
+from draftmark.model.tasks import Task
 from draftmark.model.weights import ZERO_WEIGHT
 
 
@@ -35,12 +36,17 @@ class Term:
 
     def integrate_by_key(self, weights: list[int], is_time_only: bool) -> np.ndarray:
         """Return partials[index in `keys`, index in `weights`, field], for some of the query's weights."""
-        task, slots = self.task, allocate_group_slots(len(self.keys))
+        task = self.task
         region = task.region._replace(columns=task.region.columns[:1]) if is_time_only else task.region
-        selection = Selection(self.keys, np.arange(len(self.keys), dtype=np.int32))
-        partials = allocate_partials(slots, len(weights))
-        integrate_leaf_tasks([Task(task.model, region, selection, task.weights[weights])], slots, partials)
-        return partials[:-1]
+        return _integrate_by_key(task.model, region, self.keys, task.weights[weights])
+
+
+def _integrate_by_key(model: LeafModel, region: Region, keys: np.ndarray, weights: np.ndarray) -> np.ndarray:
+    slots, selection = allocate_group_slots(len(keys)), Selection(keys, np.arange(len(keys), dtype=np.int32))
+    partials = allocate_partials(slots, len(weights))
+    if weights[0] != ZERO_WEIGHT:
+        integrate_leaf_tasks([Task(model, region, selection, weights)], slots, partials)
+    return partials[:-1]
 
 
 @compile_hot_kernel
@@ -61,26 +67,12 @@ def add_by_group(group_array: np.ndarray, value_array: np.ndarray, factor: float
         sums[groups[index]] += factor * values[index]
 
 
-def _compute_total_limits(model: LeafModel, keys: np.ndarray, weight: int) -> np.ndarray:
-    """Return an upper limit on the total of each of `keys` under a stored weight."""
-    if weight == ZERO_WEIGHT:
-        return np.zeros(len(keys))
-    table = model.key_table
-    limits = table.row_counts.take(keys) * model.weights.maxima[weight]
-    if weight > 0:
-        tiers = table.tiers.take(keys)
-        has_totals = tiers >= TOTALS_TIER
-        offsets = table.record_starts.take(keys) + model.tiers.offsets["totals"].take(tiers)
-        limits[has_totals] = model.records.view(np.float64).take(offsets[has_totals] // 8 + weight)
-    return limits
-
-
 def create_term(task: Task[LeafModel], key_groups: KeyGroups, weight: int) -> Term:
     """Limit all the task's keys by their totals under the query's `weight`."""
-    model, keys, stored_weight = task.model, task.selection.keys, int(task.weights[weight])
-    if task.selection.is_consecutive and not key_groups.has_combinations:  # Combinations are too many to cache.
-        cache_key = ("total_limits", key_groups.family, stored_weight)
-        limits = model.get_cached_array(cache_key, lambda: _compute_total_limits(model, keys, stored_weight))
-    else:
-        limits = _compute_total_limits(model, keys, stored_weight)
-    return Term(task, model.count_rows_near(task.region), keys, task.selection.groups, limits)
+    model, keys, weights = task.model, task.selection.keys, task.weights[weight : weight + 1]
+    is_cached = task.selection.is_consecutive and not key_groups.has_combinations  # Those are too many to cache.
+    cache, cache_key = model.query_cache if is_cached else {}, ("totals", key_groups.family, int(weights[0]))
+    if cache_key not in cache:
+        region = build_unbounded_region(model.schema)
+        cache[cache_key] = _integrate_by_key(model, region, keys, weights)[:, 0, ESTIMATE].copy()
+    return Term(task, model.count_rows_near(task.region), keys, task.selection.groups, cache[cache_key])

@@ -112,12 +112,13 @@ class Measure(msgspec.Struct, frozen=True):
 class TopGroups(msgspec.Struct, frozen=True):
     """A hint that only the `group_count` groups with the largest estimate of one measure will be used.
 
-    A source that prunes must also keep the groups that tie with the last of them and those whose estimate is NULL
-    (DESC sorts NULL first), and must keep every group unless the last estimate is positive.
+    A source that prunes must also keep the groups that tie with the last of them and, if `are_nulls_first`, those
+    whose estimate is NULL. It must keep every group unless the last estimate is positive.
     """
 
     measure_index: int
     group_count: int
+    are_nulls_first: bool = True
 
 
 class Aggregation(msgspec.Struct, frozen=True):

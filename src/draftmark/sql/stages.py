@@ -75,12 +75,12 @@ def _build_grouped_stage(
 def _choose_top_groups(stage: Stage, key_count: int, planner: MeasurePlanner) -> TopGroups | None:
     if not (stage.limit and stage.sort_keys and key_count) or stage.condition != TRUE:
         return None
-    expression, is_descending, _ = stage.sort_keys[0]
+    expression, is_descending, is_nulls_first = stage.sort_keys[0]
     if not is_descending or type(expression) is not Slot or expression.index < key_count:
         return None
     measure_index = expression.index - key_count
     is_additive = list(planner.slots)[measure_index].function in ("count", "sum")
-    return TopGroups(measure_index, min(stage.limit + stage.offset, 2**31 - 1)) if is_additive else None
+    return TopGroups(measure_index, min(stage.limit + stage.offset, 2**31 - 1), is_nulls_first) if is_additive else None
 
 
 def build_aggregate_stage(select: BoundSelect, rows: TableRows, is_subquery: bool) -> Stage:
