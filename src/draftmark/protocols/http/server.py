@@ -14,6 +14,7 @@ from draftmark.gateway.api import Gateway, User
 from draftmark.protocols.http.console import create_console_routes
 from draftmark.protocols.http.handlers import USER_KEY, Handlers, create_json_response
 from draftmark.protocols.http.json_rows import compile_json_kernel
+from draftmark.protocols.http.listener import Listener
 
 MAX_CONNECTION_COUNT = 8192
 
@@ -68,13 +69,11 @@ class HttpServer:
         """Listen on `host` and `port` (0 for any free port), and return the bound port."""
         await asyncio.to_thread(compile_json_kernel)
         await self._runner.setup()
-        self._listener = await asyncio.get_running_loop().create_server(
-            self._create_protocol, host, port, ssl=ssl_context, backlog=4096
-        )
-        return self._listener.sockets[0].getsockname()[1]
+        self._listener = Listener(self._create_protocol, ssl_context)
+        return await self._listener.start(host, port)
 
     async def close(self) -> None:
-        self._listener.close()
+        await self._listener.close()
         await self._runner.cleanup()
         self._handlers.close()
 

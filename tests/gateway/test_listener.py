@@ -1,0 +1,73 @@
+import asyncio
+import socket
+import ssl
+from contextlib import ExitStack
+
+import pytest
+import uvloop
+
+from draftmark.cluster.certificates import issue_certificate
+from draftmark.protocols.http.listener import Listener
+from draftmark.tls import create_server_context
+
+CONNECTION_COUNT = 40
+
+
+class EchoProtocol(asyncio.Protocol):
+    def connection_made(self, transport):
+        self.transport = transport
+
+    def data_received(self, data):
+        self.transport.write(data)
+        self.transport.close()
+
+
+def test_waiting_connections_are_accepted_within_a_few_loop_iterations():
+    protocols = []
+
+    def create_protocol():
+        protocols.append(EchoProtocol())
+        return protocols[-1]
+
+    async def run():
+        listener = Listener(create_protocol, None)
+        port = await listener.start("127.0.0.1", 0)
+        with ExitStack() as stack:
+            for _ in range(CONNECTION_COUNT):
+                stack.enter_context(socket.create_connection(("127.0.0.1", port)))
+            iteration_count = 0
+            while len(protocols) < CONNECTION_COUNT:
+                await asyncio.sleep(0)
+                iteration_count += 1
+            assert iteration_count < 10
+        await listener.close()
+        with pytest.raises(ConnectionRefusedError):
+            socket.create_connection(("127.0.0.1", port))
+
+    uvloop.run(run())
+
+
+def test_every_connection_of_a_batch_uses_tls(tmp_path):
+    tls = issue_certificate(tmp_path / "ca", tmp_path / "tls", ["127.0.0.1"])
+
+    async def exchange_message(connection, context):
+        server_hostname = context and "127.0.0.1"
+        reader, writer = await asyncio.open_connection(sock=connection, ssl=context, server_hostname=server_hostname)
+        writer.write(b"plain text")
+        try:
+            return await reader.read()
+        except ConnectionResetError:
+            return b""
+        finally:
+            writer.close()
+
+    async def run():
+        listener = Listener(EchoProtocol, create_server_context(tls))
+        port = await listener.start("127.0.0.1", 0)
+        contexts = [ssl.create_default_context(cafile=tls.ca_file), None] * 4
+        connections = [socket.create_connection(("127.0.0.1", port)) for _ in contexts]
+        responses = await asyncio.gather(*map(exchange_message, connections, contexts))
+        assert [response == b"plain text" for response in responses] == [True, False] * 4
+        await listener.close()
+
+    uvloop.run(run())
