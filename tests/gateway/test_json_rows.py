@@ -41,6 +41,12 @@ def test_integers_of_every_length_are_exact():
     assert decode_rows(pa.table({"positive": values, "negative": -values})) == [[x, -x] for x in values.tolist()]
 
 
+@pytest.mark.parametrize("texts", [[""], ["CHI-DAL", "", "日本 \x7f"], ["a", '"'], ["a", "\\"], ["a", "\x1f"]])
+def test_text_is_escaped_in_every_chunk(texts):
+    values = ["plain"] * 70_000 + texts * 70_000
+    assert decode_rows(pa.table({"text": values}).slice(1)) == [[value] for value in values[1:]]
+
+
 def test_short_decimals_stay_short():
     assert b"".join(encode_rows(pa.table({"x": [0.1, 1234.5, 7.0, 0.00025] * 1000}))).startswith(
         b"[0.1],[1234.5],[7.0],[0.00025],"

@@ -1,6 +1,6 @@
 """Writes the rows of a table as JSON arrays, losslessly, and for a large table mostly without the GIL.
 
-Kernels format integers and floats of ordinary magnitude. msgspec encodes the other cells beforehand, one per line,
+Kernels format integers and floats of ordinary magnitude. The other cells are encoded beforehand, one per line,
 and a kernel copies those lines into place.
 """
 
@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numba.cpython.unsafe import numbers as bit_counts
 
 from draftmark.kernel_cache import create_kernel_decorator
@@ -27,6 +28,7 @@ _WORD_BASE = np.uint64(10**8)  # A word holds eight digits.
 _ZEROS_WORD, _ZERO_FRACTION_WORD, _NULL_WORD = np.frombuffer(b"000000000.000000null    ", "<u8")
 _ENCODED, _NULL, _INTEGER, _FLOAT = 0, 1, 2, 16  # The kind of a float is _FLOAT plus its decimal exponent.
 _COMMA, _MINUS, _POINT, _ZERO, _OPEN, _CLOSE, _NEWLINE = b",-.0[]\n"
+_QUOTE, _QUOTE_AND_NEWLINE, _EMPTY = pa.array(['"', '"\n', ""])
 
 _count_leading_zeros: Any = bit_counts.leading_zeros
 _count_trailing_zeros: Any = bit_counts.trailing_zeros
@@ -55,11 +57,30 @@ def _list_values(column: pa.Array | pa.ChunkedArray) -> list[Any]:
     return [value and value.replace(tzinfo=UTC) for value in values] if getattr(column.type, "tz", None) else values
 
 
+def _encode_lines(column: pa.Array) -> bytes | memoryview:
+    """Return one JSON value per line. Times and plain text avoid a Python object per value, which needs the GIL."""
+    if column.type == pa.string() and not column.null_count:
+        codes = np.frombuffer(_get_value_bytes(column), np.uint8)
+        if not ((codes < ord(" ")) | (codes == ord('"')) | (codes == ord("\\"))).any():
+            return _get_value_bytes(pc.binary_join_element_wise(_QUOTE, column, _QUOTE_AND_NEWLINE, _EMPTY))
+    if pa.types.is_temporal(column.type):
+        distinct = column.dictionary_encode(null_encoding="encode")
+        lines = _encoder.encode_lines(_list_values(distinct.dictionary)).splitlines(keepends=True)
+        return _get_value_bytes(pa.array(lines, pa.binary()).take(distinct.indices))
+    return _encoder.encode_lines(_list_values(column))
+
+
+def _get_value_bytes(values: pa.Array) -> memoryview:
+    _, offsets, data = values.buffers()
+    bounds = np.frombuffer(offsets, np.int32)
+    return memoryview(data or b"")[bounds[values.offset] : bounds[values.offset + len(values)]]
+
+
 def _encode_batch(batch: pa.RecordBatch) -> memoryview:
     """Return the rows, each followed by a comma."""
     values = np.empty((batch.num_columns, batch.num_rows), np.int64)
     kinds = np.full(values.shape, _ENCODED, np.uint8)
-    lines = []
+    lines: list[bytes | memoryview] = []
     for index, column in enumerate(batch.columns):
         if (convert_numbers := _CONVERTERS.get(column.type)) is not None:
             numbers = convert_to_numpy(column)
@@ -68,7 +89,7 @@ def _encode_batch(batch: pa.RecordBatch) -> memoryview:
             if column.null_count:
                 kinds[index, get_null_mask(column)] = _NULL
             column = None if kinds[index].min() > _ENCODED else column.filter(kinds[index] == _ENCODED)
-        lines.append(b"" if column is None else _encoder.encode_lines(_list_values(column)))
+        lines.append(b"" if column is None else _encode_lines(column))
     line_cursors = np.array([0, *accumulate(map(len, lines))])
     output = np.empty(line_cursors[-1] + values.size * _MAX_NUMBER_BYTES + 2 * batch.num_rows + _SLACK_BYTES, np.uint8)
     words = np.ndarray(len(output) - 7, np.uint64, output, strides=(1,))  # The 8 bytes at each offset.
