@@ -13,6 +13,10 @@ groups:
         expr: max(draftmark_under_replicated_shard_count) > 0
         for: 10m
         annotations: {summary: "{{ $value }} shards lack a replica. Do not stop another node."}
+      - alert: DraftmarkModelsOverBudget
+        expr: max(draftmark_model_bytes / draftmark_model_budget_bytes) > 1
+        for: 30m
+        annotations: {summary: "Training is behind, or the tables have too many keys for model_budget_bytes."}
       - alert: DraftmarkSlowQueries
         expr: histogram_quantile(0.99, sum by (le) (rate(draftmark_query_seconds_bucket{mode!="exact"}[5m]))) > 0.3
         for: 10m

@@ -17,6 +17,8 @@ _CLUSTER_GAUGES = {
     "under_replicated_shard_count": "Shards with a replica that is down or not caught up",
     "lagging_shard_count": "Shards that the served watermark covers only in part",
     "watermark_lag_seconds": "Upper bound on the age of the oldest acknowledged row that is not visible",
+    "model_bytes": "Size of one copy of the models of all tables",
+    "model_budget_bytes": "The limit within which training keeps model_bytes",
 }
 _TABLE_GAUGES = {
     "row_count": "Visible rows",

@@ -157,6 +157,7 @@ class GatewayService:
         except DraftmarkError:
             view = self._view_cache.latest_view
         topology, lag_s = self._context.topology, self._view_cache.get_lag_s()
+        tables = {name: self._describe_table(view, schema) for name, schema in self._catalog.tables.items()}
         return {
             "gateway_id": self._context.gateway_config.gateway_id,
             "ready": self.is_ready(),
@@ -169,7 +170,9 @@ class GatewayService:
             "under_replicated_shard_count": under_replicated_count,
             "controller": topology.controller.node_id if topology.controller else None,
             "view_cache": self._view_cache.get_status(),
-            "tables": {name: self._describe_table(view, schema) for name, schema in self._catalog.tables.items()},
+            "model_bytes": sum(table["model_bytes"] for table in tables.values()),
+            "model_budget_bytes": topology.settings.model_budget_bytes,
+            "tables": tables,
         }
 
     async def update_metrics(self) -> None:

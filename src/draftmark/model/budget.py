@@ -1,15 +1,16 @@
 """The byte budget of a window, and its division among the keys."""
 
 import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 
+from draftmark.model.jit import compile_kernel
 from draftmark.model.tiers import BINS, COUNT_TIER, FIRST_SHAPED_TIER, PROBE, TOTALS_TIER, WINDOW, Tiers
 
 _MIN_BUDGET_BYTES = 256 << 10
-# The merger holds about four times a window's bytes, and each host sends it up to as much.
-MAX_WINDOW_BYTES = 2_000_000_000
+MAX_WINDOW_BYTES = 1_500_000_000  # It bounds the merger's memory and the size of a piece, whatever the row count.
 # (Raw bytes, a settled model's share of them.) Outside this range, a model grows with the square root of the raw bytes.
 _SETTLED_SHARES = ((64e9, 0.0095), (320e9, 0.00295))
 _MAX_SETTLED_SHARE = 0.08
@@ -30,7 +31,7 @@ _SIZE_CLASSES_PER_DOUBLING = 4
 
 
 class PieceSizes(NamedTuple):
-    """One entry for each key of each shard."""
+    """The keys that one piece holds, and its rows of each."""
 
     keys: np.ndarray
     row_counts: np.ndarray
@@ -83,22 +84,28 @@ def _estimate_piece_bytes(tiers: Tiers, row_counts: np.ndarray) -> np.ndarray:
     return np.maximum.accumulate(sizes)
 
 
-def _find_affordable_tiers(tiers: Tiers, pieces: PieceSizes, allowances: np.ndarray) -> np.ndarray:
+@compile_kernel
+def _add_piece_bytes(class_bytes: np.ndarray, keys: np.ndarray, size_classes: np.ndarray, sums: np.ndarray) -> None:
+    for index, key in enumerate(keys):
+        for tier in range(sums.shape[1]):
+            sums[key, tier] += class_bytes[size_classes[index], tier]
+
+
+def _find_affordable_tiers(tiers: Tiers, pieces: Iterable[PieceSizes], allowances: np.ndarray) -> np.ndarray:
     """Return each key's finest tier whose pieces together stay within its allowance."""
-    size_classes = np.rint(np.log2(np.maximum(pieces.row_counts, 1)) * _SIZE_CLASSES_PER_DOUBLING).astype(np.int64)
-    class_row_counts = 2 ** (np.arange(size_classes.max(initial=0) + 1) / _SIZE_CLASSES_PER_DOUBLING)
-    keys, affordable = pieces.keys, np.zeros(len(allowances), np.int64)
-    for tier, class_bytes in enumerate(_estimate_piece_bytes(tiers, class_row_counts)):
-        is_affordable = (np.bincount(keys, class_bytes[size_classes], len(allowances)) <= allowances)[keys]
-        keys, size_classes = keys[is_affordable], size_classes[is_affordable]
-        affordable[keys] = tier
-    return affordable
+    class_row_counts = 2 ** (np.arange(64 * _SIZE_CLASSES_PER_DOUBLING) / _SIZE_CLASSES_PER_DOUBLING)
+    class_bytes = np.ascontiguousarray(_estimate_piece_bytes(tiers, class_row_counts).T)
+    sums = np.zeros((len(allowances), len(tiers.offsets)))
+    for keys, row_counts in pieces:
+        size_classes = np.rint(np.log2(np.maximum(row_counts, 1)) * _SIZE_CLASSES_PER_DOUBLING).astype(np.int64)
+        _add_piece_bytes(class_bytes, keys, size_classes, sums)
+    return (sums[:, 1:] <= allowances[:, None]).sum(1)
 
 
 def assign_tiers(
     tiers: Tiers,
     row_counts: np.ndarray,
-    pieces: PieceSizes,
+    pieces: Iterable[PieceSizes],
     first_combination: int,
     raw_row_bytes: int,
     is_settled: bool,
@@ -124,8 +131,8 @@ def assign_tiers(
     allowances[0] *= 8  # Totals and time series, a third of all queries, read only this key.
     budget_bytes = min(compute_budget_bytes(raw_bytes[0], is_settled), max_bytes)
     available_bytes = max(budget_bytes - _KEY_OVERHEAD_BYTES * len(row_counts), budget_bytes / 2)
-    key_tiers, low, high = lowest, -10.0, 30.0
-    for _ in range(16):
+    key_tiers, low, high = lowest, -50.0, 30.0
+    for _ in range(17):
         exponent = (low + high) / 2
         candidate = np.clip(np.searchsorted(record_bytes, allowances * 2**exponent, "right") - 1, lowest, highest)
         if record_bytes[candidate].sum() - record_bytes[lowest].sum() / 2 <= available_bytes:

@@ -4,6 +4,7 @@ Layout: magic, format version, index length, a MessagePack index (header, then n
 and the arrays, each aligned to 64 bytes so that a mapped file is used without copying.
 """
 
+import io
 import math
 import struct
 from collections.abc import Mapping
@@ -19,7 +20,7 @@ FORMAT_VERSION = 1
 _MAGIC = b"DMMF"
 _PREFIX = struct.Struct("<4sIQ")
 _ALIGNMENT = 64
-_COPY_BYTES = 4 << 20
+_COPY_BYTES = 1 << 20
 _MIN_BLOCK_BYTES = 2048
 
 Header = TypeVar("Header")
@@ -50,12 +51,11 @@ def _list_parts(header: msgspec.Struct, arrays: Mapping[str, np.ndarray]) -> lis
 
 
 def pack_arrays(header: msgspec.Struct, arrays: Mapping[str, np.ndarray]) -> bytes:
-    # Joining releases the GIL only if all parts are bytes, which smaller copies make them.
-    return b"".join(
-        bytes(part[start : start + _COPY_BYTES])
-        for part in _list_parts(header, arrays)
-        for start in range(0, len(part), _COPY_BYTES)
-    )
+    output = io.BytesIO()  # It grows in place and hands over its buffer, so a large model is copied only once.
+    for part in _list_parts(header, arrays):
+        for start in range(0, len(part), _COPY_BYTES):  # Other threads can take the GIL between the writes.
+            output.write(part[start : start + _COPY_BYTES])
+    return output.getvalue()
 
 
 def unpack_arrays(buffer: Any, header_type: Any) -> tuple[Any, Arrays]:

@@ -1,7 +1,11 @@
 """The merger's part in training a window: agree on a layout, add the shards' pieces and write the model."""
 
+import os
 import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from itertools import pairwise
 
 import numpy as np
 
@@ -19,7 +23,8 @@ from draftmark.model.piece_codec import PieceHeader, add_tables, join_streams
 from draftmark.model.pieces import Pieces
 from draftmark.model.point_model import open_point_model
 from draftmark.model.records import write_records
-from draftmark.model.sketch import Sketch, compute_starts, decode_sketch, get_numeric_indices, merge_sketches
+from draftmark.model.sketch import compute_starts, decode_sketch, get_numeric_indices
+from draftmark.model.sketch_union import SketchUnion
 from draftmark.model.tiers import COLUMN, build_tiers
 from draftmark.model.time_grid import (
     PROFILE_FIRST,
@@ -31,6 +36,18 @@ from draftmark.model.time_grid import (
 )
 from draftmark.model.weights import WeightSet
 from draftmark.schema import TableSchema
+
+_THREAD_COUNT = min(4, os.cpu_count() or 1)
+_MIN_SLICE_BYTES = 1 << 20
+_MAX_PARALLEL_PIECE_BYTES = 512 << 20  # Of the summed totals and tables of the pieces that are being decoded.
+
+
+def _process_key_slices(starts: np.ndarray, process_keys: Callable[[int, int], None]) -> None:
+    """Call `process_keys` on slices of keys with similar shares of the bytes between `starts`."""
+    slice_count = min(8 * _THREAD_COUNT, starts[-1] // _MIN_SLICE_BYTES + 1)
+    bounds = np.unique([0, *starts.searchsorted(np.arange(slice_count) * starts[-1] // slice_count), len(starts) - 1])
+    with ThreadPoolExecutor(_THREAD_COUNT, "merger") as pool:  # New threads inherit the caller's niceness.
+        list(pool.map(lambda keys: process_keys(*keys), pairwise(bounds.tolist())))
 
 
 def _measure_sections(starts: np.ndarray, keys: np.ndarray) -> int:
@@ -64,21 +81,20 @@ class WindowMerger:
         self._max_bytes = max_bytes
         self._schema = schema
         self._is_settled = is_settled
-        self._sketches: dict[int, Sketch] = {}
+        self._sketches = SketchUnion(schema)
         self._outlier_deltas: list[bytes] = []
         self._lock = threading.Lock()
 
     def add_sketch(self, shard_id: int, sketch: bytes) -> None:
-        self._sketches[shard_id] = decode_sketch(self._schema, sketch)
+        self._sketches.add_sketch(shard_id, decode_sketch(self._schema, sketch))
 
     def plan_layout(self) -> None:
         schema = self._schema
-        shard_ids = sorted(self._sketches)
-        sketch, key_maps = merge_sketches(schema, [self._sketches[shard_id] for shard_id in shard_ids])
+        sketch, self._key_maps = self._sketches.take_union()
+        shard_row_counts = self._sketches.row_counts
         limits = choose_outlier_limits(schema, sketch)
         sketch = clip_sketch(schema, sketch, limits)
-        self._key_maps = dict(zip(shard_ids, key_maps, strict=True))
-        self._pending_row_counts = {shard_id: int(self._sketches[shard_id].row_counts[0]) for shard_id in shard_ids}
+        self._pending_row_counts = {shard_id: int(counts[0]) for shard_id, counts in shard_row_counts.items()}
         self._row_counts = sketch.row_counts
         row_count = int(sketch.row_counts[0])
         numeric_indices = get_numeric_indices(schema)
@@ -93,11 +109,7 @@ class WindowMerger:
 
         weight_count = len(WeightSet(sketch.summaries))
         tiers = build_tiers(schema, sketch.summaries, weight_count, len(time_splits).bit_length() - 1)
-        pieces = PieceSizes(
-            np.concatenate([np.zeros(0, np.int32), *key_maps]),
-            np.concatenate([np.zeros(0), *(self._sketches[shard_id].row_counts for shard_id in shard_ids)]),
-        )
-
+        pieces = [PieceSizes(key_map, shard_row_counts[shard_id]) for shard_id, key_map in self._key_maps.items()]
         key_tiers = assign_tiers(
             tiers,
             sketch.row_counts,
@@ -110,16 +122,15 @@ class WindowMerger:
         grid_starts = compute_starts(tiers.offsets["grid_bytes"][key_tiers])
         grids = np.zeros(grid_starts[-1], np.uint8)
         sketch_columns = np.searchsorted(numeric_indices, tiers.features[:, COLUMN])
-        fit_grids(
-            tiers,
-            key_tiers,
-            sketch_columns,
-            sketch.extremes,
-            sketch.quantile_starts,
-            sketch.quantiles,
-            grid_starts,
-            grids,
-        )
+
+        def fit_keys(first: int, last: int) -> None:
+            keys, quantile_starts = slice(first, last), sketch.quantile_starts[first:]
+            quantiles, extremes = sketch.quantiles, sketch.extremes[keys]
+            fit_grids(
+                tiers, key_tiers[keys], sketch_columns, extremes, quantile_starts, quantiles, grid_starts[first:], grids
+            )
+
+        _process_key_slices(grid_starts, fit_keys)
         self._layout = layout = Layout(schema, sketch.summaries, sketch.keys, time_splits, key_tiers, grids, limits)
 
         total_starts, table_starts = map(layout.compute_key_starts, ("piece_total_count", "piece_table_count"))
@@ -127,17 +138,29 @@ class WindowMerger:
         self._sums = Pieces(key_tiers, grid_starts, grids, total_starts, totals, table_starts, tables)
         self._time_profile = allocate_time_profile(len(time_splits))
         self._time_step_us = 0
+        piece_bytes = max(
+            (
+                8 * _measure_sections(total_starts, keys) + 4 * _measure_sections(table_starts, keys)
+                for keys, _ in pieces
+            ),
+            default=0,
+        )
+        self._decoding_slots = threading.Semaphore(max(2, _MAX_PARALLEL_PIECE_BYTES // (piece_bytes + 1)))
 
     def get_layout(self, shard_id: int) -> bytes:
         """Return the layout of only the keys that the shard holds, in the order of its sketch."""
         layout, key_map = self._layout, self._key_maps[shard_id]
         grids = np.empty(_measure_sections(self._sums.grid_starts, key_map), np.uint8)
         _gather_sections(layout.grids, self._sums.grid_starts, key_map, grids)
-        keys = self._sketches[shard_id].keys
+        keys = self._sketches.key_sets[shard_id]
         return encode_layout(replace(layout, keys=keys, key_tiers=layout.key_tiers[key_map], grids=grids))
 
     def add_piece(self, shard_id: int, piece: bytes) -> None:
-        """Add the statistics of all or some of the rows of a sketch."""
+        """Add the statistics of all or some of the rows of a sketch. Several threads may call this at once."""
+        with self._decoding_slots:
+            self._add_piece(shard_id, piece)
+
+    def _add_piece(self, shard_id: int, piece: bytes) -> None:
         header, arrays = decompress_message(piece, PieceHeader)
         sums, key_map, profile = self._sums, self._key_maps[shard_id], self._time_profile
         totals, streams = arrays["totals"], join_streams(arrays)
@@ -167,9 +190,17 @@ class WindowMerger:
         record_starts = layout.compute_key_starts("record_bytes")
         records = np.zeros(record_starts[-1], np.uint8)
         cumulative_rows = compute_starts(self._time_profile[PROFILE_ROWS])
-        write_records(
-            layout.tiers, build_time_levels(layout.time_splits), cumulative_rows, self._sums, record_starts, records
-        )
+        levels = build_time_levels(layout.time_splits)
+
+        def write_keys(first: int, last: int) -> None:
+            sums = self._sums._replace(
+                key_tiers=layout.key_tiers[first:last],
+                **{name: getattr(self._sums, name)[first:] for name in ("grid_starts", "total_starts", "table_starts")},
+            )
+            write_records(layout.tiers, levels, cumulative_rows, sums, record_starts[first:], records)
+
+        _process_key_slices(record_starts, write_keys)
+        del self._sums  # They are three times the size of the records, which are about to be copied.
         arrays = {
             "time_splits": layout.time_splits,
             "time_profile": self._time_profile,

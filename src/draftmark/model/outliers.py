@@ -19,10 +19,12 @@ from draftmark.model.sketch import Sketch, get_numeric_indices
 from draftmark.schema import ColumnType, TableSchema
 
 # An outlier's magnitude exceeds _OUTLIER_RATIO times the quantile that leaves out _TAIL_SHARE of the non-zero values,
-# or _MIN_TAIL_QUANTILES of the sketch's. That share therefore also bounds the number of points per column.
+# or _MIN_TAIL_QUANTILES of the sketch's. That share therefore also bounds the number of points per column, so it is
+# lowered in a window for which it exceeds _MAX_TAIL_ROW_COUNT.
 _OUTLIER_RATIO = 100.0
 _TAIL_SHARE = 0.001
 _MIN_TAIL_QUANTILES = 8
+_MAX_TAIL_ROW_COUNT = 1_000_000
 _MIN_QUANTILE_COUNT = 200
 
 
@@ -36,6 +38,7 @@ def choose_outlier_limits(schema: TableSchema, sketch: Sketch) -> dict[str, floa
         is_measure = summary.type is not ColumnType.TIMESTAMP and summary.name not in schema.group_columns
         if is_measure and len(magnitudes) >= _MIN_QUANTILE_COUNT:
             tail_count = max(_MIN_TAIL_QUANTILES, int(_TAIL_SHARE * len(magnitudes)))
+            tail_count = min(tail_count, _MAX_TAIL_ROW_COUNT * len(values) // int(sketch.row_counts[0]))
             limit = _OUTLIER_RATIO * float(magnitudes[-1 - tail_count])
             if max(summary.maximum, -summary.minimum) > limit:
                 limits[summary.name] = limit
@@ -44,6 +47,8 @@ def choose_outlier_limits(schema: TableSchema, sketch: Sketch) -> dict[str, floa
 
 def clip_sketch(schema: TableSchema, sketch: Sketch, limits: dict[str, float]) -> Sketch:
     """Return `sketch` with its value ranges and quantiles cut to `limits`. Its counts still include the outliers."""
+    if not limits:
+        return sketch
     summaries = list(sketch.summaries)
     extremes, quantiles = sketch.extremes.copy(), sketch.quantiles.copy()
     for position, index in enumerate(get_numeric_indices(schema)):

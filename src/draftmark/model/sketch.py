@@ -9,7 +9,7 @@ import numpy as np
 from draftmark.model.batches import READ_BLOCK_ROWS, Batch, Columns, gather_rows, read_values
 from draftmark.model.columns import NULL_VALUE, ColumnSummary, merge_summaries
 from draftmark.model.container import compress_message, decompress_message
-from draftmark.model.jit import compile_helper, compile_kernel
+from draftmark.model.jit import compile_kernel
 from draftmark.model.keys import (
     KeySet,
     RowKeys,
@@ -25,6 +25,9 @@ from draftmark.sorting import sort_by_key
 # A key sends one quantile per this many rows at most. Few combinations get a leaf, so they send fewer.
 _ROWS_PER_QUANTILE = 24
 _ROWS_PER_COMBINATION_QUANTILE = 96
+_MAX_TABLE_QUANTILE_COUNT = 250_000
+_MAX_QUANTILE_COUNT = 4_000_000  # Of all other keys together.
+_SORT_BLOCK_SIZE = 1 << 15
 
 
 class _SketchHeader(msgspec.Struct, tag="sketch"):
@@ -47,16 +50,19 @@ def get_numeric_indices(schema: TableSchema) -> list[int]:
     return [index for index, column in enumerate(schema.columns) if column.type is not ColumnType.TEXT]
 
 
-@compile_helper
-def _count_quantiles(key: int, row_count: int, first_combination: int) -> float:
-    target = 8 * np.sqrt(row_count)
-    rows_per_quantile = _ROWS_PER_QUANTILE if key < first_combination else _ROWS_PER_COMBINATION_QUANTILE
-    return min(target / 3, row_count / rows_per_quantile) if key > 0 else target
+def _count_quantiles(keys: KeySet, row_counts: np.ndarray, max_count: int) -> np.ndarray:
+    targets = 8 * np.sqrt(row_counts)
+    is_combination = np.arange(1, keys.key_count) >= keys.first_combination
+    rows_per_quantile = np.where(is_combination, _ROWS_PER_COMBINATION_QUANTILE, _ROWS_PER_QUANTILE)
+    targets[1:] = np.minimum(targets[1:] / 3, row_counts[1:] / rows_per_quantile)
+    targets[1:] *= max_count / max(targets[1:].sum(), max_count)
+    targets[0] = min(targets[0], _MAX_TABLE_QUANTILE_COUNT)
+    return targets
 
 
 @compile_kernel
 def _select_quantiles(
-    order: np.ndarray, starts: np.ndarray, masses: np.ndarray, row_counts: np.ndarray, first_combination: int
+    order: np.ndarray, starts: np.ndarray, masses: np.ndarray, row_counts: np.ndarray, targets: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
     """Sample each key's candidates systematically by `masses`, or evenly if it is empty.
 
@@ -69,7 +75,7 @@ def _select_quantiles(
         members, first_count = order[starts[key] : starts[key + 1]], selected_count
         if len(members) == 0:
             continue
-        target = _count_quantiles(key, row_counts[key], first_combination)
+        target = targets[key]
         position = (key * 0.6180339887 + row_counts[key] * 0.41421356) % 1.0
         if len(masses) == 0:
             for rank in range(len(members)):
@@ -113,12 +119,36 @@ def _find_extremes(columns: Columns, column_indices: np.ndarray, row_keys: RowKe
                 extremes[key, 1, position] = min(extremes[key, 1, position], -ranges[index, 1])
 
 
-def _sort_quantiles(quantiles: np.ndarray, counts: np.ndarray) -> None:
-    """Sort each column of each key by itself, which also separates the values from their rows."""
-    owners = np.repeat(np.arange(len(counts), dtype=np.int32), counts)
-    for column in quantiles.T:
-        by_value = np.argsort(column)
-        column[:] = column[by_value[sort_by_key(owners[by_value], len(counts))[0]]]
+def _sort_quantiles(quantiles: np.ndarray, starts: np.ndarray) -> None:
+    """Sort each column of each key by itself, which also separates the values from their rows.
+
+    Keys of similar counts are padded to one matrix, whose rows NumPy sorts with vector instructions.
+    """
+    counts = np.diff(starts)
+    size_classes = np.ceil(2 * np.log2(np.maximum(counts, 1)))
+    for size_class in np.unique(size_classes[counts > 1]):
+        keys = np.flatnonzero(size_classes == size_class)
+        offsets = np.arange(counts[keys].max())
+        for block in np.array_split(keys, min(len(keys), len(keys) * len(offsets) // _SORT_BLOCK_SIZE + 1)):
+            is_used = offsets < counts[block, None]
+            indices = (starts[block, None] + offsets)[is_used]
+            values, matrix = quantiles.take(indices, axis=0), np.full(is_used.shape, np.inf)
+            for column in values.T:
+                matrix[is_used] = column
+                matrix.sort()
+                column[:] = matrix[is_used]
+            quantiles[indices] = values
+
+
+@compile_kernel
+def _add_key_statistics(
+    source_counts: np.ndarray, source_extremes: np.ndarray, keys: np.ndarray, counts: np.ndarray, extremes: np.ndarray
+) -> None:
+    for index, key in enumerate(keys):
+        counts[key] += source_counts[index]
+        for side in range(2):
+            for column in range(extremes.shape[2]):
+                extremes[key, side, column] = min(extremes[key, side, column], source_extremes[index, side, column])
 
 
 def compute_starts(counts: np.ndarray) -> np.ndarray:
@@ -133,9 +163,10 @@ def sketch_batch(batch: Batch) -> Sketch:
     extremes = np.full((keys.key_count, 2, len(column_indices)), np.inf)
     _find_extremes(columns, column_indices, row_keys, extremes)
     order, counts, selections = np.empty(batch.row_count, np.int32), np.zeros(keys.key_count, np.int64), []
+    targets = _count_quantiles(keys, row_counts, _MAX_QUANTILE_COUNT)
     for family in range(len(row_keys.tuple_keys)):
         starts = sort_rows(row_keys, family, order, keys.key_count)
-        selected, family_counts = _select_quantiles(order, starts, np.zeros(0), row_counts, keys.first_combination)
+        selected, family_counts = _select_quantiles(order, starts, np.zeros(0), row_counts, targets)
         selections.append(selected)
         counts += family_counts
     quantiles = np.empty((len(column_indices), counts.sum()))
@@ -143,7 +174,16 @@ def sketch_batch(batch: Batch) -> Sketch:
     return Sketch(summaries, keys, row_counts, extremes, compute_starts(counts), quantiles.T)
 
 
-def merge_sketches(schema: TableSchema, sketches: Sequence[Sketch]) -> tuple[Sketch, list[np.ndarray]]:
+def _view_read_only(array: np.ndarray) -> np.ndarray:
+    """Decoded sketches are read-only, and a kernel would compile again for the others."""
+    view = array.view()
+    view.flags.writeable = False
+    return view
+
+
+def merge_sketches(
+    schema: TableSchema, sketches: Sequence[Sketch], max_quantile_count: int = _MAX_QUANTILE_COUNT
+) -> tuple[Sketch, list[np.ndarray]]:
     """Return the sketch of all rows, with sorted quantiles, and the new number of each input's keys."""
     keys, key_maps = merge_key_sets(schema, [sketch.keys for sketch in sketches])
     column_count = len(get_numeric_indices(schema))
@@ -151,16 +191,16 @@ def merge_sketches(schema: TableSchema, sketches: Sequence[Sketch]) -> tuple[Ske
     extremes = np.full((keys.key_count, 2, column_count), np.inf)
     owners, masses, candidates = [np.zeros(0, np.int32)], [np.zeros(0)], [np.zeros((0, column_count))]
     for sketch, key_map in zip(sketches, key_maps, strict=True):
-        row_counts[key_map] += sketch.row_counts
-        extremes[key_map] = np.minimum(extremes[key_map], sketch.extremes)
+        _add_key_statistics(*map(_view_read_only, (sketch.row_counts, sketch.extremes)), key_map, row_counts, extremes)
         counts = np.diff(sketch.quantile_starts)
         owners.append(np.repeat(key_map, counts))
         masses.append(np.repeat(sketch.row_counts / np.maximum(counts, 1), counts))
         candidates.append(sketch.quantiles)
     order, starts = sort_by_key(np.concatenate(owners), keys.key_count)
-    selected, counts = _select_quantiles(order, starts, np.concatenate(masses), row_counts, keys.first_combination)
-    quantiles, quantile_starts = np.ascontiguousarray(np.concatenate(candidates)[selected]), compute_starts(counts)
-    _sort_quantiles(quantiles, counts)
+    targets = _count_quantiles(keys, row_counts, max_quantile_count)
+    selected, counts = _select_quantiles(order, starts, np.concatenate(masses), row_counts, targets)
+    quantiles, quantile_starts = np.concatenate(candidates).take(selected, axis=0), compute_starts(counts)
+    _sort_quantiles(quantiles, quantile_starts)
     summaries = merge_summaries(schema, [(sketch.summaries, int(sketch.row_counts[0])) for sketch in sketches])
     return Sketch(summaries, keys, row_counts, extremes, quantile_starts, quantiles), key_maps
 
