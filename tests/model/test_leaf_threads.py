@@ -20,9 +20,9 @@ def test_thread_count_does_not_change_estimates(predicate_name, top_groups, monk
     expected = list_groups(model_set.estimate_groups(aggregation, 0.95))
     monkeypatch.setattr(leaf_threads, "MAX_THREAD_COUNT", 3)
     monkeypatch.setattr(leaf_threads, "MIN_KEYS_PER_THREAD", 1)
-    with mock.patch.object(leaf_threads, "_add_part", wraps=leaf_threads._add_part) as add_part:
+    with mock.patch.object(leaf_threads, "integrate_leaves", wraps=leaf_threads.integrate_leaves) as integrate:
         actual = list_groups(model_set.estimate_groups(aggregation, 0.95))
-    assert add_part.call_count >= 2
+    assert len({call.args[3] for call in integrate.call_args_list if len(call.args) > 3}) == 3
     assert actual.keys() == expected.keys()
     for key, cells in expected.items():
         np.testing.assert_allclose(np.array(actual[key], float), np.array(cells, float), rtol=1e-9, atol=1e-6)

@@ -10,8 +10,8 @@ from draftmark.model.leaf_view import Leaves, load_words
 from draftmark.model.marginals import LEVEL
 from draftmark.model.partials import bound_cut_error
 from draftmark.model.quantize import decode_cdf
-from draftmark.model.spans import gather_floats
 from draftmark.model.tiers import CATEGORICAL
+from draftmark.model.vector_memory import gather_floats
 from draftmark.model.vectors import Mask, Vector, broadcast_value, has_any_lane, select_value, unpack_bits
 
 # Rows of a cell array: the passing fraction of each cell, the first moment of the passing part about the cell's

@@ -10,7 +10,7 @@ import numpy as np
 
 from draftmark.model.cells import CODE_ERROR, FRACTION, JOINT_MASS, MASS, find_cut_cell, interpolate_cells
 from draftmark.model.jit import compile_helper
-from draftmark.model.spans import gather_floats
+from draftmark.model.vector_memory import gather_floats
 from draftmark.model.vectors import Mask, Vector, broadcast_value, has_any_lane, select_value
 
 _TINY = 1e-14

@@ -15,8 +15,11 @@ from draftmark.model.time_grid import MAX_LEVEL
 from draftmark.model.time_positions import START, STOP, locate_time
 
 NO_GROUP = -1  # The group of a lender.
+STRIPE_COUNT = 32  # Runs of groups are assigned to the stripes in turn.
+ALL_STRIPES = (1 << STRIPE_COUNT) - 1
 
-_MAX_ITEMS_PER_TIER = 2048
+_STRIPE_BITS = 5
+_MAX_ITEMS_PER_TIER = 8192
 _MAX_TIME_RANGE_COUNT = 256
 _ITEM_DTYPE = np.dtype(
     [
@@ -32,11 +35,12 @@ _ITEM_DTYPE = np.dtype(
 
 class LeafQuery(NamedTuple):
     region: Region
-    weights: np.ndarray  # Stored weight indices. No other weight has mass where the first has none.
+    weights: (
+        np.ndarray
+    )  # Stored weight indices. The first is the count, unless it is alone and the region has no feature.
     keys: np.ndarray
     groups: np.ndarray  # [position in `keys`]
-    is_included: np.ndarray  # [group]; empty includes all
-    is_screening: bool
+    stripe_mask: int  # A bit for each stripe of groups to integrate.
     combination_count: int
 
 
@@ -88,7 +92,7 @@ def list_items(
         while position < len(query.keys) and stop > start and not is_full:
             key, group = np.int64(query.keys[position]), np.int64(query.groups[position])
             position += 1
-            if len(query.is_included) and not query.is_included[group]:
+            if not query.stripe_mask >> (group >> _STRIPE_BITS & STRIPE_COUNT - 1) & 1:
                 continue
             first, last = np.float64(rows_before[keys.spans[0, key]]), np.float64(rows_before[keys.spans[1, key] + 1])
             queried_rows = min(last, stop) - max(first, start)

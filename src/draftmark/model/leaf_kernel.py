@@ -3,39 +3,34 @@
 Helpers are inlined and compiled once per call site, so each large one has a single call site.
 """
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 
 from draftmark.model.axes import Region
+from draftmark.model.descriptors import Descriptor, load_descriptor
 from draftmark.model.jit import compile_helper, compile_hot_kernel
-from draftmark.model.leaf_items import NO_GROUP, LeafQuery, list_items
+from draftmark.model.leaf_items import ALL_STRIPES, NO_GROUP, LeafQuery, list_items
 from draftmark.model.leaf_model import LeafArrays, LeafModel
 from draftmark.model.leaf_partials import add_lane_partials, measure_borrowed, measure_shaped, measure_unfiltered
-from draftmark.model.leaf_prefetch import plan_prefetch, prefetch_records
+from draftmark.model.leaf_prefetch import plan_prefetch
 from draftmark.model.leaf_view import Leaves, load_total, open_leaves
 from draftmark.model.marginals import locate_value
 from draftmark.model.partials import Slots, find_slot
 from draftmark.model.periods import list_periods
+from draftmark.model.prefetch_queue import advance_prefetch, clear_sections, start_prefetch
 from draftmark.model.shapes import Shape, get_cuts, integrate_shape
-from draftmark.model.spans import (
-    cast_span,
-    convert_to_spans,
-    gather_floats,
-    get_lanes,
-    load_tuple,
-    prefetch_item,
-    store_tuple,
-)
+from draftmark.model.spans import cast_span, convert_to_spans, prefetch_item
 from draftmark.model.tasks import Task
 from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, FIRST_SHAPED_TIER
 from draftmark.model.time_mass import TimeMass, integrate_time
 from draftmark.model.time_positions import START, STOP
+from draftmark.model.vector_memory import gather_floats, get_lanes, load_tuple, store_tuple
 from draftmark.model.vectors import LANE_COUNT, Mask, Vector, broadcast_value, has_any_lane, pack_mask, select_value
 from draftmark.model.weights import ZERO_WEIGHT
 from draftmark.model.workspace import LENDER_FIELD_COUNT, Capacity, Workspace, get_workspace
 
-_ALL_GROUPS = np.zeros(0, np.bool_)
 _RECORD_START, _TIME_SHARE, _TIME_RANGE, _LENDER, _ESTIMATE, _LIMIT = range(6)  # In lane_values.
 
 
@@ -54,22 +49,19 @@ def _measure_runs(region: Region) -> tuple[int, int]:
 
 
 def integrate_leaves(
-    task: Task[LeafModel],
-    slots: Slots,
-    partials: np.ndarray,
-    is_included: np.ndarray = _ALL_GROUPS,
-    is_screening: bool = False,
+    tasks: Sequence[Task[LeafModel]], slots: Slots, partials: np.ndarray, stripe_mask: int = ALL_STRIPES
 ) -> None:
-    """Add the task's integral to partials[slot of each key's group and cell, weight], for the included groups.
-
-    With `is_screening`, features are not joined: the hard limits are unchanged, but the estimates are upper bounds.
-    """
-    region, weights, selection = task.region, task.weights, task.selection
-    combination_count, run_length = _measure_runs(region)
-    lender_value_count = combination_count * len(weights) * LENDER_FIELD_COUNT
-    work = get_workspace(Capacity(len(region.columns), run_length, len(weights), lender_value_count))
-    query = LeafQuery(region, weights, selection.keys, selection.groups, is_included, is_screening, combination_count)
-    _integrate_keys(task.model.arrays, query, work, slots, partials)
+    """Add each task's integral to partials[slot of each key's group and cell, weight], for the groups' stripes."""
+    region = None
+    for task in tasks:
+        if task.region is not region:
+            region, weight_count = task.region, partials.shape[1]
+            combination_count, run_length = _measure_runs(region)
+            lender_value_count = combination_count * weight_count * LENDER_FIELD_COUNT
+            work = get_workspace(Capacity(len(region.columns), run_length, weight_count, lender_value_count))
+        keys, groups = task.selection.keys, task.selection.groups
+        query = LeafQuery(task.region, task.weights, keys, groups, stripe_mask, combination_count)
+        _integrate_keys(task.model.descriptor, query, work, slots, partials)
 
 
 @compile_helper
@@ -151,6 +143,7 @@ def _measure_masses(
     has_mass = broadcast_value(False)
     for index in range(len(weights)):
         if weights[index] != ZERO_WEIGHT:
+            advance_prefetch(leaves.records, work.prefetch_queue)
             if tier >= BUCKETS_TIER:
                 mass = integrate_time(leaves, weights[index], work.positions)
             else:
@@ -173,12 +166,12 @@ def _integrate_own_shape(
         broadcast_value(0.0),
         broadcast_value(1.0),
     )
-    is_shared = (index > 0) & ((weight == query.weights[0]) | (first_shape.excluded_limit == 0))
+    is_shared = (index > 0) & ((weight == 0) | (first_shape.excluded_limit == 0))
     is_needed = has_mass & (mass.estimate > 0) & ~is_shared & ((index == 0) | (first_shape.included_limit > 0))
     # A mass that rounds to zero has no shape, and any share of its rounding error may pass.
     shape = select_value(is_shared, first_shape, Shape(zero, zero, zero, one, one, one))
     if has_any_lane(is_needed):
-        own = integrate_shape(leaves, weight, mass, is_needed, len(query.region.columns), query.is_screening, work)
+        own = integrate_shape(leaves, weight, mass, is_needed, len(query.region.columns), work)
         shape = select_value(is_needed, own, shape)
     return shape
 
@@ -234,6 +227,7 @@ def _add_combination(
     for index in range(weight_count):
         if query.weights[index] == ZERO_WEIGHT:
             continue
+        advance_prefetch(leaves.records, work.prefetch_queue)
         lender_shapes = work.lender_shapes[(combination * weight_count + index) * LENDER_FIELD_COUNT :]
         mass, is_added = load_tuple(work.masses[index], TimeMass), has_mass
         if not is_filtered:
@@ -266,6 +260,12 @@ def _prefetch_partials(items: np.ndarray, cells: np.ndarray, slots: Slots, parti
 
 
 @compile_helper
+def _is_prefetch_worthwhile(items: np.ndarray) -> bool:
+    """Return whether the first time range of `items` has enough keys to repay a plan."""
+    return len(items) > LANE_COUNT and items[LANE_COUNT].time_range == items[0].time_range
+
+
+@compile_helper
 def _integrate_tier(
     model: LeafArrays, tier: int, query: LeafQuery, work: Workspace, slots: Slots, partials: np.ndarray
 ) -> None:
@@ -284,10 +284,12 @@ def _integrate_tier(
         if has_any_lane(~(values[_TIME_RANGE] == time_ranges)):
             time_ranges = values[_TIME_RANGE]
             _locate_time_ranges(model, leaves, time_ranges, is_shaped and len(region.columns) > 1, work)
-            plan_prefetch(leaves, tier, query, work.lists.positions[items[0].time_range], work)
-            prefetch_records(model.records, items, work.prefetch_plan)
+            clear_sections(work.prefetch_queue)
+            if _is_prefetch_worthwhile(all_items[first:]):
+                plan_prefetch(leaves, tier, query, work.lists.positions[items[0].time_range], work)
+                start_prefetch(model.records, items, work.prefetch_queue)
         next_items = all_items[first + LANE_COUNT : first + 2 * LANE_COUNT]
-        prefetch_records(model.records, next_items, work.prefetch_plan)
+        start_prefetch(model.records, next_items, work.prefetch_queue)
         _prefetch_partials(next_items, work.lists.cells, slots, partials)
         has_mass = _measure_masses(model, leaves, tier, items, query.weights, has_lender, work)
         if not (has_any_lane(has_mass) or has_lender):
@@ -301,9 +303,10 @@ def _integrate_tier(
 
 @compile_hot_kernel
 def _integrate_keys(
-    model_arrays: LeafArrays, query_arrays: LeafQuery, workspace: Workspace, slot_arrays: Slots, output: Any
+    model_descriptor: Descriptor, query_arrays: LeafQuery, workspace: Descriptor, slot_arrays: Slots, output: Any
 ) -> None:
-    model, query, work, slots, partials = convert_to_spans((model_arrays, query_arrays, workspace, slot_arrays, output))
+    model, work = load_descriptor(model_descriptor), load_descriptor(workspace)
+    query, slots, partials = convert_to_spans((query_arrays, slot_arrays, output))
     region, time_range, position = query.region, np.int64(0), np.int64(0)
     for index in range(1, len(region.columns)):
         work.dimensions[index].feature = model.feature_of_column[region.columns[index]]

@@ -8,12 +8,12 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.axes import Region
 from draftmark.model.base_model import Model, ModelHeader
 from draftmark.model.container import Arrays
+from draftmark.model.descriptors import Descriptor
 from draftmark.model.leaf_view import RecordLayouts, build_record_layouts
 from draftmark.model.point_model import open_point_model
 from draftmark.model.sketch import compute_starts
-from draftmark.model.tiers import COLUMN, FIRST_SHAPED_TIER, TOTALS_TIER, build_tiers
+from draftmark.model.tiers import COLUMN, FIRST_SHAPED_TIER, build_tiers
 from draftmark.model.time_grid import PROFILE_ROWS, TimeLevels, build_time_levels
-from draftmark.model.weights import ZERO_WEIGHT
 
 
 class LeafHeader(ModelHeader, tag="leaves"):
@@ -72,18 +72,7 @@ class LeafModel(Model):
         self.arrays = LeafArrays(
             self.records, layouts, levels, timeline, self.key_table, self.weights.maxima, feature_of_column
         )
-        self._totals: dict[int, np.ndarray] = {}
-
-    def get_total_limits(self, weight: int) -> np.ndarray:
-        """Return an upper limit on each key's total of a stored weight."""
-        if weight not in self._totals:
-            table = self.key_table
-            limits = table.row_counts * (self.weights.maxima[weight] if weight != ZERO_WEIGHT else 0.0)
-            keys = np.flatnonzero((table.tiers >= TOTALS_TIER) & (weight != ZERO_WEIGHT))
-            positions = (table.record_starts[keys] + self.tiers.offsets["totals"][table.tiers[keys]]) // 8 + weight
-            limits[keys] = self.records.view(np.float64)[positions]
-            self._totals[weight] = limits
-        return self._totals[weight]
+        self.descriptor = Descriptor(self.arrays)
 
     def count_rows_near(self, region: Region) -> float:
         """Return roughly how many rows lie between the start of the first time range and the end of the last."""

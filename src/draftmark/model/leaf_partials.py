@@ -3,10 +3,10 @@
 import numpy as np
 
 from draftmark.model.jit import compile_helper
-from draftmark.model.partials import Partial, limit_partial, merge_partial
+from draftmark.model.partials import GRAIN, Partial, limit_partial
 from draftmark.model.shapes import Shape
-from draftmark.model.spans import get_lanes, store_tuple
 from draftmark.model.time_mass import TimeMass
+from draftmark.model.vector_memory import add_floats, get_lanes, store_tuple, transpose_vectors
 from draftmark.model.vectors import LANE_COUNT, Vector, broadcast_value, select_value
 from draftmark.model.workspace import Workspace
 
@@ -50,11 +50,9 @@ def measure_borrowed(mass: TimeMass, shape: Shape) -> Partial:
 @compile_helper
 def add_lane_partials(partial: Partial, index: int, work: Workspace, partials: np.ndarray) -> None:
     """Add each lane of `partial` to partials[work.slots[lane], index], unless that slot is negative."""
-    store_tuple(work.lane_values, limit_partial(*partial))
+    store_tuple(work.lane_values, transpose_vectors(limit_partial(*partial)))
     for lane in range(LANE_COUNT):
         if work.slots[lane] >= 0:
-            row, step = get_lanes(work.lane_values, 0)[lane:], LANE_COUNT
-            addend = Partial(
-                row[0], row[step], row[2 * step], row[3 * step], row[4 * step], row[5 * step], row[6 * step]
-            )
-            merge_partial(partials[work.slots[lane], index], addend)
+            target, addend = partials[work.slots[lane], index], get_lanes(work.lane_values, lane)
+            add_floats(target, addend, GRAIN)
+            target[GRAIN] = max(target[GRAIN], addend[GRAIN])

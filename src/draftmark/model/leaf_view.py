@@ -5,8 +5,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from draftmark.model.jit import compile_helper, inline_helper
-from draftmark.model.spans import gather_floats, gather_words
 from draftmark.model.tiers import BINS, HAS_NULLS, KIND, PAIR, TRIPLE, WINDOW, Tiers
+from draftmark.model.vector_memory import gather_floats, gather_words
 from draftmark.model.vectors import Vector, Words, broadcast_value, unpack_bits
 
 # Where a record of one tier keeps one feature. Offsets are in bytes, and a stride separates two weights or windows.

@@ -13,8 +13,8 @@ from draftmark.model.jit import compile_helper
 from draftmark.model.leaf_view import Leaves, load_code_pair, load_floats, load_words, locate_cdf
 from draftmark.model.partials import bound_cut_error
 from draftmark.model.quantize import CDF_SCALE, LOGIT_SCALE, decode_cdf, decode_share
-from draftmark.model.spans import gather_floats
 from draftmark.model.tiers import CATEGORICAL
+from draftmark.model.vector_memory import gather_floats
 from draftmark.model.vectors import Mask, Vector, broadcast_value, has_any_lane, select_value, unpack_bits
 
 # A cut is one end of a range within a leaf: its position, the roughness of the density there, the share of its bin that

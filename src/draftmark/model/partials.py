@@ -77,7 +77,10 @@ def limit_partial(estimate: Any, variance: Any, down: Any, up: Any, low: Any, hi
 
 
 @compile_helper
-def merge_partial(partial: np.ndarray, addend: Partial) -> None:
+def add_partial(
+    partial: np.ndarray, estimate: float, variance: float, down: float, up: float, low: float, high: float, grain: float
+) -> None:
+    addend = limit_partial(estimate, variance, down, up, low, high, grain)
     partial[ESTIMATE] += addend.estimate
     partial[VARIANCE] += addend.variance
     partial[MISFIT_DOWN] += addend.down
@@ -85,13 +88,6 @@ def merge_partial(partial: np.ndarray, addend: Partial) -> None:
     partial[LIMIT_LOW] += addend.low
     partial[LIMIT_HIGH] += addend.high
     partial[GRAIN] = max(partial[GRAIN], addend.grain)
-
-
-@compile_helper
-def add_partial(
-    partial: np.ndarray, estimate: float, variance: float, down: float, up: float, low: float, high: float, grain: float
-) -> None:
-    merge_partial(partial, limit_partial(estimate, variance, down, up, low, high, grain))
 
 
 @compile_helper

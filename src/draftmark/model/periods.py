@@ -10,11 +10,13 @@ import numpy as np
 
 from draftmark.model.jit import compile_helper
 from draftmark.model.leaf_view import Leaves, load_squared_codes, load_words, locate_prefixes
-from draftmark.model.spans import allocate_vectors, gather_floats, gather_words
+from draftmark.model.quantize import PREFIX_SCALE
+from draftmark.model.spans import allocate_vectors
 from draftmark.model.tiers import RESOLUTIONS
 from draftmark.model.time_grid import TimeLevels
 from draftmark.model.time_mass import TimeMass
-from draftmark.model.vectors import Vector, broadcast_value, find_maximum, select_value, unpack_bits
+from draftmark.model.vector_memory import gather_floats, gather_words
+from draftmark.model.vectors import Vector, broadcast_value, find_maximum, has_any_lane, select_value, unpack_bits
 
 WINDOWS, PAIR_EPOCHS, TRIPLE_EPOCHS = range(3)
 
@@ -99,8 +101,11 @@ def cover_periods(leaves: Leaves, weight: int, mass: TimeMass, kind: int, period
     inverse, neighbor_count = 1 / max(mass.stop_code - mass.start_code, 1e-12), int(kind == WINDOWS)
     for index in range(1 - neighbor_count, step_count + 2 + neighbor_count):
         bucket = periods.buckets[kind, index]
-        words = load_words(leaves, locate_prefixes(leaves, weight) - 4, 4 * bucket)
-        prefixes[index] = select_value(bucket > 0, unpack_bits(words, 0, 32), 0.0)
+        is_inner, code = (bucket > 0) & (bucket < 1 << leaves.offsets.bucket_level), (bucket > 0) * PREFIX_SCALE
+        if has_any_lane(is_inner):
+            words = load_words(leaves, locate_prefixes(leaves, weight) - 4, 4 * bucket)
+            code = select_value(is_inner, unpack_bits(words, 0, 32), code)
+        prefixes[index] = code
     for step in range(step_count):
         covered = min(prefixes[step + 2], mass.stop_code) - max(prefixes[step + 1], mass.start_code)
         periods.shares[step] = select_value(first + step <= last, max(0.0, covered) * inverse, 0.0)

@@ -1,7 +1,7 @@
 """Integration of leaves' shapes: the share of their mass in a time range that passes all feature conditions."""
 
 import math
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,9 +20,10 @@ from draftmark.model.joints import (
 from draftmark.model.leaf_view import Leaves, get_table_size, load_code, load_total, locate_cdf, locate_table
 from draftmark.model.marginals import integrate_bins
 from draftmark.model.periods import PAIR_EPOCHS, TRIPLE_EPOCHS, WINDOWS, Coverage, Edge, cover_periods, mix_tables
+from draftmark.model.prefetch_queue import advance_prefetch
 from draftmark.model.quantize import decode_share
-from draftmark.model.spans import get_lanes, load_tuple, store_tuple
 from draftmark.model.time_mass import TimeMass
+from draftmark.model.vector_memory import get_lanes, load_tuple, store_tuple
 from draftmark.model.vectors import Mask, Vector, broadcast_value, find_first_lane, has_any_lane, select_value
 from draftmark.model.windows import integrate_windows
 from draftmark.model.workspace import Workspace
@@ -67,6 +68,7 @@ def _prepare_tables(leaves: Leaves, weight: int, mass: TimeMass, kind: int, coun
         feature, cuts = leaves.features[_get_feature_index(work, position)], get_cuts(work, work.active[position])
         edges = feature.triple_edges if is_triple else feature.pair_edges
         cell_count = feature.triple_cell_count if is_triple else feature.pair_cell_count
+        advance_prefetch(leaves.records, work.prefetch_queue)
         project_ranges(leaves, locate_cdf(feature, weight), edges, cell_count, cuts, work.cells[position])
     unresolved = cover_periods(leaves, weight, mass, kind, work.periods).unresolved
     if weight < (offsets.triple_weights if is_triple else offsets.pair_weights):
@@ -88,6 +90,7 @@ def _join_pair(leaves: Leaves, weight: int, fit: TableFit, work: Workspace, firs
     start = offsets.pairs + locate_table(leaves.pair_starts, pair, weight, offsets.pair_weights, offsets.pair_level)
     size = features[0].pair_cell_count * features[1].pair_cell_count
     mix_tables(leaves, start, size, PAIR_EPOCHS, work.periods, work.squares, work.table)
+    advance_prefetch(leaves.records, work.prefetch_queue)
     drift = decode_share(load_code(leaves, offsets.pair_drifts + pair, 0.0))
     are_multimodal = (
         load_code(leaves, offsets.modalities + row, 0.0) > 0,
@@ -207,17 +210,15 @@ def _list_active(marginals: np.ndarray, lane: int, active: np.ndarray) -> tuple[
 
 @compile_helper
 def integrate_shape(
-    leaves: Leaves, weight: int, mass: TimeMass, is_live: Mask, dimension_count: int, is_screening: bool, work: Any
+    leaves: Leaves, weight: int, mass: TimeMass, is_live: Mask, dimension_count: int, work: Workspace
 ) -> Shape:
-    """Integrate the current runs of ranges, in the lanes `is_live`, whose `mass` in the time range is positive.
-
-    With `is_screening`, the share is only the smallest marginal share, which no joint share exceeds.
-    """
+    """Integrate the current runs of ranges, in the lanes `is_live`, whose `mass` in the time range is positive."""
     zero, one, range_share = broadcast_value(0.0), broadcast_value(1.0), mass.estimate / mass.total
     joint, excluded_limit, included_limit, active_count = Joint(one, zero, zero, zero), zero, one, zero
     coverage, is_covered = Coverage(Edge(zero, zero, zero, zero), Edge(zero, zero, zero, zero), zero), False
     for dimension in range(1, dimension_count):
         feature, cuts = leaves.features[work.dimensions[dimension].feature], get_cuts(work, dimension)
+        advance_prefetch(leaves.records, work.prefetch_queue)
         marginal = integrate_bins(leaves, feature, weight, cuts)
         is_active = is_live & ~(marginal.low >= 1)
         is_restricted = is_active & (marginal.high > 0) & (range_share < 1 - 1e-9)
@@ -232,12 +233,10 @@ def integrate_shape(
         excluded_limit += select_value(is_active, 1 - marginal.low, 0.0)
         included_limit = select_value(is_active, min(included_limit, marginal.high), included_limit)
         single = Joint(marginal.share, marginal.variance, marginal.misfit, marginal.misfit)
-        if is_screening:
-            single = Joint(min(joint.share, marginal.share), zero, zero, zero)
         joint, active_count = select_value(is_active, single, joint), active_count + is_active
         role = select_value(is_active, _ANCHOR, _INACTIVE)
         store_tuple(work.marginals[dimension], (marginal.share, marginal.variance, marginal.misfit, role))
-    is_pending, marginals = is_live & (active_count > 1) & (not is_screening), work.marginals[:dimension_count]
+    is_pending, marginals = is_live & (active_count > 1), work.marginals[:dimension_count]
     if has_any_lane(is_pending & (active_count > 3)):
         _select_anchors(marginals)
     while has_any_lane(is_pending):  # Lanes whose dimensions have the same roles are joined together.

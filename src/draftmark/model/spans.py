@@ -16,12 +16,10 @@ from numba.core import cgutils
 from numba.core.typing.templates import AbstractTemplate, infer_global
 from numba.extending import lower_builtin, models, register_model
 
-from draftmark.model.jit import compile_helper, compile_intrinsic, emit_prefetch
-from draftmark.model.vectors import LANE_COUNT, VECTOR_TYPE, WORDS_TYPE, emit_broadcast
+from draftmark.model.jit import compile_intrinsic, emit_prefetch
+from draftmark.model.vectors import LANE_COUNT, VECTOR_TYPE
 
 _VECTOR_DTYPE = np.dtype([("lanes", np.float64, LANE_COUNT)])
-# Adding this to a float64 integer of either sign leaves the integer in the low bits, which AVX2 has no conversion for.
-_INTEGER_BIAS = np.float64(1.5 * 2**52)
 
 
 class SpanType(types.Type):
@@ -69,19 +67,19 @@ class _SetItemTemplate(AbstractTemplate):
         return None
 
 
-def _pack_span(context: Any, builder: Any, span_type: SpanType, data: Any, shape: list[Any]) -> Any:
+def pack_span(context: Any, builder: Any, span_type: SpanType, data: Any, shape: list[Any]) -> Any:
     span = context.get_value_type(span_type)(ir.Undefined)
     span = builder.insert_value(span, builder.bitcast(data, span.type.elements[0]), 0)
     return builder.insert_value(span, cgutils.pack_array(builder, shape), 1)
 
 
-def _unpack_span(builder: Any, span: Any) -> tuple[Any, list[Any]]:
+def unpack_span(builder: Any, span: Any) -> tuple[Any, list[Any]]:
     return builder.extract_value(span, 0), cgutils.unpack_tuple(builder, builder.extract_value(span, 1))
 
 
 def _locate_item(context: Any, builder: Any, span: Any, index_type: Any, index: Any) -> tuple[Any, list[Any]]:
     """Return the pointer and the shape of span[index]."""
-    data, shape = _unpack_span(builder, span)
+    data, shape = unpack_span(builder, span)
     if isinstance(index_type, types.SliceType):
         start, stop = builder.extract_value(index, 0), builder.extract_value(index, 1)
         stop = builder.select(builder.icmp_signed("<", stop, shape[0]), stop, shape[0])
@@ -102,14 +100,14 @@ def _locate_item(context: Any, builder: Any, span: Any, index_type: Any, index: 
 
 @lower_builtin(len, SpanType)
 def _lower_length(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-    return _unpack_span(builder, arguments[0])[1][0]
+    return unpack_span(builder, arguments[0])[1][0]
 
 
 @lower_builtin(operator.getitem, SpanType, types.Any)
 def _lower_get_item(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
     pointer, shape = _locate_item(context, builder, arguments[0], signature.args[1], arguments[1])
     if shape:
-        return _pack_span(context, builder, signature.return_type, pointer, shape)
+        return pack_span(context, builder, signature.return_type, pointer, shape)
     return context.unpack_value(builder, signature.return_type, pointer)
 
 
@@ -127,14 +125,15 @@ def allocate_vectors(*shape: int) -> np.ndarray:
     return np.ndarray(shape, _VECTOR_DTYPE, buffer, -buffer.ctypes.data % _VECTOR_DTYPE.itemsize)
 
 
-def _convert_type(value_type: Any) -> Any:
+def get_span_type(value_type: Any) -> Any:
+    """Return the type that convert_to_spans gives a value of `value_type`."""
     if isinstance(value_type, types.Array):
         if value_type.layout != "C":
             raise TypeError(f"a span needs a C-contiguous array, got {value_type}")
         is_vector = value_type.dtype == from_dtype(_VECTOR_DTYPE)
         return SpanType(VECTOR_TYPE if is_vector else value_type.dtype, value_type.ndim)
     if isinstance(value_type, types.BaseTuple):
-        member_types = [_convert_type(each) for each in cast(Any, value_type)]
+        member_types = [get_span_type(each) for each in cast(Any, value_type)]
         return types.BaseTuple.from_types(member_types, getattr(value_type, "instance_class", None))
     return value_type
 
@@ -143,11 +142,11 @@ def _convert_value(context: Any, builder: Any, value_type: Any, value: Any) -> A
     if isinstance(value_type, types.Array):
         array = context.make_array(value_type)(context, builder, value)
         shape = cgutils.unpack_tuple(builder, array.shape)
-        return _pack_span(context, builder, _convert_type(value_type), array.data, shape)
+        return pack_span(context, builder, get_span_type(value_type), array.data, shape)
     if isinstance(value_type, types.BaseTuple):
         pairs = enumerate(cgutils.unpack_tuple(builder, value))
         members = [_convert_value(context, builder, cast(Any, value_type)[index], member) for index, member in pairs]
-        return context.make_tuple(builder, _convert_type(value_type), members)
+        return context.make_tuple(builder, get_span_type(value_type), members)
     return value
 
 
@@ -158,7 +157,7 @@ def convert_to_spans(typing_context: Any, value: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         return _convert_value(context, builder, value, arguments[0])
 
-    return _convert_type(value)(value), generate_code
+    return get_span_type(value)(value), generate_code
 
 
 @compile_intrinsic
@@ -168,7 +167,7 @@ def cast_span(typing_context: Any, span: Any, start: Any, dtype: Any, length: An
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         pointer, _ = _locate_item(context, builder, arguments[0], types.intp, arguments[1])
-        return _pack_span(context, builder, result_type, pointer, [arguments[3]])
+        return pack_span(context, builder, result_type, pointer, [arguments[3]])
 
     return result_type(span, types.intp, dtype, types.intp), generate_code
 
@@ -182,73 +181,3 @@ def prefetch_item(typing_context: Any, span: Any, index: Any) -> Any:
         emit_prefetch(builder, pointer)
 
     return types.void(span, types.intp), generate_code
-
-
-def _emit_gather(context: Any, builder: Any, span_type: SpanType, span: Any, indices: Any) -> Any:
-    """Load 64 bits per lane at span[indices[lane]], and from that lane if the span holds vectors."""
-    integer_type, data = ir.IntType(64), _unpack_span(builder, span)[0]
-    biased = builder.fadd(indices, emit_broadcast(builder, ir.DoubleType()(_INTEGER_BIAS)))
-    bias = emit_broadcast(builder, integer_type(int(_INTEGER_BIAS.view(np.int64))))
-    integers = builder.sub(builder.bitcast(biased, WORDS_TYPE.llvm_type), bias)
-    words = WORDS_TYPE.llvm_type(None)
-    for lane in map(ir.IntType(32), range(LANE_COUNT)):
-        pointer = builder.gep(data, [builder.extract_element(integers, lane)])
-        pointer = builder.bitcast(pointer, integer_type.as_pointer())
-        pointer = builder.gep(pointer, [lane]) if span_type.dtype == VECTOR_TYPE else pointer
-        words = builder.insert_element(words, builder.load(pointer, align=1), lane)
-    return words
-
-
-@compile_intrinsic
-def gather_words(typing_context: Any, span: Any, indices: Any) -> Any:
-    """Return the 8 bytes that begin at span[index], for each of the integer `indices`."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return _emit_gather(context, builder, span, *arguments)
-
-    return WORDS_TYPE(span, VECTOR_TYPE), generate_code
-
-
-@compile_intrinsic
-def gather_floats(typing_context: Any, span: Any, indices: Any) -> Any:
-    """Return the float64 that begins at span[index], for each of the integer `indices`.
-
-    In a span of vectors, each lane reads its own lane of the vector at its index.
-    """
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.bitcast(_emit_gather(context, builder, span, *arguments), VECTOR_TYPE.llvm_type)
-
-    return VECTOR_TYPE(span, VECTOR_TYPE), generate_code
-
-
-@compile_helper
-def get_lanes(vectors: np.ndarray, index: int) -> np.ndarray:
-    """Return the lanes of vectors[index] as a span of float64."""
-    return cast_span(vectors, index, np.float64, LANE_COUNT)
-
-
-@compile_intrinsic
-def store_tuple(typing_context: Any, span: Any, values: Any) -> Any:
-    """Write the members of `values` to the first items of `span`."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        data = _unpack_span(builder, arguments[0])[0]
-        for index, value in enumerate(cgutils.unpack_tuple(builder, arguments[1])):
-            value = context.cast(builder, value, values[index], span.dtype)
-            builder.store(value, builder.gep(data, [ir.IntType(64)(index)]))
-
-    return types.void(span, values), generate_code
-
-
-@compile_intrinsic
-def load_tuple(typing_context: Any, span: Any, tuple_class: Any) -> Any:
-    """Return the first items of `span` as an instance of the NamedTuple `tuple_class`."""
-    result_type = types.NamedUniTuple(span.dtype, len(tuple_class.instance_class._fields), tuple_class.instance_class)
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        data = _unpack_span(builder, arguments[0])[0]
-        values = [builder.load(builder.gep(data, [ir.IntType(64)(index)])) for index in range(result_type.count)]
-        return context.make_tuple(builder, result_type, values)
-
-    return result_type(span, tuple_class), generate_code

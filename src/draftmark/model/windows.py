@@ -10,6 +10,7 @@ from draftmark.model.jit import compile_helper
 from draftmark.model.leaf_view import Leaves, load_code_pair, load_squared_codes, locate_cdf
 from draftmark.model.marginals import Marginal
 from draftmark.model.periods import WINDOWS, Coverage, Edge, measure_neighbor_ratios, mix_tables
+from draftmark.model.prefetch_queue import advance_prefetch
 from draftmark.model.quantize import DRIFT_CUMULATIVE, DRIFT_PEAK, decode_share
 from draftmark.model.vectors import Vector, broadcast_value, has_any_lane, select_value
 from draftmark.model.workspace import Workspace
@@ -99,12 +100,14 @@ def integrate_windows(
     share, variance, misfit, zero = overall.share, overall.variance, overall.misfit, broadcast_value(0.0)
     cells, cell_count, is_empty = work.cells[0], feature.window_cell_count, broadcast_value(False)
     if cell_count > 0:
+        advance_prefetch(leaves.records, work.prefetch_queue)
         project_ranges(leaves, locate_cdf(feature, weight), feature.window_edges, cell_count, cuts, cells)
         start, passing, inverse = _locate_windows(feature, weight), zero, 1 / range_share
         rounding = mix_tables(leaves, start, cell_count, WINDOWS, work.periods, work.squares, cells[JOINT_MASS])
         for cell in range(cell_count):
             cells[JOINT_MASS, cell] *= range_share
             passing += cells[FRACTION, cell] * cells[JOINT_MASS, cell]
+        advance_prefetch(leaves.records, work.prefetch_queue)
         is_last_covered = (coverage.last.covered_mass > 0) | (coverage.last.period == coverage.first.period)
         is_empty = (passing == 0) & (overall.share > 1e-12) & (coverage.first.covered_mass > 0) & is_last_covered
         correction, cell_variance, cell_misfit = interpolate_cells(

@@ -1,21 +1,22 @@
 """The scratch arrays of the leaf kernel."""
 
+import operator
 import threading
 from typing import NamedTuple
 
 import numpy as np
 
 from draftmark.model.cells import MAX_CELL_COUNT
+from draftmark.model.descriptors import Descriptor
 from draftmark.model.leaf_items import ItemLists, allocate_item_lists
 from draftmark.model.marginals import ODDS_OF_CODE
-from draftmark.model.partials import FIELD_COUNT
 from draftmark.model.periods import Periods, allocate_periods
+from draftmark.model.prefetch_queue import PrefetchQueue, allocate_prefetch_queue
 from draftmark.model.spans import allocate_vectors
 from draftmark.model.tiers import RESOLUTIONS
 from draftmark.model.time_mass import TimeMass
 from draftmark.model.vectors import LANE_COUNT
 
-MAX_PREFETCH_COUNT = 127
 LENDER_FIELD_COUNT = 3  # A Shape's share and its two limits.
 
 # A dimension's feature, the ranges first to last of the cell being integrated, and whether their cuts are located.
@@ -39,7 +40,7 @@ class Workspace(NamedTuple):
     odds_of_code: np.ndarray
     dimensions: np.ndarray  # _DIMENSION_DTYPE; 0 is time, which has no entry of its own
     active: np.ndarray  # The dimensions that exclude some rows, in the lanes being joined.
-    prefetch_plan: np.ndarray  # A count, then byte offsets in a record.
+    prefetch_queue: PrefetchQueue
     slots: np.ndarray  # [lane]
     lender_shapes: np.ndarray  # Flat [lender, combination of runs, weight, field].
     positions: np.ndarray  # [(START, STOP, START_ERROR, STOP_ERROR)] among the tier's buckets
@@ -53,7 +54,7 @@ class Workspace(NamedTuple):
     squares: np.ndarray
 
 
-_USUAL_CAPACITY = Capacity(8, 16, 16, 1 << 14)
+_USUAL_CAPACITY = Capacity(8, 64, 32, 1 << 14)
 _thread_state = threading.local()
 
 
@@ -65,11 +66,11 @@ def _allocate_workspace(capacity: Capacity) -> Workspace:
         ODDS_OF_CODE,
         np.empty(dimension_count, _DIMENSION_DTYPE),
         np.empty(dimension_count, np.int64),
-        np.empty(1 + MAX_PREFETCH_COUNT, np.int32),
+        allocate_prefetch_queue(),
         np.empty(LANE_COUNT, np.int64),
         np.empty(capacity.lender_value_count),
         allocate_vectors(4),
-        allocate_vectors(FIELD_COUNT),
+        allocate_vectors(LANE_COUNT),
         allocate_vectors(capacity.weight_count, len(TimeMass._fields)),
         allocate_vectors(dimension_count, 2 * capacity.run_length, 4),
         allocate_vectors(dimension_count, 4),
@@ -80,11 +81,10 @@ def _allocate_workspace(capacity: Capacity) -> Workspace:
     )
 
 
-def get_workspace(capacity: Capacity) -> Workspace:
-    """Return the calling thread's workspace, or a new one if that has less than `capacity`."""
-    capacity = Capacity(*map(max, capacity, _USUAL_CAPACITY))
-    if capacity != _USUAL_CAPACITY:
-        return _allocate_workspace(capacity)
+def get_workspace(capacity: Capacity) -> Descriptor:
+    """Return the calling thread's Workspace, or a new one if that has less than `capacity`."""
+    if any(map(operator.gt, capacity, _USUAL_CAPACITY)):
+        return Descriptor(_allocate_workspace(Capacity(*map(max, capacity, _USUAL_CAPACITY))))
     if not hasattr(_thread_state, "workspace"):
-        _thread_state.workspace = _allocate_workspace(capacity)
+        _thread_state.workspace = Descriptor(_allocate_workspace(_USUAL_CAPACITY))
     return _thread_state.workspace
