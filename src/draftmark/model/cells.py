@@ -6,8 +6,8 @@ from typing import Any
 import numpy as np
 
 from draftmark.model.jit import compile_helper
-from draftmark.model.leaf_view import Leaves, load_words
-from draftmark.model.marginals import LEVEL
+from draftmark.model.leaf_view import Leaves, load_words, locate_cdf
+from draftmark.model.marginals import get_level_field
 from draftmark.model.partials import bound_cut_error
 from draftmark.model.quantize import decode_cdf
 from draftmark.model.tiers import CATEGORICAL
@@ -32,12 +32,14 @@ _MAX_ROUGHNESS = 4.0  # Beyond this, bound_cut_error already allows any split of
 
 
 @compile_helper
-def project_ranges(leaves: Leaves, cdf: int, edges: int, count: int, cuts: np.ndarray, cells: np.ndarray) -> None:
-    """Fill the FRACTION, MOMENT and MASS of `count` cells from the levels of `cuts`.
+def project_ranges(
+    leaves: Leaves, feature: Any, weight: int, edges: int, count: int, cuts: np.ndarray, cells: np.ndarray
+) -> None:
+    """Fill the FRACTION, MOMENT and MASS of `count` cells from the levels of `cuts` under `weight`.
 
-    `cdf` and `edges` are the byte offsets of the feature's CDF, and of the bin indices that bound the cells.
+    `edges` is the byte offset of the bin indices that bound the cells.
     """
-    bottom, first_cut = broadcast_value(0.0), 0
+    bottom, first_cut, cdf, field = broadcast_value(0.0), 0, locate_cdf(feature, weight), get_level_field(weight)
     for first in range(0, count, 8):
         words = load_words(leaves, edges + first + 1, 0.0)
         for cell in range(first, min(first + 8, count)):
@@ -45,13 +47,13 @@ def project_ranges(leaves: Leaves, cdf: int, edges: int, count: int, cuts: np.nd
             inverse, index = 1 / (top - bottom), first_cut
             fraction = moment = broadcast_value(0.0)
             while True:
-                low = _locate_level(cuts[index, LEVEL], bottom, top, inverse)
-                high = _locate_level(cuts[index + 1, LEVEL], bottom, top, inverse)
+                low = _locate_level(cuts[index, field], bottom, top, inverse)
+                high = _locate_level(cuts[index + 1, field], bottom, top, inverse)
                 overlap = select_value(top > bottom, high - low, 0.0)
                 fraction, moment, index = fraction + overlap, moment + 0.5 * overlap * (high + low - 1), index + 2
-                if index == len(cuts) or not has_any_lane(cuts[index, LEVEL] < top):
+                if index == len(cuts) or not has_any_lane(cuts[index, field] < top):
                     break
-            while first_cut + 2 < len(cuts) and not has_any_lane(cuts[first_cut + 1, LEVEL] > top):
+            while first_cut + 2 < len(cuts) and not has_any_lane(cuts[first_cut + 1, field] > top):
                 first_cut += 2
             cells[FRACTION, cell], cells[MOMENT, cell], cells[MASS, cell] = min(fraction, 1.0), moment, top - bottom
             bottom = top

@@ -40,6 +40,18 @@ class Joint(NamedTuple):
     up: Vector
 
 
+class PairSummary(NamedTuple):
+    """What a pair table says of the ranges of its two features. The shares are the table's own."""
+
+    first: Vector
+    second: Vector
+    odds_ratio: Vector
+    variance: Vector
+    misfit: Vector
+    drift: Vector  # The change of the dependence within an epoch.
+    unresolved: Vector
+
+
 class TableFit(NamedTuple):
     """How well a pair or triple table describes the queried rows."""
 
@@ -127,23 +139,18 @@ def _measure_shift(table_share: Vector, share: Vector) -> Vector:
 
 
 @compile_helper
-def integrate_pair(
+def summarize_pair(
     features: Any,
-    shares: Any,
     rows: np.ndarray,
     columns: np.ndarray,
     table: np.ndarray,
-    fit: TableFit,
     drift: Vector,
+    unresolved: Vector,
     are_multimodal: tuple[Mask, Mask],
-) -> Joint:
-    """Return the joint share of two `features`, from their mixed `table` and the marginal `shares` of the time range.
-
-    `rows` and `columns` are their cell arrays, and `drift` is the change of their dependence within an epoch.
-    """
+) -> PairSummary:
+    """Integrate the mixed `table` of two `features`, whose cell arrays are `rows` and `columns`."""
     row_count, column_count = features[0].pair_cell_count, features[1].pair_cell_count
     first, second, joint = _sum_pair_table(table, row_count, column_count, rows, columns)
-    is_degenerate = min(min(first, 1 - first), min(second, 1 - second)) < 1e-12
     variance, misfit = broadcast_value(0.0), _bound_corners(table, row_count, column_count, rows, columns)
     for side in range(2):
         cells, feature = (columns, features[1]) if side else (rows, features[0])
@@ -152,8 +159,16 @@ def integrate_pair(
     joint = _limit_joint(joint, first, second)
     ratio = (joint + _TINY) * (max(1 - first - second + joint, 0.0) + _TINY)
     ratio /= (max(first - joint, 0.0) + _TINY) * (max(second - joint, 0.0) + _TINY)
-    share = _solve_odds_ratio(min(max(ratio, 1 / _MAX_ODDS_RATIO), _MAX_ODDS_RATIO), shares[0], shares[1])
+    ratio = min(max(ratio, 1 / _MAX_ODDS_RATIO), _MAX_ODDS_RATIO)
+    return PairSummary(first, second, ratio, variance, misfit, drift, unresolved)
 
+
+@compile_helper
+def integrate_pair(summary: PairSummary, shares: Any, weight_variation: Vector) -> Joint:
+    """Return the joint share of two features, from their table and the marginal `shares` of the time range."""
+    first, second, ratio, variance, misfit, drift, unresolved = summary
+    is_degenerate = min(min(first, 1 - first), min(second, 1 - second)) < 1e-12
+    share = _solve_odds_ratio(ratio, shares[0], shares[1])
     neither = max(1 - shares[0] - shares[1] + share, 0.0)
     product, others = _combine_cells(
         share + _TINY, shares[0] - share + _TINY, shares[1] - share + _TINY, neither + _TINY
@@ -163,10 +178,10 @@ def integrate_pair(
     shift = _measure_shift(first, shares[0]) + _measure_shift(second, shares[1])
     misfit *= min(max(shares[0] / first, 1.0) * max(shares[1] / second, 1.0), _MAX_MISFIT_GROWTH)
     misfit += math.sqrt(interaction) * (
-        _TABLE_CODE_ERROR + _PAIR_SHIFT_MISFIT * shift + _PAIR_WEIGHT_MISFIT * fit.weight_variation
+        _TABLE_CODE_ERROR + _PAIR_SHIFT_MISFIT * shift + _PAIR_WEIGHT_MISFIT * weight_variation
     )
-    misfit += _PAIR_DRIFT_MISFIT * drift * math.sqrt(fit.unresolved * min(spread, 4 * interaction))
-    variance += interaction * select_value(fit.weight_variation > 0, 1.0, fit.unresolved)
+    misfit += _PAIR_DRIFT_MISFIT * drift * math.sqrt(unresolved * min(spread, 4 * interaction))
+    variance += interaction * select_value(weight_variation > 0, 1.0, unresolved)
     return select_value(is_degenerate, bound_by_marginals(shares[0], shares[1]), Joint(share, variance, misfit, misfit))
 
 

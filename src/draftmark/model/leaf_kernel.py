@@ -137,7 +137,13 @@ def _estimate_unbucketed(
 
 @compile_helper
 def _measure_masses(
-    model: LeafArrays, leaves: Leaves, tier: int, items: np.ndarray, weights: np.ndarray, has_lender: bool, work: Any
+    model: LeafArrays,
+    leaves: Leaves,
+    tier: int,
+    items: np.ndarray,
+    weights: np.ndarray,
+    has_lender: bool,
+    work: Workspace,
 ) -> Mask:
     """Fill work.masses with the mass in the time range under each weight. Return the lanes where the first has any."""
     has_mass = broadcast_value(False)

@@ -38,16 +38,16 @@ def _plan_joints(leaves: Leaves, weight: int, dimension_count: int, positions: n
         for first in range(1, second):
             row, column = work.dimensions[first].feature, work.dimensions[second].feature
             pair = get_pair_index(row, column, feature_count)
-            start = locate_table(leaves.pair_starts, pair, weight, offsets.pair_weights, offsets.pair_level)
+            start = locate_table(leaves.pair_starts, pair, weight, offsets.pair_level)
             _add_epochs(queue, offsets.pairs + start, leaves.pair_starts, pair, offsets.pair_level, positions)
             add_section(queue, offsets.pair_drifts + pair, 1)
             add_section(queue, offsets.modalities + row, column + 1 - row)
             add_section(queue, leaves.features[row].pair_edges, 8)
             add_section(queue, leaves.features[column].pair_edges, 8)
-    if dimension_count == 4 and get_table_size(leaves.triple_starts):
+    if dimension_count == 4 and get_table_size(leaves.triple_starts) and weight < offsets.triple_weights:
         dimensions = work.dimensions
         triple = get_triple_index(dimensions[1].feature, dimensions[2].feature, dimensions[3].feature, feature_count)
-        start = locate_table(leaves.triple_starts, triple, weight, offsets.triple_weights, offsets.triple_level)
+        start = locate_table(leaves.triple_starts, triple, weight, offsets.triple_level)
         _add_epochs(queue, offsets.triples + start, leaves.triple_starts, triple, offsets.triple_level, positions)
 
 

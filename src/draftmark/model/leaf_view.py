@@ -140,6 +140,6 @@ def get_table_size(starts: np.ndarray) -> int:
 
 
 @compile_helper
-def locate_table(starts: np.ndarray, table: int, weight: int, table_weights: int, level: int) -> int:
+def locate_table(starts: np.ndarray, table: int, weight: int, level: int) -> int:
     """Return the offset of a table's first epoch in its section of the record."""
-    return (weight * (weight < table_weights) * get_table_size(starts) + starts[table]) << level
+    return (weight * get_table_size(starts) + starts[table]) << level

@@ -18,8 +18,10 @@ from draftmark.model.vector_memory import gather_floats
 from draftmark.model.vectors import Mask, Vector, broadcast_value, has_any_lane, select_value, unpack_bits
 
 # A cut is one end of a range within a leaf: its position, the roughness of the density there, the share of its bin that
-# may be one lump, and its cumulative share under the current weight. Range i has the cuts 2 * i and 2 * i + 1.
-POSITION, ROUGHNESS, LUMP, LEVEL = range(4)
+# may be one lump, and its cumulative share under the count and under the last other weight.
+# Range i has the cuts 2 * i and 2 * i + 1.
+POSITION, ROUGHNESS, LUMP, _COUNT_LEVEL, _WEIGHT_LEVEL = range(5)
+CUT_FIELD_COUNT = 5
 
 _ZERO_LOGIT_CODE = 128
 ODDS_OF_CODE = np.exp((np.arange(256) - _ZERO_LOGIT_CODE) / LOGIT_SCALE)
@@ -47,6 +49,11 @@ class Marginal(NamedTuple):
     misfit: Vector
     low: Vector
     high: Vector
+
+
+@compile_helper
+def get_level_field(weight: int) -> int:
+    return _WEIGHT_LEVEL if weight else _COUNT_LEVEL
 
 
 @compile_helper
@@ -181,6 +188,7 @@ def _bound_bin_error(
 def integrate_bins(leaves: Leaves, feature: Any, weight: int, cuts: np.ndarray) -> Marginal:
     """Integrate the ranges between `cuts` over all time, and set each cut's level."""
     share = variance = misfit = inner = outer = zero = broadcast_value(0.0)
+    field = get_level_field(weight)
     for index in range(len(cuts) >> 1):
         low, high = cuts[2 * index, POSITION], cuts[2 * index + 1, POSITION]
         is_within_bin = (math.floor(low) == math.floor(high)) & (low > math.floor(low))
@@ -217,9 +225,9 @@ def integrate_bins(leaves: Leaves, feature: Any, weight: int, cuts: np.ndarray) 
                     is_cut &= ~is_within_bin
                 variance += select_value(is_cut, masses[1] * errors[0], 0.0)
                 misfit += select_value(is_cut, masses[1] * errors[1], 0.0)
-            cut[LEVEL] = level
+            cut[field] = level
         has_rows = (high > low) & (high_codes[1] > low_codes[0])
-        share += select_value(has_rows, max(cuts[2 * index + 1, LEVEL] - cuts[2 * index, LEVEL], 0.0), 0.0)
+        share += select_value(has_rows, max(cuts[2 * index + 1, field] - cuts[2 * index, field], 0.0), 0.0)
         misfit += select_value(has_rows, rounding, 0.0)
         outer += select_value(has_rows, _decode_bin_share(low_codes[0], high_codes[1]) + rounding, 0.0)
         inner += select_value(has_rows, max(0.0, _decode_bin_share(low_codes[1], high_codes[0]) - rounding), 0.0)

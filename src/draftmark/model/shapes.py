@@ -9,6 +9,7 @@ from draftmark.model.cells import FRACTION, project_ranges
 from draftmark.model.jit import compile_helper
 from draftmark.model.joints import (
     Joint,
+    PairSummary,
     TableFit,
     bound_by_marginals,
     bound_by_pairs,
@@ -16,8 +17,9 @@ from draftmark.model.joints import (
     get_triple_index,
     integrate_pair,
     integrate_triple,
+    summarize_pair,
 )
-from draftmark.model.leaf_view import Leaves, get_table_size, load_code, load_total, locate_cdf, locate_table
+from draftmark.model.leaf_view import Leaves, get_table_size, load_code, load_total, locate_table
 from draftmark.model.marginals import integrate_bins
 from draftmark.model.periods import PAIR_EPOCHS, TRIPLE_EPOCHS, WINDOWS, Coverage, Edge, cover_periods, mix_tables
 from draftmark.model.prefetch_queue import advance_prefetch
@@ -61,33 +63,43 @@ def get_cuts(work: Workspace, dimension: int) -> np.ndarray:
 
 
 @compile_helper
-def _prepare_tables(leaves: Leaves, weight: int, mass: TimeMass, kind: int, count: int, work: Workspace) -> TableFit:
-    """Cover the epochs of one `kind`, and project the first `count` active dimensions on the cells of its tables."""
-    is_triple, offsets = kind == TRIPLE_EPOCHS, leaves.offsets
-    for position in range(count):
-        feature, cuts = leaves.features[_get_feature_index(work, position)], get_cuts(work, work.active[position])
-        edges = feature.triple_edges if is_triple else feature.pair_edges
-        cell_count = feature.triple_cell_count if is_triple else feature.pair_cell_count
-        advance_prefetch(leaves.records, work.prefetch_queue)
-        project_ranges(leaves, locate_cdf(feature, weight), edges, cell_count, cuts, work.cells[position])
-    unresolved = cover_periods(leaves, weight, mass, kind, work.periods).unresolved
-    if weight < (offsets.triple_weights if is_triple else offsets.pair_weights):
-        return TableFit(unresolved, broadcast_value(0.0))
-    variation = mass.dispersion * load_total(leaves, np.int64(0)) / mass.total - 1
-    return TableFit(unresolved, math.sqrt(max(variation, 1e-12)))
+def _get_pair(work: Workspace, first: int, second: int) -> tuple[int, int]:
+    """Return two positions in work.active, in the order of their dimensions."""
+    return (first, second) if work.active[first] < work.active[second] else (second, first)
 
 
 @compile_helper
-def _join_pair(leaves: Leaves, weight: int, fit: TableFit, work: Workspace, first: int, second: int) -> Joint:
-    """Return the joint share of the active dimensions at two positions, whose pair cells are projected."""
-    if work.active[first] > work.active[second]:
-        first, second = second, first
+def _prepare_tables(leaves: Leaves, weight: int, mass: TimeMass, kind: int, count: int, work: Workspace) -> Vector:
+    """Cover the epochs of one `kind`, and project the first `count` active dimensions on the cells of its tables.
+
+    Return the share of the range that the epochs leave unresolved.
+    """
+    for position in range(count):
+        feature, cuts = leaves.features[_get_feature_index(work, position)], get_cuts(work, work.active[position])
+        edges = feature.triple_edges if kind == TRIPLE_EPOCHS else feature.pair_edges
+        cell_count = feature.triple_cell_count if kind == TRIPLE_EPOCHS else feature.pair_cell_count
+        advance_prefetch(leaves.records, work.prefetch_queue)
+        project_ranges(leaves, feature, weight, edges, cell_count, cuts, work.cells[position])
+    mass = mass if weight else load_tuple(work.masses[0], TimeMass)
+    return cover_periods(leaves, weight, mass, kind, work.periods).unresolved
+
+
+@compile_helper
+def _measure_weight_variation(leaves: Leaves, is_weighted: bool, mass: TimeMass) -> Vector:
+    """Return the weight's coefficient of variation, or 0 if the table that describes it `is_weighted`."""
+    if is_weighted:
+        return broadcast_value(0.0)
+    return math.sqrt(max(mass.dispersion * load_total(leaves, np.int64(0)) / mass.total - 1, 1e-12))
+
+
+@compile_helper
+def _summarize_pair(
+    leaves: Leaves, weight: int, unresolved: Vector, work: Workspace, first: int, second: int
+) -> PairSummary:
+    """Integrate the table of the active dimensions at two positions, whose pair cells are projected."""
     offsets, row, column = leaves.offsets, _get_feature_index(work, first), _get_feature_index(work, second)
-    shares = _get_marginal(work, first)[_SHARE], _get_marginal(work, second)[_SHARE]
-    if get_table_size(leaves.pair_starts) == 0:
-        return bound_by_marginals(shares[0], shares[1])
     features, pair = (leaves.features[row], leaves.features[column]), get_pair_index(row, column, len(leaves.features))
-    start = offsets.pairs + locate_table(leaves.pair_starts, pair, weight, offsets.pair_weights, offsets.pair_level)
+    start = offsets.pairs + locate_table(leaves.pair_starts, pair, weight, offsets.pair_level)
     size = features[0].pair_cell_count * features[1].pair_cell_count
     mix_tables(leaves, start, size, PAIR_EPOCHS, work.periods, work.squares, work.table)
     advance_prefetch(leaves.records, work.prefetch_queue)
@@ -97,7 +109,38 @@ def _join_pair(leaves: Leaves, weight: int, fit: TableFit, work: Workspace, firs
         load_code(leaves, offsets.modalities + column, 0.0) > 0,
     )
     rows, columns = work.cells[first], work.cells[second]
-    return integrate_pair(features, shares, rows, columns, work.table, fit, drift, are_multimodal)
+    return summarize_pair(features, rows, columns, work.table, drift, unresolved, are_multimodal)
+
+
+@compile_helper
+def _has_summaries(weight: int, count: int, work: Workspace) -> bool:
+    for later in range(1, count):
+        for anchor in range(min(later, 3)):
+            first, second = _get_pair(work, anchor, later)
+            if work.summary_weights[work.active[first], work.active[second]] != weight:
+                return False
+    return True
+
+
+@compile_helper
+def _join_pairs(
+    leaves: Leaves, table_weight: int, unresolved: Vector, variation: Vector, count: int, work: Workspace
+) -> None:
+    """Fill work.pairs for `count` active dimensions. The weights without tables share the count's summaries."""
+    for later in range(1, count):
+        for anchor in range(min(later, 3)):
+            first, second = _get_pair(work, anchor, later)
+            shares = _get_marginal(work, first)[_SHARE], _get_marginal(work, second)[_SHARE]
+            if get_table_size(leaves.pair_starts) == 0:
+                store_tuple(work.pairs[anchor, later], bound_by_marginals(shares[0], shares[1]))
+                continue
+            row, column = work.active[first], work.active[second]
+            if work.summary_weights[row, column] != table_weight:
+                work.summary_weights[row, column] = table_weight
+                summary = _summarize_pair(leaves, table_weight, unresolved, work, first, second)
+                store_tuple(work.summaries[row, column], summary)
+            summary = load_tuple(work.summaries[row, column], PairSummary)
+            store_tuple(work.pairs[anchor, later], integrate_pair(summary, shares, variation))
 
 
 @compile_helper
@@ -119,7 +162,7 @@ def _join_triple(leaves: Leaves, weight: int, fit: TableFit, work: Workspace) ->
         work.cells[2, FRACTION][: leaves.features[c].triple_cell_count],
     )
     triple = get_triple_index(a, b, c, len(leaves.features))
-    start = locate_table(leaves.triple_starts, triple, weight, offsets.triple_weights, offsets.triple_level)
+    start = locate_table(leaves.triple_starts, triple, weight, offsets.triple_level)
     size = len(fractions[0]) * len(fractions[1]) * len(fractions[2])
     mix_tables(leaves, offsets.triples + start, size, TRIPLE_EPOCHS, work.periods, work.squares, work.table)
     return integrate_triple(singles, pairs, fractions, work.table, fit)
@@ -174,14 +217,20 @@ def _apply_other_dimensions(work: Workspace, joint: Joint, count: int) -> Joint:
 @compile_helper
 def _join_active(leaves: Leaves, weight: int, mass: TimeMass, count: int, work: Workspace) -> Joint:
     """Join `count` > 1 active dimensions: up to three from their tables, the least selective rest within bounds."""
-    fit = TableFit(broadcast_value(0.0), broadcast_value(0.0))
+    unresolved = variation = broadcast_value(0.0)
+    table_weight = np.int64(0)
     for kind in range(PAIR_EPOCHS, TRIPLE_EPOCHS + (count > 2)):
-        if get_table_size(leaves.pair_starts if kind == PAIR_EPOCHS else leaves.triple_starts):
-            fit = _prepare_tables(leaves, weight, mass, kind, count if kind == PAIR_EPOCHS else 3, work)
-        for second in range(1, count if kind == PAIR_EPOCHS else 0):
-            for first in range(min(second, 3)):
-                store_tuple(work.pairs[first, second], _join_pair(leaves, weight, fit, work, first, second))
-    joint = _join_triple(leaves, weight, fit, work) if count > 2 else load_tuple(work.pairs[0, 1], Joint)
+        is_pair = kind == PAIR_EPOCHS
+        is_weighted = weight < (leaves.offsets.pair_weights if is_pair else leaves.offsets.triple_weights)
+        table_weight, variation = weight * is_weighted, _measure_weight_variation(leaves, is_weighted, mass)
+        has_tables = get_table_size(leaves.pair_starts if is_pair else leaves.triple_starts) > 0
+        if has_tables and not (is_pair and _has_summaries(table_weight, count, work)):
+            unresolved = _prepare_tables(leaves, table_weight, mass, kind, count if is_pair else 3, work)
+        if is_pair:
+            _join_pairs(leaves, table_weight, unresolved, variation, count, work)
+    joint = load_tuple(work.pairs[0, 1], Joint)
+    if count > 2:
+        joint = _join_triple(leaves, table_weight, TableFit(unresolved, variation), work)
     return _apply_other_dimensions(work, _propagate_errors(leaves, work, joint, min(count, 3)), count)
 
 
@@ -218,6 +267,8 @@ def integrate_shape(
     coverage, is_covered = Coverage(Edge(zero, zero, zero, zero), Edge(zero, zero, zero, zero), zero), False
     for dimension in range(1, dimension_count):
         feature, cuts = leaves.features[work.dimensions[dimension].feature], get_cuts(work, dimension)
+        for earlier in range(1, dimension if weight == 0 else 0):
+            work.summary_weights[earlier, dimension] = -1
         advance_prefetch(leaves.records, work.prefetch_queue)
         marginal = integrate_bins(leaves, feature, weight, cuts)
         is_active = is_live & ~(marginal.low >= 1)

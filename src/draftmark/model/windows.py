@@ -7,7 +7,7 @@ import numpy as np
 
 from draftmark.model.cells import CODE_ERROR, FRACTION, JOINT_MASS, interpolate_cells, limit_slope, project_ranges
 from draftmark.model.jit import compile_helper
-from draftmark.model.leaf_view import Leaves, load_code_pair, load_squared_codes, locate_cdf
+from draftmark.model.leaf_view import Leaves, load_code_pair, load_squared_codes
 from draftmark.model.marginals import Marginal
 from draftmark.model.periods import WINDOWS, Coverage, Edge, measure_neighbor_ratios, mix_tables
 from draftmark.model.prefetch_queue import advance_prefetch
@@ -101,7 +101,7 @@ def integrate_windows(
     cells, cell_count, is_empty = work.cells[0], feature.window_cell_count, broadcast_value(False)
     if cell_count > 0:
         advance_prefetch(leaves.records, work.prefetch_queue)
-        project_ranges(leaves, locate_cdf(feature, weight), feature.window_edges, cell_count, cuts, cells)
+        project_ranges(leaves, feature, weight, feature.window_edges, cell_count, cuts, cells)
         start, passing, inverse = _locate_windows(feature, weight), zero, 1 / range_share
         rounding = mix_tables(leaves, start, cell_count, WINDOWS, work.periods, work.squares, cells[JOINT_MASS])
         for cell in range(cell_count):

@@ -8,8 +8,9 @@ import numpy as np
 
 from draftmark.model.cells import MAX_CELL_COUNT
 from draftmark.model.descriptors import Descriptor
+from draftmark.model.joints import PairSummary
 from draftmark.model.leaf_items import ItemLists, allocate_item_lists
-from draftmark.model.marginals import ODDS_OF_CODE
+from draftmark.model.marginals import CUT_FIELD_COUNT, ODDS_OF_CODE
 from draftmark.model.periods import Periods, allocate_periods
 from draftmark.model.prefetch_queue import PrefetchQueue, allocate_prefetch_queue
 from draftmark.model.spans import allocate_vectors
@@ -40,6 +41,7 @@ class Workspace(NamedTuple):
     odds_of_code: np.ndarray
     dimensions: np.ndarray  # _DIMENSION_DTYPE; 0 is time, which has no entry of its own
     active: np.ndarray  # The dimensions that exclude some rows, in the lanes being joined.
+    summary_weights: np.ndarray  # [dimension, later dimension]: the weight of each of `summaries`, or -1
     prefetch_queue: PrefetchQueue
     slots: np.ndarray  # [lane]
     lender_shapes: np.ndarray  # Flat [lender, combination of runs, weight, field].
@@ -49,6 +51,7 @@ class Workspace(NamedTuple):
     cuts: np.ndarray  # [dimension, cut of the current run, field]
     marginals: np.ndarray  # [dimension, (share, variance, misfit, role)]
     cells: np.ndarray  # [position in `active`, row of a cell array, cell]
+    summaries: np.ndarray  # [dimension, later dimension, field of PairSummary]
     pairs: np.ndarray  # [one of the first three positions in `active`, a later position, field of Joint]
     table: np.ndarray
     squares: np.ndarray
@@ -66,15 +69,17 @@ def _allocate_workspace(capacity: Capacity) -> Workspace:
         ODDS_OF_CODE,
         np.empty(dimension_count, _DIMENSION_DTYPE),
         np.empty(dimension_count, np.int64),
+        np.empty((dimension_count, dimension_count), np.int64),
         allocate_prefetch_queue(),
         np.empty(LANE_COUNT, np.int64),
         np.empty(capacity.lender_value_count),
         allocate_vectors(4),
         allocate_vectors(LANE_COUNT),
         allocate_vectors(capacity.weight_count, len(TimeMass._fields)),
-        allocate_vectors(dimension_count, 2 * capacity.run_length, 4),
+        allocate_vectors(dimension_count, 2 * capacity.run_length, CUT_FIELD_COUNT),
         allocate_vectors(dimension_count, 4),
         allocate_vectors(dimension_count, 4, MAX_CELL_COUNT),
+        allocate_vectors(dimension_count, dimension_count, len(PairSummary._fields)),
         allocate_vectors(3, dimension_count, 4),
         allocate_vectors(_MAX_TABLE_SIZE),
         allocate_vectors(_MAX_TABLE_SIZE),
