@@ -43,7 +43,10 @@ def project_ranges(
     for first in range(0, count, 8):
         words = load_words(leaves, edges + first + 1, 0.0)
         for cell in range(first, min(first + 8, count)):
-            top = decode_cdf(unpack_bits(load_words(leaves, cdf, 2 * unpack_bits(words, 8 * (cell - first), 8)), 0, 16))
+            top = broadcast_value(1.0)
+            if cell + 1 < count:
+                edge = unpack_bits(words, 8 * (cell - first), 8)
+                top = decode_cdf(unpack_bits(load_words(leaves, cdf, 2 * edge), 0, 16))
             inverse, index = 1 / (top - bottom), first_cut
             fraction = moment = broadcast_value(0.0)
             while True:

@@ -203,6 +203,10 @@ def integrate_bins(leaves: Leaves, feature: Any, weight: int, cuts: np.ndarray) 
         low_codes = high_codes = zero, zero  # At the knots on both sides of each cut.
         for end in range(2):
             cut, position = cuts[2 * index + end], high if end else low
+            if not has_any_lane((position > 0) & (position < feature.bin_count)):  # Such as an unbounded end.
+                cut[field] = level = select_value(position > 0, 1.0, 0.0)
+                low_codes, high_codes = high_codes, (level * CDF_SCALE, level * CDF_SCALE)
+                continue
             bin_index = math.floor(position)
             fraction, codes = position - bin_index, _load_codes(leaves, feature, weight, bin_index)
             code, next_code = codes[1], select_value(fraction > 0, codes[2], codes[1])

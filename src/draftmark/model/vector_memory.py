@@ -9,17 +9,14 @@ from numba.core import cgutils
 
 from draftmark.model.jit import compile_helper, compile_intrinsic
 from draftmark.model.spans import SpanType, cast_span, unpack_span
-from draftmark.model.vectors import LANE_COUNT, VECTOR_TYPE, WORDS_TYPE, emit_broadcast
-
-# Adding this to a float64 integer of either sign leaves the integer in the low bits, which AVX2 has no conversion for.
-_INTEGER_BIAS = np.float64(1.5 * 2**52)
+from draftmark.model.vectors import INTEGER_BIAS, INTEGER_BIAS_BITS, LANE_COUNT, VECTOR_TYPE, WORDS_TYPE, emit_broadcast
 
 
 def _emit_gather(context: Any, builder: Any, span_type: SpanType, span: Any, indices: Any) -> Any:
     """Load 64 bits per lane at span[indices[lane]], and from that lane if the span holds vectors."""
     integer_type, data = ir.IntType(64), unpack_span(builder, span)[0]
-    biased = builder.fadd(indices, emit_broadcast(builder, ir.DoubleType()(_INTEGER_BIAS)))
-    bias = emit_broadcast(builder, integer_type(int(_INTEGER_BIAS.view(np.int64))))
+    biased = builder.fadd(indices, emit_broadcast(builder, ir.DoubleType()(INTEGER_BIAS)))
+    bias = emit_broadcast(builder, integer_type(INTEGER_BIAS_BITS))
     integers = builder.sub(builder.bitcast(biased, WORDS_TYPE.llvm_type), bias)
     words = WORDS_TYPE.llvm_type(None)
     for lane in map(ir.IntType(32), range(LANE_COUNT)):

@@ -19,6 +19,8 @@ from numba.extending import lower_builtin, lower_cast, models, register_model
 from draftmark.model.jit import compile_intrinsic, emit_llvm_call
 
 LANE_COUNT = 8
+# The low bits of this number plus an integer of either sign are that integer.
+INTEGER_BIAS, INTEGER_BIAS_BITS = 1.5 * 2**52, 0x4338 << 48
 
 Vector: TypeAlias = Any
 Mask: TypeAlias = Any
@@ -173,6 +175,10 @@ def unpack_bits(typing_context: Any, words: Any, first_bit: Any, bit_count: Any)
         limit = builder.shl(ir.IntType(64)(1), arguments[2])
         values = builder.lshr(arguments[0], emit_broadcast(builder, arguments[1]))
         values = builder.and_(values, emit_broadcast(builder, builder.sub(limit, ir.IntType(64)(1))))
-        return builder.uitofp(values, VECTOR_TYPE.llvm_type)
+        # AVX2 cannot convert 64-bit integers. The fence keeps reassociation from moving the bias.
+        values = builder.or_(values, emit_broadcast(builder, ir.IntType(64)(INTEGER_BIAS_BITS)))
+        bias = emit_broadcast(builder, ir.DoubleType()(INTEGER_BIAS))
+        values = builder.fsub(builder.bitcast(values, bias.type), bias)
+        return emit_llvm_call(builder, f"llvm.arithmetic.fence.v{LANE_COUNT}f64", values.type, values)
 
     return VECTOR_TYPE(WORDS_TYPE, types.int64, types.int64), generate_code
