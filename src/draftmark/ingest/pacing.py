@@ -2,11 +2,8 @@
 
 A message costs three log writes and about eight RPC messages whatever its size, so waiting for more batches saves
 CPU. Waiting is useless once every producer is blocked on an acknowledgement, so a round waits only for as many batches
-as were recently in progress at once. Evenly paced producers never overlap by themselves, so an occasional round probes
-for one more batch. Probes that get none become rarer, so a single producer soon waits only once a minute.
+as were recently in progress at once. A single producer never waits.
 """
-
-import math
 
 DELAY_PER_MESSAGE_S = 0.008
 MAX_DELAY_S = 0.25
@@ -16,9 +13,6 @@ MAX_ROUND_BYTES = 16 << 20
 # journal/scale.md.
 _REFERENCE_MESSAGE_COUNT = 250
 _MAX_SCALE = 4
-MIN_PROBE_INTERVAL_S = 1.0
-MAX_PROBE_INTERVAL_S = 64.0
-_PROBE_BACKOFF = 4
 
 
 class RoundPacer:
@@ -29,9 +23,6 @@ class RoundPacer:
         self._expected_chunk_count = 1
         self._peak_batch_count = 1
         self._full_round_bytes = 0
-        self._is_probing = False
-        self._probed_at_s = -math.inf
-        self._probe_interval_s = MIN_PROBE_INTERVAL_S
 
     def observe_concurrency(self, batch_count: int) -> None:
         self._peak_batch_count = max(self._peak_batch_count, batch_count)
@@ -43,20 +34,8 @@ class RoundPacer:
         is_full = self.is_round_full(chunk_count, size_bytes)
         self._expected_chunk_count = self._peak_batch_count if is_full else chunk_count
         self._peak_batch_count = 1
-        self._update_probe(start_s, is_full)
         scale = min(max(message_count / _REFERENCE_MESSAGE_COUNT, 1), _MAX_SCALE)
         self.max_round_bytes = int(scale * MAX_ROUND_BYTES)
         self._full_round_bytes = min(message_count * FULL_MESSAGE_BYTES, self.max_round_bytes)
         self.delay_s = min(message_count * DELAY_PER_MESSAGE_S, scale * MAX_DELAY_S)
         self.deadline_s = start_s + self.delay_s
-
-    def _update_probe(self, start_s: float, is_full: bool) -> None:
-        if self._is_probing and not is_full:
-            self._probe_interval_s = min(_PROBE_BACKOFF * self._probe_interval_s, MAX_PROBE_INTERVAL_S)
-        elif self._is_probing or not is_full:  # The number of producers has changed.
-            self._probe_interval_s = MIN_PROBE_INTERVAL_S
-        is_early = start_s < self.deadline_s
-        self._is_probing = is_early and start_s - self._probed_at_s >= self._probe_interval_s
-        if self._is_probing:
-            self._expected_chunk_count += 1
-            self._probed_at_s = start_s
