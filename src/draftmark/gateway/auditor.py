@@ -50,6 +50,7 @@ class Auditor:
     def __init__(self, context: ProcessContext, planner: ScanPlanner) -> None:
         self._context = context
         self._planner = planner
+        self._start_time = time.monotonic()
         self._random = np.random.default_rng()
         self._next_answer: asyncio.Future[ServedAnswer] | None = None
         self._coverages: defaultdict[str, dict[str, ClassCoverage]] = defaultdict(dict)  # By table id and class.
@@ -104,9 +105,12 @@ class Auditor:
             self._next_answer = None
             await asyncio.sleep(self._compute_idle_s(job.duration_s))
 
-    def _compute_idle_s(self, scan_duration_s: float) -> float:
+    def _get_budget_rate(self) -> float:
         topology = self._context.topology
-        budget_rate = topology.settings.audit_cores_per_shard * min(len(topology.shards), _MAX_BUDGET_SHARD_COUNT)
+        return topology.settings.audit_cores_per_shard * min(len(topology.shards), _MAX_BUDGET_SHARD_COUNT)
+
+    def _compute_idle_s(self, scan_duration_s: float) -> float:
+        budget_rate = self._get_budget_rate()
         return max(MIN_INTERVAL_S, scan_duration_s / budget_rate if budget_rate > 0 else 0)
 
     async def _audit_answer(self, answer: ServedAnswer, job: ScanJob) -> None:
@@ -116,7 +120,9 @@ class Auditor:
         ]
         if not len(indices) or self._context.topology.settings.audit_cores_per_shard <= 0:
             return
-        for max_cost_s in (_PREFERRED_AUDIT_COST_S, MAX_AUDIT_COST_S):
+        # Without this ramp, gateways that start together would all begin with a long scan.
+        accrued_budget_s = self._get_budget_rate() * (time.monotonic() - self._start_time)
+        for max_cost_s in (_PREFERRED_AUDIT_COST_S, min(accrued_budget_s, MAX_AUDIT_COST_S)):
             plan = self._planner.plan_scan(query, estimates, indices, max_cost_s)
             if plan:
                 break
