@@ -10,7 +10,7 @@ import numpy as np
 
 from draftmark.model.axes import Region
 from draftmark.model.descriptors import Descriptor, load_descriptor
-from draftmark.model.jit import compile_helper, compile_hot_kernel
+from draftmark.model.jit import compile_helper, compile_hot_kernel, inline_helper
 from draftmark.model.leaf_items import ALL_STRIPES, NO_GROUP, LeafQuery, list_items
 from draftmark.model.leaf_model import LeafArrays, LeafModel
 from draftmark.model.leaf_partials import add_lane_partials, measure_borrowed, measure_shaped, measure_unfiltered
@@ -161,7 +161,7 @@ def _measure_masses(
     return has_mass
 
 
-@compile_helper
+@inline_helper
 def _integrate_own_shape(
     leaves: Leaves, query: LeafQuery, index: int, has_mass: Mask, first_shape: Shape, work: Workspace
 ) -> Shape:
@@ -173,7 +173,9 @@ def _integrate_own_shape(
         broadcast_value(1.0),
     )
     is_shared = (index > 0) & ((weight == 0) | (first_shape.excluded_limit == 0))
-    is_needed = has_mass & (mass.estimate > 0) & ~is_shared & ((index == 0) | (first_shape.included_limit > 0))
+    is_needed = has_mass & (mass.estimate > 0) & ~is_shared
+    if index > 0:  # Other weights build on the levels and the pair summaries of the count.
+        is_needed &= (load_tuple(work.masses[0], TimeMass).estimate > 0) & (first_shape.included_limit > 0)
     # A mass that rounds to zero has no shape, and any share of its rounding error may pass.
     shape = select_value(is_shared, first_shape, Shape(zero, zero, zero, one, one, one))
     if has_any_lane(is_needed):
@@ -209,7 +211,7 @@ def _find_slots(items: np.ndarray, is_added: Mask, region: Region, slots: Slots,
             work.slots[lane] = find_slot(slots, items[lane].group, cell + work.lists.cells[items[lane].time_range])
 
 
-@compile_helper
+@inline_helper
 def _add_combination(
     leaves: Leaves,
     is_shaped: bool,
@@ -271,7 +273,7 @@ def _is_prefetch_worthwhile(items: np.ndarray) -> bool:
     return len(items) > LANE_COUNT and items[LANE_COUNT].time_range == items[0].time_range
 
 
-@compile_helper
+@inline_helper
 def _integrate_tier(
     model: LeafArrays, tier: int, query: LeafQuery, work: Workspace, slots: Slots, partials: np.ndarray
 ) -> None:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.cells import FRACTION, project_ranges
-from draftmark.model.jit import compile_helper
+from draftmark.model.jit import compile_helper, inline_helper
 from draftmark.model.joints import (
     Joint,
     PairSummary,
@@ -92,7 +92,7 @@ def _measure_weight_variation(leaves: Leaves, is_weighted: bool, mass: TimeMass)
     return math.sqrt(max(mass.dispersion * load_total(leaves, np.int64(0)) / mass.total - 1, 1e-12))
 
 
-@compile_helper
+@inline_helper
 def _summarize_pair(
     leaves: Leaves, weight: int, unresolved: Vector, work: Workspace, first: int, second: int
 ) -> PairSummary:
@@ -122,7 +122,7 @@ def _has_summaries(weight: int, count: int, work: Workspace) -> bool:
     return True
 
 
-@compile_helper
+@inline_helper
 def _join_pairs(
     leaves: Leaves, table_weight: int, unresolved: Vector, variation: Vector, count: int, work: Workspace
 ) -> None:
@@ -143,7 +143,7 @@ def _join_pairs(
             store_tuple(work.pairs[anchor, later], integrate_pair(summary, shares, variation))
 
 
-@compile_helper
+@inline_helper
 def _join_triple(leaves: Leaves, weight: int, fit: TableFit, work: Workspace) -> Joint:
     """Return the joint share of the first three active dimensions, without the errors of their pairs."""
     singles = _get_marginal(work, 0)[_SHARE], _get_marginal(work, 1)[_SHARE], _get_marginal(work, 2)[_SHARE]
@@ -214,7 +214,7 @@ def _apply_other_dimensions(work: Workspace, joint: Joint, count: int) -> Joint:
     return Joint(share, joint.variance, joint.down + max(0.0, lost_share - removed), joint.up + removed)
 
 
-@compile_helper
+@inline_helper
 def _join_active(leaves: Leaves, weight: int, mass: TimeMass, count: int, work: Workspace) -> Joint:
     """Join `count` > 1 active dimensions: up to three from their tables, the least selective rest within bounds."""
     unresolved = variation = broadcast_value(0.0)

@@ -127,8 +127,9 @@ def integrate_time(leaves: Leaves, weight: int, positions: np.ndarray) -> TimeMa
         misfit += select_value(is_cut, mass * error, 0.0)
         edge_mass = max(edge_mass, mass)
     hidden_mass = _bound_hidden_mass(estimate, edge_mass, min(dispersion, edge_mass))
-    # Next to a huge outlier, the weight of a bucket's rows can round to zero. Only a count of zero is a proof.
-    rounding = select_value((high > 0) | (weight > 0), _ROUNDING_CODES * scale, 0.0)
+    # Next to a huge outlier, the weight of a bucket's rows can round to zero. Only a count of zero is a proof,
+    # and only while one row takes at least one code.
+    rounding = select_value((high > 0) | (weight > 0) | (scale > 1), _ROUNDING_CODES * scale, 0.0)
     if weight > 0:
         hidden_mass *= _HIDDEN_WEIGHT
     else:
