@@ -9,6 +9,7 @@ import io
 import json
 import resource
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -116,6 +117,19 @@ def test_result_past_the_group_limit_is_refused(session, key, mode):
     assert_error(response, 413, "limit_exceeded", "000")
 
 
+@pytest.mark.parametrize(
+    ("key", "output", "mode"),
+    [
+        ("id", "COUNT(*) + {index}", "exact"),
+        ("date_trunc('second', t)", "COUNT(*) FILTER (WHERE id > {index})", "model"),
+    ],
+)
+def test_result_with_too_many_cells_is_refused(session, key, output, mode):
+    """The groups and the outputs are each within their limit, and the result would take over 4 GB."""
+    sql = f"SELECT {key}, {join_items(output + ' AS n{index}', 200)} FROM events WHERE t < '2027-01-15' GROUP BY 1"
+    assert_error(session.post_query(sql, mode=mode, timeout_ms=120_000), 413, "limit_exceeded")
+
+
 def test_result_at_the_group_limit_is_returned(session):
     fields = {"sql": "SELECT id, COUNT(*) FROM events WHERE id > 0 GROUP BY 1", "mode": "exact"}
     response = session.post("/v1/query", json=fields, headers={"Accept": ARROW_CONTENT_TYPE})
@@ -186,6 +200,13 @@ def test_body_that_expands_past_the_limit_is_refused(session, name):
     assert_error(response, 413, "limit_exceeded", "split it")
 
 
+def test_concurrent_expanding_bodies_are_refused(session):
+    body = compress_rows("zstd", 1024)
+    with ThreadPoolExecutor(8) as executor:
+        responses = executor.map(lambda _: session.post_rows("narrow", body, content_encoding="zstd"), range(8))
+    assert {response.json()["error"]["code"] for response in responses} <= {"limit_exceeded", "overloaded"}
+
+
 MALFORMED_BODIES = {
     "long text": ("text/csv", b"note\n" + b"x" * 65_536),
     "long line": ("text/csv", b"note\n" + b"x" * (17 * MIB)),
@@ -221,9 +242,19 @@ def test_http_connection_past_the_limit_is_refused(cluster, session, exit_stack)
     assert session.run_query("SELECT COUNT(*) FROM narrow")["rows"] == [[0, 0, 0]]
 
 
+def test_postgres_connection_past_the_limit_is_refused(cluster, exit_stack):
+    url = cluster.gateways[0].postgres_url
+    connection = exit_stack.enter_context(psycopg.connect(url, autocommit=True))
+    open_connections(exit_stack, url, 4095)
+    with pytest.raises(psycopg.OperationalError, match="limit of 4096"):
+        psycopg.connect(url)
+    assert connection.execute("SELECT COUNT(*) FROM narrow").fetchone()[0] == 0
+
+
 POSTGRES_MESSAGES = {
     "bytes": ("SELECT 1 --" + "x" * (2 * MIB), "2097152 bytes"),
     "statements": ("SELECT 1;" * 1001, "1,?000"),
+    "catalog query": ("SELECT '" + "x" * 100_000 + "' FROM pg_class", "100,?000"),
     "nesting": (STATEMENTS["49 parentheses"], "48"),
 }
 
@@ -236,3 +267,15 @@ def test_postgres_message_past_a_limit_is_refused(cluster, name):
         pytest.raises(psycopg.OperationalError, match=expected_limit),
     ):
         connection.execute(sql)
+
+
+def test_unfinished_query_bodies_stay_within_the_cap(cluster, session, exit_stack):
+    """Each is within the limit on one body, and together they exceed the cap."""
+    head = f"POST /v1/query HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {cluster.token}\r\n"
+    request = f"{head}Content-Length: {2 * MIB}\r\n\r\n".encode() + b'{"sql": "SELECT 1"'.ljust(2 * MIB - 1)
+    connections = open_connections(exit_stack, cluster.gateways[0].http_url, 1200)
+    for connection in connections:
+        connection.sendall(request)
+    for connection in connections:
+        connection.sendall(b"}")
+    assert {connection.recv(12)[-3:] for connection in connections} <= {b"200", b"429"}
