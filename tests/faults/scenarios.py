@@ -67,11 +67,11 @@ class FaultInjector:
 
     async def replace_node(self, name: str, is_controller_killed: bool = False) -> None:
         """Add a node, and then drain and remove another."""
-        (node,) = self._choose_targets("node", 1)
+        (node,) = self._choose_other_node(self._controller) if is_controller_killed else self._choose_targets("node", 1)
         with self._record_fault(name, [node], is_tolerated=True, is_planned=not is_controller_killed):
             await self._cluster.run_command("add-node")
             removal = asyncio.create_task(self._cluster.run_command("remove-node", node))
-            if is_controller_killed and node != self._controller:
+            if is_controller_killed:
                 await asyncio.sleep(self._random.uniform(2, 4))
                 await self._cluster.kill_processes([self._controller])
                 await asyncio.sleep(_DURATION_RANGE_S[0])
@@ -159,13 +159,16 @@ class FaultInjector:
         if role == "trainer":
             return [self._trainer]
         if role == "trainer-peer":
-            return self._random.sample([name for name in self._cluster.list_names("node") if name != self._trainer], 1)
+            return self._choose_other_node(self._trainer)
         if role == "all":
             return [name for role in _ROLES for name in self._cluster.list_names(role)]
         if role == "host":
             return [name for role in _ROLES for name in self._choose_targets(role, 1)]
         names = self._cluster.list_names(role)
         return self._random.sample(names, min(count, len(names)))
+
+    def _choose_other_node(self, excluded_node: str) -> list[str]:
+        return self._random.sample([name for name in self._cluster.list_names("node") if name != excluded_node], 1)
 
     def _is_tolerated(self, role: str, count: int) -> bool:
         if role in ("coordinator", "host") and len(self._cluster.list_names("coordinator")) == 1:
