@@ -16,11 +16,11 @@ from draftmark.model.leaf_model import LeafArrays, LeafModel
 from draftmark.model.leaf_partials import add_lane_partials, measure_borrowed, measure_shaped, measure_unfiltered
 from draftmark.model.leaf_prefetch import plan_prefetch
 from draftmark.model.leaf_view import Leaves, load_total, open_leaves
-from draftmark.model.marginals import locate_value
 from draftmark.model.partials import Slots, find_slot
 from draftmark.model.periods import list_periods
 from draftmark.model.prefetch_queue import advance_prefetch, clear_sections, start_prefetch
-from draftmark.model.shapes import Shape, get_cuts, integrate_shape
+from draftmark.model.runs import advance_runs, locate_runs, measure_runs, select_run
+from draftmark.model.shapes import Shape, integrate_shape
 from draftmark.model.spans import cast_span, convert_to_spans, prefetch_item
 from draftmark.model.tasks import Task
 from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, FIRST_SHAPED_TIER
@@ -34,20 +34,6 @@ from draftmark.model.workspace import LENDER_FIELD_COUNT, Capacity, Workspace, g
 _RECORD_START, _TIME_SHARE, _TIME_RANGE, _LENDER, _ESTIMATE, _LIMIT = range(6)  # In lane_values.
 
 
-def _measure_runs(region: Region) -> tuple[int, int]:
-    """Return the number of combinations of one run per feature, and the longest run.
-
-    A run consists of the consecutive ranges that belong to one cell.
-    """
-    starts, cells, combination_count, longest = region.starts.tolist(), region.cells, 1, 1
-    for dimension in range(1, len(region.columns)):
-        first, last = starts[dimension : dimension + 2]
-        if last - first > 1:
-            run_count = 1 + int(np.count_nonzero(cells[first + 1 : last] != cells[first : last - 1]))
-            combination_count, longest = combination_count * run_count, max(longest, last - first + 1 - run_count)
-    return combination_count, longest
-
-
 def integrate_leaves(
     tasks: Sequence[Task[LeafModel]], slots: Slots, partials: np.ndarray, stripe_mask: int = ALL_STRIPES
 ) -> None:
@@ -56,43 +42,12 @@ def integrate_leaves(
     for task in tasks:
         if task.region is not region:
             region, weight_count = task.region, partials.shape[1]
-            combination_count, run_length = _measure_runs(region)
+            combination_count, run_length = measure_runs(region)
             lender_value_count = combination_count * weight_count * LENDER_FIELD_COUNT
             work = get_workspace(Capacity(len(region.columns), run_length, weight_count, lender_value_count))
         keys, groups = task.selection.keys, task.selection.groups
         query = LeafQuery(task.region, task.weights, keys, groups, stripe_mask, combination_count)
         _integrate_keys(task.model.descriptor, query, work, slots, partials)
-
-
-@compile_helper
-def _select_run(region: Region, index: int, first: int, dimension: Any) -> None:
-    """Choose the consecutive ranges of dimension `index`, from `first` on, that belong to one cell."""
-    last = first + 1
-    while last < region.starts[index + 1] and region.cells[last] == region.cells[first]:
-        last += 1
-    dimension.first, dimension.last, dimension.is_located = first, last, 0
-
-
-@compile_helper
-def _advance_runs(region: Region, dimensions: np.ndarray) -> None:
-    """Move to the next combination of runs. After the last one, start over."""
-    for index in range(1, len(region.columns)):
-        dimension = dimensions[index]
-        has_next = dimension.last < region.starts[index + 1]
-        if has_next or dimension.first > region.starts[index]:
-            _select_run(region, index, dimension.last if has_next else region.starts[index], dimension)
-        if has_next:
-            break
-
-
-@compile_helper
-def _locate_runs(leaves: Leaves, region: Region, work: Workspace) -> None:
-    for index in range(1, len(region.columns)):
-        dimension, cuts = work.dimensions[index], get_cuts(work, index)
-        for cut in range(0 if dimension.is_located else len(cuts)):
-            value = (region.highs if cut & 1 else region.lows)[dimension.first + (cut >> 1)]
-            store_tuple(cuts[cut], locate_value(leaves, leaves.features[dimension.feature], value, work.odds_of_code))
-        dimension.is_located = 1
 
 
 @compile_helper
@@ -161,29 +116,6 @@ def _measure_masses(
     return has_mass
 
 
-@inline_helper
-def _integrate_own_shape(
-    leaves: Leaves, query: LeafQuery, index: int, has_mass: Mask, first_shape: Shape, work: Workspace
-) -> Shape:
-    """Return the shape under query.weights[index], given that under the first weight if `index` is not 0."""
-    weight, mass, zero, one = (
-        query.weights[index],
-        load_tuple(work.masses[index], TimeMass),
-        broadcast_value(0.0),
-        broadcast_value(1.0),
-    )
-    is_shared = (index > 0) & ((weight == 0) | (first_shape.excluded_limit == 0))
-    is_needed = has_mass & (mass.estimate > 0) & ~is_shared
-    if index > 0:  # Other weights build on the levels and the pair summaries of the count.
-        is_needed &= (load_tuple(work.masses[0], TimeMass).estimate > 0) & (first_shape.included_limit > 0)
-    # A mass that rounds to zero has no shape, and any share of its rounding error may pass.
-    shape = select_value(is_shared, first_shape, Shape(zero, zero, zero, one, one, one))
-    if has_any_lane(is_needed):
-        own = integrate_shape(leaves, weight, mass, is_needed, len(query.region.columns), work)
-        shape = select_value(is_needed, own, shape)
-    return shape
-
-
 @compile_helper
 def _lend_shape(shape: Shape, items: np.ndarray, stride: int, values: np.ndarray, shapes: np.ndarray) -> None:
     """Write the share and the limits of each lender among `items` to shapes[stride * its index:]."""
@@ -224,14 +156,12 @@ def _add_combination(
     slots: Slots,
     partials: np.ndarray,
 ) -> None:
-    """Add the integrals of `items` over the current runs of ranges, or lend them their shapes if they are lenders."""
+    """Add the integrals of `items` over the current runs of ranges, and store the shapes of those that are lenders."""
     weight_count, is_filtered, one = len(query.weights), len(query.region.columns) > 1, broadcast_value(1.0)
-    stride, first_shape = (
-        query.combination_count * weight_count * LENDER_FIELD_COUNT,
-        Shape(one, one, one, one, one, one),
-    )
+    stride = query.combination_count * weight_count * LENDER_FIELD_COUNT
+    count_shape = Shape(one, one, one, one, one, one)
     if is_filtered and is_shaped:
-        _locate_runs(leaves, query.region, work)
+        locate_runs(leaves, query.region, work)
     for index in range(weight_count):
         if query.weights[index] == ZERO_WEIGHT:
             continue
@@ -241,14 +171,14 @@ def _add_combination(
         if not is_filtered:
             partial = measure_unfiltered(mass)
         elif is_shaped:
-            shape = _integrate_own_shape(leaves, query, index, has_mass, first_shape, work)
-            first_shape = first_shape if index else shape
+            shape = integrate_shape(leaves, query, index, has_mass, count_shape, work)
+            count_shape = count_shape if index else shape
             is_added &= shape.included_limit > 0
             limits = shape.excluded_limit * mass.total, shape.included_limit * mass.total
             shape = Shape(shape.share, shape.variance, shape.down, shape.up, limits[0], limits[1])
             if has_any_lane(lenders >= 0):
                 _lend_shape(shape, items, stride, work.lane_values, lender_shapes)
-            partial = measure_shaped(mass, shape, first_shape.share)
+            partial = measure_shaped(mass, shape, count_shape.share)
         else:
             shape = _borrow_shape(lender_shapes, lenders * stride)
             is_added &= shape.included_limit > 0
@@ -304,9 +234,11 @@ def _integrate_tier(
             continue
         for index in range(1, len(region.columns)):
             work.dimensions[index].is_located = 0
+            for position in range(len(query.weights) * is_shaped):
+                work.is_mixed[position, index] = False
         for combination in range(query.combination_count):
             _add_combination(leaves, is_shaped, items, query, combination, has_mass, lenders, work, slots, partials)
-            _advance_runs(region, work.dimensions)
+            advance_runs(region, work.dimensions)
 
 
 @compile_hot_kernel
@@ -318,7 +250,7 @@ def _integrate_keys(
     region, time_range, position = query.region, np.int64(0), np.int64(0)
     for index in range(1, len(region.columns)):
         work.dimensions[index].feature = model.feature_of_column[region.columns[index]]
-        _select_run(region, index, region.starts[index], work.dimensions[index])
+        select_run(region, index, region.starts[index], work.dimensions[index])
     max_lender_count = len(work.lender_shapes) // (query.combination_count * len(query.weights) * LENDER_FIELD_COUNT)
     while time_range < region.starts[1]:
         time_range, position = list_items(model, query, time_range, position, max_lender_count, work.lists)

@@ -22,6 +22,7 @@ WINDOWS, PAIR_EPOCHS, TRIPLE_EPOCHS = range(3)
 
 _MAX_PERIOD_COUNT = 1 << max(resolution.window_level for resolution in RESOLUTIONS)
 _MIN_SQUARED_CODES = 255.0**2  # The largest cell of a table that is not empty has the code 255.
+_MIN_INNER_CODES = 1e-20
 _FIRST, _LAST = range(2)
 
 
@@ -42,6 +43,8 @@ class Edge(NamedTuple):
     mass: Vector
     covered_mass: Vector
     center: Vector  # Of the covered part, relative to the period's center and mass.
+    left_ratio: Vector  # For windows: the mass over its mean with that of the previous window.
+    right_ratio: Vector
 
 
 class Coverage(NamedTuple):
@@ -52,9 +55,8 @@ class Coverage(NamedTuple):
 
 def allocate_periods() -> Periods:
     edge_count = _MAX_PERIOD_COUNT + 3
-    return Periods(
-        np.empty(3, np.int64), *(allocate_vectors(*shape) for shape in ((3, 2), (3, edge_count), *[(edge_count,)] * 2))
-    )
+    ends, buckets = allocate_vectors(3, 2), allocate_vectors(3, edge_count)
+    return Periods(np.empty(3, np.int64), ends, buckets, allocate_vectors(edge_count), allocate_vectors(edge_count))
 
 
 @compile_helper
@@ -82,10 +84,13 @@ def list_periods(
 
 
 @compile_helper
-def _measure_edge(period: Vector, before: Vector, after: Vector, mass: TimeMass, inverse: Vector) -> Edge:
-    low, high = max(before, mass.start_code), min(after, mass.stop_code)
-    center = (high + low - after - before) / (2 * (after - before))
-    return Edge(period, (after - before) * inverse, max(0.0, high - low) * inverse, center)
+def _measure_edge(period: Vector, step: Vector, prefixes: np.ndarray, mass: TimeMass, inverse: Vector) -> Edge:
+    before, after = gather_floats(prefixes[1:], step), gather_floats(prefixes[2:], step)
+    low, high, size = max(before, mass.start_code), min(after, mass.stop_code), after - before
+    center = (high + low - after - before) / (2 * size)
+    left_ratio = 2 * size / (after - gather_floats(prefixes, step))
+    right_ratio = 2 * size / (gather_floats(prefixes[3:], step) - before)
+    return Edge(period, size * inverse, max(0.0, high - low) * inverse, center, left_ratio, right_ratio)
 
 
 @compile_helper
@@ -108,23 +113,19 @@ def cover_periods(leaves: Leaves, weight: int, mass: TimeMass, kind: int, period
         prefixes[index] = code
     for step in range(step_count):
         covered = min(prefixes[step + 2], mass.stop_code) - max(prefixes[step + 1], mass.start_code)
-        periods.shares[step] = select_value(first + step <= last, max(0.0, covered) * inverse, 0.0)
-    first_edge, zero = _measure_edge(first, prefixes[1], prefixes[2], mass, inverse), broadcast_value(0.0)
-    last_edge, unresolved = Edge(last, zero, zero, zero), _measure_unresolved(first_edge)
+        # The rows of an inner period can round to zero codes, and must not seem absent.
+        covered = max(select_value((step > 0) & (first + step < last), _MIN_INNER_CODES, 0.0), covered)
+        periods.shares[step] = select_value(first + step <= last, covered * inverse, 0.0)
+    zero = broadcast_value(0.0)
+    first_edge, last_edge = (
+        _measure_edge(first, zero, prefixes, mass, inverse),
+        Edge(last, zero, zero, zero, zero, zero),
+    )
+    unresolved = _measure_unresolved(first_edge)
     if step_count > 1:
-        before, after = gather_floats(prefixes[1:], last - first), gather_floats(prefixes[2:], last - first)
-        last_edge = select_value(last > first, _measure_edge(last, before, after, mass, inverse), last_edge)
+        last_edge = select_value(last > first, _measure_edge(last, last - first, prefixes, mass, inverse), last_edge)
         unresolved += _measure_unresolved(last_edge)
     return Coverage(first_edge, last_edge, unresolved)
-
-
-@compile_helper
-def measure_neighbor_ratios(periods: Periods, step: Vector) -> tuple[Vector, Vector]:
-    """Return the mass of the window at `step` over its mean with the previous window's, and with the next one's."""
-    prefixes = periods.prefixes
-    before, after = gather_floats(prefixes[1:], step), gather_floats(prefixes[2:], step)
-    mass = 2 * (after - before)
-    return mass / (after - gather_floats(prefixes, step)), mass / (gather_floats(prefixes[3:], step) - before)
 
 
 @compile_helper

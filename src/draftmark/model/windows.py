@@ -9,12 +9,15 @@ from draftmark.model.cells import CODE_ERROR, FRACTION, JOINT_MASS, interpolate_
 from draftmark.model.jit import compile_helper
 from draftmark.model.leaf_view import Leaves, load_code_pair, load_squared_codes
 from draftmark.model.marginals import Marginal
-from draftmark.model.periods import WINDOWS, Coverage, Edge, measure_neighbor_ratios, mix_tables
+from draftmark.model.periods import WINDOWS, Edge, cover_periods, mix_tables
 from draftmark.model.prefetch_queue import advance_prefetch
 from draftmark.model.quantize import DRIFT_CUMULATIVE, DRIFT_PEAK, decode_share
+from draftmark.model.time_mass import TimeMass
+from draftmark.model.vector_memory import load_tuple, store_tuple
 from draftmark.model.vectors import Vector, broadcast_value, has_any_lane, select_value
 from draftmark.model.workspace import Workspace
 
+_UNRESOLVED, _ROUNDING, _FIRST_CELL = range(3)  # In Workspace.windows.
 _WINDOW_ABRUPTNESS = 0.5  # Up to half of a cell's excess in a time range may lie on the wrong side of a cut.
 _WEIGHT_DRIFT = 0.5  # The drift of a weight's mean reaches a filter's share only through their correlation.
 _DRIFT_SLOPE = 4.0  # A linear trend accumulates its error near a window's edge at 4 times its largest value.
@@ -56,7 +59,7 @@ def _bound_drift(leaves: Leaves, feature: Any, weight: int, window: Vector, cove
 
 @compile_helper
 def _correct_edge_window(
-    leaves: Leaves, feature: Any, weight: int, overall: Marginal, edge: Edge, step: Vector, work: Workspace
+    leaves: Leaves, feature: Any, weight: int, overall: Marginal, edge: Edge, work: Workspace
 ) -> tuple[Vector, Vector]:
     """Return the correction to the range's share, and its misfit, for the drift within a partly covered window."""
     correction, covered = broadcast_value(0.0), edge.covered_mass / edge.mass
@@ -72,13 +75,34 @@ def _correct_edge_window(
             previous, rate = rate, following
             following = _measure_window_share(leaves, feature, weight, edge.period + offset, work)
         # Neighbors suggest a trend, but only as much of it applies as training measured within this window.
-        ratios = measure_neighbor_ratios(work.periods, step)
-        slope = limit_slope((rate - previous) * ratios[0], (following - rate) * ratios[1], rate)
+        slope = limit_slope((rate - previous) * edge.left_ratio, (following - rate) * edge.right_ratio, rate)
         limit = _MAX_TREND_DRIFT * edge.mass * drift
         correction = min(max(edge.covered_mass * edge.center * slope, -limit), limit)
         is_partial &= ~math.isnan(rate)
     misfit = edge.mass * min(drift, _MAX_DRIFT_RATIO * min(rate, 1 - rate) + overall.misfit)
     return select_value(is_partial, correction, 0.0), select_value(is_partial, misfit, 0.0)
+
+
+@compile_helper
+def cover_windows(leaves: Leaves, weight: int, mass: TimeMass, edges: np.ndarray, work: Workspace) -> Vector:
+    """Prepare mix_windows and fill `edges`. Return the share of the range that whole windows leave unresolved."""
+    coverage = cover_periods(leaves, weight, mass, WINDOWS, work.periods)
+    store_tuple(edges[0], coverage.first)
+    store_tuple(edges[1], coverage.last)
+    return coverage.unresolved
+
+
+@compile_helper
+def mix_windows(
+    leaves: Leaves, feature: Any, weight: int, unresolved: Vector, mixture: np.ndarray, work: Workspace
+) -> None:
+    """Fill `mixture`, a row of work.windows, with the feature's distribution in the time range."""
+    start, count = _locate_windows(feature, weight), feature.window_cell_count
+    mixture[_UNRESOLVED] = unresolved
+    if count > 0:
+        mixture[_ROUNDING] = mix_tables(
+            leaves, start, count, WINDOWS, work.periods, work.squares, mixture[_FIRST_CELL:]
+        )
 
 
 @compile_helper
@@ -88,13 +112,14 @@ def integrate_windows(
     weight: int,
     overall: Marginal,
     cuts: np.ndarray,
-    coverage: Coverage,
+    edges: np.ndarray,
+    mixture: np.ndarray,
     range_share: Vector,
     work: Workspace,
 ) -> Marginal:
     """Restrict `overall` to a time range that holds `range_share` of the key's mass.
 
-    `coverage` comes from the last call of cover_periods, for WINDOWS. The result's share, variance and misfit are
+    `edges` come from cover_windows and `mixture` from mix_windows. The result's share, variance and misfit are
     relative to the range's mass; its limits stay relative to the key's.
     """
     share, variance, misfit, zero = overall.share, overall.variance, overall.misfit, broadcast_value(0.0)
@@ -102,14 +127,14 @@ def integrate_windows(
     if cell_count > 0:
         advance_prefetch(leaves.records, work.prefetch_queue)
         project_ranges(leaves, feature, weight, feature.window_edges, cell_count, cuts, cells)
-        start, passing, inverse = _locate_windows(feature, weight), zero, 1 / range_share
-        rounding = mix_tables(leaves, start, cell_count, WINDOWS, work.periods, work.squares, cells[JOINT_MASS])
+        passing, inverse = zero, 1 / range_share
+        first, last = load_tuple(edges[0], Edge), load_tuple(edges[1], Edge)
         for cell in range(cell_count):
-            cells[JOINT_MASS, cell] *= range_share
+            cells[JOINT_MASS, cell] = mixture[_FIRST_CELL + cell] * range_share
             passing += cells[FRACTION, cell] * cells[JOINT_MASS, cell]
         advance_prefetch(leaves.records, work.prefetch_queue)
-        is_last_covered = (coverage.last.covered_mass > 0) | (coverage.last.period == coverage.first.period)
-        is_empty = (passing == 0) & (overall.share > 1e-12) & (coverage.first.covered_mass > 0) & is_last_covered
+        is_last_covered = (last.covered_mass > 0) | (last.period == first.period)
+        is_empty = (passing == 0) & (overall.share > 1e-12) & (first.covered_mass > 0) & is_last_covered
         correction, cell_variance, cell_misfit = interpolate_cells(
             cells, cell_count, feature, _WINDOW_ABRUPTNESS, broadcast_value(False)
         )
@@ -117,15 +142,13 @@ def integrate_windows(
         rarer = select_value(overall.share < 0.5, (share, overall.share), (1 - share, 1 - overall.share))
         variance = variance * range_share + cell_variance * inverse
         misfit = misfit * min(max(rarer[0] / max(rarer[1], 1e-12), 1.0), inverse) + cell_misfit * inverse
-        misfit += CODE_ERROR * rounding * math.sqrt(max(share * (1 - share), 0.0))
+        misfit += CODE_ERROR * mixture[_ROUNDING] * math.sqrt(max(share * (1 - share), 0.0))
         if weight > 0:  # The smaller side may be all rounding, in the windows too.
             misfit = select_value(overall.misfit >= rarer[1], max(misfit, min(share, 1 - share)), misfit)
     for end in range(2):
-        edge = coverage.last if end else coverage.first
-        step = edge.period - coverage.first.period
-        correction, drift = _correct_edge_window(leaves, feature, weight, overall, edge, step, work)
+        correction, drift = _correct_edge_window(leaves, feature, weight, overall, load_tuple(edges[end], Edge), work)
         share, misfit = share + correction, misfit + drift
     share = min(max(share, 0.0), 1.0)
     spread = max(share * (1 - share), _MIN_SPREAD_RATIO * overall.share * (1 - overall.share))
-    marginal = Marginal(share, variance + coverage.unresolved * spread, misfit, overall.low, overall.high)
+    marginal = Marginal(share, variance + mixture[_UNRESOLVED] * spread, misfit, overall.low, overall.high)
     return select_value(is_empty, Marginal(zero, zero, zero, zero, zero), marginal)

@@ -11,7 +11,7 @@ from draftmark.model.descriptors import Descriptor
 from draftmark.model.joints import PairSummary
 from draftmark.model.leaf_items import ItemLists, allocate_item_lists
 from draftmark.model.marginals import CUT_FIELD_COUNT, ODDS_OF_CODE
-from draftmark.model.periods import Periods, allocate_periods
+from draftmark.model.periods import Edge, Periods, allocate_periods
 from draftmark.model.prefetch_queue import PrefetchQueue, allocate_prefetch_queue
 from draftmark.model.spans import allocate_vectors
 from draftmark.model.tiers import RESOLUTIONS
@@ -42,12 +42,15 @@ class Workspace(NamedTuple):
     dimensions: np.ndarray  # _DIMENSION_DTYPE; 0 is time, which has no entry of its own
     active: np.ndarray  # The dimensions that exclude some rows, in the lanes being joined.
     summary_weights: np.ndarray  # [dimension, later dimension]: the weight of each of `summaries`, or -1
+    is_mixed: np.ndarray  # [position in the query's weights, dimension]: whether its `windows` belong to this batch
     prefetch_queue: PrefetchQueue
     slots: np.ndarray  # [lane]
     lender_shapes: np.ndarray  # Flat [lender, combination of runs, weight, field].
     positions: np.ndarray  # [(START, STOP, START_ERROR, STOP_ERROR)] among the tier's buckets
     lane_values: np.ndarray  # Passes numbers between scalar and vector code.
     masses: np.ndarray  # [weight, field of TimeMass]
+    edges: np.ndarray  # [weight, (first, last window), field of Edge]
+    windows: np.ndarray  # [weight, dimension, (unresolved share, rounding, then the share of each cell)]
     cuts: np.ndarray  # [dimension, cut of the current run, field]
     marginals: np.ndarray  # [dimension, (share, variance, misfit, role)]
     cells: np.ndarray  # [position in `active`, row of a cell array, cell]
@@ -57,7 +60,7 @@ class Workspace(NamedTuple):
     squares: np.ndarray
 
 
-_USUAL_CAPACITY = Capacity(8, 64, 32, 1 << 14)
+_USUAL_CAPACITY = Capacity(8, 64, 16, 1 << 14)
 _thread_state = threading.local()
 
 
@@ -70,12 +73,15 @@ def _allocate_workspace(capacity: Capacity) -> Workspace:
         np.empty(dimension_count, _DIMENSION_DTYPE),
         np.empty(dimension_count, np.int64),
         np.empty((dimension_count, dimension_count), np.int64),
+        np.empty((capacity.weight_count, dimension_count), np.bool_),
         allocate_prefetch_queue(),
         np.empty(LANE_COUNT, np.int64),
         np.empty(capacity.lender_value_count),
         allocate_vectors(4),
         allocate_vectors(LANE_COUNT),
         allocate_vectors(capacity.weight_count, len(TimeMass._fields)),
+        allocate_vectors(capacity.weight_count, 2, len(Edge._fields)),
+        allocate_vectors(capacity.weight_count, dimension_count, 2 + MAX_CELL_COUNT),
         allocate_vectors(dimension_count, 2 * capacity.run_length, CUT_FIELD_COUNT),
         allocate_vectors(dimension_count, 4),
         allocate_vectors(dimension_count, 4, MAX_CELL_COUNT),
