@@ -16,8 +16,6 @@ from draftmark.bench.accuracy import fetch_truth
 from draftmark.bench.datasets import GENERATORS, DatasetSpec
 from draftmark.bench.ingest import IngestPlan, create_table
 from draftmark.bench.load import LoadPlan
-from draftmark.bench.query_builder import QueryBuilder
-from draftmark.bench.query_mix import draw_standard_queries
 from draftmark.bench.report import print_report
 from draftmark.bench.target import Target
 from experiments.scale import samples, totals, workload
@@ -107,30 +105,29 @@ def ingest_rows(
 @click.option("--rate", type=float, required=True, help="Queries per second of all hosts together.")
 @click.option("--duration-s", type=float, required=True)
 @click.option("--warmup-s", default=5.0)
+@click.option("--ingest-rate", default=0.0, help="Rows per second by which --row-count grows.")
 @click.option("--query-seed", default=1, help="Give each run its own, so that no query is repeated.")
 @click.pass_obj
-def send_queries(settings: Settings, urls: str, row_count: float, rate: float, query_seed: int, **options: Any) -> None:
+def send_queries(
+    settings: Settings, urls: str, row_count: float, rate: float, ingest_rate: float, query_seed: int, **options: Any
+) -> None:
     """Send the standard mix open-loop."""
     seed = query_seed * 1000 + settings.host_index
     rate /= settings.host_count
     plan = LoadPlan(settings.dataset, int(row_count), rate, query_seed=seed, checked_answer_count=0, **options)
-    settings.write_records("queries", workload.run_queries(settings.create_target(urls), plan))
+    settings.write_records("queries", workload.run_queries(settings.create_target(urls), plan, ingest_rate))
 
 
 @main.command("score")
 @_urls_option
-@_row_count_option
 @click.option("--exact-urls", required=True, help="The gateways for exact queries.")
 @click.option("--duration-s", type=float, required=True)
 @click.option("--threads", default=1)
 @click.pass_obj
-def score_answers(
-    settings: Settings, urls: str, row_count: float, exact_urls: str, duration_s: float, threads: int
-) -> None:
+def score_answers(settings: Settings, urls: str, exact_urls: str, duration_s: float, threads: int) -> None:
     """Score answers of the standard mix against exact answers at their watermarks. Run it on one host."""
-    builder = QueryBuilder(settings.dataset.create_generator(), settings.dataset.seed, int(row_count))
     targets = settings.create_target(urls), settings.create_target(exact_urls)
-    cells = workload.score_answers(*targets, draw_standard_queries(builder, 2000), duration_s, threads)
+    cells = workload.score_answers(*targets, settings.dataset, duration_s, threads)
     settings.write_records("cells", cells)
 
 

@@ -38,7 +38,12 @@ def read_node_sample(server: psutil.Process, data_directory: Path) -> Records:
     pss_bytes = sum(process.memory_full_info().pss for process in [server, *server.children()])
     directories = [path for path in data_directory.iterdir() if path.is_dir()]
     return [
-        {"node": path.name, "disk_bytes": _sum_file_sizes(path), "pss_bytes": pss_bytes / len(directories)}
+        {
+            "node": path.name,
+            "disk_bytes": _sum_file_sizes(path),
+            "model_bytes": _sum_file_sizes(path / "models"),
+            "pss_bytes": pss_bytes / len(directories),
+        }
         for path in directories
     ]
 

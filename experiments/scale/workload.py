@@ -1,22 +1,27 @@
 """One client host's share of the ingest and the queries, and the probes beside them."""
 
 import contextlib
+import itertools
 import math
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from typing import Any
 
 import pyarrow as pa
 
 from draftmark.bench.accuracy import fetch_truth
+from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.ingest import IngestPlan, produce_batches
 from draftmark.bench.load import LoadPlan, build_schedule
-from draftmark.bench.load_client import send_queries
+from draftmark.bench.load_client import ScheduledQuery, send_queries
 from draftmark.bench.query import Query
+from draftmark.bench.query_builder import QueryBuilder
+from draftmark.bench.query_mix import draw_standard_queries
 from draftmark.bench.scoring import score_answer
-from draftmark.bench.target import Target, start_workers, wait_for_start
+from draftmark.bench.target import Target, fetch_table_sizes, start_workers, wait_for_start
 from draftmark.client import connect
 from draftmark.client.answer import decode_answer
 from draftmark.errors import DraftmarkError
@@ -26,6 +31,7 @@ Records = list[dict[str, Any]]
 _PROBE_INTERVAL_S = 0.2
 _VISIBILITY_TIMEOUT_S = 120.0
 _QUERIES_PER_S_PER_PROCESS = 200
+_SEGMENT_S = 60
 _CELL_COLUMNS = ["query_index", "query_class", "filter_count", "confidence", "row_count", "size_band", "is_missing"]
 _ERROR_COLUMNS = ["relative_error", "magnitude_error", "half_width"]
 
@@ -90,9 +96,28 @@ def _run_probes(target: Target, table_name: str) -> Iterator[Records]:
             future.result()
 
 
-def run_queries(target: Target, plan: LoadPlan) -> Records:
+def _build_moving_schedule(plan: LoadPlan, rows_per_s: float) -> tuple[list[Query], list[ScheduledQuery]]:
+    """Draw each segment's queries for the rows ingested by its start, so that "recent" ranges follow the ingest."""
+    queries: list[Query] = []
+    schedule: list[ScheduledQuery] = []
+    end_s = plan.warmup_s + plan.duration_s
+    for start_s in range(0, math.ceil(end_s), _SEGMENT_S):
+        segment = replace(
+            plan,
+            queried_row_count=plan.queried_row_count + int(rows_per_s * start_s),
+            query_seed=plan.query_seed * 10_000 + start_s,
+            warmup_s=0,
+            duration_s=min(_SEGMENT_S, end_s - start_s),
+        )
+        for query, scheduled in zip(*build_schedule(segment), strict=True):
+            schedule.append(scheduled._replace(query_index=len(queries), offset_s=start_s + scheduled.offset_s))
+            queries.append(query)
+    return queries, schedule
+
+
+def run_queries(target: Target, plan: LoadPlan, rows_per_s: float) -> Records:
     """Send the plan's queries open-loop, and return one record for each, the warm-up included."""
-    queries, schedule = build_schedule(plan)
+    queries, schedule = _build_moving_schedule(plan, rows_per_s)
     process_count = math.ceil(plan.queries_per_s / _QUERIES_PER_S_PER_PROCESS)
     with start_workers(process_count) as submit_task:
         futures = [
@@ -119,7 +144,7 @@ def run_queries(target: Target, plan: LoadPlan) -> Records:
 
 
 def score_answers(
-    target: Target, exact_target: Target, queries: list[Query], duration_s: float, thread_count: int
+    target: Target, exact_target: Target, dataset: DatasetSpec, duration_s: float, thread_count: int
 ) -> pa.Table:
     """Score `auto` answers against `exact` at their watermarks, for `duration_s`. Failures are printed."""
     deadline_s = time.monotonic() + duration_s
@@ -143,8 +168,13 @@ def score_answers(
         columns |= {name: cells[name].cast(pa.float32(), safe=False) for name in _ERROR_COLUMNS}
         return pa.table(columns | {"scored_s": pa.repeat(time.time(), len(cells))})
 
-    with ThreadPoolExecutor(thread_count) as pool:
-        return pa.concat_tables(cells for cells in pool.map(score_query, range(len(queries)), queries) if cells)
+    generator, results = dataset.create_generator(), list[pa.Table | None]()
+    with ThreadPoolExecutor(thread_count) as pool, exact_target.connect_client() as status_client:
+        while time.monotonic() < deadline_s:
+            row_count = fetch_table_sizes(status_client, generator.schema.name)["row_count"]
+            queries = draw_standard_queries(QueryBuilder(generator, dataset.seed + len(results), row_count), 100)
+            results += pool.map(score_query, itertools.count(len(results)), queries)
+    return pa.concat_tables(cells for cells in results if cells)
 
 
 def record_samples(read_sample: Callable[[], Records], write: Callable[[Records], None], interval_s: float) -> None:
