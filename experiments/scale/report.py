@@ -42,7 +42,8 @@ _MODELS = """
 _BALANCE = """
     SELECT run, count(*) AS nodes, sum(disk_bytes) / 1e9 AS disk_gb,
         max(disk_bytes) / avg(disk_bytes) AS fullest_to_mean,
-        max(disk_bytes - model_bytes) / avg(disk_bytes - model_bytes) AS without_models, avg(pss_bytes) / 2 ** 20 AS pss_mib
+        max(disk_bytes - model_bytes) / avg(disk_bytes - model_bytes) AS without_models,
+        avg(pss_bytes) / 2 ** 20 AS pss_mib
     FROM nodes GROUP BY run ORDER BY run"""
 
 
