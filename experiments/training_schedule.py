@@ -18,7 +18,7 @@ from draftmark.model.budget import compute_budget_bytes
 from draftmark.storage.model_files import FileReference
 
 _TICK_S = 2
-_TICK_ROW_COUNT = 4_000_000
+TICK_ROW_COUNT = 4_000_000
 _RAW_ROW_BYTES = 64
 _TRAINED_ROWS_PER_CORE_S = 1_200_000
 # Measured on freight: (rows, wire bytes over file bytes) of windows, and the sizes of a delta over its raw bytes.
@@ -36,7 +36,7 @@ class Cluster:
     model_bytes_per_s: float  # Of the merger and the transfers.
 
 
-_CLUSTERS = {"host": Cluster(16, 2.5, 30e6), "large": Cluster(100, 3.0, 10e6), "production": Cluster(1000, 3.0, 3e6)}
+CLUSTERS = {"host": Cluster(16, 2.5, 30e6), "large": Cluster(100, 0.0, 4e6), "production": Cluster(1000, 0.0, 3e6)}
 
 
 @dataclass
@@ -61,8 +61,8 @@ def simulate_ingest(cluster, tick_count):
     view, cut, jobs, totals = TableView(), Cut(0), [], Counter()
     for _ in range(tick_count):
         start, cut = cut, Cut(cut.tick + _TICK_S * 1_000_000)
-        raw_bytes = _TICK_ROW_COUNT * _RAW_ROW_BYTES
-        delta = _create_record(RowRange(start, cut, _TICK_ROW_COUNT), ModelKind.DELTA, raw_bytes * _DELTA_FILE_SHARE)
+        raw_bytes = TICK_ROW_COUNT * _RAW_ROW_BYTES
+        delta = _create_record(RowRange(start, cut, TICK_ROW_COUNT), ModelKind.DELTA, raw_bytes * _DELTA_FILE_SHARE)
         view = msgspec.structs.replace(view, models=(*view.models, delta))
         totals["wire_bytes"] += raw_bytes * _DELTA_WIRE_SHARE
         training = [running for running in jobs if running.remaining_rows > 0]
@@ -93,14 +93,14 @@ def simulate_ingest(cluster, tick_count):
 
 @click.command()
 @click.option("--hours", default=1.0)
-@click.option("--cluster", "cluster_name", type=click.Choice(list(_CLUSTERS)), default="large")
+@click.option("--cluster", "cluster_name", type=click.Choice(list(CLUSTERS)), default="large")
 @click.option("--set", "assignments", multiple=True, metavar="NAME=VALUE", help="Change a constant of the policy.")
 def main(hours, cluster_name, assignments):
     """Print the costs per ingested row, and the live models during the last three quarters of the run."""
     for name, value in (assignment.split("=") for assignment in assignments):
         setattr(training_policy, name, type(getattr(training_policy, name))(float(value)))
     tick_count, samples = int(hours * 3600 / _TICK_S), []
-    for index, (view, totals) in enumerate(simulate_ingest(_CLUSTERS[cluster_name], tick_count)):
+    for index, (view, totals) in enumerate(simulate_ingest(CLUSTERS[cluster_name], tick_count)):
         if 4 * index >= tick_count and index % (tick_count // 2000 * 2 + 1) == 0:
             windows = [model.rows.row_count for model in view.models if model.kind is not ModelKind.DELTA]
             delta_count = len(view.models) - len(windows)
@@ -108,7 +108,7 @@ def main(hours, cluster_name, assignments):
             size_bytes = sum(model.file.size_bytes for model in view.models)
             samples.append((len(windows), delta_count, cost_ms + delta_count * _DELTA_COST_MS, size_bytes / 1e9))
         trained_rows, wire_bytes = totals["trained_rows"], totals["wire_bytes"]
-    row_count = tick_count * _TICK_ROW_COUNT
+    row_count = tick_count * TICK_ROW_COUNT
     result = {
         name: [round(float(column.mean()), 1), round(float(column.max()), 1)]
         for name, column in zip(("windows", "deltas", "query_ms", "model_gb"), np.array(samples).T, strict=True)

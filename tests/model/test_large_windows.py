@@ -71,6 +71,13 @@ def test_answers_scale_with_the_rows(model_set, predicate, group_keys, tolerance
         assert estimates == pytest.approx(values, rel=tolerance)
 
 
+@pytest.mark.parametrize("group_keys", [(), (ColumnKey("lane"),), (ColumnKey("status"),)])
+def test_a_few_rows_are_not_rounded_away(model_set, group_keys):
+    measures = (*MEASURES, Measure("avg", "weight"))
+    misses, cell_count = list_misses(model_set, LATE_ROWS, Aggregation(select_hours(200, 300), group_keys, measures))
+    assert cell_count and not misses
+
+
 def test_quantiles_and_outliers_are_bounded():
     weights = np.where(np.arange(ROWS.num_rows) < 200, 1e12, ROWS["weight"].to_numpy())
     message = sketch_rows(SCHEMA, [ROWS.set_column(5, "weight", [weights])])
