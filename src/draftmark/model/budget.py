@@ -24,6 +24,10 @@ _MAX_RECORD_SHARE = 0.25
 # The uncompressed pieces of one key, over all shards, relative to its raw bytes.
 _SETTLED_PIECE_SHARE = 0.5
 _BACKGROUND_PIECE_SHARE = 0.15
+# Small keys hold few of the rows, so their pieces may take a larger share, up to this size. Otherwise a carrier that is
+# spread over many pieces would have no shape in the younger windows (journal/host-pieces.md).
+_SMALL_KEY_PIECE_SHARE = 1.0
+_SMALL_KEY_PIECE_BYTES = 1e6
 # The whole table is on every shard, so past this size its pieces get only a quarter of that share.
 _SMALL_PIECES_BYTES = 32e6
 _KEY_OVERHEAD_BYTES = 24
@@ -120,6 +124,8 @@ def assign_tiers(
     lowest = np.where(np.arange(len(row_counts)) < first_combination, TOTALS_TIER, COUNT_TIER)
     lowest[0] = FIRST_SHAPED_TIER
     piece_allowances = raw_bytes * (_SETTLED_PIECE_SHARE if is_settled else _BACKGROUND_PIECE_SHARE)
+    small_key_allowances = np.minimum(raw_bytes * _SMALL_KEY_PIECE_SHARE, _SMALL_KEY_PIECE_BYTES)
+    piece_allowances[1:first_combination] = np.maximum(piece_allowances, small_key_allowances)[1:first_combination]
     piece_allowances[0] = max(piece_allowances[0] / 4, min(piece_allowances[0], _SMALL_PIECES_BYTES))
     highest = np.minimum(
         np.searchsorted(record_bytes, raw_bytes * _MAX_RECORD_SHARE, "right") - 1,
