@@ -1,6 +1,8 @@
 """A shard's part in training a window: a sketch of its rows, then its piece on the agreed layout."""
 
+import functools
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -10,10 +12,10 @@ from draftmark.model.accumulate import accumulate_rows, allocate_workspace
 from draftmark.model.batches import iterate_batches
 from draftmark.model.container import compress_message
 from draftmark.model.delta import build_delta
-from draftmark.model.keys import extract_keys, merge_key_sets, sort_rows
+from draftmark.model.keys import RowKeys, extract_keys, merge_key_sets, sort_rows
 from draftmark.model.layout import decode_layout
 from draftmark.model.outliers import remove_outliers
-from draftmark.model.packing import RowPacker
+from draftmark.model.packing import RowPacker, Rows
 from draftmark.model.piece_codec import PieceHeader, encode_tables
 from draftmark.model.pieces import Pieces
 from draftmark.model.sketch import Sketch, encode_sketch, merge_sketches, sketch_batch
@@ -33,7 +35,7 @@ def sketch_rows(schema: TableSchema, chunks: Iterable[pa.Table]) -> bytes:
     return encode_sketch(merge_sketches(schema, sketches)[0])
 
 
-def fit_piece(schema: TableSchema, layout_message: bytes, chunks: Iterable[pa.Table]) -> bytes:
+def fit_piece(schema: TableSchema, layout_message: bytes, chunks: Iterable[pa.Table], thread_count: int = 1) -> bytes:
     """Return the additive statistics of `chunks`, which must be the rows that the layout's sketch described."""
     layout = decode_layout(schema, layout_message)
     levels, plan, packer = build_time_levels(layout.time_splits), build_table_plan(layout.tiers), RowPacker(layout)
@@ -47,20 +49,29 @@ def fit_piece(schema: TableSchema, layout_message: bytes, chunks: Iterable[pa.Ta
         table_starts,
         np.zeros(table_starts[-1], np.float32),
     )
-    workspace = allocate_workspace(layout.tiers, plan, layout.key_tiers, packer.width)
+    families = range(len(layout.keys.family_starts) - 1)
+    workspaces = [allocate_workspace(layout.tiers, plan, layout.key_tiers, packer.width) for _ in range(thread_count)]
+
+    def accumulate_family(rows: Rows, row_keys: RowKeys, family: int) -> None:
+        """Families have disjoint keys, so threads never write the same piece."""
+        order, workspace = np.empty(len(rows.packed), np.int32), workspaces.pop()
+        starts = sort_rows(row_keys, family, order, layout.keys.key_count)
+        accumulate_rows(layout.tiers, plan, levels, rows, order, starts, pieces, workspace)
+        workspaces.append(workspace)
+
     row_count = 0
     outliers: list[pa.Table] = []
-    for batch in iterate_batches(schema, remove_outliers(chunks, layout.outlier_limits, outliers)):
-        batch_keys, row_keys = extract_keys(batch)
-        all_keys, (_, key_map) = merge_key_sets(schema, [layout.keys, batch_keys])
-        if all_keys.key_count != layout.keys.key_count:
-            raise DraftmarkError(ErrorCode.INTERNAL, f'rows of table "{schema.name}" have keys that the layout lacks')
-        row_keys = row_keys._replace(tuple_keys=key_map.take(row_keys.tuple_keys))
-        rows, order = packer.pack_batch(batch), np.empty(batch.row_count, np.int32)
-        for family in range(len(row_keys.tuple_keys)):
-            starts = sort_rows(row_keys, family, order, all_keys.key_count)
-            accumulate_rows(layout.tiers, plan, levels, rows, order, starts, pieces, workspace)
-        row_count += batch.row_count
+    with ThreadPoolExecutor(thread_count, "families") as pool:
+        map_families = pool.map if thread_count > 1 else map
+        for batch in iterate_batches(schema, remove_outliers(chunks, layout.outlier_limits, outliers)):
+            batch_keys, row_keys = extract_keys(batch)
+            all_keys, (_, key_map) = merge_key_sets(schema, [layout.keys, batch_keys])
+            if all_keys.key_count != layout.keys.key_count:
+                message = f'rows of table "{schema.name}" have keys that the layout lacks'
+                raise DraftmarkError(ErrorCode.INTERNAL, message)
+            row_keys = row_keys._replace(tuple_keys=key_map.take(row_keys.tuple_keys))
+            list(map_families(functools.partial(accumulate_family, packer.pack_batch(batch), row_keys), families))
+            row_count += batch.row_count
     arrays = {"totals": pieces.totals, "time_profile": packer.time_profile} | encode_tables(layout.tiers, pieces)
     if outliers:
         arrays["outliers"] = np.frombuffer(build_delta(schema, outliers, 1.0, 0), np.uint8)

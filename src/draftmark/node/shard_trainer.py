@@ -42,6 +42,7 @@ from draftmark.tasks import gather_bounded, gather_or_cancel
 # At the lowest priority, a preempted thread that holds the GIL would stall the node's event loop on a busy host.
 TRAINING_NICENESS = 10
 _CORES_PER_SLOT = 3
+_BULK_THREAD_COUNT = 2  # Per slot. More slots would mean more pieces, and so a coarser model.
 _SLOT_TIMEOUT_S = 5.0
 _CATCH_UP_TIMEOUT_S = 2.0
 _DELTA_THREAD_COUNT = 3
@@ -70,7 +71,9 @@ def _train_rows(request: TrainPieceRequest, chunks: Iterator[pa.Table]) -> bytes
     if (first_chunk := next(chunks, None)) is None:
         return b""
     schema, chunks = request.sources[0].rows.schema, itertools.chain([first_chunk], chunks)
-    return sketch_rows(schema, chunks) if request.layout is None else fit_piece(schema, request.layout, chunks)
+    if request.layout is None:
+        return sketch_rows(schema, chunks)
+    return fit_piece(schema, request.layout, chunks, _BULK_THREAD_COUNT if request.queue is TrainingQueue.BULK else 1)
 
 
 class ShardTrainer:
