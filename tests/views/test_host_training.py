@@ -2,9 +2,10 @@ import asyncio
 
 import pytest
 
-from draftmark.controller import training_policy
+from draftmark.controller import training, training_policy
 from draftmark.controller.model_messages import RowSource
 from draftmark.controller.replica_placement import ReplicaPlanner
+from draftmark.controller.training_policy import JobKind
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node import piece_collector, shard_trainer
@@ -13,6 +14,10 @@ from draftmark.sql.aggregation import Aggregation, And, Measure
 from tests.views.harness import TIMEOUT_S, InProcessCluster
 
 COUNT_VALUES = Aggregation(predicate=And(), group_keys=(), measures=(Measure("count", "cost"),))
+
+
+def count_values(view, schema):
+    return view.get_model_set(schema).estimate_groups(COUNT_VALUES, 0.95).measures[0].estimate[0].as_py()
 
 
 @pytest.mark.parametrize(
@@ -66,9 +71,7 @@ def test_each_host_trains_one_piece_and_a_failed_group_is_retrained_by_shard(tmp
             await cluster.views.optimize_table(schema, TIMEOUT_S)
             view, nodes = await cluster.acquire_view(), cluster.context.topology.nodes
             assert view.get_table_statistics(schema).window_count == 1
-            assert (
-                view.get_model_set(schema).estimate_groups(COUNT_VALUES, 0.95).measures[0].estimate[0].as_py() == 60_000
-            )
+            assert count_values(view, schema) == 60_000
             assert all(len({nodes[source.node_id].host_id for source in each.sources}) == 1 for each in requests)
 
     asyncio.run(scenario())
@@ -77,3 +80,22 @@ def test_each_host_trains_one_piece_and_a_failed_group_is_retrained_by_shard(tmp
     for failure in failures:
         retried = [each.sources[0].rows for each in requests if len(each.sources) == 1]
         assert all(source.rows in retried for source in failure.sources)
+
+
+def test_bulk_optimize_starts_after_its_deltas_are_trained(tmp_path, monkeypatch):
+    monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 2_000_000)
+    monkeypatch.setattr(training, "_MIN_BULK_ROW_COUNT", 1)
+    jobs, run_job = [], training.Trainer._run_job
+    monkeypatch.setattr(
+        training.Trainer, "_run_job", lambda self, job, *rest: jobs.append(job) or run_job(self, job, *rest)
+    )
+
+    async def scenario():
+        async with InProcessCluster(tmp_path) as cluster:
+            schema = await cluster.create_table()
+            await cluster.insert_rows(schema, 60_000)
+            await cluster.views.optimize_table(schema, TIMEOUT_S)
+            assert count_values(await cluster.acquire_view(), schema) == 60_000
+
+    asyncio.run(scenario())
+    assert [job.kind for job in jobs] == [JobKind.FIRST_LEVEL, JobKind.OPTIMIZE]

@@ -152,7 +152,11 @@ class Trainer:
         kinds = [kind for kind in free_kinds if state.retry_at_s.get(kind, 0) <= time.monotonic()]
         requested = []
         if table.optimized_tick < state.optimize_tick <= cut.min_tick and state.optimize_error is None:
-            requested = [job for job in policy.plan_optimize(state.optimize_tick) if policy.is_readable(job.rows)]
+            requested = [
+                job
+                for job in policy.plan_optimize(state.optimize_tick)
+                if policy.is_readable(job.rows) and not self._awaits_first_level(job)
+            ]
             self._cancel_jobs(
                 state,
                 lambda job: (
@@ -169,6 +173,11 @@ class Trainer:
 
     def _create_policy(self, schema: TableSchema, table: TableView, cut: Cut) -> TrainingPolicy:
         return TrainingPolicy(table.models, cut, schema.retention_us, self._max_exact_row_count)
+
+    def _awaits_first_level(self, job: TrainingJob) -> bool:
+        """A bulk job keeps its inputs live for minutes, and deltas are their slowest and least accurate form."""
+        delta_row_count = sum(model.rows.row_count for model in job.inputs if model.kind is ModelKind.DELTA)
+        return _choose_queue(job) is TrainingQueue.BULK and delta_row_count > self._max_exact_row_count
 
     def _can_swap(self, model: ModelRecord) -> bool:
         assert model.file is not None
