@@ -74,7 +74,8 @@ Measured ns per key, over 18,000 lanes and two weights, by the number of filters
 | each repeated 64 times: cached and predictable | 65 | 312 | 946 | 1,791 |
 
 Memory and branch misses now cost 10 to 25%. The rest is scalar arithmetic, 2x to 3x above the estimate. The next large
-step is to integrate 8 keys of one tier per vector, which means rewriting every formula without branches. Queries on one
+step is to integrate 8 keys of one tier per vector, which means rewriting every formula without branches.
+[leaf-vectors.md](leaf-vectors.md) records that step. Queries on one
 key cost 0.5 to 1 ms settled and 2 to 3 ms streaming, spread thinly over Python calls per model.
 
 ## What failed
