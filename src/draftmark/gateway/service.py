@@ -34,6 +34,7 @@ from draftmark.gateway.shared_read import SharedReads
 from draftmark.gateway.sources import Engines
 from draftmark.gateway.users import require_role
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
+from draftmark.gateway.warmup import warm_up_models
 from draftmark.ingest.writer import BatchWriter
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
@@ -84,6 +85,7 @@ class GatewayService:
             for run in (self._catalog.run_renewals, auditor.follow_widenings, auditor.run_audits):
                 stack.callback(group.create_task(run()).cancel)
             await self._catalog.refresh(DEFAULT_DDL_TIMEOUT_S)
+            await asyncio.to_thread(warm_up_models, self._view_cache.latest_view, list(self._catalog.tables.values()))
             yield
 
     def authenticate_token(self, token: str) -> User:
