@@ -13,7 +13,7 @@ from draftmark.bench.freight import FreightGenerator
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Interval
 from draftmark.sql.executor import execute_select
-from draftmark.sql.parser import parse_statement
+from draftmark.sql.parser import parse_uncached_statement
 from draftmark.sql.planner import SelectPlan, plan_select
 
 ROW_COUNT = 4_000_000
@@ -71,10 +71,10 @@ def finish_query(plan: SelectPlan, source: FixedSource) -> None:
 
 def print_query_overhead() -> None:
     for name, sql, group_count in QUERIES:
-        plan_query = partial(plan_select, parse_statement(sql), GENERATOR.schema, 0, "UTC")
+        plan_query = partial(plan_select, parse_uncached_statement(sql), GENERATOR.schema, 0, "UTC")
         plan = plan_query()
         source = FixedSource(plan.aggregations[0], group_count)
-        steps = [partial(parse_statement, sql), plan_query, partial(finish_query, plan, source)]
+        steps = [partial(parse_uncached_statement, sql), plan_query, partial(finish_query, plan, source)]
         times_us = [round(statistics.median(measure_cpu_s(step, 200) for _ in range(5)) * 1e6) for step in steps]
         print(f"{name}, {group_count} groups: parse, plan, finish = {times_us} us")
 
@@ -92,7 +92,7 @@ def print_scan_times() -> None:
         pa.table(connection.sql(sql))
 
     for sql in SCANS:
-        aggregation = plan_select(parse_statement(sql), schema, 0, "UTC").aggregations[0]
+        aggregation = plan_select(parse_uncached_statement(sql), schema, 0, "UTC").aggregations[0]
         engines = (partial(run_scan, aggregation), partial(run_duckdb, sql))
         runs = [tuple(round(measure_cpu_s(engine, 1) / ROW_COUNT * 1e9) for engine in engines) for _ in range(3)]
         print(f"{sql}: (Draftmark, DuckDB) = {runs} ns a row")

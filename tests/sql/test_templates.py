@@ -106,6 +106,6 @@ def test_cached_plan_follows_the_clock_and_the_schema():
         ((None, 5),),
         ((None, 6),),
     ]
-    select = parse_statement("SELECT * FROM shipments LIMIT 1")
-    wider_schema = replace(SCHEMA, columns=(*SCHEMA.columns, Column("added", ColumnType.TEXT)))
-    assert [len(plan_select(select, schema, 0, "UTC").result_schema) for schema in (SCHEMA, wider_schema)] == [7, 8]
+    select = parse_statement("SELECT MAX(x) FROM shipments WHERE x IN ('1')")
+    schemas = [replace(SCHEMA, columns=(Column("x", type_),)) for type_ in (ColumnType.TEXT, ColumnType.DOUBLE)]
+    assert [plan_select(select, schema, 0, "UTC").result_schema[0].type for schema in schemas] == ["string", "double"]

@@ -159,10 +159,6 @@ class SelectPlan:
     joint_measure_count: int
     reads_clock: bool
 
-    @property
-    def is_preview(self) -> bool:
-        return isinstance(self.stage.source, PreviewScan)
-
     def replace_condition(self, condition: Expression) -> "SelectPlan":
         """Return the plan with another WHERE clause. The query must aggregate the table, without subqueries."""
         scan = self.stage.source

@@ -1,7 +1,6 @@
 """Planning of a query: subqueries of plain rows are inlined, and a joined subquery becomes a filter."""
 
 from collections.abc import Sequence
-from contextlib import suppress
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -39,6 +38,7 @@ __all__ = ["SelectPlan", "plan_select"]
 
 MAX_QUERY_COUNT = 32
 
+_MAX_TEMPLATE_PLAN_SIZE = 128  # Expression nodes. A short statement can expand to thousands.
 _SQL_TYPES = {column_type: SqlType(column_type.value) for column_type in ColumnType}
 _NUMERIC_METADATA = {b"postgres_type": b"numeric"}
 
@@ -153,22 +153,29 @@ class _Planner:
 def plan_select(statement: Select, schema: TableSchema | None, now_us: int, time_zone: str) -> SelectPlan:
     """Plan a query. `schema` is None only if `statement.table_name` is."""
     query, template, clock = statement.query, statement.template, Clock(now_us, normalize_time_zone(time_zone))
-    if template is not None and (plan := _plan_template(template, schema, clock.time_zone)) is not None:
-        if query.where is template.query.where:
-            return plan
-        if query.source and query.source.query is None and not query.joins and not plan.is_preview:
-            binder = Binder(_build_table_scope(schema, query.source.alias), clock)
-            return plan.replace_condition(binder.bind_condition(query.where, "WHERE"))
+    if template and query.source and (plan := _plan_template(template, schema, clock.time_zone)):
+        binder = Binder(_build_table_scope(schema, query.source.alias), clock)
+        return plan.replace_condition(binder.bind_condition(query.where, "WHERE"))
     return _plan_query(query, schema, clock)
 
 
 @lru_cache(MAX_TEMPLATE_COUNT)
 def _plan_template(template: QueryTemplate, schema: TableSchema | None, time_zone: str) -> SelectPlan | None:
-    """Return None if the plan depends on the current time, or if there is none without the WHERE clause."""
-    with suppress(DraftmarkError):
-        plan = _plan_query(template.query, schema, Clock(0, time_zone))
-        return None if plan.reads_clock else plan
-    return None
+    """Return the plan if it is small, aggregates the table directly and does not depend on the current time."""
+    query = template.query
+    if query.source is None or query.source.query is not None or query.joins:
+        return None
+    try:
+        plan = _plan_query(query, schema, Clock(0, time_zone))
+    except DraftmarkError:
+        return None
+    stage, scan = plan.stage, plan.stage.source
+    if plan.reads_clock or not isinstance(scan, AggregateScan) or len(plan.aggregations) > 1:
+        return None
+    expressions = [*stage.outputs, stage.condition, *(key.expression for key in stage.sort_keys)]
+    expressions += [*scan.list_conditions(), *(case.value for cases in scan.key_cases for case in cases)]
+    size = sum(expression.size if type(expression) is Call else 1 for expression in expressions)
+    return plan if size <= _MAX_TEMPLATE_PLAN_SIZE else None
 
 
 def _plan_query(query: Query, schema: TableSchema | None, clock: Clock) -> SelectPlan:

@@ -15,7 +15,7 @@ MAX_TEMPLATE_COUNT = 4096
 class QueryTemplate:
     """What the statements that differ only in a simple WHERE clause have in common. Its identity is a cache key."""
 
-    query: Query  # Without that clause.
+    query: Query  # Without that clause; any other kind of WHERE clause is part of the template.
 
 
 class Select(msgspec.Struct, frozen=True, gc=False):
