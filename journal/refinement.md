@@ -66,3 +66,25 @@ Replacing an interval with the exact value cannot lower overall coverage. It cou
 if narrow intervals were the overconfident ones. Mean coverage per query over 200 queries at 0.95: 99.6% in `model`
 mode, 99.6% in `auto`, and 99.5% for the 151 that were not refined. The auditor samples only unrefined answers, so it
 watches this conditional coverage.
+
+## Drill-downs under load
+
+Three faults kept a busy gateway from refining, or made its scans late:
+
+- One deadline of 90 ms served every load. It protects a p99 of 100 ms, which matters only near capacity. Under 40%
+  utilization the deadline is now 200 ms.
+- The cost of a key ignored the time range, although the range prunes whole segments. A second model count now scales it.
+- Scans were planned for two shards in parallel even if the key is on one. The routing maps now give the count.
+
+Round-robin traffic also seldom overlapped within one process, which then spent whole timeouts on broad scans. Overlaps
+anywhere on the host now count. The changes were measured together: four processes, 160 queries/s, 26M rows on four
+shards, a host load of 50, three alternating runs of 160 drill-down and incident queries.
+
+| | Within 2% | p99 of drill-downs, ms | p99 of all, ms | Queries that read rows |
+|---|---|---|---|---|
+| fcf21cb | 137, 136, 140 | 131, 135, 112 | 104, 94, 76 | 5.5% |
+| Now | 154, 154, 157 | 204, 172, 174 | 106, 79, 85 | 6.5% |
+
+At 400 queries/s, about 70% utilization, 4.0% of the queries read rows. Larger shards were not measured, and will refine
+less: a key costs one row group of every segment in its time range. On stored segments, reading took 22 ms of a one-lane
+scan and aggregating 7.6 ms, so the next gain is in the row groups' size and encoding.
