@@ -4,7 +4,7 @@ python -m experiments.batch_sizes
 python -m experiments.batch_sizes --format arrow --batch-rows 65536 --connections 900 --duration 40
 
 Bodies are encoded beforehand and sent in a closed loop, each time with a new Idempotency-Key. A refused batch is
-followed by the next one after 0.1 s, sooner than Retry-After asks. Each case has a new table, whose count is checked.
+sent again after Retry-After. Each case has a new table, whose count is checked.
 """
 
 import asyncio
@@ -33,7 +33,6 @@ _DISTINCT_ROW_COUNT = 1_000_000
 _MAX_BODY_COUNT = 200
 _ROWS_IN_FLIGHT = 1_000_000
 _MAX_DEFAULT_CONNECTION_COUNT = 256
-_RETRY_DELAY_S = 0.1
 
 
 async def send_batches(
@@ -43,17 +42,23 @@ async def send_batches(
     statuses, latencies_s, peak_bytes = Counter[int](), [], Counter[str]()
     next_bodies, deadline_s = itertools.cycle(bodies), time.monotonic() + duration_s
 
-    async def run_connection(session: aiohttp.ClientSession) -> None:
-        while (sent_s := time.monotonic()) < deadline_s:
-            headers = {"Content-Type": content_type, "Idempotency-Key": uuid.uuid4().hex}
-            url = f"{target.urls[0]}/v1/tables/shipments/rows"
-            async with session.post(url, data=aiohttp.BytesPayload(next(next_bodies)), headers=headers) as response:
+    async def send_batch(session: aiohttp.ClientSession, body: bytes) -> None:
+        headers, sent_s = {"Content-Type": content_type, "Idempotency-Key": uuid.uuid4().hex}, time.monotonic()
+        url, may_be_stored = f"{target.urls[0]}/v1/tables/shipments/rows", False
+        while may_be_stored or time.monotonic() < deadline_s:
+            async with session.post(url, data=aiohttp.BytesPayload(body), headers=headers) as response:
+                if response.status not in (200, 429, 503):
+                    raise click.ClickException(await response.text())
                 await response.read()
             statuses[response.status] += 1
             if response.status == 200:
-                latencies_s.append(time.monotonic() - sent_s)
-            else:
-                await asyncio.sleep(_RETRY_DELAY_S)
+                return latencies_s.append(time.monotonic() - sent_s)
+            may_be_stored |= response.status == 503
+            await asyncio.sleep(float(response.headers.get("Retry-After", 1)))
+
+    async def run_connection(session: aiohttp.ClientSession) -> None:
+        while time.monotonic() < deadline_s:
+            await send_batch(session, next(next_bodies))
 
     async def sample_memory() -> None:
         cluster = read_cluster_file(target.directory)
@@ -98,7 +103,8 @@ def measure_case(
         "gateway_ns_per_row": 1e9 * cpu_s["gateway"] / row_count,
         "node_ns_per_row": 1e9 * cpu_s["node"] / row_count,
         "p50_ms": summarize_latencies(latencies_s)["p50_ms"],
-        "refused_batches": statuses.total() - statuses[200],
+        "status_429": statuses[429],
+        "status_503": statuses[503],
         "gateway_peak_mib": peak_bytes["gateway"] >> 20,
         "node_peak_mib": peak_bytes["node"] >> 20,
     }
