@@ -13,6 +13,7 @@ from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLim
 from draftmark.gateway.api import Gateway, QueryRequest, User
 from draftmark.gateway.users import require_role
 from draftmark.ingest.decoding import MAX_BODY_BYTES, BodyDecoder
+from draftmark.ingest.upload_queue import UploadQueue
 from draftmark.protocols.http.results import encode_arrow, encode_json
 
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
@@ -38,6 +39,7 @@ class Handlers:
         self._ingest_bytes = CapacityLimit(MAX_IN_FLIGHT_INGEST_BYTES, "bytes of batches in flight")
         self._query_bytes = create_request_limit()
         self._result_bytes = CapacityLimit(MAX_IN_FLIGHT_RESULT_BYTES, "bytes of results in flight")
+        self._upload_queue = UploadQueue()
         self._decoder = BodyDecoder()
         self._encoding_executor = ThreadPoolExecutor(4, "encode")
 
@@ -76,14 +78,21 @@ class Handlers:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
         _check_body_size(request.content_length or 0, MAX_BODY_BYTES)
         schema = await self._gateway.get_table(request.match_info["table"])
-        with self._ingest_bytes.reserve(max(request.content_length or 0, _MIN_BATCH_CHARGE_BYTES)) as reservation:
-            chunks = await _read_body(request, MAX_BODY_BYTES, reservation.grow_to)
-            content_type = request.headers.get("Content-Type", "")
-            content_encoding = request.headers.get("Content-Encoding")
-            rows = await self._decoder.decode_body(schema, chunks, content_type, content_encoding)
-            chunks.clear()
-            reservation.grow_to(rows.get_total_buffer_size())
-            result = await self._gateway.insert_rows(schema, rows, idempotency_key, request[USER_KEY])
+        size_bytes = max(request.content_length or 0, _MIN_BATCH_CHARGE_BYTES)
+        async with self._upload_queue.admit_upload(size_bytes) as grow_charge:
+            with self._ingest_bytes.reserve(size_bytes) as reservation:
+
+                def record_size(new_size_bytes: int) -> None:
+                    grow_charge(new_size_bytes)
+                    reservation.grow_to(new_size_bytes)
+
+                chunks = await _read_body(request, MAX_BODY_BYTES, record_size)
+                content_type = request.headers.get("Content-Type", "")
+                content_encoding = request.headers.get("Content-Encoding")
+                rows = await self._decoder.decode_body(schema, chunks, content_type, content_encoding)
+                chunks.clear()
+                record_size(rows.get_total_buffer_size())
+                result = await self._gateway.insert_rows(schema, rows, idempotency_key, request[USER_KEY])
         return create_json_response(result)
 
     async def list_tables(self, request: web.Request) -> web.Response:

@@ -61,7 +61,7 @@ class HttpServer:
             auto_decompress=False,  # decode_rows decompresses in a thread, under a size limit.
             handler_cancellation=True,
             keepalive_timeout=600,
-            read_bufsize=1 << 20,
+            read_bufsize=128 << 10,  # A waiting upload buffers twice this, and one more read.
             shutdown_timeout=5,
         )
 
