@@ -53,3 +53,42 @@ would be simpler, but would move rows. The merger therefore accepts a sketch's r
 
 Larger groups hold a slot for minutes, so jobs of 400M rows or more have their own slots, beside those of first-level jobs
 and of smaller merges, and six merges may run at once instead of two.
+
+## Carriers without a shape
+
+On 1,000 nodes this gave 87.8% of the 100,000+ cells within 2%: 98.5% by lane, but 75.5% by carrier. The tests above had
+missed it, because in one window of 20M rows only the largest carriers reach 100,000 rows. In a long table a small
+carrier reaches them too, as a sum over many windows, and in each of those it had no shape: a lane lies in one piece and
+got a leaf from 800 rows, a carrier lies in most pieces and needed 12,000. A borrowed shape is biased alike in every
+window, so the error does not average out.
+
+Small keys hold few of the rows, so they can have a larger share. 1.57B rows: a settled window of 1B, then three of 130M
+and seven of 20M rows in 40 pieces each, and ten deltas; 100 queries; the same model bytes in every row.
+
+| Piece allowance of a small key | Carrier cells within 2%: 10,000 to 30,000 / 30,000+ / 100,000+ rows | Lane cells, 30,000+ | Pieces, % of raw: 130M / 20M rows |
+|---|---|---|---|
+| 15% of its raw bytes, like any key | 66.6 / 90.9 / 97.1 | 96.6 | 7.8 / 6.7 |
+| 100%, up to 1 MB (chosen) | 85.5 / 98.0 / 99.2 | 96.3 | 9.5 / 10.9 |
+| 300%, up to 0.5 MB | 86.0 / 98.0 / 99.2 | 96.4 | 9.0 / 10.7 |
+| 300%, up to 2 MB | 86.6 / 98.2 / 99.3 | 95.5 | 11.3 / 12.6 |
+
+On top of the chosen row, an allowance exponent of 0.6 changed nothing, and halving the combinations' allowance gained at
+most 0.3 points on 30,000+ rows. The price is traffic for a window of 20M rows: 13 to 18% of raw in 40 pieces, and 57 to
+68% under `'arrival'` in 190.
+
+## The time of a large piece
+
+A settled piece of 41M rows took over 3.5 µs a row on the cluster, with five of a host's eight cores idle. A piece of 19M
+rows and 669 MB of tables, single runs on a busy host, in ns a row:
+
+| Variant | CPU | Wall |
+|---|---|---|
+| As before | 1,470 to 1,548 | 1,473 to 1,553 |
+| Batches 4 and 8 times as large | 1,422 and 1,606 | The same |
+| Transparent huge pages | 1,325 | 1,332 |
+| The key families in two threads (chosen for jobs of 400M rows or more) | 1,779 | 1,080 |
+| In three threads | 1,977 | 885 |
+
+The guess that flushing every key's tables once per batch dominates was wrong. Huge pages stay off, since they slow ingest
+in the same process (`ingest-throughput.md`). Three threads in each slot would take every core of the host. The pieces are
+identical byte for byte with any thread count.
