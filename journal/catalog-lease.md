@@ -17,3 +17,7 @@ retryably, after a second.
 Users are in the same catalog, so a revocation is also complete when it returns. The first draft stored a SHA-256 of
 each token for lookup. That is weak once users choose passwords, so an HTTP token is `NAME:PASSWORD`, checked against
 the SCRAM verifier and then remembered in memory.
+
+That was not yet true of authentication, which read the copy without checking the lease. A fault run showed a resumed
+gateway answering 401 to a user created during its pause, and it would as well have accepted a replaced password. It now
+renews an expired lease first. Without a quorum, known users still pass, so that they can read the status.

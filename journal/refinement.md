@@ -88,3 +88,6 @@ shards, a host load of 50, three alternating runs of 160 drill-down and incident
 At 400 queries/s, about 70% utilization, 4.0% of the queries read rows. Larger shards were not measured, and will refine
 less: a key costs one row group of every segment in its time range. On stored segments, reading took 22 ms of a one-lane
 scan and aggregating 7.6 ms, so the next gain is in the row groups' size and encoding.
+
+With 38M rows, six processes and 400 queries/s under `draftmark bench load`, utilization was 55% and only 2.0% of the
+queries read rows, so most wide drill-downs stayed wide. The 90 ms deadline keeps that run's p99 at 97 ms.

@@ -63,13 +63,34 @@ def test_password_is_not_stored_and_is_revoked_with_its_user():
     async def run():
         coordinator = MemoryCoordinator()
         first, second = create_catalogs(coordinator)
+        await second.ensure_lease(5)
         await change_catalog(first, CreateUser("ann", "correct horse"), 5)
-        await second.ensure_lease(5)
         assert all(b"correct horse" not in entry.value for entry in (await coordinator.read_prefix("")).values())
-        assert second.find_user_by_token("ann:correct horse").role == "reader"
-        assert second.find_user_by_token("ann:wrong") is second.find_user_by_token("ann:\x00\udcff") is None
+        assert (await second.find_user_by_token("ann:correct horse", 5)).role == "reader"
+        for token in ("ann:wrong", "ann:\x00\udcff", "ann"):
+            assert await second.find_user_by_token(token, 5) is None
         await change_catalog(first, DropUser("ann"), 5)
-        await second.ensure_lease(5)
-        assert second.find_user_by_token("ann:correct horse") is None
+        assert await second.find_user_by_token("ann:correct horse", 5) is None
+
+    asyncio.run(run())
+
+
+def test_without_a_quorum_only_an_unknown_user_is_refused_retryably(monkeypatch):
+    async def fail_read(key):
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, "no quorum")
+
+    async def run():
+        coordinator = MemoryCoordinator()
+        catalog = Catalog(coordinator, "token")
+        await change_catalog(catalog, CreateUser("ann", "correct horse"), 5)
+        await catalog.ensure_lease(5)
+        monkeypatch.setattr(coordinator, "read_majority", fail_read)
+        monkeypatch.setattr(catalog, "has_lease", lambda: False)
+        assert (await catalog.find_user_by_token("token", 0.05)).role == "admin"
+        assert (await catalog.find_user_by_token("ann:correct horse", 0.05)).role == "reader"
+        assert await catalog.find_user_by_token("another token", 0.05) is None
+        with pytest.raises(DraftmarkError) as error:
+            await catalog.find_user_by_token("bob:correct horse", 0.05)
+        assert error.value.code is ErrorCode.UNAVAILABLE
 
     asyncio.run(run())

@@ -48,7 +48,7 @@ class FakeGateway:
     def get_url(self, user_name="draftmark"):
         return f"postgresql://{user_name}:{PASSWORD.replace(' ', '%20')}@127.0.0.1:{self.port}/draftmark"
 
-    def get_scram_credentials(self, user_name):
+    async def get_scram_credentials(self, user_name):
         for user in USERS:
             if user.name == user_name:
                 return user, self.credentials

@@ -66,11 +66,11 @@ class User:
 class Gateway(Protocol):
     """Every method raises DraftmarkError on failure, and checks the role of `user`."""
 
-    def authenticate_token(self, token: str) -> User:
+    async def authenticate_token(self, token: str) -> User:
         """Return the user of the cluster token, or of a token of the form NAME:PASSWORD."""
         ...
 
-    def get_scram_credentials(self, user_name: str) -> tuple[User, ScramCredentials]:
+    async def get_scram_credentials(self, user_name: str) -> tuple[User, ScramCredentials]:
         """Return the user and its SCRAM-SHA-256 (salt, stored key, server key, iteration count)."""
         ...
 

@@ -82,12 +82,24 @@ class Catalog:
             raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{name}" does not exist')
         return self.tables[name]
 
-    def find_user_by_token(self, token: str) -> UserRecord | None:
+    async def find_user_by_name(self, name: str, timeout_s: float) -> UserRecord | None:
+        """Without a coordinator quorum, a known user is still found, so that it can read the status and metrics."""
+        try:
+            if name != ADMIN_USER_NAME:
+                await self.ensure_lease(timeout_s)
+        except DraftmarkError:
+            if name not in self.users:
+                raise
+        return self.users.get(name)
+
+    async def find_user_by_token(self, token: str, timeout_s: float) -> UserRecord | None:
         digest = _hash_token(token)
-        if user := self._verified_tokens.get(digest):
-            return user
-        user_name, _, password = token.partition(":")
-        user = self.users.get(user_name)
+        if self._verified_tokens.get(digest) is self._admin:
+            return self._admin
+        user_name, separator, password = token.partition(":")
+        user = await self.find_user_by_name(user_name, timeout_s) if separator else None
+        if digest in self._verified_tokens:
+            return self._verified_tokens[digest]
         if user is None or not user.verify_password(password):
             return None
         if len(self._verified_tokens) < _MAX_VERIFIED_TOKEN_COUNT:

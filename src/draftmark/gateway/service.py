@@ -88,14 +88,14 @@ class GatewayService:
             await asyncio.to_thread(warm_up_models, self._view_cache.latest_view, list(self._catalog.tables.values()))
             yield
 
-    def authenticate_token(self, token: str) -> User:
-        record = self._catalog.find_user_by_token(token)
+    async def authenticate_token(self, token: str) -> User:
+        record = await self._catalog.find_user_by_token(token, MIN_COORDINATOR_TIMEOUT_S)
         if record is None:
             raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "the token is not valid")
         return record.to_user()
 
-    def get_scram_credentials(self, user_name: str) -> tuple[User, ScramCredentials]:
-        record = self._catalog.users.get(user_name)
+    async def get_scram_credentials(self, user_name: str) -> tuple[User, ScramCredentials]:
+        record = await self._catalog.find_user_by_name(user_name, MIN_COORDINATOR_TIMEOUT_S)
         if record is None:
             raise DraftmarkError(ErrorCode.UNAUTHENTICATED, f'password authentication failed for user "{user_name}"')
         return record.to_user(), record.credentials

@@ -88,7 +88,7 @@ class HttpServer:
     ) -> web.StreamResponse:
         try:
             if request.path not in self._public_paths:
-                request[USER_KEY] = self._authenticate_request(request)
+                request[USER_KEY] = await self._authenticate_request(request)
             return await handler(request)
         except DraftmarkError as error:
             return _create_error_response(error, _STATUS_BY_CODE.get(error.code, 400))
@@ -101,11 +101,11 @@ class HttpServer:
                 DraftmarkError(ErrorCode.INTERNAL, "internal error; see the gateway log"), 500
             )
 
-    def _authenticate_request(self, request: web.Request) -> User:
+    async def _authenticate_request(self, request: web.Request) -> User:
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         if scheme.lower() != "bearer":
             raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "the header `Authorization: Bearer TOKEN` is required")
-        return self._gateway.authenticate_token(token.strip())
+        return await self._gateway.authenticate_token(token.strip())
 
 
 class _RefusingProtocol(asyncio.Protocol):

@@ -53,7 +53,7 @@ async def authenticate_user(connection: Connection, startup: Startup, gateway: G
     if startup.minor_version or extensions:
         connection.write(backend.encode_protocol_negotiation(extensions))
     user_name = startup.parameters.get("user", "")
-    user, credentials = _find_credentials(gateway, user_name)
+    user, credentials = await _find_credentials(gateway, user_name)
     failure = PostgresError(SqlState.INVALID_PASSWORD, f'password authentication failed for user "{user_name}"')
     server = ScramMechanism(_MECHANISM).make_server(lambda _: credentials)
     connection.write(backend.encode_authentication(backend.AUTHENTICATION_SASL, _MECHANISM.encode() + b"\0\0"))
@@ -78,10 +78,12 @@ async def authenticate_user(connection: Connection, startup: Startup, gateway: G
     return user
 
 
-def _find_credentials(gateway: Gateway, user_name: str) -> tuple[User | None, ScramCredentials]:
+async def _find_credentials(gateway: Gateway, user_name: str) -> tuple[User | None, ScramCredentials]:
     try:
-        return gateway.get_scram_credentials(user_name)
-    except DraftmarkError:
+        return await gateway.get_scram_credentials(user_name)
+    except DraftmarkError as error:
+        if error.retryable:
+            raise
         # An unknown user goes through the same exchange as a wrong password.
         salt = hmac.digest(_decoy_key, user_name.encode(), "sha256")
         return None, (salt, secrets.token_bytes(32), secrets.token_bytes(32), SCRAM_ITERATION_COUNT)
