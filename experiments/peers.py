@@ -98,7 +98,7 @@ def main() -> None:
 def load_engines(
     dataset: DatasetSpec, directory: Path, engines: Sequence[str], shard_count: int, thread_count: int
 ) -> None:
-    """Replace the engines' files in DIRECTORY, which needs about 45 bytes a row."""
+    """Replace the engines' files in DIRECTORY, which needs about 55 bytes a row at most."""
     dataset_path, dataset_json = directory / "dataset.json", msgspec.json.encode(dataset)
     if dataset_path.exists() and dataset_path.read_bytes() != dataset_json:
         raise click.UsageError(f"{directory} holds another data set: {dataset_path.read_text()}")

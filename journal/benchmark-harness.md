@@ -36,6 +36,21 @@ DuckDB evaluates additive statistics (counts, sums, sums of negative values) on 
 - On small tables, most cells with 10,000+ rows come from queries with no filter, which exact totals answer. That puts the pooled median error near zero. Compare methods by filter count.
 - "Equal bytes" is ambiguous for a sample. Freight rows take 64 bytes raw but 17 as Parquet with zstd, and the models are quantized, so the comparison includes both.
 
+## Peers at 1B rows
+
+Each engine is loaded once into a directory, and the query run is repeated on it. Timed queries follow a warm-up with other literals.
+
+| Engine | Layout | Disk | Load, CPU s |
+|---|---|---|---|
+| DuckDB | Arrival order, so zone maps prune by time but not by lane; text as ENUM | 18 GB | 828 |
+| ClickHouse | Daily partitions ordered by hour and lane, LowCardinality text, one part per partition; six hourly rollups; a table ordered by hour and a sampling key | 21 GB | 2,592 |
+| Draftmark | One settled model from 32 generated shards, without stored rows | | 2,056 |
+
+A second full table for `SAMPLE` did not fit on the disk. `SAMPLE 0.01` reads only the granules with the lowest keys, so that table
+holds the lowest 2% of the keys, which can only help ClickHouse. Its unmerged parts and their merged copies peaked at 36 GB: the
+guess that partitions merge one after another was wrong. Rollups are built an hour at a time, which bounds the memory of grouping by
+lane and carrier.
+
 ## Other summaries at equal bytes
 
 `python -m experiments.equal_bytes --rows 2e7 --queries 100`, seed 1, 86 MB each (6.7% of raw), with the first, untuned leaves. Share within 2% / median error in %, for cells with 10,000+ rows:

@@ -40,6 +40,10 @@ call hands over the GIL.
 - **A fixed delay of 2 ms per message whenever two batches are in progress.** The event loops still took 3.0 cores on 32
   nodes, and a longer one would hold back producers that are all waiting for their acknowledgements.
 - **`POSIX_FADV_DONTNEED` after each log fsync,** to reuse page-cache pages: 1.64 against 1.68 cores, side by side.
+- **Probing for one more batch** in an occasional round, so that evenly paced producers coalesce (commit b3f9dca). With 32
+  nodes, node CPU per row was 4.0 and 4.1 µs against 4.7 and 4.1 at 2M rows/s, and 8.3, 7.7 and 7.8 against 8.9, 9.0 and 8.5 at
+  160,000, alternating. One slow acknowledgement already starts coalescing, which then sustains itself. The gain of 0 to
+  16% did not justify making a single producer wait.
 
 ## Full-size run
 
@@ -53,16 +57,59 @@ After the allocator change, 140M rows offered at 2M rows/s took 5.8 µs a row wi
 memory. That is 11.6 cores at 2M rows/s, but the run reached only 1.74M rows/s, at a load average of 78. Visibility
 took 2.5 s at p50 and 5.4 s at p99.
 
-## Batch sizes
+A later profile, with 12 nodes at 2M rows/s (3.7 to 4.2 µs a row over 36 to 40 s, first-level training included), is flat:
+training 31% of the nodes' samples, Parquet checkpoints 22%, event loops 21%, log writes 10%, deltas 4%. By library, 27%
+is in the kernel. In the event loops, 45% is the interpreter and 42% system calls and page faults, and no function of ours
+has over 10% by itself. What remains is fewer messages, or writing each segment once instead of on three replicas.
 
-Closed loop on 8 nodes and 2 gateways, Arrow, with delta models but no training, one run each:
+## Small batches
 
-| Rows a batch | Connections | Rows/s | Gateway ns a row | Node ns a row |
+100-row batches reached 11,000 to 16,000 rows/s per gateway: 7 to 10 ms of CPU for a batch that decodes in 0.65 ms alone.
+Each of some fifty Arrow calls releases the GIL, and the decoding thread then waited for the event loop or the splitting
+thread. Batches of 10,000 rows were worse, at 39 ms each on four threads. The roofline of one gateway process is the
+uncontended work: 0.4 ms to decode, 0.15 ms to hash and split, and HTTP and the protocol, or roughly 100,000 rows/s.
+
+| Change | Measured how | Before | After |
+|---|---|---|---|
+| Skip casts to the same type, cache the parsed Content-Type, match exact names first, check ASCII on the buffer | One thread, 100 rows, Arrow | 647 µs | 423 µs |
+| The same, and a CSV block no larger than the body | CSV | 1,239 µs | 1,087 µs |
+| The same, and an NDJSON body without a final line break as one block | NDJSON | 2,852 µs | 1,162 µs |
+| All of those, with decoding, hashing and splitting on the event loop | Through a gateway, 100 rows, Arrow, alternating with fcf21cb | 11,205, 10,802, 11,696 rows/s | 42,479, 41,263, 51,227 |
+
+So the calls saved give about 1.2x, by subtraction, and leaving the threads gives the rest. Work on the event loop must be
+bounded, and a small body can expand or need Python code per value. It therefore runs under a budget, and starts again
+on a thread when a size check or a slow step exceeds it.
+
+Thousand rows/s, four nodes, one gateway, one run each at a load average of 25 to 33:
+
+| Rows a batch | Arrow | Parquet | CSV | NDJSON |
 |---|---|---|---|---|
-| 10,000 | 24 | 0.79M | 3,581 | 3,421 |
-| 65,536 | 24 | 2.70M | 511 | 2,145 |
-| 1,000,000 | 6 | 4.11M | 364 | 1,764 |
+| 100 | 16 to 41 | 16 to 18 | 14 to 19 | 11 to 24 |
+| 1,000 | 56 to 359 | 165 to 148 | 49 to 151 | 37 to 139 |
+| 10,000 | 429 to 1,396 | 438 to 849 | 347 to 462 | 259 to 500 |
+| 100,000 | 2,965 to 2,582 | 3,193 to 2,703 | 1,848 to 1,630 | 822 to 693 |
+| 1,000,000 | 4,892 to 3,897 | 5,478 to 3,932 | 2,216 to 2,152 | 735 to 601 |
 
-Up to 65,536 rows, the gateway's cost is mostly fixed per batch, and the next bottleneck is the number of Arrow calls in
-validation. One decoding thread instead of four gave 557,000 against 467,000 rows/s for 10,000-row batches, side by
-side. That is not applied to bodies of this size, because its cost for CSV and NDJSON has not been measured.
+The last two rows are 3 to 28% lower. Gateway CPU per row is within 8% of before at 100,000 rows, and 6 to 15% higher at
+1,000,000. The host was busier and the runs longer, but they did not alternate. Small Parquet bodies gained least, since
+they now pay for the page check (loading.md). With 32 nodes, 100-row Arrow batches reach 37,000 rows/s.
+
+Not built: a numba kernel for validation, because the Python client imports the same code and would have to compile it;
+and validating concurrent batches as one table, because a text batch has its own notation.
+
+## Overload
+
+900 connections each send 65,536-row batches and obey Retry-After. Three nodes, one gateway, the client on the same host.
+
+| Gateway | Run | Rows/s | 503s | Gateway peak |
+|---|---|---|---|---|
+| Refuses at once past 1 GiB | 25 s | 0.62M | 92 | 3.2 GB |
+| The same | 45 s | Stopped after 9 minutes, with batches still unacknowledged | | 6.5 GB resident |
+| Waits unread for up to 8 s | 20 s | 1.00M | 0 | 3.1 GB |
+| Also a read buffer of 128 KiB instead of 1 MiB (chosen) | 20 s | 1.00M | 0 | 1.5 GB |
+| The same | 45 s | 1.19M | 0 | 1.7 GB |
+
+The guess that a quick 429 is cheap was wrong for uploads. The refused body must still be received before the client
+reads the response, and discarding hundreds of them kept the event loop from finishing the admitted batches within their
+20 s. The same cluster takes 2.4M rows/s from 16 connections and 2.0M from 100. The remaining loss at 900 was not
+separated from the client, which spends much of its time in the kernel.

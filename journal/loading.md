@@ -25,9 +25,18 @@ request read under two notations. The assumption now binds the rest of the input
 ## What testing found
 
 - Seeded byte mutation of Parquet bodies aborted the process: `RowGroupMetaData.column()` lets a C++ exception escape
-  on a damaged level histogram. It was called to sum decompressed sizes. The limit now uses row group totals, and is
-  checked again on each decoded batch. A page that is larger than the footer admits is still decompressed
-  by Arrow before that second check.
+  on a damaged level histogram. It was called to sum decompressed sizes. The limit then used row group totals, which are
+  only a claim: Arrow allocates whatever a page header declares. `parquet_pages.py` now walks the page headers first.
+  It reads the footer as Arrow serializes it again, because Thrift's generated readers ignore a list's element type, so
+  two parsers can disagree on the original bytes. This costs about 0.7 ms per row group of ten columns, which took
+  100-row bodies from 1.0 to 1.7 ms.
+- Reading text as dictionaries refused valid files with DELTA_BYTE_ARRAY text. Such columns are now read plain. A value
+  can repeat a whole page as its prefix, so a request is read in batches of 128 MiB divided by the largest page.
+- Eight gzip bodies of 1 MB expanded to 512 MiB each on four threads at once, since only the compressed size was
+  reserved. A body that exceeds its expansion budget now starts again on a single thread.
+- `--create` typed versions such as 1.2.10 as timestamps and IP addresses as numbers, and then refused them. A dotted
+  value that is neither a date nor a grouped number now counts ten times as evidence for TEXT. A column in which nearly
+  every version is also a valid date still gets the message about two-digit years.
 - Running 242 resaved variants of the sample files, one process each, gave two aborts at interpreter exit. The suspect
   was Arrow's streaming CSV reader releasing the Python `invalid_row_handler` on its own thread. Without the handler,
   and with Python's `csv` module as the fallback, 242 runs had none.

@@ -35,6 +35,15 @@ Chosen: the last, with zstd kept for text, ticks and doubles that are not decima
 row is written three times, so 52 ns is worth more than 1.6 bytes. Decoding and sorting one column at a time takes
 197 ns instead of 234. Reading all columns went from 91 to 55 ns a row (best of five).
 
+Smaller row groups were tried for drill-downs, on 445,000 rows, as the median of five interleaved runs. A read of one lane
+gains little, since its fixed cost dominates, and the first read pays for a larger footer. They stay at 32,768.
+
+| Rows a group | Write, ns a row | Bytes a row | Read all, ns a row | One lane, four columns, ms | The same, first read |
+|---|---|---|---|---|---|
+| 32,768 | 330 | 15.1 | 96 | 1.74 | 4.7 |
+| 16,384 | 295 | 15.3 | 98 | 1.47 | 6.2 |
+| 8,192 | 387 | 15.8 | 145 | 1.30 | 6.8 |
+
 ## Wrong guesses
 
 - **"Sorting per row group keeps the output in cache."** It made the gather about 145 ns a row instead of 48, because
