@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import mmap
+import random
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -28,6 +29,7 @@ ResultT = TypeVar("ResultT")
 FILE_GRACE_PERIOD_S = 30.0
 _DOWNLOAD_LOCK_TIMEOUT_S = 0.5
 _MAX_PARALLEL_DOWNLOAD_COUNT = 16
+_MIN_SPREAD_FILE_BYTES = 32 << 20  # All gateway hosts fetch at once, so one holder would limit a larger file.
 
 
 class ModelCache:
@@ -130,6 +132,9 @@ class ModelCache:
                 return content or await self._download_file(reference)
 
     async def _download_file(self, reference: FileReference) -> memoryview:
+        if reference.size_bytes >= _MIN_SPREAD_FILE_BYTES:
+            holders = tuple(random.sample(reference.holders, len(reference.holders)))
+            reference = FileReference(reference.digest, reference.size_bytes, holders)
         download = FileDownload(self._context, reference)
         content = await download.fetch_content()
         self.fetched_bytes += len(content)
