@@ -8,7 +8,7 @@ from draftmark.model.container import decompress_message
 from draftmark.model.keys import encode_tuples
 from draftmark.model.layout import decode_layout
 from draftmark.model.merger import WindowMerger
-from draftmark.model.piece_codec import PieceHeader, add_tables, encode_tables, join_streams
+from draftmark.model.piece_codec import PieceHeader, add_table_slice, encode_tables
 from draftmark.model.pieces import Pieces
 from draftmark.model.shard_fit import fit_piece, sketch_rows
 from draftmark.model.tiers import BINS, PAIR, TRIPLE
@@ -27,7 +27,8 @@ def decode_tables(layout, arrays=None):
     tables = np.zeros(table_starts[-1], np.float32)
     pieces = Pieces(layout.key_tiers, total_starts, layout.grids, total_starts, np.zeros(0), table_starts, tables)
     if arrays:
-        add_tables(layout.tiers, pieces, np.arange(len(layout.key_tiers), dtype=np.int32), join_streams(arrays))
+        for index in range(len(arrays["slice_bounds"]) - 1):
+            add_table_slice(layout.tiers, pieces, np.arange(len(layout.key_tiers), dtype=np.int32), arrays, index)
     return pieces
 
 

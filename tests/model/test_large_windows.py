@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from draftmark.model import merger as merger_module
-from draftmark.model import sketch_union
+from draftmark.model import pieces, sketch_union
 from draftmark.model.merger import WindowMerger
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.outliers import choose_outlier_limits
@@ -98,5 +97,5 @@ def test_sketches_merged_early_give_an_honest_model(monkeypatch):
 
 def test_model_does_not_depend_on_the_key_slices(monkeypatch):
     expected = open_model(train_file(SCHEMA, ROWS)).records
-    monkeypatch.setattr(merger_module, "_MIN_SLICE_BYTES", 100)
+    monkeypatch.setattr(pieces, "_MIN_SLICE_SIZE", 100)
     assert np.array_equal(open_model(train_file(SCHEMA, ROWS)).records, expected)

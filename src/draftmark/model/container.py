@@ -92,3 +92,19 @@ def decompress_message(message: bytes, header_type: Any) -> tuple[Any, Arrays]:
     """Unpack a compressed message, or an uncompressed model file."""
     is_compressed = bytes(message[: len(_MAGIC)]) != _MAGIC
     return unpack_arrays(zstandard.decompress(message) if is_compressed else message, header_type)
+
+
+class MessageBuffer:
+    """Reuses its memory, since faulting in a large message's pages takes as long as decompressing it."""
+
+    def __init__(self) -> None:
+        self._memory = np.empty(0, np.uint8)
+
+    def decompress_message(self, message: bytes, header_type: Any) -> tuple[Any, Arrays]:
+        """The arrays are valid until the next call."""
+        size_bytes = zstandard.frame_content_size(message)
+        if len(self._memory) < size_bytes:
+            self._memory = np.empty(2 * size_bytes, np.uint8)  # Pages count only once they are written.
+        content = self._memory[:size_bytes].data
+        read_bytes = zstandard.ZstdDecompressor().stream_reader(message).readinto(content)
+        return unpack_arrays(content[:read_bytes], header_type)

@@ -2,25 +2,27 @@
 
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from itertools import pairwise
+from queue import LifoQueue
 
 import numpy as np
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.budget import PieceSizes, assign_tiers
 from draftmark.model.columns import get_time_index
-from draftmark.model.container import decompress_message, pack_arrays
+from draftmark.model.container import Arrays, MessageBuffer, pack_arrays
 from draftmark.model.delta import merge_deltas
 from draftmark.model.grid import fit_grids
 from draftmark.model.jit import compile_kernel
 from draftmark.model.layout import Layout, encode_layout
 from draftmark.model.leaf_model import LeafHeader
 from draftmark.model.outliers import choose_outlier_limits, clip_sketch, count_outliers
-from draftmark.model.piece_codec import PieceHeader, add_tables, join_streams
-from draftmark.model.pieces import Pieces
+from draftmark.model.piece_codec import PieceHeader, add_table_slice
+from draftmark.model.pieces import Pieces, split_keys
 from draftmark.model.point_model import open_point_model
 from draftmark.model.records import write_records
 from draftmark.model.sketch import compute_starts, decode_sketch, get_numeric_indices
@@ -38,16 +40,14 @@ from draftmark.model.weights import WeightSet
 from draftmark.schema import TableSchema
 
 _THREAD_COUNT = min(4, os.cpu_count() or 1)
-_MIN_SLICE_BYTES = 1 << 20
-_MAX_PARALLEL_PIECE_BYTES = 512 << 20  # Of the summed totals and tables of the pieces that are being decoded.
+_MAX_PARALLEL_PIECE_BYTES = 2 << 30  # Of the totals and tables of the pieces that are decompressed at once.
 
 
-def _process_key_slices(starts: np.ndarray, process_keys: Callable[[int, int], None]) -> None:
-    """Call `process_keys` on slices of keys with similar shares of the bytes between `starts`."""
-    slice_count = min(8 * _THREAD_COUNT, starts[-1] // _MIN_SLICE_BYTES + 1)
-    bounds = np.unique([0, *starts.searchsorted(np.arange(slice_count) * starts[-1] // slice_count), len(starts) - 1])
+def _process_in_threads(process: Callable[..., None], arguments: Sequence[tuple[int, ...]]) -> None:
+    if len(arguments) == 1:
+        return process(*arguments[0])
     with ThreadPoolExecutor(_THREAD_COUNT, "merger") as pool:  # New threads inherit the caller's niceness.
-        list(pool.map(lambda keys: process_keys(*keys), pairwise(bounds.tolist())))
+        list(pool.map(lambda each: process(*each), arguments))
 
 
 def _measure_sections(starts: np.ndarray, keys: np.ndarray) -> int:
@@ -130,7 +130,7 @@ class WindowMerger:
                 tiers, key_tiers[keys], sketch_columns, extremes, quantile_starts, quantiles, grid_starts[first:], grids
             )
 
-        _process_key_slices(grid_starts, fit_keys)
+        _process_in_threads(fit_keys, list(pairwise(split_keys(grid_starts))))
         self._layout = layout = Layout(schema, sketch.summaries, sketch.keys, time_splits, key_tiers, grids, limits)
 
         total_starts, table_starts = map(layout.compute_key_starts, ("piece_total_count", "piece_table_count"))
@@ -145,7 +145,9 @@ class WindowMerger:
             ),
             default=0,
         )
-        self._decoding_slots = threading.Semaphore(max(2, _MAX_PARALLEL_PIECE_BYTES // (piece_bytes + 1)))
+        self._buffers: LifoQueue[MessageBuffer] = LifoQueue()
+        for _ in range(min(max(2, _MAX_PARALLEL_PIECE_BYTES // (piece_bytes + 1)), _THREAD_COUNT + 1)):
+            self._buffers.put(MessageBuffer())
 
     def get_layout(self, shard_id: int) -> bytes:
         """Return the layout of only the keys that the shard holds, in the order of its sketch."""
@@ -157,13 +159,15 @@ class WindowMerger:
 
     def add_piece(self, shard_id: int, piece: bytes) -> None:
         """Add the statistics of all or some of the rows of a sketch. Several threads may call this at once."""
-        with self._decoding_slots:
-            self._add_piece(shard_id, piece)
+        buffer = self._buffers.get()
+        try:
+            self._add_arrays(shard_id, *buffer.decompress_message(piece, PieceHeader))
+        finally:
+            self._buffers.put(buffer)
 
-    def _add_piece(self, shard_id: int, piece: bytes) -> None:
-        header, arrays = decompress_message(piece, PieceHeader)
+    def _add_arrays(self, shard_id: int, header: PieceHeader, arrays: Arrays) -> None:
         sums, key_map, profile = self._sums, self._key_maps[shard_id], self._time_profile
-        totals, streams = arrays["totals"], join_streams(arrays)
+        totals, slices = arrays["totals"], [(index,) for index in range(len(arrays["slice_bounds"]) - 1)]
         expected_sizes = [_measure_sections(starts, key_map) for starts in (sums.total_starts, sums.table_starts)]
         is_misshapen = [len(totals), header.table_entry_count] != expected_sizes
         with self._lock:
@@ -178,7 +182,7 @@ class WindowMerger:
             if "outliers" in arrays:
                 self._outlier_deltas.append(arrays["outliers"].tobytes())
             _add_sections(sums.totals, sums.total_starts, key_map, totals)
-            add_tables(self._layout.tiers, sums, key_map, streams)
+            _process_in_threads(partial(add_table_slice, self._layout.tiers, sums, key_map, arrays), slices)
             for row, combine in ((PROFILE_ROWS, np.add), (PROFILE_FIRST, np.minimum), (PROFILE_LAST, np.maximum)):
                 profile[row] = combine(profile[row], arrays["time_profile"][row])
             self._time_step_us = int(np.gcd(self._time_step_us, header.time_step_us))
@@ -186,6 +190,7 @@ class WindowMerger:
     def build_model(self) -> bytes:
         if pending_ids := [shard_id for shard_id, row_count in self._pending_row_counts.items() if row_count]:
             raise DraftmarkError(ErrorCode.INTERNAL, f"pieces of shards {pending_ids} are missing")
+        del self._buffers
         layout = self._layout
         record_starts = layout.compute_key_starts("record_bytes")
         records = np.zeros(record_starts[-1], np.uint8)
@@ -193,13 +198,10 @@ class WindowMerger:
         levels = build_time_levels(layout.time_splits)
 
         def write_keys(first: int, last: int) -> None:
-            sums = self._sums._replace(
-                key_tiers=layout.key_tiers[first:last],
-                **{name: getattr(self._sums, name)[first:] for name in ("grid_starts", "total_starts", "table_starts")},
-            )
+            sums = self._sums.slice_keys(first, last)
             write_records(layout.tiers, levels, cumulative_rows, sums, record_starts[first:], records)
 
-        _process_key_slices(record_starts, write_keys)
+        _process_in_threads(write_keys, list(pairwise(split_keys(record_starts))))
         del self._sums  # They are three times the size of the records, which are about to be copied.
         arrays = {
             "time_splits": layout.time_splits,

@@ -3,9 +3,10 @@
 Totals stay float64. A float32 table entry is split into its upper 16 bits, which are close to its logarithm, and its
 lower 16 bits. Window, pair and triple tables end up as 8-bit codes, so they send only the rounded upper half. An empty
 cell sends only its count. In other cells each weight's ratio to the count is sent relative to the previous cell's.
-Bytes of one kind share a stream, which zstd's entropy coder then compresses.
+Bytes of one kind share a stream, which zstd's entropy coder then compresses. Slices of keys decode independently.
 """
 
+from itertools import pairwise
 from typing import Any
 
 import msgspec
@@ -13,7 +14,7 @@ import numpy as np
 
 from draftmark.model.container import Arrays
 from draftmark.model.jit import compile_helper, compile_kernel
-from draftmark.model.pieces import Pieces
+from draftmark.model.pieces import Pieces, split_keys
 from draftmark.model.tiers import Tiers
 
 _COUNTS, _RATIOS, _LOWER_HALVES = range(3)
@@ -22,7 +23,7 @@ _UPPER_HALF_ROUNDING = 0x8000
 _UPPER_HALF_MASK = 0x7FFF
 
 
-class PieceHeader(msgspec.Struct, tag="piece"):
+class PieceHeader(msgspec.Struct, tag="piece_v2"):
     """The arrays are `totals` and the table streams, in the layout's key order, `time_profile` and any `outliers`."""
 
     row_count: int
@@ -31,20 +32,20 @@ class PieceHeader(msgspec.Struct, tag="piece"):
 
 
 def encode_tables(tiers: Tiers, pieces: Pieces) -> Arrays:
-    """Return the streams of pieces.tables."""
-    streams, lengths = np.empty((len(_STREAM_NAMES), len(pieces.tables)), np.uint8), np.zeros(3, np.int64)
-    _write_streams(tiers, pieces, streams, lengths)
-    return {name: streams[index, : lengths[index // 2]] for index, name in enumerate(_STREAM_NAMES)}
+    """Return the streams of pieces.tables, with the first key and the stream positions of each slice."""
+    streams, bounds = np.empty((len(_STREAM_NAMES), len(pieces.tables)), np.uint8), split_keys(pieces.table_starts)
+    positions = np.zeros((len(bounds), 3), np.int64)
+    for index, (first, last) in enumerate(pairwise(bounds)):
+        _write_streams(tiers, pieces.slice_keys(first, last), streams, positions[index], positions[index + 1])
+    arrays = {name: streams[index, : positions[-1, index // 2]] for index, name in enumerate(_STREAM_NAMES)}
+    return arrays | {"slice_bounds": np.array(bounds, np.int64), "slice_positions": positions}
 
 
-def join_streams(arrays: Arrays) -> tuple[np.ndarray, ...]:
-    """Return the 16-bit words of each kind of stream, followed by a zero."""
-    words = []
-    for low, high in zip(_STREAM_NAMES[::2], _STREAM_NAMES[1::2], strict=True):
-        pairs = np.zeros((len(arrays[low]) + 1, 2), np.uint8)
-        pairs[:-1, 0], pairs[:-1, 1] = arrays[low], arrays[high]
-        words.append(pairs.view("<u2").ravel())
-    return tuple(words)
+def add_table_slice(tiers: Tiers, sums: Pieces, keys: np.ndarray, arrays: Arrays, index: int) -> None:
+    """Add one slice of the tables in `arrays` to the sections of its `keys` in sums.tables."""
+    first, last = arrays["slice_bounds"][index : index + 2]
+    streams = tuple(arrays[name] for name in _STREAM_NAMES)
+    _add_tables(tiers, sums, keys[first:last], streams, arrays["slice_positions"][index])
 
 
 @compile_helper
@@ -66,9 +67,9 @@ def _write_word(streams: np.ndarray, kind: int, position: int, word: int) -> int
 
 
 @compile_kernel
-def _write_streams(tiers: Tiers, pieces: Pieces, streams: np.ndarray, lengths: np.ndarray) -> None:
+def _write_streams(tiers: Tiers, pieces: Pieces, streams: np.ndarray, starts: np.ndarray, stops: np.ndarray) -> None:
     ratios, all_bits = np.zeros(tiers.weight_count, np.int64), pieces.tables.view(np.uint32)
-    count_position = ratio_position = lower_position = 0
+    count_position, ratio_position, lower_position = starts[_COUNTS], starts[_RATIOS], starts[_LOWER_HALVES]
     for key, tier in enumerate(pieces.key_tiers):
         first = pieces.table_starts[key]
         for start, stop, cell_size in _list_sections(tiers.offsets[tier], tiers.weight_count):
@@ -87,20 +88,20 @@ def _write_streams(tiers: Tiers, pieces: Pieces, streams: np.ndarray, lengths: n
                     ratios[weight] = upper - count if upper else ratios[weight]
                 for weight in range(cell_size * is_precise):
                     lower_position = _write_word(streams, _LOWER_HALVES, lower_position, all_bits[cell + weight])
-    lengths[_COUNTS], lengths[_RATIOS], lengths[_LOWER_HALVES] = count_position, ratio_position, lower_position
+    stops[_COUNTS], stops[_RATIOS], stops[_LOWER_HALVES] = count_position, ratio_position, lower_position
 
 
 @compile_helper
-def _read_word(words: np.ndarray, position: int) -> Any:
-    return np.int64(words[np.uint64(min(position, len(words) - 1))])
+def _read_word(stream: tuple[np.ndarray, np.ndarray], position: int) -> Any:
+    index = np.uint64(position)
+    return np.int64(stream[0][index]) | np.int64(stream[1][index]) << 8 if index < np.uint64(len(stream[0])) else 0
 
 
 @compile_kernel
-def add_tables(tiers: Tiers, sums: Pieces, keys: np.ndarray, streams: tuple[np.ndarray, ...]) -> None:
-    """Add the tables in `streams`, from join_streams, to the sections of `keys` in sums.tables."""
+def _add_tables(tiers: Tiers, sums: Pieces, keys: np.ndarray, streams: tuple[Any, ...], starts: np.ndarray) -> None:
     ratios, tables = np.zeros(tiers.weight_count, np.int64), sums.tables
-    counts, changes, lower_halves = streams
-    count_position = ratio_position = lower_position = 0
+    counts, changes, lower_halves = streams[0:2], streams[2:4], streams[4:6]
+    count_position, ratio_position, lower_position = starts[_COUNTS], starts[_RATIOS], starts[_LOWER_HALVES]
     for key in keys:
         first, offsets = sums.table_starts[key], tiers.offsets[sums.key_tiers[key]]
         for start, stop, cell_size in _list_sections(offsets, tiers.weight_count):
