@@ -21,19 +21,16 @@ _SMALL_BACKGROUND_BYTES = 12e6  # Below this size, a background window gets as m
 _ALLOWANCE_EXPONENT = 0.7
 _COMBINATION_ALLOWANCE = 0.25
 _MAX_RECORD_SHARE = 0.25
-# A key's uncompressed pieces may together take this share of its raw bytes.
+# The uncompressed pieces of one key, over all shards, relative to its raw bytes.
 _SETTLED_PIECE_SHARE = 0.5
 _BACKGROUND_PIECE_SHARE = 0.15
-# The whole table is in every piece, so past this size its pieces get only a quarter of that share.
+# Small keys hold few of the rows, so their pieces may take a larger share, up to this size. Otherwise a carrier that is
+# spread over many pieces would have no shape in the younger windows (journal/host-pieces.md).
+_SMALL_KEY_PIECE_SHARE = 1.0
+_SMALL_KEY_PIECE_BYTES = 1e6
+# The whole table is on every shard, so past this size its pieces get only a quarter of that share.
 _SMALL_PIECES_BYTES = 32e6
-# A key that is in few pieces needs less. So while all pieces stay within this share of the window's raw bytes, keys get
-# more, by a low power of their row counts: a small key that is in every piece would otherwise get no shape.
-_SETTLED_POOL_SHARE = 0.7
-_BACKGROUND_POOL_SHARE = 0.28
-_POOL_EXPONENT = 0.3
-_TABLE_FACTOR = 8  # Totals and time series, a third of all queries, read only the whole table's key.
 _KEY_OVERHEAD_BYTES = 24
-_BISECTION_COUNT = 17
 _SIZE_CLASSES_PER_DOUBLING = 4
 
 
@@ -98,46 +95,15 @@ def _add_piece_bytes(class_bytes: np.ndarray, keys: np.ndarray, size_classes: np
             sums[key, tier] += class_bytes[size_classes[index], tier]
 
 
-def _sum_piece_bytes(tiers: Tiers, pieces: Iterable[PieceSizes], key_count: int) -> np.ndarray:
-    """Return the bytes [key, tier] that all pieces together would take."""
+def _find_affordable_tiers(tiers: Tiers, pieces: Iterable[PieceSizes], allowances: np.ndarray) -> np.ndarray:
+    """Return each key's finest tier whose pieces together stay within its allowance."""
     class_row_counts = 2 ** (np.arange(64 * _SIZE_CLASSES_PER_DOUBLING) / _SIZE_CLASSES_PER_DOUBLING)
     class_bytes = np.ascontiguousarray(_estimate_piece_bytes(tiers, class_row_counts).T)
-    sums = np.zeros((key_count, len(tiers.offsets)))
+    sums = np.zeros((len(allowances), len(tiers.offsets)))
     for keys, row_counts in pieces:
         size_classes = np.rint(np.log2(np.maximum(row_counts, 1)) * _SIZE_CLASSES_PER_DOUBLING).astype(np.int64)
         _add_piece_bytes(class_bytes, keys, size_classes, sums)
-    return sums
-
-
-@compile_kernel
-def _raise_tiers(costs: np.ndarray, allowances: np.ndarray, highest: np.ndarray, key_tiers: np.ndarray) -> None:
-    for key in range(len(key_tiers)):
-        row = min(key, len(costs) - 1)
-        while key_tiers[key] < highest[key] and costs[row, key_tiers[key] + 1] <= allowances[key]:
-            key_tiers[key] += 1
-
-
-def _select_tiers(costs: np.ndarray, allowances: np.ndarray, lowest: np.ndarray, highest: np.ndarray) -> np.ndarray:
-    """Return each key's finest tier within its allowance. `costs` is [key, tier], or has one row for all keys."""
-    key_tiers = lowest.copy()
-    _raise_tiers(costs, allowances, highest, key_tiers)
-    return key_tiers
-
-
-def _fit_tiers(
-    costs: np.ndarray, allowances: np.ndarray, lowest: np.ndarray, highest: np.ndarray, available_bytes: float
-) -> tuple[np.ndarray, float]:
-    """Scale `allowances` until the tiers cost `available_bytes` in all. Return the tiers and the scale."""
-    key_tiers, low, high = lowest, -50.0, 50.0
-    for _ in range(_BISECTION_COUNT):
-        exponent = (low + high) / 2
-        candidate = _select_tiers(costs, allowances * 2**exponent, key_tiers, highest)
-        chosen_costs = costs[0][candidate] if len(costs) == 1 else np.take_along_axis(costs, candidate[:, None], 1)
-        if chosen_costs.sum() <= available_bytes:
-            key_tiers, low = candidate, exponent
-        else:
-            high = exponent
-    return key_tiers, 2**low
+    return (sums[:, 1:] <= allowances[:, None]).sum(1)
 
 
 def assign_tiers(
@@ -153,27 +119,30 @@ def assign_tiers(
 
     The whole table always gets a shape, and each value of a group column its exact totals, even past the budget.
     """
-    record_bytes = np.maximum.accumulate(tiers.offsets["record_bytes"]).astype(np.float64)
+    record_bytes = np.maximum.accumulate(tiers.offsets["record_bytes"])
     raw_bytes = row_counts * float(raw_row_bytes)
     lowest = np.where(np.arange(len(row_counts)) < first_combination, TOTALS_TIER, COUNT_TIER)
     lowest[0] = FIRST_SHAPED_TIER
-    highest = np.searchsorted(record_bytes, raw_bytes * _MAX_RECORD_SHARE, "right") - 1
+    piece_allowances = raw_bytes * (_SETTLED_PIECE_SHARE if is_settled else _BACKGROUND_PIECE_SHARE)
+    small_key_allowances = np.minimum(raw_bytes * _SMALL_KEY_PIECE_SHARE, _SMALL_KEY_PIECE_BYTES)
+    piece_allowances[1:first_combination] = np.maximum(piece_allowances, small_key_allowances)[1:first_combination]
+    piece_allowances[0] = max(piece_allowances[0] / 4, min(piece_allowances[0], _SMALL_PIECES_BYTES))
+    highest = np.minimum(
+        np.searchsorted(record_bytes, raw_bytes * _MAX_RECORD_SHARE, "right") - 1,
+        _find_affordable_tiers(tiers, pieces, piece_allowances),
+    )
     highest = np.maximum(highest, np.maximum(lowest, TOTALS_TIER))
-    factors = np.where(np.arange(len(row_counts)) < first_combination, 1.0, _COMBINATION_ALLOWANCE)
-    factors[0] = _TABLE_FACTOR
-    allowances, pool_allowances = (factors * row_counts**power for power in (_ALLOWANCE_EXPONENT, _POOL_EXPONENT))
+    allowances = row_counts**_ALLOWANCE_EXPONENT
+    allowances[first_combination:] *= _COMBINATION_ALLOWANCE
+    allowances[0] *= 8  # Totals and time series, a third of all queries, read only this key.
     budget_bytes = min(compute_budget_bytes(raw_bytes[0], is_settled), max_bytes)
     available_bytes = max(budget_bytes - _KEY_OVERHEAD_BYTES * len(row_counts), budget_bytes / 2)
-    available_bytes += record_bytes[lowest].sum() / 2
-    key_tiers, _ = _fit_tiers(record_bytes[None], allowances, lowest, highest, available_bytes)
-
-    piece_bytes = _sum_piece_bytes(tiers, pieces, len(row_counts))
-    piece_allowances = raw_bytes * (_SETTLED_PIECE_SHARE if is_settled else _BACKGROUND_PIECE_SHARE)
-    piece_allowances[0] = max(piece_allowances[0] / 4, min(piece_allowances[0], _SMALL_PIECES_BYTES))
-    assured = _select_tiers(piece_bytes, piece_allowances, np.maximum(lowest, TOTALS_TIER), highest)
-    pool_bytes = raw_bytes[0] * (_SETTLED_POOL_SHARE if is_settled else _BACKGROUND_POOL_SHARE)
-    pooled, scale = _fit_tiers(piece_bytes, pool_allowances, np.minimum(assured, key_tiers), key_tiers, pool_bytes)
-    if (pooled < key_tiers).any():  # The record bytes that this frees go to the keys whose pieces allow it.
-        highest = _select_tiers(piece_bytes, scale * pool_allowances, assured, highest)
-        key_tiers, _ = _fit_tiers(record_bytes[None], allowances, lowest, highest, available_bytes)
+    key_tiers, low, high = lowest, -50.0, 30.0
+    for _ in range(17):
+        exponent = (low + high) / 2
+        candidate = np.clip(np.searchsorted(record_bytes, allowances * 2**exponent, "right") - 1, lowest, highest)
+        if record_bytes[candidate].sum() - record_bytes[lowest].sum() / 2 <= available_bytes:
+            key_tiers, low = candidate, exponent
+        else:
+            high = exponent
     return key_tiers.astype(np.uint8)
