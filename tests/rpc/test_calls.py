@@ -177,6 +177,24 @@ def test_half_open_connection_is_replaced_but_a_slow_handler_is_not_a_failure():
     uvloop.run(run_test())
 
 
+def test_only_a_used_connection_is_pinged():
+    async def run_test():
+        async with open_peers(check_interval_s=0.03) as (_, client, address), open_proxy(address) as (proxy, address):
+            await client.call(address, ECHO, b"", 30)
+            sent_bytes = len(proxy.recordings[0])
+            await asyncio.sleep(0.3)
+            assert len(proxy.recordings[0]) == sent_bytes
+            proxy.silent_count = 1
+
+            def is_reconnected():
+                client.send(address, ECHO, b"")
+                return len(proxy.recordings) > 2
+
+            await wait_until(is_reconnected)
+
+    uvloop.run(run_test())
+
+
 def test_liveness_probe_keeps_the_connection_to_a_silent_peer_open_until_its_timeout():
     async def run_test():
         async with open_peers(check_interval_s=0.03) as (_, client, address), open_proxy(address) as (proxy, address):

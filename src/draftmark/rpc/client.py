@@ -36,6 +36,7 @@ class _ClientConnection(Connection):
         self._address = address
         self._server_nonce: bytes | None = None
         self._has_started = False
+        self._has_unconfirmed_message = False  # One was written after the last byte from the peer.
         self._connect_task = asyncio.create_task(
             self._connect_in_slot(*parse_address(address), ssl_context, connect_slots)
         )
@@ -68,6 +69,14 @@ class _ClientConnection(Connection):
         if future is not None and not future.done():
             future.set_result(message)
 
+    def write_message(self, message: Message) -> None:
+        self._has_unconfirmed_message = True
+        super().write_message(message)
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._has_unconfirmed_message = False
+        super().buffer_updated(nbytes)
+
     def handle_close(self, reason: str) -> None:
         self._connect_task.cancel()
         for future in self.pending_calls.values():
@@ -75,8 +84,11 @@ class _ClientConnection(Connection):
                 future.set_exception(DraftmarkError(ErrorCode.UNAVAILABLE, f"peer {self._address}: {reason}"))
 
     def check_liveness(self) -> None:
-        self.silent_check_count += self._has_started
-        self.idle_check_count = 0 if self.pending_calls or self.queue.size_bytes else self.idle_check_count + 1
+        is_busy = bool(self.pending_calls or self.queue.size_bytes)
+        # An unused connection is not pinged: a gateway has one to every node, and uses most of them rarely.
+        if is_busy or self._has_unconfirmed_message or not self.is_authenticated:
+            self.silent_check_count += self._has_started
+        self.idle_check_count = 0 if is_busy else self.idle_check_count + 1
         if not self.is_authenticated:
             if self.silent_check_count > _CONNECT_CHECK_COUNT:
                 self.close("connection attempt timed out")
