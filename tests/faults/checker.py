@@ -108,7 +108,9 @@ class SafetyChecker:
     def _check_retention(self) -> None:
         """Rows stay for RETENTION_S, and leave with their window: an eighth of that, or one tick, may be added."""
         ledger, answers = self.ledgers[EXPIRING_TABLE], self._history.answers
-        ticks = sorted({answer.body["watermark"] for answer in answers if answer.body["status"] != "partial"})
+        # Only a published watermark without lagging shards can end a window on every shard. An as_of can be any time.
+        published = [answer.body for answer in answers if "as_of" not in answer.options]
+        ticks = sorted({body["watermark"] for body in published if body["status"] != "partial"})
         for answer in answers:
             watermark, retained_since = answer.body["watermark"], answer.body.get("retained_since")
             if (retained_since is not None) != (answer.statement.table == EXPIRING_TABLE):

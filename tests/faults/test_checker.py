@@ -124,6 +124,10 @@ VALID_HISTORIES = {
     "rows within their retention": create_expiring_events(20, 0, [0, 1]),
     "an expired batch": create_expiring_events(25, 2, [1]),
     "an expired as_of is refused": [*create_expiring_events(25, 2, [1]), create_retention_refusal(1)],
+    "an as_of within a long tick": [
+        *create_expiring_events(45, 2, [1]),
+        create_answer(46, 19, [0, 1, 2], options=get_as_of_options(19)),
+    ],
     "expected outcomes": [
         create_command(404, expected_statuses=(404,)),
         create_command(503),
