@@ -86,3 +86,54 @@ the node half a second before them. The stale acknowledgement is then already in
 
 The full local schedule ran twice more, unchanged: seed 77 at a77392d, and seed 78 at b8606e1, which has the last change to
 the source. Both passed. The second had 19.8M rows and 26,649 queries. The runs on separate machines were not repeated.
+
+## Operations, retention, DDL and PostgreSQL
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How is retention checked? | A third table with a 20 s retention, whose ledger bounds also follow `retained_since`. Models and scans then face the same rule. | A separate test without faults. |
+| What may a failed DDL statement have done? | Anything, at any later time, since a paused gateway may still run it. Its table or user is abandoned. | Retrying it: a late `DROP TABLE` would hit the next table of that name and look like lost rows. |
+| How does a fault hit training? | `OPTIMIZE TABLE` repeats on all tables, and the fault waits for a runnable thread at niceness 10. | A delay after the statement: training these tables takes a fraction of a second. |
+| How is "no answer is lost" tested in CI? | A quarter of the load and a 5 s timeout. The full schedule keeps the default timeout. | The full load: on two shared cores, 2% of the queries failed for lack of CPU. That showed bug 3. |
+| How does an upgrade test see the old models? | A gateway answers from its cache before any node starts. | Starting everything: nodes retrain idle tables at once, and would hide an unreadable file. |
+| Which memory cap? | `RLIMIT_DATA`, set on the running gateway. It needs no privileges. | `RLIMIT_AS`, which counts mapped models; a cgroup, which CI may not have. |
+
+| Bug | Found by | Now |
+|---|---|---|
+| 3. Renewing the catalog lease had 300 ms, not the documented second, so a busy gateway answered 503. | The TLS run on two cores | Fixed |
+| 4. Groups times outputs had no limit: one query exhausted 2 GiB, after 37 CPU seconds. | Memory cap | A limit on cells |
+| 5. Unfinished query bodies were not counted: 1,200 of 2 MiB hung the gateway. | Memory cap | 429 |
+| 6. Decompression was outside the in-flight limit: eight 1 MB bodies got 500. | Memory cap | One at a time |
+| 7. Valid Parquet with `DELTA_BYTE_ARRAY` text was refused as invalid. | A search for expanding inputs | Fixed |
+| 8. Running out of memory was reported as an invalid CSV file. | Memory cap | 429 |
+| 9. libpq hid the reason for a refusal at the connection limit, and a long catalog query got "table does not exist". | Limits | Fixed |
+| 10. A resumed gateway answered 401 to a user who was created during its pause. | `pause-gateway`, rule `catalog` | Fixed |
+| 11. While a shard lags, no later rows expire, on any shard. | `kill-two-nodes`, rule `retention` | See below |
+
+The first full schedule did not show bug 10; a run for another purpose did. A `catalog` violation under the planted
+watermark bug, which pauses gateways six times, was put down to that plant without being read, and was probably bug 10.
+
+| Run | Source | Faults | Rows | Queries | Result |
+|---|---|---|---|---|---|
+| Local, seed 101 | 174b091 | 36 | 23.2M | 27,318 | Clean |
+| Local, seed 102, with a 3 MB model budget | f4568d7 | 36 | 23.6M | 28,117 | **`retention`, 418 times** |
+| Six planted bugs | ba5a51c | | | | All caught |
+| Rolling restart from 0.1.0 | ba5a51c | 9 | 2.6M | 2,951 | Safe, but **`progress`** |
+
+**The retention failure.** Two nodes were down for 40 s, and rows of 53 s were still served under a 20 s retention, with
+a truthful `retained_since`. The view drops only a prefix of models that ends on every shard, and the lagging shard's
+rows arrive in one model that ends when it returns. The rule was meant to allow that, by counting from published
+watermarks without lagging shards. It fired because it also took `as_of` values for such watermarks. Those are now left
+out, and the same history then passed. The stall itself contradicted the docs, so it was reported as a bug too.
+
+**Mixed versions.** Model chunks and training calls changed on the wire. From the second upgraded node until the gateways
+were upgraded, every model query got 503 and inserts got 429. Nothing was lost or wrong. A stopped cluster upgrades
+cleanly: besides the stored archive, a killed one with etcd and 6M rows had equal exact answers, and 831 of 834 intervals
+from its old models held the true value.
+
+**A wrong guess.** Ten queries failed in the first rolling restart of gateways. They had used pooled PostgreSQL connections
+to a gateway that had restarted before, so the client now discards closed connections, as any pool does.
+
+**The rewritten query path** was compared with itself on 2,456 random queries over freight rows, idle and under ingest,
+at the default and a 20 MB model budget. Every top-N result equalled the unpruned one, and the cached statement templates
+gave the same answers as the general parser on another gateway. Of 4.75M cells, 541 were outside their interval.
