@@ -90,8 +90,9 @@ Thousand rows/s, four nodes, one gateway, one run each at a load average of 25 t
 | 100,000 | 2,965 to 2,582 | 3,193 to 2,703 | 1,848 to 1,630 | 822 to 693 |
 | 1,000,000 | 4,892 to 3,897 | 5,478 to 3,932 | 2,216 to 2,152 | 735 to 601 |
 
-The last two rows are 3 to 28% lower. Gateway CPU per row is within 8% of before at 100,000 rows, and 6 to 15% higher at
-1,000,000. The host was busier and the runs longer, but they did not alternate. Small Parquet bodies gained least, since
+The last two rows differ by the host's load. Alternating with fcf21cb, Arrow batches of 100,000 rows reached 3.3, 3.2 and
+3.4M rows/s against 2.7, 3.2 and 3.2M, and those of 1,000,000 rows 4.5, 4.6 and 5.0M against 4.6, 4.4 and 4.6M.
+Small Parquet bodies gained least, since
 they now pay for the page check (loading.md). With 32 nodes, 100-row Arrow batches reach 37,000 rows/s.
 
 Not built: a numba kernel for validation, because the Python client imports the same code and would have to compile it;

@@ -27,8 +27,9 @@ request read under two notations. The assumption now binds the rest of the input
 - Seeded byte mutation of Parquet bodies aborted the process: `RowGroupMetaData.column()` lets a C++ exception escape
   on a damaged level histogram. It was called to sum decompressed sizes. The limit then used row group totals, which are
   only a claim: Arrow allocates whatever a page header declares. `parquet_pages.py` now walks the page headers first.
-  It reads the footer as Arrow serializes it again, because Thrift's generated readers ignore a list's element type, so
-  two parsers can disagree on the original bytes. This costs about 0.7 ms per row group of ten columns, which took
+  Thrift's generated readers ignore a list's item type, so two parsers can disagree on a footer. The first version
+  therefore read the footer as Arrow serializes it again, and longer mutation runs showed that call crashing the process on
+  damaged footers. It now reads the original bytes and checks the item types. The check costs about 0.7 ms per row group of ten columns, which took
   100-row bodies from 1.0 to 1.7 ms.
 - Reading text as dictionaries refused valid files with DELTA_BYTE_ARRAY text. Such columns are now read plain. A value
   can repeat a whole page as its prefix, so a request is read in batches of 128 MiB divided by the largest page.

@@ -140,6 +140,14 @@ def test_parquet_page_size_is_checked_before_decompression(monkeypatch):
         decode_rows(SCHEMA, body, PARQUET)
 
 
+def test_parquet_footer_that_claims_encryption_does_not_crash():
+    body = encode_parquet(pa.Table.from_pylist(EXPECTED_ROWS))
+    encryption_field = b"\x0c\x10\x1c\x00\x00"  # Field 8, with an empty AES_GCM_V1 struct.
+    footer_bytes = int.from_bytes(body[-8:-4], "little") + len(encryption_field)
+    body = body[:-9] + encryption_field + b"\x00" + footer_bytes.to_bytes(4, "little") + b"PAR1"
+    assert decode_rows(SCHEMA, body, PARQUET).to_pylist() == EXPECTED_ROWS
+
+
 @pytest.mark.parametrize("page_version", ["1.0", "2.0"])
 @pytest.mark.parametrize("encoding", ["DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY", "PLAIN"])
 def test_parquet_text_encodings_give_identical_rows(encoding, page_version):

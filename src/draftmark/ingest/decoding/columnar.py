@@ -87,7 +87,7 @@ def _open_parquet(
         if column.max_repetition_level:
             raise make_input_error(f'column "{column.path}": lists and maps cannot be stored')
     # pyarrow's own column chunk metadata is not used: it aborts the process if it is damaged.
-    layout = ParquetLayout(metadata, check_size)
+    layout = ParquetLayout(source, check_size)
     # Reading text as dictionaries is faster and keeps a long repeated value from expanding. Delta encodings lack that.
     text_paths = [
         column.path

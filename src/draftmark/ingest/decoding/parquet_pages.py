@@ -8,7 +8,6 @@ from contextlib import contextmanager
 from typing import Any
 
 import pyarrow as pa
-import pyarrow.parquet
 
 from draftmark.ingest.decoding.limits import make_input_error
 
@@ -24,17 +23,27 @@ _PAGE_TYPE, _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _PAGE_VALUE_COUNT = (1, _I32),
 _ENCODINGS, _DELTA_TEXT_ENCODINGS = (2, _LIST), {6, 7}  # DELTA_LENGTH_BYTE_ARRAY and DELTA_BYTE_ARRAY.
 _DATA_HEADERS = {0: (5, _STRUCT), 3: (8, _STRUCT)}  # By page type: DATA_PAGE and DATA_PAGE_V2.
 
+# pyarrow reads the footer's lists with these item types, whatever they declare. Paths are field ids; 0 is a list item.
+_CHUNK_PATH = (4, 0, 1, 0)
+_LIST_ITEM_TYPES = {
+    **dict.fromkeys(
+        [(2,), (4,), (5,), (7,), (4, 0, 1), (4, 0, 4), (*_CHUNK_PATH, 3, 8), (*_CHUNK_PATH, 3, 13)], (_STRUCT,)
+    ),
+    **dict.fromkeys([(*_CHUNK_PATH, 3, 3), (*_CHUNK_PATH, 8, 2, 1)], (_BINARY,)),
+    **dict.fromkeys([(*_CHUNK_PATH, 3, *ids) for ids in ((2,), (16, 2), (16, 3), (17, 2))], (_I16, _I32, _I64)),
+}
+
 _Struct = dict[tuple[int, int], Any]
 
 
 class ParquetLayout:
     """The column chunks of a file. `check_size` receives a running total, and may raise."""
 
-    def __init__(self, metadata: pyarrow.parquet.FileMetaData, check_size: Callable[[int], None]) -> None:
-        # Serializing the footer again guarantees that it is read here as pyarrow has read it.
-        sink = pa.BufferOutputStream()
-        metadata.write_metadata_file(sink)
-        self._reader = _ThriftReader(sink.getvalue(), len(b"PAR1"), check_size)
+    def __init__(self, source: pa.NativeFile, check_size: Callable[[int], None]) -> None:
+        """`source` has a footer that pyarrow has accepted."""
+        footer_end = source.size() - 8
+        footer_bytes = int.from_bytes(source.read_at(4, footer_end), "little")
+        self._reader = _ThriftReader(source.read_at(footer_bytes, footer_end - footer_bytes), check_size)
         with _refuse_damage():
             self._chunks = [
                 (column_index, chunk[_COLUMN_METADATA])
@@ -87,9 +96,9 @@ class _ThriftError(Exception):
 class _ThriftReader:
     """Reads integers, lists and structs, and skips other values. Raises IndexError at the end of `data`."""
 
-    def __init__(self, data: pa.Buffer, position: int, check_size: Callable[[int], None]) -> None:
+    def __init__(self, data: bytes, check_size: Callable[[int], None]) -> None:
         self.data = memoryview(data).cast("B")
-        self.position = position
+        self.position = 0
         self._check_size = check_size
         self._size_bytes = 0
 
@@ -97,7 +106,7 @@ class _ThriftReader:
         self._size_bytes += size_bytes
         self._check_size(self._size_bytes)
 
-    def read_struct(self, depth: int = 0) -> _Struct:
+    def read_struct(self, path: tuple[int, ...] = ()) -> _Struct:
         if self.position < 0:
             raise _ThriftError
         fields: _Struct = {}
@@ -105,12 +114,12 @@ class _ThriftReader:
         while header := self.data[self.position]:
             self.position += 1
             value_type = header & 15
-            field_id = field_id + (header >> 4) if header >> 4 else self._read_value(_I16, depth)
-            if not 0 < field_id < 256 or (field_id, value_type) in fields:
+            field_id = field_id + (header >> 4) if header >> 4 else self._read_value(_I16, path)
+            if not 0 < field_id < 2**15 or (field_id, value_type) in fields:
                 raise _ThriftError
             # A boolean field has its value in its type.
             fields[field_id, value_type] = (
-                None if value_type in (_TRUE, _FALSE) else self._read_value(value_type, depth)
+                None if value_type in (_TRUE, _FALSE) else self._read_value(value_type, (*path, field_id))
             )
         self.position += 1
         self.add_size(_VALUE_CHARGE_BYTES * len(fields))
@@ -126,7 +135,7 @@ class _ThriftReader:
                 return value
         raise _ThriftError
 
-    def _read_value(self, value_type: int, depth: int) -> Any:
+    def _read_value(self, value_type: int, path: tuple[int, ...]) -> Any:
         if value_type in _INTEGER_BITS:
             zigzag = self._read_varint()
             if zigzag >> _INTEGER_BITS[value_type]:
@@ -136,12 +145,15 @@ class _ThriftReader:
             size_bytes = self._read_varint() if value_type == _BINARY else 8 if value_type == _DOUBLE else 1
             self.position += size_bytes
             return None
-        if depth >= _MAX_DEPTH or value_type not in (_STRUCT, _LIST, _SET):
+        if len(path) >= _MAX_DEPTH or value_type not in (_STRUCT, _LIST, _SET):
             raise _ThriftError
         if value_type == _STRUCT:
-            return self.read_struct(depth + 1)
+            return self.read_struct(path)
         header = self.data[self.position]
         self.position += 1
         item_count = self._read_varint() if header >> 4 == 15 else header >> 4
         self.add_size(_VALUE_CHARGE_BYTES * item_count)
-        return [self._read_value(header & 15, depth + 1) for _ in range(item_count)]
+        item_type = header & 15
+        if item_count and item_type not in _LIST_ITEM_TYPES.get(path, (item_type,)):
+            raise _ThriftError
+        return [self._read_value(item_type, (*path, 0)) for _ in range(item_count)]
