@@ -14,6 +14,8 @@ import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding import columnar, decode_rows, limits
+from draftmark.ingest.decoding.columns import convert_table
+from draftmark.ingest.decoding.notation import Notation
 from tests.loading.samples import ARROW, CLEAN_CSV, EXPECTED_ROWS, SCHEMA, encode_arrow
 
 PARQUET = "application/vnd.apache.parquet"
@@ -74,6 +76,13 @@ def test_text_may_be_empty_or_have_the_maximum_length():
     for value, cause in ((longest + "A", "exceeds"), ("A\0", "NUL")):
         with pytest.raises(DraftmarkError, match=f"row 2.*{cause}"):
             decode_column("lane", ["B", value])
+
+
+def test_view_buffer_may_be_longer_than_its_views():
+    views = pa.array(["A"], pa.string_view()).buffers()[1].to_pybytes() + b"\xff" * 3
+    values = pa.Array.from_buffers(pa.string_view(), 1, [None, pa.py_buffer(views)])
+    table = pa.table({"event_time": pa.array([0], pa.timestamp("s")), "lane": values})
+    assert convert_table(SCHEMA, table, Notation())["lane"].to_pylist() == ["A"]
 
 
 def test_dictionary_is_canonical():

@@ -99,7 +99,8 @@ def _flatten_column(column: pa.ChunkedArray | None, column_type: ColumnType, row
         return pa.nulls(row_count)
     if column.type in (pa.string_view(), pa.binary_view()):
         # Views can overlap, so that a small buffer expands to any size.
-        lengths = (np.frombuffer(chunk.buffers()[1], np.uint32)[::4] for chunk in column.chunks if len(chunk))
+        chunks = filter(len, column.chunks)
+        lengths = (np.frombuffer(item.buffers()[1], np.uint32, 4 * len(item), 16 * item.offset)[::4] for item in chunks)
         check_decoded_size(sum(int(length.sum()) for length in lengths))
         column = column.cast(pa.binary())
     values = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
