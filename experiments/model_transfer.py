@@ -10,7 +10,7 @@ import click
 import zstandard
 
 from draftmark.model.model_set import open_model
-from draftmark.model.wire_format import CHUNK_BYTES, compile_wire_kernels, decode_chunk, encode_chunk
+from draftmark.model.wire.wire_format import CHUNK_BYTES, compile_wire_kernels, decode_chunk, encode_chunk
 
 
 @click.command()

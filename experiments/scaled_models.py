@@ -9,11 +9,11 @@ from draftmark.model.columns import get_time_index
 from draftmark.model.container import compress_message, decompress_message, pack_arrays, unpack_arrays
 from draftmark.model.leaf_model import LeafHeader
 from draftmark.model.model_set import open_model
-from draftmark.model.piece_codec import PieceHeader
 from draftmark.model.point_model import PointHeader
-from draftmark.model.sketch import decode_sketch, encode_sketch
 from draftmark.model.tiers import TOTALS_TIER
 from draftmark.model.time_grid import PROFILE_ROWS
+from draftmark.model.training.piece_codec import PieceHeader
+from draftmark.model.training.sketch import decode_sketch, encode_sketch
 
 _FLOAT32_EXPONENT_UNIT = 1 << 7  # In the upper 16 bits.
 

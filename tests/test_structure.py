@@ -1,6 +1,7 @@
 """Imports between packages point one way."""
 
 import ast
+import re
 from pathlib import Path
 
 import draftmark
@@ -40,3 +41,14 @@ def test_packages_import_only_lower_layers():
             rank = RANKS[path.relative_to(ROOT).parts[0]] if path.parent != ROOT else -1
             violations += [(str(path), name) for name in list_imported_packages(path) if RANKS.get(name, -1) > rank]
     assert violations == []
+
+
+def test_model_subpackages_import_only_the_shared_modules_and_leaves():
+    subpackages = {path.parent.name for path in (ROOT / "model").glob("*/__init__.py")}
+    edges = {
+        (path.relative_to(ROOT / "model").parts[0].removesuffix(".py"), name)
+        for path in (ROOT / "model").rglob("*.py")
+        for name in re.findall(r"from draftmark\.model\.(\w+)", path.read_text())
+        if name in subpackages and name != path.parent.name
+    }
+    assert edges == {("query", "leaves"), ("model_set", "query"), ("warmup", "training"), ("warmup", "wire")}

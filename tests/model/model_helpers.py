@@ -4,9 +4,9 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.delta import build_delta, merge_deltas
-from draftmark.model.merger import WindowMerger
 from draftmark.model.model_set import open_model
-from draftmark.model.shard_fit import fit_piece, sketch_rows
+from draftmark.model.training.merger import WindowMerger
+from draftmark.model.training.shard_fit import fit_piece, sketch_rows
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.schema import Column, ColumnType, TableSchema
 

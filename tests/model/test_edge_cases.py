@@ -7,9 +7,9 @@ import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.delta import build_delta, merge_deltas
-from draftmark.model.merger import WindowMerger
 from draftmark.model.model_set import ModelSet, open_model
-from draftmark.model.shard_fit import fit_piece, sketch_rows
+from draftmark.model.training.merger import WindowMerger
+from draftmark.model.training.shard_fit import fit_piece, sketch_rows
 from draftmark.schema import Column, ColumnType, TableSchema
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TextCondition, TimeBucketKey
 from tests.model.model_helpers import (

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from draftmark.model import pieces, sketch_union
-from draftmark.model.merger import WindowMerger
 from draftmark.model.model_set import ModelSet, open_model
-from draftmark.model.outliers import choose_outlier_limits
-from draftmark.model.shard_fit import fit_piece, sketch_rows
-from draftmark.model.sketch import decode_sketch, merge_sketches
+from draftmark.model.training import pieces, sketch_union
+from draftmark.model.training.merger import WindowMerger
+from draftmark.model.training.outliers import choose_outlier_limits
+from draftmark.model.training.shard_fit import fit_piece, sketch_rows
+from draftmark.model.training.sketch import decode_sketch, merge_sketches
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition
 from experiments.scaled_models import scale_piece, scale_sketch
 from tests.model.model_helpers import (

@@ -5,8 +5,8 @@ from functools import cache
 import pyarrow.compute as pc
 import pytest
 
-from draftmark.model import top_groups as search
 from draftmark.model.model_set import ModelSet
+from draftmark.model.query import top_groups as search
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, Or, RangeCondition, TextCondition, TopGroups
 from tests.model.model_helpers import (
     HOUR_US,

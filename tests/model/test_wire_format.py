@@ -5,9 +5,9 @@ import pyarrow as pa
 import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model import wire_format
 from draftmark.model.delta import build_delta, merge_deltas
-from draftmark.model.wire_format import decode_chunk, encode_chunk
+from draftmark.model.wire import wire_format
+from draftmark.model.wire.wire_format import decode_chunk, encode_chunk
 from draftmark.schema import TableSchema
 from tests.model.model_helpers import SCHEMA, generate_rows, train_file
 

@@ -14,9 +14,9 @@ import pyarrow as pa
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.placement import ShardedRows
 from draftmark.model.delta import build_delta, choose_sample_rate, merge_deltas
-from draftmark.model.merger import WindowMerger
 from draftmark.model.model_set import ModelSet, open_model
-from draftmark.model.shard_fit import fit_piece, sketch_rows
+from draftmark.model.training.merger import WindowMerger
+from draftmark.model.training.shard_fit import fit_piece, sketch_rows
 
 _Result = TypeVar("_Result")
 

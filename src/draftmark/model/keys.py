@@ -192,6 +192,10 @@ def merge_key_sets(schema: TableSchema, key_sets: Sequence[KeySet]) -> tuple[Key
     return merged, key_maps
 
 
+def compute_starts(counts: np.ndarray) -> np.ndarray:
+    return np.concatenate([[0], np.cumsum(counts, dtype=np.int64)])
+
+
 @compile_kernel
 def sum_by_key(tuple_keys: np.ndarray, tuple_values: np.ndarray, key_count: int) -> np.ndarray:
     sums = np.zeros(key_count, tuple_values.dtype)

@@ -9,9 +9,9 @@ from draftmark.model.axes import Region
 from draftmark.model.base_model import Model, ModelHeader
 from draftmark.model.container import Arrays
 from draftmark.model.descriptors import Descriptor
+from draftmark.model.keys import compute_starts
 from draftmark.model.leaf_view import RecordLayouts, build_record_layouts
 from draftmark.model.point_model import open_point_model
-from draftmark.model.sketch import compute_starts
 from draftmark.model.tiers import COLUMN, FIRST_SHAPED_TIER, build_tiers
 from draftmark.model.time_grid import PROFILE_ROWS, TimeLevels, build_time_levels
 

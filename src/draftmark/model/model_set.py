@@ -9,13 +9,13 @@ import numpy as np
 
 from draftmark.model.base_model import Model
 from draftmark.model.container import unpack_arrays
-from draftmark.model.evaluation import Evaluation
-from draftmark.model.intervals import Scales
 from draftmark.model.leaf_model import LeafHeader, LeafModel
-from draftmark.model.measures import bound_measure
 from draftmark.model.partials import ESTIMATE, LIMIT_HIGH, LIMIT_LOW, MISFIT_DOWN, MISFIT_UP, VARIANCE
 from draftmark.model.point_model import PointHeader, PointModel
-from draftmark.model.table_index import TableIndex
+from draftmark.model.query.evaluation import Evaluation
+from draftmark.model.query.intervals import Scales
+from draftmark.model.query.measures import bound_measure
+from draftmark.model.query.table_index import TableIndex
 from draftmark.model.weights import ZERO_WEIGHT
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates

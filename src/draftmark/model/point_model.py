@@ -1,13 +1,19 @@
 """A delta model: exact totals per key, and sampled points in order of event time."""
 
 from functools import cached_property
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from draftmark.model.base_model import Model, ModelHeader
 from draftmark.model.container import Arrays, unpack_arrays
-from draftmark.model.point_scan import Points
+
+
+class Points(NamedTuple):
+    values: np.ndarray
+    keys: np.ndarray  # Each point's key in one family; empty for the whole table.
+    multiplicities: np.ndarray
+    weight_table: np.ndarray
 
 
 class PointHeader(ModelHeader, tag="points"):

@@ -12,7 +12,7 @@ from draftmark.controller.remote_tasks import OutputReceiver
 from draftmark.controller.view import ModelKind
 from draftmark.coordinator.context import ProcessContext
 from draftmark.model.delta import choose_sample_rate
-from draftmark.model.merger import WindowMerger
+from draftmark.model.training.merger import WindowMerger
 from draftmark.node.piece_collector import PieceCollector
 from draftmark.node.shard_groups import Group
 from draftmark.node.shard_trainer import count_training_slots, create_training_executor

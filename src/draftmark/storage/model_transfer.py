@@ -12,7 +12,7 @@ import xxhash
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.wire_format import CHUNK_BYTES, decode_chunk, encode_chunk
+from draftmark.model.wire.wire_format import CHUNK_BYTES, decode_chunk, encode_chunk
 from draftmark.rpc import Empty, Method
 from draftmark.storage.model_files import FileReference, compute_digest
 from draftmark.tasks import cancel_tasks, gather_or_cancel

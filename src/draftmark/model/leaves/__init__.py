@@ -1,0 +1,1 @@
+"""The kernel that integrates a region over the leaves of trained models."""

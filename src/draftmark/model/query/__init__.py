@@ -1,0 +1,1 @@
+"""Evaluation of an aggregation over all models: groups, points, pruning and intervals."""

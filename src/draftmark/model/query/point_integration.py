@@ -1,0 +1,85 @@
+"""Integration of one box over point models: exact sums, or one pooled ratio estimate from all samples."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from draftmark.model.axes import Region
+from draftmark.model.key_groups import KeyGroups
+from draftmark.model.partials import Slots
+from draftmark.model.point_model import PointModel
+from draftmark.model.query.point_kernel import add_exact_sums, add_sample_estimates
+from draftmark.model.query.point_scan import allocate_sums, sum_matching_points
+from draftmark.model.query.strata import pool_strata
+from draftmark.model.tasks import PossibleRanges, RangeFinder, Task
+
+
+def integrate_points(
+    tasks: Sequence[Task[PointModel]], key_groups: KeyGroups, slots: Slots, partials: np.ndarray
+) -> None:
+    if exact_tasks := [task for task in tasks if task.model.is_exact]:
+        sums = _sum_points(exact_tasks, key_groups.family, slots, partials.shape[1])
+        add_exact_sums(sums[: slots.slot_count[0]], partials)
+    _estimate_from_samples([task for task in tasks if not task.model.is_exact], key_groups, slots, partials)
+
+
+def _list_cells(region: Region, dimensions: Sequence[PossibleRanges]) -> np.ndarray:
+    """Return the cells of all combinations of the possible ranges."""
+    cells = np.zeros(1, np.int64)
+    for start, ranges in zip(region.starts.tolist(), dimensions, strict=False):
+        offsets = set(region.cells[ranges.first : ranges.last].tolist())
+        if ranges.has_null:
+            offsets.add(int(region.cells[start]))
+        if offsets != {0}:
+            cells = np.add.outer(cells, list(offsets)).ravel()
+    return cells
+
+
+def _select_samples(tasks: Sequence[Task[PointModel]]) -> tuple[list[Task[PointModel]], np.ndarray, bool]:
+    """Return the tasks that can have matching rows, their sorted cells, and whether one cell holds all their rows."""
+    selected, finders, cell_lists = [], {}, {}
+    for task in tasks:
+        region = task.region
+        if id(region) not in finders:
+            finders[id(region)] = RangeFinder(region)
+        if dimensions := finders[id(region)].find_all_ranges(task.model):
+            selected.append(task)
+            if (id(region), dimensions) not in cell_lists:
+                cell_lists[id(region), dimensions] = _list_cells(region, dimensions)
+    cells = np.array(sorted({cell for each in cell_lists.values() for cell in each.tolist()}), np.int64)
+    matches_all = len(cells) == 1 and all(ranges.holds_all for _, dimensions in cell_lists for ranges in dimensions)
+    return selected, cells, matches_all
+
+
+def _sum_points(tasks: Sequence[Task[PointModel]], family: int, slots: Slots, weight_count: int) -> np.ndarray:
+    sums = allocate_sums(len(slots.group_of_slot), weight_count)
+    for task in tasks:
+        points, key_map = task.model.family_points[family], task.selection.key_map
+        sum_matching_points(points, task.region, key_map, task.weights, slots, sums)
+    return sums.values
+
+
+def _find_maxima(tasks: Sequence[Task[PointModel]], tables: Sequence[np.ndarray], first_weight: int) -> np.ndarray:
+    """Return, per weight of the query, the largest entry of the tasks' `tables` from the stored `first_weight` on."""
+    rows = [
+        [table[weight] if weight >= first_weight else 0.0 for weight in task.weights.tolist()]
+        for task, table in zip(tasks, map(np.ndarray.tolist, tables), strict=True)
+    ]
+    return np.array([max(column) for column in zip(*rows, strict=True)])
+
+
+def _estimate_from_samples(
+    all_tasks: Sequence[Task[PointModel]], key_groups: KeyGroups, slots: Slots, partials: np.ndarray
+) -> None:
+    """Pool the samples that can hold matching rows, and add one ratio estimate per group."""
+    tasks, cells, matches_all = _select_samples(all_tasks)
+    if not tasks:
+        return
+    weight_count, grains = partials.shape[1], _find_maxima(tasks, [task.model.grains for task in tasks], 0)
+    value_limits, needs_points = np.zeros(weight_count), not matches_all  # Otherwise the totals are the answer.
+    if key_groups.has_combinations:
+        value_limits = _find_maxima(tasks, [task.model.weights.maxima for task in tasks], 1)
+        needs_points |= bool(value_limits.any())
+    sums = _sum_points(tasks if needs_points else [], key_groups.family, slots, weight_count)
+    strata, prior_shares = pool_strata(tasks, key_groups), np.zeros((len(cells), weight_count))
+    add_sample_estimates(strata, sums, cells, prior_shares, grains, value_limits, matches_all, slots, partials)

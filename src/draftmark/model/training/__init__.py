@@ -1,0 +1,1 @@
+"""Fitting a window: sketches, the layout, additive pieces and their merger."""

@@ -1,0 +1,1 @@
+"""Lossless compression of model files for transfer."""
