@@ -15,6 +15,37 @@ gives at most 8 deltas and 17 windows (a running merge's inputs included), and u
 A bug seen while every training job was failing: a planned job reserved its deltas even if it could not start, so they were
 never coalesced. Only job kinds that can start are planned now.
 
+## Choosing the growth
+
+On 1,000 nodes, 14 to 29 windows were live. `experiments/training_schedule.py` runs the policy at 2M rows/s with job
+durations that follow the model's bytes, as they did there: 4 MB/s. Its query cost adds 0.28 ms for a window of 20M rows,
+0.53 ms for 130M and 0.35 ms for a delta, which were measured by adding models to a set, and an assumed 3 ms from 1B rows.
+Ten hours, with no row limit and background windows of 2%:
+
+| Growth: small / large windows | Windows: mean, most | Query ms: mean, most | Trainings per row | To a gateway, % of raw |
+|---|---|---|---|---|
+| 6.5 / 6.5, and any input may be the newest | 16.9, 32 | 20.9, 34.5 | 5.0 | 3.04 |
+| 6.5 / 2.5 (chosen) | 16.1, 24 | 19.8, 29.6 | 5.6 | 3.21 |
+| 4.5 / 2.5 | 13.8, 20 | 19.3, 28.2 | 6.3 | 3.62 |
+| 3.5 / 2.5 | 13.5, 19 | 19.2, 25.5 | 7.1 | 3.84 |
+| 2.5 / 2.5 | 12.5, 17 | 18.8, 25.0 | 7.0 | 4.04 |
+| 6.5 / 2.5, first level every 20 s | 13.3, 20 | 21.8, 29.4 | 5.7 | 3.10 |
+
+The guess that eager merging would cut query CPU was mostly wrong. It removes small windows, which are cheap, and a merged
+window of 130M rows is as large as its inputs. With jobs 2.5 times as fast, the chosen row had 12.1 windows, so the speed of
+a merge matters as much as any constant. A merge's newest input must hold 1/16 of its largest, so that recent rows are not
+pulled into an hour-long job; a bound of 1/4 cost 0.05 points of traffic and a window more.
+
+The final policy and sizes against the released ones, with the same durations and wire encoding:
+
+| Hours | Windows, released: mean, most | Now | Model GB at most, released | Now | Trainings per row, released | Now |
+|---|---|---|---|---|---|---|
+| 1 | 16.1, 27 | 12.8, 20 | 4.5 | 3.4 | 3.3 | 4.2 |
+| 10 | 32.8, 52 | 15.0, 23 | 28.2 | 7.9 | 3.5 | 5.6 |
+| 131 | 252, 399 | 19.2, 28 | 347 | 11.1 | 3.7 | 8.1 |
+
+The price is training CPU, about two cores for each training per row.
+
 ## Thread priority
 
 Training threads share the GIL with the node's event loop. One sketch ran on 2 cores beside 4 busy loops, while another
