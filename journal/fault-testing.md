@@ -118,6 +118,7 @@ watermark bug, which pauses gateways six times, was put down to that plant witho
 | Local, seed 101 | 174b091 | 36 | 23.2M | 27,318 | Clean |
 | Local, seed 102, with a 3 MB model budget | f4568d7 | 36 | 23.6M | 28,117 | **`retention`, 418 times** |
 | Six planted bugs | ba5a51c | | | | All caught |
+| Six machines, seed 2027 | 44b6425 | 14, and 8 planned changes | 34.4M | 21,308 | Clean |
 | Rolling restart from 0.1.0 | ba5a51c | 9 | 2.6M | 2,951 | Safe, but **`progress`** |
 
 **The retention failure.** Two nodes were down for 40 s, and rows of 53 s were still served under a 20 s retention, with
@@ -125,6 +126,10 @@ a truthful `retained_since`. The view drops only a prefix of models that ends on
 rows arrive in one model that ends when it returns. The rule was meant to allow that, by counting from published
 watermarks without lagging shards. It fired because it also took `as_of` values for such watermarks. Those are now left
 out, and the same history then passed. The stall itself contradicted the docs, so it was reported as a bug too.
+
+**On six machines** (7.8 core-hours), one gateway refused 6 queries and delayed others for 3 s when an etcd member was cut
+off outbound. The other process on its host did not. The likely cause, not confirmed, is that a catalog change made it reload
+the catalog from the silent member. Earlier runs had no DDL during faults.
 
 **Mixed versions.** Model chunks and training calls changed on the wire. From the second upgraded node until the gateways
 were upgraded, every model query got 503 and inserts got 429. Nothing was lost or wrong. A stopped cluster upgrades
