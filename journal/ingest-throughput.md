@@ -62,6 +62,33 @@ training 31% of the nodes' samples, Parquet checkpoints 22%, event loops 21%, lo
 is in the kernel. In the event loops, 45% is the interpreter and 42% system calls and page faults, and no function of ours
 has over 10% by itself. What remains is fewer messages, or writing each segment once instead of on three replicas.
 
+## On 12 cores
+
+Every process of the cluster ran under `taskset` on 12 cores, with two gateways, at 2M rows/s of a 1B-row data set.
+
+| Nodes | Run | Other work | Rows/s | µs a row | Mean cores | Visible, p99 | Deltas | Windows at the end |
+|---|---|---|---|---|---|---|---|---|
+| 12 | 150 s | Clients and other jobs could use those cores | 1.99M | 5.2 | 10.3 | 4.1 s | 20 at the end | 11 |
+| 12 | 150 s | The same | 2.00M | 5.2 | 10.3 | 4.0 s | About 11, then rising to 21 | 11 |
+| 6 | 170 s | Clients on other cores, host nearly idle | 2.00M | 4.7 | 9.2 | 3.3 s | Steady at 10 | 15 |
+
+Rows stay durable and visible in all three. After about 90 s the load rises by 1 to 3 cores, when the first merge of windows
+is due. With 12 nodes the cores are then full and first-level training falls behind. With 6 it keeps up, but the window
+count was still rising at the end, so these runs do not show that merges keep up on 12 cores.
+
+## Beside retraining
+
+`python -m experiments.retraining`, one run at 03c9e76 on 32 cores: 32 nodes, 400 queries/s and 2M rows/s, and OPTIMIZE TABLE
+after 8 of 24 s. No query failed, and the checked cells were 100.0% covered.
+
+| Training | Rows at the start | p50 / p99 before, ms | p50 / p99 while retraining, ms | Visible, p99 |
+|---|---|---|---|---|
+| Unlimited threads at normal priority | 120M | 18 / 80 | 65 / 315 | 4.7 s |
+| Slots and low priority | 202M | 20 / 108 | 31 / 194 | 4.1 s |
+
+The scheduler takes the jump from 3.9x to 1.8x, which misses the goal of 1.2x. The clients share the host: their own send
+delay was 102 and 29 ms at p99, and counts as latency. The second run follows a restart, so its first phase may be less quiet.
+
 ## Small batches
 
 100-row batches reached 11,000 to 16,000 rows/s per gateway: 7 to 10 ms of CPU for a batch that decodes in 0.65 ms alone.
