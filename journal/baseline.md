@@ -49,3 +49,26 @@ which is what most queries ask about. Without a cluster, on 100M rows of which t
 
 The guess was that coarse young windows were to blame. The sample was, and it is the cheaper one to raise, so it became
 2%.
+
+## Version 0.2.0
+
+`experiments/throughput.py` on an idle 32-core machine, old and new alternately, three runs each. Unlike the earlier
+comparison, it settles the loaded rows before the queries start, which removed the tail of the first 12 s for every commit.
+So the earlier p99 of 700 ms was the backlog's, and 0.1.0 already met 300 ms without it.
+
+| Queries/s | Commit | Gateway CPU, ms | p99, ms | Failed | Node cores |
+|---|---|---|---|---|---|
+| 400 | a430663 | 30.3, 24.3, 27.3 | 1,122, 228, 326 | 0 | 12.2, 11.9, 12.2 |
+| 400 | 44b6425 | 11.9, 10.8, 14.7 | 181, 141, 234 | 0 | 13.0, 12.0, 15.5 |
+| 400 | 0.1.0 | 17.7, 16.0, 16.0 | 183, 138, 137 | 0 | 10.8, 9.9, 9.5 |
+| 400 | 89d0172 | 11.4, 10.1, 10.4 | 162, 114, 137 | 0 | 11.6, 10.4, 11.2 |
+| 1,000 | 0.1.0 | 17.8, 17.5, 17.5 | Over 1% failed twice; 1,049 | 2,880, 3,072, 0 | 10.3, 10.5, 9.6 |
+| 1,000 | 269e07a | 12.5, 11.4, 11.1 | 627, 302, 363 | 0 | 12.4, 12.2, 12.7 |
+
+Against 0.1.0, gateway CPU is 0.65x, and p99 at 400 queries/s is unchanged. Nodes take 1 to 2 more cores; the likely causes,
+not separated, are the copies between nodes, the wire encoding, more merges and more refinement.
+
+The goal of 4,000 queries/s at 11 ms needs 44 gateway cores at full utilization, beside 12 for the nodes and about 6 for
+ingest gateways and clients. On 32 cores the roofline is therefore about 1,200 queries/s, and it would take the 4 ms goal to
+reach 4,000. About 4 ms of the 11 are interpreted code outside the models, with no hot spot; half of the rest is leaf
+integration, which waits for gathers (`leaf-vectors.md`).
