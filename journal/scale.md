@@ -1,6 +1,138 @@
 # 1,000 nodes
 
-## Setup
+There were two series of runs. The second used `experiments/scale/`; the first is at the end of this file.
+
+## Second series
+
+### Setup
+
+Virtual machines with 4 GB a core (AMD EPYC, family 26 where checked; kernels compiled for AVX2). 40 hosts of 8 cores ran
+the nodes, 3 ran etcd and 4 ran ingest gateways; query gateways and clients had their own. Every connection used TLS,
+through tunnels with round trips of 2 to 3 ms that use the hosts' own cores. The data was `freight`. Each run was made once.
+
+The driver follows the first one, with three stricter points. The time ranges of its queries follow the ingest, so
+"recent" queries hit the newest and most numerous models; in the exploratory run they did not yet. Watermark order is
+checked across all client hosts. `exact` is checked against the generator by carrier, not only by its row count.
+
+### Control plane fixes
+
+| Problem | Change | Result |
+|---|---|---|
+| Each topology write cost etcd one watch event per node | A relay process per host holds the one watch, and nodes long-poll it | 1,000 nodes are ready in 28 to 31 s instead of 45, and etcd uses 2.8 cores meanwhile. The host count now takes the node count's place, so one node per server gains nothing. |
+| The RPC layer closed a connection after 13 silent seconds, whatever a task's heartbeat allowed | No close while a heartbeat is pending | Settled windows of 3.1B rows and more finish. Per-host pieces landed at the same time, so this has no figure of its own. |
+| 60 gateway processes pinged 1,000 nodes each, about 12,000 pings a second by arithmetic | Unused connections are not pinged | Not measured alone. Gateway CPU per query was 20 ms at 40 nodes and 32 ms at 1,000 before it. |
+| The replacement delay counted 300 s as 430 s | Ping timeouts count too | 308 s |
+| A controller cut off with its host kept its term, since it still reached its own host's nodes | With three or more hosts, it resigns if it reaches no other host | It resigned after 11 s |
+| Each term leaked a topology listener | The term removes it | |
+
+Two other designs for the watch were rejected by arithmetic. Closing the watch during a burst and reopening it gets batched
+events, but costs a TLS handshake per node each time and is still quadratic. Relaying through a sibling node would delay
+every failover in which that sibling is the one that failed.
+
+### Idle cost: both goals missed
+
+| 25 nodes on one busy host, with TLS | CPU of a core | Proportional set size | Private |
+|---|---|---|---|
+| Before | 0.66% | 20.4 MiB | 14.0 MiB |
+| Relay | 0.68% | 20.9 MiB | 13.9 MiB |
+| Relay, and ticks 6 s apart after an idle minute (kept) | 0.60% | 21.3 MiB | 13.9 MiB |
+| Relay, and the allocators' free slots filled before the fork | 0.68% | 22.5 MiB | 13.7 MiB |
+
+At 1,000 nodes an idle node used 0.60% of a core (0.70% before) and 27.8 MiB (23.7 before). The new figures include the relay,
+and three gateways that asked every node for its status every 10 s. The goals are 0.5% and 20 MiB.
+
+The wrong guess was that forked nodes dirty shared pages by allocating into free slots. Filling them saved 0.2 MiB, so
+the cause is more likely reference counts, which Python 3.11 writes on every use of a module's objects. The remaining CPU
+is about ten wake-ups a second for replication timers and heartbeats; fewer would slow failovers.
+
+### Exploratory run
+
+1,000 nodes at commit f33ebf0, seed 7201, with 30 query gateways on 40 cores.
+
+- **One ingest gateway process takes about 1.25M rows/s** at 1,000 shards, on 1.55 cores. The first backfill, through four,
+  was abandoned. Twelve took 10M rows/s on 14 cores, with every probe complete and rows visible after 12.8 s at p99.
+- **Merges fell behind the backfill.** First-level jobs took 4 s for 20M rows and 30 to 40 s for 110M. One merge of 944M
+  rows took 168 s, so the backfill ended with 24 windows and 4 GB of models.
+- **`OPTIMIZE TABLE` of 3.1B rows under load took 436 s:** about 200 s for the hosts' pieces, on 2 of 8 cores each; 130 s for
+  the merger to add 80 pieces, with a peak of 12.6 GB; and 85 s to distribute the 1.07 GB file.
+- **It cancelled the first-level jobs in its range,** so 500 MB of deltas stayed live for seven minutes. At 400 queries/s,
+  p90 was 726 ms, 2.2% of the queries failed and a query cost 74 ms: 49% in leaves and 25% in points. Commit 6d3836c
+  trains the deltas first.
+- After the swap, with gateways at a5c0a8f and 13 to 19 windows, p99 was 215 ms and a query cost 31 ms.
+- 87.8% of the cells with 100,000+ rows were within 2%: 75.5% by carrier and at least 97.9% in the other large classes.
+  Commit 5e60b64 gives small keys a larger piece allowance.
+- The history of 204,102 answers broke no promise.
+
+### Cluster size
+
+Commit f7b3960, seed 7202, on the same 40 hosts, with 60 query gateways on 40 cores. Each cluster loaded and settled 200M
+rows, then took 2M rows/s and 400 queries/s for 100 s. No query failed and no promise was broken. Node CPU includes one
+exact query at a time.
+
+| Nodes | Ready, s | `OPTIMIZE`, s | p50 / p99, ms | Gateway CPU, ms | Acknowledged p50 / p99, s | Visible p99, s | Node cores | Nodes send, MB/s | 100,000+ rows within 2% | Fullest node's rows |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 40 | | 48 | 27 / 159 | 19.9 | 0.27 / 1.0 | 3.5 | 33 | 190 | 96.2% | 1.22 |
+| 120 | | 41 | 23 / 138 | 21.5 | 0.20 / 0.5 | 3.1 | 57 | 196 | 95.5% | 1.26 |
+| 480 | 16 | 51 | 24 / 123 | 24.1 | 0.34 / 0.7 | 3.5 | 89 | 218 | 95.2% | 1.81 |
+| 1,000 | 31 | 60 | 26 / 159 | 32.4 | 0.76 / 1.6 | 4.4 | 98 | 223 | 94.5% | 1.52 |
+| 480, `'arrival'` | 16 | 54 | 22 / 91 | 23.4 | 0.20 / 3.9 | 5.0 | 37 | 409 | 95.0% | 2.05 |
+
+The last column is against the mean and excludes model files. With them it was up to 9, because three nodes hold each file
+and a node had only 65 MB of rows and log.
+
+Gateway CPU is far above what the same models cost in one process. In a profile at 480 nodes, integration was under a third of
+the samples. Every process opens each delta, builds its own strata and holds its own connection to each node, so 60
+processes at 7 queries/s each pay mostly fixed costs. `'arrival'` has the lowest p99 because no drill-down was refined.
+Its nodes send more, probably because every shard returns every lane to the exact queries.
+
+### Final run
+
+1,000 nodes at commit 37694de, seed 7203, with 48 query gateways on 48 cores. [docs/benchmarks.md](../docs/benchmarks.md#1000-nodes)
+has the tables. It was run once, and met every required figure that it measures.
+
+| | First series | Exploratory run | Final run |
+|---|---|---|---|
+| Query gateway cores | 64 | 40 | 48 |
+| Backfill of 3.2B rows | 12.5M rows/s; 174 of 433 probes stale or refused | 8.3M rows/s, all complete | 8.9M rows/s, all complete |
+| Windows and model bytes after it | | 24, 4 GB | 16, 3.5 GB |
+| `OPTIMIZE TABLE` | Failed twice | 3.1B rows under load: 436 s | 3.2B idle: 170 s; 4.1B under load and a repair: 323 s |
+| p99 at 400 queries/s, ms | 585 | 215, after that `OPTIMIZE` | 204 |
+| ... while retraining everything | 618 | 2.2% failed | 206 |
+| Gateway CPU per query, ms | 53 | 74, then 31 | 32 |
+| Cells with 100,000+ rows within 2% | 82.5% | 87.8% | 96.8% |
+| ... by carrier | | 75.5% | 97.4% |
+| Model bytes per gateway host | 4.6% | 3.6% | 2.5% |
+| Replicas of a destroyed host: first move, duration | 430 s, under 2 minutes | | 308 s, 30 s |
+| Longest gap between watermarks | 17 s | | 20 s |
+| Highest rate with p99 under 300 ms | 800/s on 80 cores | | 1,200/s on 48; 2,400/s on 160 |
+
+The comparison mixes many changes, and the final run's 15 minutes began with one settled window, which neither other run had.
+The worst p99 of any 10 s was about 270 ms, at the start. By class, p50 / p99 were 30 / 109 ms by carrier, 56 / 187 by lane,
+33 / 169 for top lanes, 20 / 87 by hour, 19 / 86 for totals, 45 / 227 for drill-downs and 104 / 299 for incidents. So at
+this load the overall p99 is mostly the refinement deadline. There were 3 to 27 windows, 14 on average.
+
+The cut-off controller was replaced after 6 s, resigned after 11 s and logged no lost file. Fourteen gateway hosts joined
+during the step at 800 queries/s, and served about 25 s after their launch. The 2,400/s run with a paused host was added after
+the ramp, at the highest rate that had passed; p99 was 248 ms during the pause.
+
+### Open
+
+- **A new controller needs 14 s for its first watermark,** after the 6 s election. It opens 1,000 TLS connections, eight at a
+  time, and its first read of the manifest timed out, probably in that queue. The goal of 10 s across a failover is missed,
+  and only 8 s remain before answers turn stale. Candidates could keep their connections open.
+- **p99 above 2,400 queries/s does not follow the rate:** 586 ms at 3,200/s, with 18 to 21 windows and 257 MB/s of downloads;
+  345 ms at 4,000/s, with 9 windows; 721 ms at 4,800/s, during another download; 378 ms at 5,600/s, with 110 of 160 cores busy.
+  4,000/s at 100 ms is missed. The clients also send every gateway an equal share, whatever its speed.
+- **Gateway CPU is 20 to 36 ms,** against a goal of 4. It falls as each process gets more queries, so fixed costs per process matter.
+- An overloaded gateway still refuses with 503 as well as 429.
+- Model files make the fullest node 4.0 times the mean. Rows and logs alone give 1.42.
+- The idle goals, above. Nodes keep their heap after work: 479 MiB each at the end.
+- etcd uses 1 core for 1,000 idle nodes, 2.7 at 400 queries/s and 5.7 at most.
+- Not measured: `'arrival'` at billions of rows, the loss of an etcd member or a gateway at this size, and the size sweep on the final commit.
+
+## First series
+
+### Setup
 
 60 virtual machines of 8 cores and 32 GB (AMD EPYC, kernels compiled for AVX2): 40 with 25 nodes each, 3 with etcd, 4
 with one ingest gateway each, 10 with query gateways and 3 with clients. Every connection used TLS. Traffic went through
@@ -12,14 +144,14 @@ acknowledgement and answer with its watermark. The backfill ran commit 16fd2d9. 
 4410814, so it lacks the later model changes (outlier points, the 2% delta sample), whose files differ.
 After the 15-minute run, the query gateways also got 95e36e0 and the threads, status and collection changes below.
 
-## Rehearsal on one host
+### Rehearsal on one host
 
 1,000 nodes and three etcd members on 32 cores, at load averages of 80 to 300. They started in 217 s, for which etcd used
 14 CPU-minutes: each of about 3,000 topology writes goes to 1,000 watchers. 20M rows were counted exactly, but 117 of 496
 queries were refused. When etcd was slow, every node's watch probe timed out after 1 s and reconnected within 0.25 s,
 which kept it slow for 13 s.
 
-## Failures and fixes
+### Failures and fixes
 
 The fixes were deployed in groups, so most have no measurement of their own.
 
@@ -41,7 +173,7 @@ The fixes were deployed in groups, so most have no measurement of their own.
 Wrong guesses: the controller's 2,000 calls per tick and the failover of a whole host looked like the risks, and neither
 mattered. The rehearsal missed the handshakes because it had no TLS, and the shard order because it had one host.
 
-### Threads per query
+#### Threads per query
 
 The same 20 `lane` and 40 `top_lanes` queries, one at a time in random order, on three gateways of one host, in ms:
 
@@ -54,7 +186,7 @@ The same 20 `lane` and 40 `top_lanes` queries, one at a time in random order, on
 Dividing the windows is uneven, because a few large ones hold most leaves. In another sample it cut the slowest query of
 both classes from 1,221 ms to about 600. Threads save no CPU time, so they help only while cores are free.
 
-### Accuracy against the number of shards
+#### Accuracy against the number of shards
 
 A key's pieces may take a fixed share of its raw bytes over all shards, so keys that are on every shard (carriers and the
 whole table) get coarser leaves as shards are added. One background window of 20M rows, without a cluster, 100 queries,
@@ -68,9 +200,9 @@ at commit 8262b3b. Coverage was at least 99.9% in every row.
 | 1,000 | At most 32 | 95.4% | 99.4% | 119% |
 
 Sending more than the rows defeats the purpose. The fix is to add pieces on each host before they reach the merger, which
-would also spread its memory and time. It is not built.
+would also spread its memory and time. The second series has it.
 
-## Runs
+### Runs
 
 Latencies are in ms from the scheduled send time. Gateway CPU includes loading models and audits. Ingest ran at 2.0M
 rows/s, in batches of 65,536 rows through four gateways, from the first probe to the end: 30 minutes.
@@ -138,15 +270,7 @@ their watermarks. `exact` itself was checked only by its row count.
 Over all sizes, 93% of the cells by hour, of top lanes and of totals were within 2%, but 68% by lane and 48% by carrier.
 The lowest coverage of a class was 99.88%.
 
-## Open
+### Left open by the first series
 
-- **A settled window of billions of rows.** Both attempts (3.2B and 3.6B rows) failed after about 2 minutes on a 4 s
-  heartbeat. The longer timeout is untested, and the RPC layer still closes a connection that is silent for 13 s.
-- **Query CPU** is above the required 40 ms and follows the number of windows. Only two merges run at once, at 30 to 80 s
-  each, so 14 to 29 windows were live where the policy aims at 12.
-- **A restarted gateway** has twice the p99 for a minute. Its auditor's handshakes and its first use of each model page
-  are the likely causes.
-- A topology write costs one event per node, so a full start costs their square.
-- The replacement delay counts the sleeps between ping rounds, not their timeouts, so 300 s took 430 s.
-- A controller that is cut off with its host keeps running, fenced, and logs every model file as lost.
-- Not measured: other cluster sizes on these hosts, `'arrival'` placement, and a gateway with 60 TB of models.
+Both settled windows of over 3B rows failed on a 4 s heartbeat. Query CPU was above the required 40 ms and followed the
+number of windows: 14 to 29 were live. A restarted gateway had twice the p99 for a minute.

@@ -57,5 +57,5 @@ def plot_timeline(history: History, run: str, phases: Sequence[Phase], output_fi
         axes.axvspan(phase.start_s - start_s, phase.end_s - start_s, color="black", alpha=0.08)
         axes.text(phase.start_s - start_s, 1.01, phase.name, transform=axes.get_xaxis_transform(), fontsize=8)
     axes.set(xlabel="Seconds", ylabel="Query latency, ms", ylim=(0, None))
-    axes.legend(loc="upper right")
+    axes.legend(loc="center right")
     figure.savefig(output_file, dpi=100)
