@@ -72,3 +72,8 @@ The goal of 4,000 queries/s at 11 ms needs 44 gateway cores at full utilization,
 ingest gateways and clients. On 32 cores the roofline is therefore about 1,200 queries/s, and it would take the 4 ms goal to
 reach 4,000. About 4 ms of the 11 are interpreted code outside the models, with no hot spot; half of the rest is leaf
 integration, which waits for gathers (`leaf-vectors.md`).
+
+The same floor decides the goals against the peers. Draftmark takes 7.9 ms a query at 1B rows in their process: 611x and
+663x less than exact DuckDB and ClickHouse, and 28x less than `SAMPLE 0.01`. The goals of 1,000x and 50x need 4.8 and
+4.4 ms. Alone in a process, the same queries take 4.6 to 5.5 ms; the cause of the difference was not isolated. Queries
+over all lanes are a tenth of the mix and about 40% of its time.
