@@ -12,6 +12,7 @@ from urllib.parse import quote
 import msgspec
 import pyarrow as pa
 
+from draftmark.arrow_streams import encode_stream
 from draftmark.client.answer import Answer, decode_answer
 from draftmark.client.transport import Transport
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -137,14 +138,11 @@ class Client:
         )
 
     def _insert_batch(self, table_name: str, batch: pa.Table, idempotency_key: str) -> InsertResult:
-        sink = pa.BufferOutputStream()
-        with pa.ipc.new_stream(sink, batch.schema) as writer:
-            writer.write_table(batch)
         try:
             body = self._transport.send_request(
                 "POST",
                 f"/v1/tables/{quote(table_name, safe='')}/rows",
-                sink.getvalue().to_pybytes(),
+                encode_stream(batch).to_pybytes(),
                 {"Content-Type": _ARROW_CONTENT_TYPE, "Idempotency-Key": idempotency_key},
                 response_timeout_s=_INSERT_RESPONSE_TIMEOUT_S,
                 retry_timeout_s=self._insert_retry_s,

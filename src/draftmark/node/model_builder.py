@@ -92,9 +92,8 @@ class ModelBuilder:
                 sketched_groups[index], layout, lambda _, piece: self._compute(request, merger.add_piece, index, piece)
             )
 
-        groups = collector.plan_groups(
-            count_training_slots()
-        )  # Assumes that hosts are alike; only speed depends on it.
+        # This host's slot count stands for every host's. It sets only the number of pieces.
+        groups = collector.plan_groups(count_training_slots())
         await gather_bounded(
             (collector.train_group(group, None, add_sketch) for group in groups), _MAX_PARALLEL_GROUP_COUNT
         )

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 import pyarrow as pa
 
+from draftmark.arrow_streams import encode_stream
 from draftmark.errors import DraftmarkError, ErrorCode
 
 _MAX_QUEUED_CHUNK_COUNT = 4
@@ -16,10 +17,7 @@ def encode_next_chunk(chunks: Iterator[pa.Table]) -> bytes:
     """Return the input of `RowPipe.write_chunk`, or nothing after the last chunk."""
     if (chunk := next(chunks, None)) is None:
         return b""
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, chunk.schema) as writer:
-        writer.write_table(chunk)
-    return sink.getvalue().to_pybytes()
+    return encode_stream(chunk).to_pybytes()
 
 
 class RowPipe:

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from draftmark.arrow_streams import encode_stream
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.scan.predicates import collect_columns, match_rows
 from draftmark.scan.states import Groups, build_state, compute_percentiles, finish_state, merge_states
@@ -159,10 +160,7 @@ class _Accumulator:
         table = self.merge_tables()
         arrays = [*table.keys, *(part for state in table.states for part in state)]
         batch = pa.record_batch(arrays, names=[str(index) for index in range(len(arrays))])
-        sink = pa.BufferOutputStream()
-        with pa.ipc.new_stream(sink, batch.schema) as writer:
-            writer.write_batch(batch)
-        return sink.getvalue().to_pybytes()
+        return encode_stream(batch).to_pybytes()
 
     def add_encoded_table(self, encoded_table: bytes) -> None:
         batch = pa.ipc.open_stream(encoded_table).read_next_batch()
