@@ -18,7 +18,7 @@ and one piece per shard, and missed its heartbeats on windows of 3 billion rows.
 
 A host trains at most one piece per slot (a third of its cores), and fewer until a piece has 2.5M rows. With one node per
 server that alone changes nothing, so above 64 hosts a small window is trained on a greedy cover of the shards by their
-replicas' hosts, which leaves a third to two fifths of the hosts.
+replicas' hosts, which leaves 200 of 500 hosts under the product's replica placement. The 190 pieces below were a guess at that number.
 
 ## Result
 
