@@ -9,7 +9,8 @@ import pyarrow as pa
 
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.query import Aggregate, Query
-from draftmark.schema import ColumnType, TableSchema
+from draftmark.column_types import ColumnType
+from draftmark.schema import TableSchema
 
 SAMPLE_RATE = 0.01
 # SAMPLE reads only the granules with the lowest sampling keys, so the other rows are left out to save disk space.

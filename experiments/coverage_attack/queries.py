@@ -8,7 +8,8 @@ from typing import TypeVar
 import numpy as np
 import pyarrow as pa
 
-from draftmark.schema import ColumnType, TableSchema
+from draftmark.column_types import ColumnType
+from draftmark.schema import TableSchema
 
 _Item = TypeVar("_Item")
 

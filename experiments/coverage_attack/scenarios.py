@@ -6,7 +6,8 @@ from dataclasses import dataclass, field
 import numpy as np
 import pyarrow as pa
 
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.column_types import ColumnType
+from draftmark.schema import Column, TableSchema
 from experiments.coverage_attack.queries import START_TIME, Query, QueryFactory, Sampler, format_time_range
 
 Columns = dict[str, np.ndarray | pa.Array]

@@ -9,7 +9,7 @@ import pyarrow as pa
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.query import Aggregate, Query
 from draftmark.bench.truth import merge_truths, normalize_truth
-from draftmark.schema import ColumnType
+from draftmark.column_types import ColumnType
 
 _BATCH_ROW_COUNT = 1 << 18
 

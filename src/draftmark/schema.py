@@ -1,36 +1,27 @@
 """Table definitions and the canonical Arrow representation of rows."""
 
-from enum import StrEnum
 from typing import Literal
 
 import msgspec
 import pyarrow as pa
 
+from draftmark.column_types import TYPE_DESCRIPTIONS, ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.storage_types import ARROW_TYPES, StorageType
 
 MAX_NAME_BYTES = 63
-
-
-class ColumnType(StrEnum):
-    TIMESTAMP = "timestamp"
-    TEXT = "text"
-    BIGINT = "bigint"
-    DOUBLE = "double precision"
-
-
-# Timestamps are UTC microseconds. DOUBLE values are finite: ingest refuses NaN and infinities.
-ARROW_TYPES = {
-    ColumnType.TIMESTAMP: pa.timestamp("us"),
-    ColumnType.TEXT: pa.dictionary(pa.int32(), pa.string()),
-    ColumnType.BIGINT: pa.int64(),
-    ColumnType.DOUBLE: pa.float64(),
-}
 
 
 class Column(msgspec.Struct, frozen=True):
     name: str
     type: ColumnType
     has_time_zone: bool = False  # Declared TIMESTAMPTZ. Only SQL semantics differ: both kinds are stored as UTC.
+    precision: int = 0  # Of NUMERIC(precision, scale).
+    scale: int = 0
+
+    @property
+    def storage_type(self) -> StorageType:
+        return TYPE_DESCRIPTIONS[self.type].storage_type
 
 
 class TableSchema(msgspec.Struct, frozen=True):
@@ -51,8 +42,8 @@ class TableSchema(msgspec.Struct, frozen=True):
         raise DraftmarkError(ErrorCode.UNKNOWN_COLUMN, f'column "{name}" does not exist in table "{self.name}"')
 
     def to_arrow(self) -> pa.Schema:
-        return pa.schema([(column.name, ARROW_TYPES[column.type]) for column in self.columns])
+        return pa.schema([(column.name, ARROW_TYPES[column.storage_type]) for column in self.columns])
 
     @property
     def raw_row_bytes(self) -> int:
-        return sum(4 if column.type is ColumnType.TEXT else 8 for column in self.columns)
+        return sum(4 if column.storage_type is StorageType.TEXT else 8 for column in self.columns)

@@ -2,11 +2,12 @@ import asyncio
 
 import pytest
 
+from draftmark.column_types import ColumnType
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
 from draftmark.sql.statements import AddColumn, CreateTable, CreateUser, DropTable, DropUser
 
 CREATE_TABLE = CreateTable(TableSchema("t", (Column("x", ColumnType.BIGINT),)))

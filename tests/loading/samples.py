@@ -2,7 +2,8 @@ from datetime import datetime
 
 import pyarrow as pa
 
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.column_types import ColumnType
+from draftmark.schema import Column, TableSchema
 
 SCHEMA = TableSchema(
     "shipments",

@@ -8,11 +8,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding.files import InputFile
 from draftmark.ingest.decoding.inference import infer_schema
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.schema import ColumnType
 from tests.loading.samples import CLEAN_CSV, EXPECTED_ROWS, HEADER, SCHEMA
 from tests.loading.test_text_formats import CLEAN_NDJSON, CSV_VARIANTS
 

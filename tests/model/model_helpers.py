@@ -3,12 +3,13 @@
 import numpy as np
 import pyarrow as pa
 
+from draftmark.column_types import ColumnType
 from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.model_set import open_model
 from draftmark.model.training.merger import WindowMerger
 from draftmark.model.training.shard_fit import fit_piece, sketch_rows
 from draftmark.scan.aggregate import merge_partials, scan_rows
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
 
 HOUR_US = 3_600_000_000
 START_US = 499_700 * HOUR_US

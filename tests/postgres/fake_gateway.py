@@ -9,11 +9,12 @@ from contextlib import contextmanager
 import pyarrow as pa
 import uvloop
 
+from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryResult, User
 from draftmark.gateway.users import create_credentials
 from draftmark.protocols.postgres.server import start_postgres_server
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
 
 PASSWORD = "correct horse"
 WATERMARK = "2027-01-08T10:00:04.000000Z"

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
+from draftmark.column_types import ColumnType
 from draftmark.config import CoordinatorConfig, NodeConfig, ProcessConfig
 from draftmark.coordinator.context import open_context, register_node
 from draftmark.coordinator.memory import MemoryCoordinator
@@ -19,7 +20,7 @@ from draftmark.node.data_directory import DataDirectory
 from draftmark.node.replica_host import ReplicaHost, open_replica_host
 from draftmark.node.write_service import register_write_service
 from draftmark.replication.client import ShardClient
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
 from draftmark.storage.commands import AppendRows, Piece, encode_entry
 from draftmark.storage.row_blocks import encode_blocks
 from draftmark.storage.shard_state import MAX_TICK

@@ -2,10 +2,11 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.scan import aggregate
 from draftmark.scan.aggregate import merge_partials, scan_rows
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, Aggregation, And, ColumnKey, Measure
 
 SCHEMA = TableSchema(

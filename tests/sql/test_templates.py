@@ -5,8 +5,9 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError
-from draftmark.schema import Column, ColumnType
+from draftmark.schema import Column
 from draftmark.sql.parser import parse_statement, parse_uncached_statement
 from draftmark.sql.planner import plan_select
 from draftmark.sql.simple_filters import find_simple_filter

@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
+from draftmark.column_types import ColumnType
 from draftmark.config import CoordinatorConfig, ProcessConfig
 from draftmark.coordinator import records
 from draftmark.coordinator.context import open_context
@@ -19,7 +20,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import WriteRequest, WriteResponse
 from draftmark.ingest.splitting import Chunk, split_chunks
 from draftmark.ingest.writer import BatchWriter
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
 from draftmark.storage.commands import CloseTick, decode_results, encode_entry
 from draftmark.storage.shard_store import ShardStore
 

@@ -6,9 +6,10 @@ import pyarrow as pa
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.hashing import compute_digest
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
 from draftmark.storage.row_blocks import decode_blocks, encode_blocks
 from draftmark.storage.shard_state import RowBlock
 from tests.store.helpers import SCHEMA, generate_rows

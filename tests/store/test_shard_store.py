@@ -8,8 +8,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
+from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Or, RangeCondition, TextCondition
 from draftmark.storage import checkpoints, segment_writer
 from draftmark.storage.commands import DropRows

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from draftmark.column_types import ColumnType
 from draftmark.config import CoordinatorConfig, GatewayConfig, NodeConfig
 from draftmark.controller.view import VIEW_KEY, Manifest, ViewRecord, decode_view
 from draftmark.coordinator.context import open_context
@@ -19,7 +20,7 @@ from draftmark.gateway.view_cache import ViewCache
 from draftmark.ingest.writer import BatchWriter
 from draftmark.node.server import run_node
 from draftmark.replication.client import ShardClient
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, And, Measure
 from draftmark.storage.model_transfer import FileDownload
 from draftmark.tasks import cancel_tasks

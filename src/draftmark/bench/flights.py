@@ -22,8 +22,8 @@ from draftmark.bench.generator import (
     RowGenerator,
     build_schema,
 )
+from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import ColumnType
 from draftmark.ticks import parse_watermark
 
 _COLUMN_TYPES = {

@@ -26,8 +26,8 @@ from draftmark.bench.random_values import (
     draw_normal,
     draw_uniform,
 )
+from draftmark.column_types import ColumnType
 from draftmark.model.jit import compile_kernel
-from draftmark.schema import ColumnType
 
 DURATION_HOURS = 84
 _STATUSES = ("delivered", "in_transit", "picked_up", "exception", "returned")

@@ -7,7 +7,8 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow as pa
 
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.column_types import ColumnType
+from draftmark.schema import Column, TableSchema
 
 MINUTE_US = 60_000_000
 HOUR_US = 60 * MINUTE_US

@@ -30,8 +30,8 @@ from draftmark.bench.random_values import (
     draw_normal,
     draw_uniform,
 )
+from draftmark.column_types import ColumnType
 from draftmark.model.jit import compile_kernel
-from draftmark.schema import ColumnType
 
 _DURATION_HOURS = 14 * 24
 _MERCHANT_COUNT = 5_000

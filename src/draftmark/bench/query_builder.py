@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from draftmark.bench.generator import HOUR_US, RowGenerator
 from draftmark.bench.query import Aggregate, Function, Query
-from draftmark.schema import ColumnType
+from draftmark.column_types import ColumnType
 
 _SAMPLE_ROW_COUNT = 200_000
 _MIN_KEY_SAMPLE_COUNT = 5

@@ -6,8 +6,9 @@ from collections.abc import Iterable
 
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.served_view import ServedView
-from draftmark.schema import ColumnType, TableSchema
+from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure
+from draftmark.storage_types import StorageType
 
 MAX_WARMUP_DURATION_S = 2.0
 
@@ -20,7 +21,9 @@ def warm_up_models(view: ServedView, schemas: Iterable[TableSchema]) -> None:
     """Aggregate each table by each group column, the largest table first, until MAX_WARMUP_DURATION_S has passed."""
     deadline = time.monotonic() + MAX_WARMUP_DURATION_S
     for schema in sorted(schemas, key=view.count_rows, reverse=True):
-        names = [column.name for column in schema.columns if column.type in (ColumnType.BIGINT, ColumnType.DOUBLE)]
+        names = [
+            column.name for column in schema.columns if column.storage_type in (StorageType.BIGINT, StorageType.DOUBLE)
+        ]
         measures = (Measure("count"), *(Measure("sum", name) for name in names[:_MAX_SUMMED_COLUMN_COUNT]))
         for keys in ((), *((ColumnKey(name),) for name in schema.group_columns)):
             if time.monotonic() > deadline:

@@ -5,10 +5,11 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 
+from draftmark.column_types import ColumnType
 from draftmark.ingest.hashing import SLOT_COUNT, compute_digest, compute_slots
 from draftmark.ingest.routing import Router, RoutingMap, add_slot_counts
 from draftmark.ingest.splitting import Chunk, split_chunks
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
 from draftmark.storage.block_kernels import scale_doubles
 from draftmark.storage.row_blocks import decode_blocks
 from draftmark.storage.shard_state import RowBlock

@@ -22,7 +22,7 @@ from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.ingest.shard_directory import ShardDirectory
 from draftmark.ingest.splitting import Chunk
 from draftmark.replication.client import ShardClient
-from draftmark.schema import ARROW_TYPES, TableSchema
+from draftmark.schema import TableSchema
 from draftmark.storage.column_buffers import combine_column
 from draftmark.storage.commands import (
     BATCH_KEY_BYTES,
@@ -37,6 +37,7 @@ from draftmark.storage.commands import (
     Routing,
     TooManyBatches,
 )
+from draftmark.storage_types import ARROW_TYPES
 
 CHUNK_BYTES = 8 << 20
 MAX_INLINE_BYTES = 2 << 20  # A smaller batch is hashed on the event loop, which is cheaper than a thread switch.
@@ -94,7 +95,7 @@ class BatchWriter:
         """Return every shard that can hold rows with these placement keys, up to the watermark `through_tick`."""
         if schema.placement != "key":
             return set(self._context.topology.shards)
-        keys = pa.array(list(key_values), ARROW_TYPES[schema.get_column(schema.group_columns[0]).type])
+        keys = pa.array(list(key_values), ARROW_TYPES[schema.get_column(schema.group_columns[0]).storage_type])
         return (
             await self._get_routing_maps(schema).find_shards(compute_slots(keys), through_tick) if len(keys) else set()
         )

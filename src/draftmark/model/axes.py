@@ -14,9 +14,10 @@ from draftmark.model.arrow_arrays import build_validity, take_values, wrap_value
 from draftmark.model.base_model import Model
 from draftmark.model.columns import NULL_VALUE, ColumnSummary, get_time_index
 from draftmark.model.regions import ALL_VALUES, LOWEST_NUMBER, Box, RangeSet, ValueSet
-from draftmark.schema import ColumnType, TableSchema
+from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import BucketKey, ColumnKey, GroupKey, NumericBucketKey, TimeBucketKey
 from draftmark.sql.buckets import compute_bucket_edges
+from draftmark.storage_types import StorageType
 
 
 @dataclass(frozen=True)
@@ -52,13 +53,13 @@ def build_unbounded_region(schema: TableSchema) -> Region:
 def _get_bucket_key(key: GroupKey, summary: ColumnSummary) -> BucketKey:
     if not isinstance(key, ColumnKey):
         return key
-    if summary.type is ColumnType.DOUBLE:
+    if summary.type is StorageType.DOUBLE:
         raise DraftmarkError(
             ErrorCode.NEEDS_EXACT,
             f"grouping by the values of DOUBLE PRECISION column \"{key.column}\" needs mode 'exact'",
         )
     return (
-        NumericBucketKey(key.column, 1) if summary.type is ColumnType.BIGINT else TimeBucketKey(key.column, "fixed", 1)
+        NumericBucketKey(key.column, 1) if summary.type is StorageType.BIGINT else TimeBucketKey(key.column, "fixed", 1)
     )
 
 
@@ -68,7 +69,7 @@ def build_numeric_axis(keys: Sequence[GroupKey], summary: ColumnSummary, value_s
     ranges = [pair for values in value_sets if isinstance(values, RangeSet) for pair in (values & numbers).ranges]
     low, high = min((pair[0] for pair in ranges), default=0.0), max((pair[1] for pair in ranges), default=0.0)
     high = max(low, min(high, summary.maximum))
-    bounds = (low, high) if summary.type is ColumnType.DOUBLE else (int(low), min(int(high), 2**63 - 2))
+    bounds = (low, high) if summary.type is StorageType.DOUBLE else (int(low), min(int(high), 2**63 - 2))
     divisions = [compute_bucket_edges(_get_bucket_key(key, summary), *bounds) for key in keys]
     if len(divisions) == 1:
         (edges, values), positions = divisions[0], np.arange(len(divisions[0][1]))
@@ -83,7 +84,7 @@ def build_numeric_axis(keys: Sequence[GroupKey], summary: ColumnSummary, value_s
     all_edges, all_positions = np.empty(len(edges) + 1), np.empty(len(edges), np.int64)
     all_edges[0], all_edges[1], all_edges[2:-1], all_edges[-1] = NULL_VALUE, LOWEST_NUMBER, edges[1:-1], np.inf
     all_positions[0], all_positions[1:] = size - 1, positions
-    is_timestamp = summary.type is ColumnType.TIMESTAMP
+    is_timestamp = summary.type is StorageType.TIMESTAMP
     return Axis(size, dict(zip(keys, distinct, strict=True)), is_timestamp, all_edges, all_positions)
 
 

@@ -14,7 +14,8 @@ import pyarrow.compute as pc
 from draftmark.model.columns import MAX_TEXT_CARDINALITY, NULL_VALUE, ColumnSummary, limit_text_counts
 from draftmark.model.intrinsics import load_element
 from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
-from draftmark.schema import ARROW_TYPES, ColumnType, TableSchema
+from draftmark.schema import TableSchema
+from draftmark.storage_types import ARROW_TYPES, StorageType
 
 BATCH_VALUE_COUNT = 10_000_000
 READ_BLOCK_ROWS = 1024
@@ -38,7 +39,9 @@ class Batch:
     def __init__(self, schema: TableSchema, rows: pa.Table) -> None:
         self.schema = schema
         self.row_count = rows.num_rows
-        self.arrays = {column.name: _combine_chunks(rows[column.name], column.type) for column in schema.columns}
+        self.arrays = {
+            column.name: _combine_chunks(rows[column.name], column.storage_type) for column in schema.columns
+        }
         self._buffers = np.array([*map(_describe_buffers, self.arrays.values()), (_ZERO, 0, 0, 0, 0, 0)], np.int64)
 
     def summarize_columns(self) -> list[ColumnSummary]:
@@ -46,11 +49,11 @@ class Batch:
         summaries = []
         for index, column in enumerate(self.schema.columns):
             null_count = self.arrays[column.name].null_count
-            if column.type is not ColumnType.TEXT:
-                summaries.append(ColumnSummary(column.name, column.type, null_count, *extremes[index]))
+            if column.storage_type is not StorageType.TEXT:
+                summaries.append(ColumnSummary(column.name, column.storage_type, null_count, *extremes[index]))
             else:
                 counts = None if column.name in self.schema.group_columns else self._count_texts(index, column.name)
-                summaries.append(ColumnSummary(column.name, column.type, null_count, text_counts=counts))
+                summaries.append(ColumnSummary(column.name, column.storage_type, null_count, text_counts=counts))
         return summaries
 
     def get_columns(self, summaries: Sequence[ColumnSummary]) -> Columns:
@@ -76,11 +79,11 @@ class Batch:
         return limit_text_counts(counts)
 
 
-def _combine_chunks(chunks: pa.ChunkedArray, column_type: ColumnType) -> pa.Array:
-    if chunks.type != ARROW_TYPES[column_type]:
-        chunks = chunks.cast(ARROW_TYPES[column_type])
+def _combine_chunks(chunks: pa.ChunkedArray, storage_type: StorageType) -> pa.Array:
+    if chunks.type != ARROW_TYPES[storage_type]:
+        chunks = chunks.cast(ARROW_TYPES[storage_type])
     array = chunks.chunk(0) if chunks.num_chunks == 1 else chunks.combine_chunks()
-    if column_type is ColumnType.TEXT and array.dictionary.null_count:
+    if storage_type is StorageType.TEXT and array.dictionary.null_count:
         return array.dictionary_decode().dictionary_encode()
     return array
 

@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
+from draftmark.storage_types import StorageType
 
 MAX_TEXT_CARDINALITY = 254
 NULL_VALUE = -np.inf
@@ -20,7 +21,7 @@ class ColumnSummary(msgspec.Struct, frozen=True):
     """
 
     name: str
-    type: ColumnType
+    type: StorageType
     null_count: int
     minimum: float = np.inf
     maximum: float = -np.inf
@@ -38,7 +39,7 @@ def get_summary(summaries: Sequence[ColumnSummary], index: int, column: Column, 
     if index < len(summaries):
         return summaries[index]
     return ColumnSummary(
-        column.name, column.type, row_count, text_counts={} if column.type is ColumnType.TEXT else None
+        column.name, column.storage_type, row_count, text_counts={} if column.storage_type is StorageType.TEXT else None
     )
 
 
@@ -48,7 +49,7 @@ def merge_summaries(schema: TableSchema, parts: Sequence[tuple[Sequence[ColumnSu
     for index, column in enumerate(schema.columns):
         members = [get_summary(summaries, index, column, row_count) for summaries, row_count in parts]
         text_counts = None
-        is_listed = column.type is ColumnType.TEXT and column.name not in schema.group_columns
+        is_listed = column.storage_type is StorageType.TEXT and column.name not in schema.group_columns
         if is_listed and all(member.text_counts is not None for member in members):
             counts: Counter[str] = Counter()
             for member in members:
@@ -57,7 +58,7 @@ def merge_summaries(schema: TableSchema, parts: Sequence[tuple[Sequence[ColumnSu
         merged.append(
             ColumnSummary(
                 column.name,
-                column.type,
+                column.storage_type,
                 sum(member.null_count for member in members),
                 min((member.minimum for member in members), default=np.inf),
                 max((member.maximum for member in members), default=-np.inf),

@@ -16,8 +16,9 @@ import pyarrow.compute as pc
 from draftmark.model.batches import Batch
 from draftmark.model.container import Arrays
 from draftmark.model.jit import compile_helper, compile_kernel
-from draftmark.schema import ColumnType, TableSchema
+from draftmark.schema import TableSchema
 from draftmark.sorting import sort_by_key
+from draftmark.storage_types import StorageType
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
@@ -66,7 +67,7 @@ def load_key_set(schema: TableSchema, arrays: Arrays) -> KeySet:
 
 def get_value_types(schema: TableSchema) -> list[pa.DataType]:
     columns = map(schema.get_column, schema.group_columns)
-    return [pa.string() if column.type is ColumnType.TEXT else pa.int64() for column in columns]
+    return [pa.string() if column.storage_type is StorageType.TEXT else pa.int64() for column in columns]
 
 
 def _encode_values(array: pa.Array) -> tuple[pa.Array, np.ndarray]:

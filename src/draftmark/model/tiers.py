@@ -13,7 +13,8 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.columns import ColumnSummary
-from draftmark.schema import ColumnType, TableSchema
+from draftmark.schema import TableSchema
+from draftmark.storage_types import StorageType
 
 
 class Resolution(NamedTuple):
@@ -89,7 +90,7 @@ class Tiers(NamedTuple):
 
 COLUMN, KIND, HAS_NULLS = range(3)
 CONTINUOUS, INTEGER, CATEGORICAL = range(3)
-_KINDS = {ColumnType.DOUBLE: CONTINUOUS, ColumnType.TEXT: CATEGORICAL}
+_KINDS = {StorageType.DOUBLE: CONTINUOUS, StorageType.TEXT: CATEGORICAL}
 
 
 def _count_cells(resolution: Resolution, summary: ColumnSummary) -> list[int]:
@@ -99,7 +100,7 @@ def _count_cells(resolution: Resolution, summary: ColumnSummary) -> list[int]:
         cardinality = max(len(summary.text_counts), 1)
         limits = [cardinality, 2 * counts[WINDOW] + 2, counts[PAIR] + 3, counts[TRIPLE] + 2, counts[PROBE] + 2]
         counts = [min(cardinality, limit) * (count > 0) for count, limit in zip(counts, limits, strict=True)]
-    elif summary.type is not ColumnType.DOUBLE or summary.maximum <= summary.minimum:
+    elif summary.type is not StorageType.DOUBLE or summary.maximum <= summary.minimum:
         counts = [int(min(count, max(summary.maximum - summary.minimum + 1, 1))) for count in counts]
     return [count + (count > 0 and summary.null_count > 0) for count in counts]
 
@@ -129,7 +130,7 @@ def build_tiers(schema: TableSchema, summaries: Sequence[ColumnSummary], weight_
         (index, summary)
         for index, summary in enumerate(summaries)
         if summary.name not in (schema.time_column, *schema.group_columns)
-        and (summary.type is not ColumnType.TEXT or summary.text_counts is not None)
+        and (summary.type is not StorageType.TEXT or summary.text_counts is not None)
     ]
     feature_count, tier_count = len(columns), len(RESOLUTIONS)
     features = np.array(

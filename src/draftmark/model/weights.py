@@ -10,7 +10,7 @@ import numpy as np
 
 from draftmark.model.columns import NULL_VALUE, ColumnSummary
 from draftmark.model.jit import compile_helper
-from draftmark.schema import ColumnType
+from draftmark.storage_types import StorageType
 
 ONE, NOT_NULL, POSITIVE, NEGATIVE = range(4)
 ZERO_WEIGHT = -1
@@ -27,7 +27,7 @@ class WeightSet:
         for index, summary in enumerate(summaries):
             if summary.null_count:
                 maxima[index, NOT_NULL] = 1.0
-            if summary.type in (ColumnType.BIGINT, ColumnType.DOUBLE):
+            if summary.type in (StorageType.BIGINT, StorageType.DOUBLE):
                 if summary.maximum > 0:
                     maxima[index, POSITIVE] = summary.maximum
                 if summary.minimum < 0:

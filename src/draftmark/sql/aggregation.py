@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 
 MAX_GROUP_COUNT = 1_000_000
@@ -143,8 +144,12 @@ class GroupEstimates:
 
     A ColumnKey array has the column's type (plain string for TEXT). A bucket key array is int64: the bucket's start
     in microseconds, the field's value or the bucket's index.
+
+    `may_be_empty` is a boolean mask of the groups that might hold no row that passes the predicate. None means that
+    every group has rows.
     """
 
     keys: tuple[pa.Array, ...]
     measures: tuple[Interval, ...]
     group_count: int
+    may_be_empty: np.ndarray | None = None

@@ -5,8 +5,9 @@ from typing import Literal
 import msgspec
 from sqlglot.tokens import Token, TokenType
 
+from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import MAX_NAME_BYTES, Column, ColumnType, TableSchema
+from draftmark.schema import MAX_NAME_BYTES, Column, TableSchema
 from draftmark.sql import statements
 from draftmark.sql.expressions import build_invalid_error, build_unsupported_error
 from draftmark.sql.literals import parse_boolean, parse_duration

@@ -6,8 +6,9 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
+from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError
-from draftmark.schema import ColumnType, TableSchema
+from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation
 from draftmark.sql.binder import Binder, ScopeColumn
 from draftmark.sql.expressions import (

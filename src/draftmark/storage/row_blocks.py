@@ -11,10 +11,11 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import ARROW_TYPES, ColumnType, TableSchema
+from draftmark.schema import TableSchema
 from draftmark.storage.block_kernels import decode_column, encode_numbers, encode_text
 from draftmark.storage.column_buffers import combine_column, view_column
 from draftmark.storage.shard_state import RowBlock
+from draftmark.storage_types import ARROW_TYPES, StorageType
 
 
 def encode_blocks(rows: pa.Table, row_order: np.ndarray, bounds: np.ndarray) -> list[list[memoryview]]:
@@ -47,7 +48,7 @@ def decode_block_column(schema: TableSchema, blocks: Sequence[RowBlock], column_
         block.columns[index] if index < len(block.columns) else (-row_count).to_bytes(8, "little", signed=True)
         for block, row_count in zip(blocks, row_counts, strict=True)
     )
-    array = _decode_array(data, sum(row_counts), column.type)
+    array = _decode_array(data, sum(row_counts), column.storage_type)
     if any(block.new_pieces for block in blocks):
         pieces = [piece for block in blocks for piece in block.new_pieces or [(block.row_count, True)]]
         piece_row_counts, is_new = zip(*pieces, strict=True)
@@ -55,18 +56,18 @@ def decode_block_column(schema: TableSchema, blocks: Sequence[RowBlock], column_
     return array
 
 
-def _decode_array(data: bytes, row_count: int, column_type: ColumnType) -> pa.Array:
-    is_text = column_type is ColumnType.TEXT
+def _decode_array(data: bytes, row_count: int, storage_type: StorageType) -> pa.Array:
+    is_text = storage_type is StorageType.TEXT
     try:
         values, flags, text_offsets, text_bytes = decode_column(np.frombuffer(data, np.uint8), row_count, is_text)
     except ValueError as error:
         raise DraftmarkError(ErrorCode.CORRUPT_DATA, str(error)) from None
     null_count = row_count - np.count_nonzero(flags)
     if null_count == row_count:
-        return pa.nulls(row_count, ARROW_TYPES[column_type])
+        return pa.nulls(row_count, ARROW_TYPES[storage_type])
     validity = pa.py_buffer(np.packbits(flags, bitorder="little")) if null_count else None
     if not is_text:
-        return pa.Array.from_buffers(ARROW_TYPES[column_type], row_count, [validity, pa.py_buffer(values)], null_count)
+        return pa.Array.from_buffers(ARROW_TYPES[storage_type], row_count, [validity, pa.py_buffer(values)], null_count)
     text_buffers = [None, pa.py_buffer(text_offsets.astype(np.int32)), pa.py_buffer(text_bytes)]
     entries = pa.Array.from_buffers(pa.string(), len(text_offsets) - 1, text_buffers).dictionary_encode()
     indices = pa.py_buffer(view_column(entries).values.take(values))

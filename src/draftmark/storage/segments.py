@@ -15,11 +15,12 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from draftmark.scan.predicates import collect_columns, list_conjuncts, match_rows
-from draftmark.schema import ARROW_TYPES, Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.storage.column_buffers import combine_column
 from draftmark.storage.data_files import DataFile, FileInfo
 from draftmark.storage.pruning import can_match
+from draftmark.storage_types import ARROW_TYPES, StorageType
 
 # Parquet columns are named by position, because a table's column can have any name.
 TICK_COLUMN = "tick"
@@ -86,7 +87,9 @@ class Segment:
         parquet_names = [get_parquet_name(stored[name]) for name in column_names if name in stored]
         if needs_ticks or not parquet_names:
             parquet_names.append(TICK_COLUMN)
-        text_names = [get_parquet_name(i) for i in stored.values() if schema.columns[i].type is ColumnType.TEXT]
+        text_names = [
+            get_parquet_name(i) for i in stored.values() if schema.columns[i].storage_type is StorageType.TEXT
+        ]
         # Queries return to the same segments, whereas training and merging read each once.
         read_footer = _read_footer if predicate is None else _read_cached_footer
         footer = read_footer(self.file.path.parent, self.file.info)
@@ -113,7 +116,7 @@ class Segment:
         scales = footer.scales
         arrays = []
         for name in column_names:
-            arrow_type = ARROW_TYPES[schema.get_column(name).type]
+            arrow_type = ARROW_TYPES[schema.get_column(name).storage_type]
             if name not in stored:
                 arrays.append(pa.nulls(table.num_rows, arrow_type))
                 continue
@@ -160,6 +163,6 @@ def _trim_to_keys(table: pa.Table, predicate: Predicate, key: Column, parquet_na
     conditions = [each for each in list_conjuncts(predicate) if collect_columns(each) == {key.name}]
     if not conditions:
         return table
-    keys = pa.table({key.name: table[parquet_name].cast(ARROW_TYPES[key.type])})
+    keys = pa.table({key.name: table[parquet_name].cast(ARROW_TYPES[key.storage_type])})
     indices = match_rows(And(tuple(conditions)), keys).nonzero()[0]
     return table.slice(indices[0], indices[-1] + 1 - indices[0]) if len(indices) else table.slice(0, 0)

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.column_types import TYPE_DESCRIPTIONS, ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.limits import (
     MAX_TEXT_BYTES,
@@ -19,7 +20,8 @@ from draftmark.ingest.decoding.limits import (
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.numbers import detect_decimal_mark, find_first, find_first_failure, parse_numbers
 from draftmark.ingest.decoding.timestamps import parse_timestamps
-from draftmark.schema import ARROW_TYPES, MAX_NAME_BYTES, ColumnType, TableSchema
+from draftmark.schema import MAX_NAME_BYTES, TableSchema
+from draftmark.storage_types import ARROW_TYPES
 
 _MIN_TIMESTAMP_US = -62_135_596_800_000_000  # 0001-01-01 00:00:00
 _MAX_TIMESTAMP_US = 253_402_300_799_999_999  # 9999-12-31 23:59:59.999999
@@ -139,12 +141,12 @@ def _refuse_values(values: pa.Array, is_invalid: pa.Array, cause: str) -> None:
 
 def _convert_column(values: pa.Array, column_type: ColumnType, notation: Notation) -> pa.Array:
     if pa.types.is_null(values.type):
-        return pa.nulls(len(values), ARROW_TYPES[column_type])
+        return pa.nulls(len(values), ARROW_TYPES[TYPE_DESCRIPTIONS[column_type].storage_type])
     if column_type is ColumnType.TEXT:
         return _convert_text(values)
     if column_type is ColumnType.TIMESTAMP:
         return _convert_timestamps(values, notation)
-    target_type = ARROW_TYPES[column_type]
+    target_type = ARROW_TYPES[TYPE_DESCRIPTIONS[column_type].storage_type]
     if pa.types.is_decimal(values.type):
         # Arrow's direct cast to float64 is not correctly rounded; its cast from text is.
         values = values.cast(pa.string()).cast(target_type) if column_type is ColumnType.DOUBLE else values

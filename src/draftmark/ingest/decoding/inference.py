@@ -8,12 +8,13 @@ from dataclasses import dataclass, field
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.column_types import ColumnType
 from draftmark.ingest.decoding.columns import decode_utf8, is_string_type, normalize_name
 from draftmark.ingest.decoding.limits import InvalidValueError, make_input_error, quote_value
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.numbers import NUMBER_PATTERNS, detect_decimal_mark, trim_values
 from draftmark.ingest.decoding.timestamps import match_timestamp
-from draftmark.schema import Column, ColumnType, TableSchema
+from draftmark.schema import Column, TableSchema
 
 _SAMPLE_SIZE = 1_000
 _MAX_COUNTED_VALUES = 100_000

@@ -8,6 +8,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.json
 
+from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding.columns import match_columns, normalize_name
 from draftmark.ingest.decoding.delimited import BLOCK_BYTES, NumberedRows, StreamOpener
@@ -18,7 +19,7 @@ from draftmark.ingest.decoding.limits import (
     make_input_error,
     quote_value,
 )
-from draftmark.schema import ColumnType, TableSchema
+from draftmark.schema import TableSchema
 
 _JSON_TYPES = {ColumnType.BIGINT: pa.int64(), ColumnType.DOUBLE: pa.float64()}
 

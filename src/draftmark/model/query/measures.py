@@ -11,8 +11,8 @@ from draftmark.model.query.intervals import Scales, bound_averages, bound_sums
 from draftmark.model.query.table_index import TableIndex, build_exact_error
 from draftmark.model.regions import RangeSet, intersect_boxes
 from draftmark.model.weights import COUNT_WEIGHT, ZERO_WEIGHT
-from draftmark.schema import ColumnType
 from draftmark.sql.aggregation import Interval, Measure
+from draftmark.storage_types import StorageType
 
 
 def _bound_counts(partials: np.ndarray, slots: np.ndarray, weight: int, scales: Scales) -> np.ndarray:
@@ -31,7 +31,7 @@ def _bound_distribution(
     index: TableIndex, evaluation: Evaluation, measure: Measure, integral: Integral, scales: Scales
 ) -> np.ndarray:
     name, slots = measure.column or "", evaluation.slots
-    if name in index.dictionaries or index.summaries[name].type is ColumnType.TEXT:
+    if name in index.dictionaries or index.summaries[name].type is StorageType.TEXT:
         raise build_exact_error(
             f'models do not give {measure.function.upper()} of text column or group column "{name}"'
         )
@@ -45,7 +45,7 @@ def _bound_distribution(
     total = _bound_counts(integral.partials, slots, integral.count, scales)
     value_range, is_integer = (
         index.get_value_range(name, integral.boxes),
-        index.summaries[name].type is not ColumnType.DOUBLE,
+        index.summaries[name].type is not StorageType.DOUBLE,
     )
     if measure.function == "stddev":
         means = _bound_means(index, name, slots, integral, scales)
@@ -61,7 +61,7 @@ def bound_measure(
 ) -> Interval:
     slots, function, name = evaluation.slots, measure.function, measure.column or ""
     is_integer = function == "count" or (
-        function in ("sum", "min", "max") and index.summaries[name].type is not ColumnType.DOUBLE
+        function in ("sum", "min", "max") and index.summaries[name].type is not StorageType.DOUBLE
     )
     if function in ("count", "sum"):
         result = np.empty((3, len(slots)))
@@ -72,7 +72,7 @@ def bound_measure(
         result = _bound_distribution(index, evaluation, measure, integral, scales)
     value_type, validity = pa.float64(), None
     if is_integer and np.abs(result).max(initial=0) < 2.0**63:
-        is_timestamp = function in ("min", "max") and index.summaries[name].type is ColumnType.TIMESTAMP
+        is_timestamp = function in ("min", "max") and index.summaries[name].type is StorageType.TIMESTAMP
         result, value_type = np.rint(result).astype(np.int64), pa.timestamp("us") if is_timestamp else pa.int64()
     if function != "count":
         min_count = np.inf if integral.count == ZERO_WEIGHT else 0.5 + (function == "stddev")

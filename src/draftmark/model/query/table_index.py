@@ -11,8 +11,9 @@ from draftmark.model.columns import MAX_TEXT_CARDINALITY, merge_summaries
 from draftmark.model.key_groups import KeyGroups, build_dictionaries
 from draftmark.model.regions import ALL_VALUES, Box, RangeSet, split_predicate
 from draftmark.model.weights import COUNT_WEIGHT, NEGATIVE, NOT_NULL, POSITIVE, ZERO_WEIGHT, Weight, WeightSet
-from draftmark.schema import ColumnType, TableSchema
+from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import ColumnKey, GroupKey, Measure, Predicate, RangeCondition, TextCondition
+from draftmark.storage_types import StorageType
 
 _MAX_EXACT_INTEGER = 2**53
 
@@ -62,7 +63,7 @@ class TableIndex:
         """Return the distinct values of a text column or a group column, and None for any other."""
         if name in self.dictionaries:
             return self.dictionaries[name].values
-        if self.summaries[name].type is ColumnType.TEXT and name not in self._text_values:
+        if self.summaries[name].type is StorageType.TEXT and name not in self._text_values:
             raise build_exact_error(
                 f'text column "{name}" has more than {MAX_TEXT_CARDINALITY} distinct values and is not a group column, '
                 "so models do not cover it"
@@ -71,7 +72,7 @@ class TableIndex:
 
     def check_precision(self, name: str) -> None:
         summary = self.summaries[name]
-        if summary.type is ColumnType.BIGINT and max(summary.maximum, -summary.minimum) >= _MAX_EXACT_INTEGER:
+        if summary.type is StorageType.BIGINT and max(summary.maximum, -summary.minimum) >= _MAX_EXACT_INTEGER:
             raise build_exact_error(f'models do not tell apart the values of column "{name}" beyond 2^53')
 
     def split_predicate(self, predicate: Predicate) -> list[Box]:

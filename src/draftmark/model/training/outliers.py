@@ -16,7 +16,8 @@ from draftmark.model.columns import NULL_VALUE
 from draftmark.model.keys import KeySet, merge_key_sets
 from draftmark.model.point_model import PointModel
 from draftmark.model.training.sketch import Sketch, get_numeric_indices
-from draftmark.schema import ColumnType, TableSchema
+from draftmark.schema import TableSchema
+from draftmark.storage_types import StorageType
 
 # An outlier's magnitude exceeds _OUTLIER_RATIO times the quantile that leaves out _TAIL_SHARE of the non-zero values,
 # or _MIN_TAIL_QUANTILES of the sketch's. That share therefore also bounds the number of points per column, so it is
@@ -35,7 +36,7 @@ def choose_outlier_limits(schema: TableSchema, sketch: Sketch) -> dict[str, floa
         summary = sketch.summaries[index]
         values = sketch.quantiles[: sketch.quantile_starts[1], position]
         magnitudes = np.sort(np.abs(values[(values > NULL_VALUE) & (values != 0)]))
-        is_measure = summary.type is not ColumnType.TIMESTAMP and summary.name not in schema.group_columns
+        is_measure = summary.type is not StorageType.TIMESTAMP and summary.name not in schema.group_columns
         if is_measure and len(magnitudes) >= _MIN_QUANTILE_COUNT:
             tail_count = max(_MIN_TAIL_QUANTILES, int(_TAIL_SHARE * len(magnitudes)))
             tail_count = min(tail_count, _MAX_TAIL_ROW_COUNT * len(values) // int(sketch.row_counts[0]))

@@ -20,8 +20,9 @@ from draftmark.model.keys import (
     sort_rows,
     sum_by_key,
 )
-from draftmark.schema import ColumnType, TableSchema
+from draftmark.schema import TableSchema
 from draftmark.sorting import sort_by_key
+from draftmark.storage_types import StorageType
 
 # A key sends one quantile per this many rows at most. Few combinations get a leaf, so they send fewer.
 _ROWS_PER_QUANTILE = 24
@@ -48,7 +49,7 @@ class Sketch:
 
 
 def get_numeric_indices(schema: TableSchema) -> list[int]:
-    return [index for index, column in enumerate(schema.columns) if column.type is not ColumnType.TEXT]
+    return [index for index, column in enumerate(schema.columns) if column.storage_type is not StorageType.TEXT]
 
 
 def _count_quantiles(keys: KeySet, row_counts: np.ndarray, max_count: int) -> np.ndarray:

@@ -3,7 +3,8 @@
 from enum import IntEnum
 from typing import NamedTuple
 
-from draftmark.schema import Column, ColumnType
+from draftmark.column_types import ColumnType
+from draftmark.schema import Column
 
 
 class Oid(IntEnum):
