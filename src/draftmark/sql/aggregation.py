@@ -113,8 +113,8 @@ class Measure(msgspec.Struct, frozen=True):
 class TopGroups(msgspec.Struct, frozen=True):
     """A hint that only the `group_count` groups with the largest estimate of one measure will be used.
 
-    A source that prunes must also keep the groups that tie with the last of them and, if `are_nulls_first`, those
-    whose estimate is NULL. It must keep every group unless the last estimate is positive.
+    A source that prunes must keep every contender: a group whose upper bound reaches the smallest lower bound of those
+    groups and, if `are_nulls_first`, a group whose value is or may be NULL.
     """
 
     measure_index: int
@@ -131,11 +131,16 @@ class Aggregation(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class Interval:
-    """One measure of every group. COUNT is int64, as is a model's SUM of BIGINT if it fits; NULL is SQL's NULL."""
+    """One measure of every group. COUNT is int64, as is a model's SUM of BIGINT if it fits; NULL is SQL's NULL.
+
+    `may_be_null` is a boolean mask of the estimates whose true value might be NULL although their group is in the
+    result, as for an average of no values. The bounds then hold if there is a value. None means that there are none.
+    """
 
     estimate: pa.Array
     low: pa.Array
     high: pa.Array
+    may_be_null: np.ndarray | None = None
 
 
 @dataclass(frozen=True)
@@ -146,7 +151,7 @@ class GroupEstimates:
     in microseconds, the field's value or the bucket's index.
 
     `may_be_empty` is a boolean mask of the groups that might hold no row that passes the predicate. None means that
-    every group has rows.
+    every group has rows. The COUNT intervals of a marked group include 0.
     """
 
     keys: tuple[pa.Array, ...]
