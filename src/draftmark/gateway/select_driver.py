@@ -4,19 +4,26 @@ The executor is a coroutine that awaits only its source. Given a source that yie
 coroutine can be advanced from any thread, while the calls themselves are made on the loop.
 """
 
-import asyncio
 import types
-from collections.abc import Awaitable, Callable, Coroutine, Generator
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Sized
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from draftmark.fair_share import FairExecutor, ResultT
+from draftmark.query_budget import ByteScope, CpuLimitError, charge_bytes, limit_cpu_time
 from draftmark.sql.aggregation import GroupEstimates
 from draftmark.sql.executor import RowSource, SelectResult, execute_select
 from draftmark.sql.plan import SelectPlan
+from draftmark.table_sizes import MAX_SLICE_BYTES, measure_table
 
 MAX_INLINE_GROUP_COUNT = 30_000
 
+_MAX_INLINE_COST_S = 0.01
+
 _SourceCall = Callable[[], Awaitable[Any]]
+
+_executor = FairExecutor(2, 256, "large results")
 
 
 @types.coroutine
@@ -35,22 +42,45 @@ class _YieldingSource:
         return await _yield_call(partial(self._source.preview_rows, *arguments, **keywords))
 
 
+async def run_array_work(function: Callable[[], ResultT], group_count: int) -> ResultT:
+    """Call `function`, which has no side effects, on the event loop. If it proves slow, call it again in a thread."""
+    if group_count <= MAX_INLINE_GROUP_COUNT:
+        with suppress(CpuLimitError), ByteScope(), limit_cpu_time(_MAX_INLINE_COST_S):
+            return function()
+    with ByteScope():
+        return await _executor.run_function(function)
+
+
 async def run_select(plan: SelectPlan, source: RowSource) -> SelectResult:
-    execution = execute_select(plan, _YieldingSource(source))
-    step = _advance_execution(execution, None)
-    is_large = False
-    while not isinstance(step, SelectResult):
-        value = await step()
-        is_large |= (value.group_count if isinstance(value, GroupEstimates) else len(value)) > MAX_INLINE_GROUP_COUNT
-        if is_large:
-            step = await asyncio.to_thread(_advance_execution, execution, value)
-        else:
-            step = _advance_execution(execution, value)
-    return step
+    """Start on the event loop. After a large input or a slow step, start again in a thread, with the same inputs."""
+    inputs: list[Any] = [None]
+    with suppress(CpuLimitError), ByteScope():
+        execution = execute_select(plan, _YieldingSource(source))
+        while _count_rows(inputs[-1]) <= MAX_INLINE_GROUP_COUNT:
+            with limit_cpu_time(_MAX_INLINE_COST_S):
+                step = _advance_execution(execution, inputs[-1])
+            if isinstance(step, SelectResult):
+                return step
+            inputs.append(await step())
+    with ByteScope():
+        execution = execute_select(plan, _YieldingSource(source))
+        while True:
+            step = await _executor.run_function(partial(_advance_execution, execution, inputs.pop(0)))
+            if isinstance(step, SelectResult):
+                return step
+            if not inputs:
+                inputs.append(await step())
+
+
+def _count_rows(value: GroupEstimates | Sized | None) -> int:
+    return value.group_count if isinstance(value, GroupEstimates) else len(value or ())
 
 
 def _advance_execution(execution: Coroutine[Any, Any, SelectResult], value: object) -> _SourceCall | SelectResult:
     try:
         return execution.send(value)
     except StopIteration as stop:
-        return stop.value
+        result: SelectResult = stop.value
+    if result.table.get_total_buffer_size() * result.table.num_columns > MAX_SLICE_BYTES:
+        charge_bytes(measure_table(result.table), "the result")
+    return result

@@ -1,0 +1,113 @@
+"""Queues and thread pools that divide their capacity evenly among users."""
+
+import asyncio
+import contextvars
+import math
+import os
+import time
+from collections import Counter, deque
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager
+from typing import TypeVar
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.query_budget import get_deadline, get_user_name
+
+ResultT = TypeVar("ResultT")
+_Share = tuple[str, bool]  # A user name, and whether the work is cheap.
+
+_EXTRA_SLOT_COUNT = 6
+_MAX_FULL_QUEUE_COUNT = 4
+
+
+class FairQueue:
+    """A semaphore that gives each free slot to the share that holds the fewest, and to such shares in turn.
+
+    Each user has two shares: one for work that is known to be cheap, and one for the rest. A share that holds no slot
+    gets one of _EXTRA_SLOT_COUNT more at once, so it need not wait until another share's long work ends.
+    """
+
+    def __init__(self, slot_count: int, queue_length: int, description: str) -> None:
+        self._slot_count = slot_count
+        self._queue_length = queue_length  # Per share.
+        self._description = description
+        self._held_counts: Counter[_Share] = Counter()
+        self._waiters: dict[_Share, deque[asyncio.Future[None]]] = {}
+
+    @asynccontextmanager
+    async def hold_slot(self, deadline: float, is_cheap: bool = False) -> AsyncIterator[None]:
+        release_slot = await self.acquire_slot(deadline, is_cheap)
+        try:
+            yield
+        finally:
+            release_slot()
+
+    async def acquire_slot(self, deadline: float, is_cheap: bool) -> Callable[[], None]:
+        """Wait until `deadline`, a time.monotonic() value, as the current query's user. Return the release function."""
+        share = (get_user_name(), is_cheap)
+        if not self._can_grant_slot(share) and (
+            len(self._waiters.get(share, ())) >= self._queue_length
+            or sum(map(len, self._waiters.values())) >= _MAX_FULL_QUEUE_COUNT * self._queue_length
+        ):
+            message = f"the queue of {self._description} is at its limit of {self._queue_length} per user; retry later"
+            raise DraftmarkError(ErrorCode.OVERLOADED, message)
+        grant = asyncio.get_running_loop().create_future()
+        self._waiters.setdefault(share, deque()).append(grant)
+        self._grant_slots()
+        try:
+            if not grant.done():
+                await asyncio.wait([grant], timeout=deadline - time.monotonic() if deadline < math.inf else None)
+            if not grant.done():
+                message = f"the timeout expired in the queue of {self._description}; retry later"
+                raise DraftmarkError(ErrorCode.OVERLOADED, message)
+        except BaseException:
+            if grant.done():
+                self._release_slot(share)
+            else:
+                self._waiters[share].remove(grant)
+                if not self._waiters[share]:
+                    del self._waiters[share]
+            raise
+        return lambda: self._release_slot(share)
+
+    def _can_grant_slot(self, share: _Share) -> bool:
+        return self._held_counts.total() < self._slot_count + (0 if self._held_counts[share] else _EXTRA_SLOT_COUNT)
+
+    def _release_slot(self, share: _Share) -> None:
+        self._held_counts -= Counter([share])
+        self._grant_slots()
+
+    def _grant_slots(self) -> None:
+        while self._waiters and self._can_grant_slot(share := min(self._waiters, key=self._held_counts.__getitem__)):
+            waiters = self._waiters.pop(share)
+            waiters.popleft().set_result(None)
+            self._held_counts[share] += 1
+            if waiters:
+                self._waiters[share] = waiters  # Now last among the shares that hold as many slots.
+
+
+class FairExecutor:
+    """Threads behind a FairQueue. A function runs under the caller's query budget."""
+
+    def __init__(self, thread_count: int, queue_length: int, description: str, niceness: int = 0) -> None:
+        self._queue = FairQueue(thread_count, queue_length, description)
+        # On Linux, nice() applies to the calling thread alone.
+        self._executor = ThreadPoolExecutor(
+            thread_count + _EXTRA_SLOT_COUNT, description, initializer=os.nice, initargs=(niceness,)
+        )
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    async def run_function(self, function: Callable[[], ResultT], is_cheap: bool = False) -> ResultT:
+        """If the caller is cancelled, the slot stays held until `function` ends."""
+        release_slot = await self._queue.acquire_slot(get_deadline(), is_cheap)
+        # No local variable holds the future: with its exception, that cycle would keep the function's arrays alive.
+        return await asyncio.shield(self._submit_function(function, release_slot))
+
+    def _submit_function(self, function: Callable[[], ResultT], on_done: Callable[[], None]) -> asyncio.Future[ResultT]:
+        future = asyncio.wrap_future(self._executor.submit(contextvars.copy_context().run, function))
+        future.add_done_callback(lambda done: done.cancelled() or done.exception())  # Marks it as retrieved.
+        future.add_done_callback(lambda _: on_done())
+        return future

@@ -1,0 +1,185 @@
+"""The deadline, cancellation and byte budget of the query that the current task or thread works for.
+
+The budget is a context variable, so it follows `await`, `asyncio.create_task` and `asyncio.to_thread`. Code that can
+run long calls `check_budget` every few milliseconds, and code that can allocate much calls `charge_bytes` first.
+Outside a query, every function here does nothing. journal/query-budgets.md has the design.
+"""
+
+import math
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+
+from draftmark.errors import DraftmarkError, ErrorCode
+
+MAX_QUERY_BYTES = 768 << 20  # Also the limit on all queries of one user in a process.
+MAX_PROCESS_BYTES = 1 << 30
+MIN_MODEL_TIMEOUT_S = 10.0  # A model answer may take this long even if timeout_ms is lower.
+
+_MAX_UNPOOLED_BYTES = 8 << 20  # A query of this size is never refused because of other queries.
+_MIN_ALLOCATION_S_PER_BYTE = 1e-10
+_MIN_FORECAST_STEP_COUNT = 3
+_SIZE_ADVICE = "select fewer rows, groups, aggregates or long texts"
+
+
+class CpuLimitError(Exception):
+    """The block of `limit_cpu_time` needs more CPU time than its limit."""
+
+
+class _MemoryPool:
+    """The bytes that the large queries of this process hold, by user."""
+
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self._user_bytes: Counter[str] = Counter()
+
+    def add_bytes(self, user_name: str, size_bytes: int) -> None:
+        if size_bytes > min(
+            MAX_QUERY_BYTES - self._user_bytes[user_name], MAX_PROCESS_BYTES - self._user_bytes.total()
+        ):
+            raise DraftmarkError(
+                ErrorCode.OVERLOADED,
+                f"the queries in progress are at the memory limit of {MAX_QUERY_BYTES >> 20} MiB per user or "
+                f"{MAX_PROCESS_BYTES >> 20} MiB per process; retry later, or {_SIZE_ADVICE}",
+            )
+        self._user_bytes += Counter({user_name: size_bytes})  # Also removes the users that hold nothing.
+
+
+_pool = _MemoryPool()
+
+
+class QueryBudget:
+    """The current budget inside its `with` block. The end of the block cancels the threads that still use it."""
+
+    def __init__(self, user_name: str, deadline: float = math.inf) -> None:
+        self.user_name = user_name
+        self.deadline = deadline  # By time.monotonic().
+        self.size_bytes = 0
+        self.is_cancelled = False
+        self.check_cpu_time: Callable[[float], None] | None = None
+        self._pooled_bytes = 0
+
+    def __enter__(self) -> "QueryBudget":
+        self._token = _current_budget.set(self)
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.is_cancelled = True
+        self.set_size(0)
+        _current_budget.reset(self._token)
+
+    def set_size(self, size_bytes: int) -> None:
+        with _pool.lock:
+            pooled_bytes = size_bytes if size_bytes > _MAX_UNPOOLED_BYTES and not self.is_cancelled else 0
+            if pooled_bytes != self._pooled_bytes:
+                _pool.add_bytes(self.user_name, pooled_bytes - self._pooled_bytes)
+            self.size_bytes, self._pooled_bytes = size_bytes, pooled_bytes
+
+
+_current_budget: ContextVar[QueryBudget | None] = ContextVar("query_budget", default=None)
+
+
+def get_user_name() -> str:
+    """Return the user of the current query, or "" for the system's own work."""
+    budget = _current_budget.get()
+    return budget.user_name if budget else ""
+
+
+def get_deadline() -> float:
+    budget = _current_budget.get()
+    return budget.deadline if budget else math.inf
+
+
+def set_deadline(deadline: float) -> None:
+    """`deadline` is a time.monotonic() value."""
+    if budget := _current_budget.get():
+        budget.deadline = deadline
+
+
+def check_budget(next_cost_s: float = 0.0) -> None:
+    """Raise TIMEOUT if the query is cancelled or past its deadline. `next_cost_s` counts against `limit_cpu_time`."""
+    if budget := _current_budget.get():
+        if budget.is_cancelled:
+            raise DraftmarkError(ErrorCode.TIMEOUT, "the query was cancelled")
+        if time.monotonic() > budget.deadline:
+            raise DraftmarkError(ErrorCode.TIMEOUT, f"the query exceeded timeout_ms; raise it, or {_SIZE_ADVICE}")
+        if budget.check_cpu_time:
+            budget.check_cpu_time(next_cost_s)
+
+
+def charge_bytes(size_bytes: int, description: str) -> None:
+    """Do `check_budget`, and count `size_bytes` until the enclosing ByteScope or the query ends.
+
+    `description` names the data for the user, as in "the groups". A negative `size_bytes` returns an earlier charge.
+    """
+    if budget := _current_budget.get():
+        if (total_bytes := budget.size_bytes + size_bytes) > MAX_QUERY_BYTES:
+            raise DraftmarkError(
+                ErrorCode.LIMIT_EXCEEDED,
+                f"with {description}, the query needs at least {math.ceil(total_bytes / 2**20):,} MiB of memory, "
+                f"which exceeds the limit of {MAX_QUERY_BYTES >> 20} MiB; {_SIZE_ADVICE}",
+            )
+        check_budget(size_bytes * _MIN_ALLOCATION_S_PER_BYTE)
+        budget.set_size(total_bytes)
+
+
+class ByteScope:
+    """Returns the bytes that were charged inside its `with` block."""
+
+    def __enter__(self) -> None:
+        self._budget = _current_budget.get()
+        self._start_bytes = self._budget.size_bytes if self._budget else 0
+
+    def __exit__(self, *exception_info: object) -> None:
+        if self._budget and self._budget.size_bytes > self._start_bytes:
+            self._budget.set_size(self._start_bytes)
+
+
+@contextmanager
+def limit_cpu_time(limit_s: float, may_continue: Callable[[], bool] = lambda: False) -> Iterator[None]:
+    """Make `check_budget` raise CpuLimitError past `limit_s` of this thread's CPU time, unless `may_continue()`."""
+    budget = _current_budget.get() or QueryBudget("")
+    end_time, end_cpu_s = time.monotonic() + limit_s, time.thread_time() + limit_s
+
+    def check_cpu_time(next_cost_s: float) -> None:
+        # The first comparison saves the system call of the second.
+        if time.monotonic() + next_cost_s > end_time and time.thread_time() + next_cost_s > end_cpu_s:
+            if not may_continue():
+                raise CpuLimitError
+            budget.check_cpu_time = None
+
+    budget.check_cpu_time = check_cpu_time
+    try:
+        yield
+    finally:
+        budget.check_cpu_time = None
+
+
+class ModelForecast:
+    """Refuses a model computation of `step_count` similar steps once its first steps predict a missed deadline."""
+
+    def __init__(self, step_count: int, description: str) -> None:
+        self._step_count = step_count
+        self._description = description
+        self._finished_count = 0
+        self._start_cpu_s = self._last_cpu_s = time.thread_time()
+        self._max_step_s = 0.0
+
+    def finish_step(self) -> None:
+        cpu_s, remaining_s = time.thread_time(), 0.0
+        self._max_step_s, self._last_cpu_s = max(self._max_step_s, cpu_s - self._last_cpu_s), cpu_s
+        self._finished_count += 1
+        if self._finished_count >= _MIN_FORECAST_STEP_COUNT:
+            # The slowest step is left out, since it may have compiled a kernel or filled a cache.
+            step_s = (cpu_s - self._start_cpu_s - self._max_step_s) / (self._finished_count - 1)
+            remaining_s = step_s * max(self._step_count - self._finished_count, 0)
+        if remaining_s and time.monotonic() + remaining_s > get_deadline():
+            raise DraftmarkError(
+                ErrorCode.NEEDS_EXACT,
+                f"the models would need about {remaining_s:,.1f} s more for {self._description}, which exceeds the "
+                "timeout; use mode 'exact', coarser groups or narrower filters, or raise timeout_ms",
+            )
+        check_budget(remaining_s)

@@ -1,0 +1,30 @@
+"""The size of Arrow tables in bytes, and slices of a bounded size."""
+
+from collections.abc import Iterator
+
+import pyarrow as pa
+
+MAX_SLICE_BYTES = 256 << 10  # A few milliseconds of encoding.
+
+
+def measure_table(table: pa.Table) -> int:
+    """Return the size of `table`'s buffers. One that several columns share counts for each, as it does once encoded."""
+    return sum(column.get_total_buffer_size() for column in table.columns)
+
+
+def count_slice_rows(table: pa.Table, start: int, max_size_bytes: int = MAX_SLICE_BYTES) -> int:
+    """Return a number of rows from `start` that fit in `max_size_bytes`, or 1 if that row alone does not."""
+    row_count = min(table.num_rows - start, max_size_bytes // (8 * max(table.num_columns, 1)))
+    if row_count == table.num_rows and table.get_total_buffer_size() * table.num_columns <= max_size_bytes:
+        return row_count  # Spares a small result the cost of `nbytes`.
+    while row_count > 1 and (size_bytes := table.slice(start, row_count).nbytes) > max_size_bytes:
+        row_count = int(0.9 * row_count * max_size_bytes / size_bytes)
+    return max(row_count, 1)
+
+
+def slice_table(table: pa.Table, max_size_bytes: int) -> Iterator[pa.Table]:
+    start = 0
+    while start < table.num_rows:
+        row_count = count_slice_rows(table, start, max_size_bytes)
+        yield table if row_count == table.num_rows else table.slice(start, row_count)
+        start += row_count
