@@ -23,6 +23,20 @@ class Column(msgspec.Struct, frozen=True):
     def storage_type(self) -> StorageType:
         return TYPE_DESCRIPTIONS[self.type].storage_type
 
+    @property
+    def arrow_type(self) -> pa.DataType:
+        """The type of the column's decoded values."""
+        if self.type is ColumnType.NUMERIC:
+            return pa.decimal128(self.precision, self.scale)
+        return pa.timestamp("us", "UTC") if self.has_time_zone else TYPE_DESCRIPTIONS[self.type].arrow_type
+
+    @property
+    def type_name(self) -> str:
+        """The type as CREATE TABLE spells it."""
+        if self.type is ColumnType.NUMERIC:
+            return f"NUMERIC({self.precision}, {self.scale})"
+        return "TIMESTAMPTZ" if self.has_time_zone else self.type.upper()
+
 
 class TableSchema(msgspec.Struct, frozen=True):
     """A table definition. Columns are only appended; rows stored before that read as NULL in the new column."""

@@ -17,7 +17,7 @@ def test_create_table_folds_names_and_resolves_options():
     columns = (
         Column("time", ColumnType.TIMESTAMP, has_time_zone=True),
         Column("Lane", ColumnType.TEXT),
-        Column("key", ColumnType.BIGINT),
+        Column("key", ColumnType.INTEGER),
         Column("value", ColumnType.DOUBLE),
     )
     schema = TableSchema("events", columns, "", "time", ("Lane", "key"), "key", 36 * 3600 * 10**6)

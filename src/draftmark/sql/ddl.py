@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 from sqlglot.tokens import Token, TokenType
 
-from draftmark.column_types import ColumnType
+from draftmark.column_types import COLUMN_TYPES_BY_NAME, MAX_NUMERIC_PRECISION, TYPE_DESCRIPTIONS, ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import MAX_NAME_BYTES, Column, TableSchema
 from draftmark.sql import statements
@@ -13,17 +13,11 @@ from draftmark.sql.expressions import build_invalid_error, build_unsupported_err
 from draftmark.sql.literals import parse_boolean, parse_duration
 from draftmark.sql.time_zones import DAY_US
 from draftmark.sql.tokens import check_limit, fold_identifier
+from draftmark.storage_types import StorageType
 
 MAX_COLUMN_COUNT = 256
 MAX_GROUP_COLUMN_COUNT = 4
 
-_TYPE_NAMES = {
-    ColumnType.TEXT: "text,varchar,character varying,string",
-    ColumnType.BIGINT: "bigint,integer,int,smallint,int2,int4,int8",
-    ColumnType.DOUBLE: "double precision,double,float,real,float4,float8",
-    ColumnType.TIMESTAMP: "timestamp,timestamptz,datetime",
-}
-_COLUMN_TYPES = {name: column_type for column_type, names in _TYPE_NAMES.items() for name in names.split(",")}
 _TABLE_OPTIONS = ("time_column", "group_columns", "placement", "retention")
 _TABLE_CONSTRAINTS = frozenset({"primary key", "foreign key", "unique", "check", "constraint", "like"})
 _STRING_TYPES = frozenset({TokenType.STRING, TokenType.BYTE_STRING, TokenType.HEREDOC_STRING})
@@ -106,6 +100,40 @@ def append_column(schema: TableSchema, column: Column) -> TableSchema:
     return msgspec.structs.replace(schema, columns=(*schema.columns, column))
 
 
+def _read_type_modifiers(reader: TokenReader) -> list[int]:
+    modifiers: list[int] = []
+    if reader.accept_words("("):
+        while not modifiers or reader.accept_words(","):
+            if not reader.peek_word().isdecimal() or len(reader.peek_word()) > 9:
+                raise reader.build_syntax_error("an unsigned integer as the type modifier")
+            modifiers.append(int(reader.read_token("a type modifier").text))
+        reader.expect_word(")")
+    return modifiers
+
+
+def _read_column_type(reader: TokenReader, name: str) -> Column:
+    type_name = reader.read_token("a type").text.lower()
+    if type_name not in COLUMN_TYPES_BY_NAME:
+        hint = f"the types are {', '.join(sorted(ColumnType)).upper()}"
+        raise build_unsupported_error(f'type {type_name.upper()} of column "{name}"', hint)
+    column_type, modifiers = COLUMN_TYPES_BY_NAME[type_name], _read_type_modifiers(reader)
+    suffix = f"({', '.join(map(str, modifiers))})" if modifiers else ""
+    construct = f'type {type_name.upper()}{suffix} of column "{name}"'
+    if column_type is ColumnType.NUMERIC:
+        precision, scale = [*modifiers, 0, 0][:2]
+        if len(modifiers) > 2 or not max(scale, 1) <= precision <= MAX_NUMERIC_PRECISION:
+            hint = f"use NUMERIC(p, s) with 1 <= p <= {MAX_NUMERIC_PRECISION} and 0 <= s <= p, or DOUBLE PRECISION"
+            raise build_unsupported_error(construct, hint)
+        return Column(name, column_type, precision=precision, scale=scale)
+    is_lossless = type_name + suffix in ("timestamp(6)", "timestamptz(6)", "float(53)")
+    if modifiers and not is_lossless and not (column_type is ColumnType.TEXT and len(modifiers) == 1):
+        raise build_unsupported_error(construct)
+    has_time_zone = type_name == "timestamptz"
+    if type_name == "timestamp" and not reader.accept_words("without", "time", "zone"):
+        has_time_zone = reader.accept_words("with", "time", "zone")
+    return Column(name, column_type, has_time_zone)
+
+
 def _read_column(reader: TokenReader) -> tuple[Column, bool]:
     """Return a column definition, and whether it is declared NOT NULL."""
     if reader.peek_word() in _TABLE_CONSTRAINTS:
@@ -113,25 +141,11 @@ def _read_column(reader: TokenReader) -> tuple[Column, bool]:
     name = reader.read_name("a column name")
     if reader.peek_word() in ("", ",", ")"):
         raise reader.build_syntax_error(f'the type of column "{name}"')
-    type_name = reader.read_token("a type").text.lower()
-    if type_name not in _COLUMN_TYPES:
-        raise build_unsupported_error(
-            f'type {type_name.upper()} of column "{name}"', "use TEXT, BIGINT, DOUBLE PRECISION or TIMESTAMP"
-        )
-    column_type = _COLUMN_TYPES[type_name]
-    if reader.accept_words("("):
-        modifier = reader.read_token("a type modifier").text
-        is_lossless = (type_name, modifier) in (("timestamp", "6"), ("timestamptz", "6"), ("float", "53"))
-        if not is_lossless and not (column_type is ColumnType.TEXT and modifier.isdigit()):
-            raise build_unsupported_error(f'type {type_name.upper()}({modifier}) of column "{name}"')
-        reader.expect_word(")")
-    has_time_zone = type_name == "timestamptz"
-    if type_name == "timestamp" and not reader.accept_words("without", "time", "zone"):
-        has_time_zone = reader.accept_words("with", "time", "zone")
+    column = _read_column_type(reader, name)
     is_not_null = not reader.accept_words("null") and reader.accept_words("not", "null")
     if reader.peek_word() not in ("", ",", ")"):
         raise build_unsupported_error(f'{reader.peek_word().upper()} in the definition of column "{name}"')
-    return Column(name, column_type, has_time_zone), is_not_null
+    return column, is_not_null
 
 
 def _read_options(reader: TokenReader) -> dict[str, str]:
@@ -149,12 +163,13 @@ def _read_options(reader: TokenReader) -> dict[str, str]:
     return options
 
 
-def _resolve_option_column(schema: TableSchema, option: str, text: str, types: tuple[ColumnType, ...]) -> str:
+def _resolve_option_column(schema: TableSchema, option: str, text: str, storage_types: tuple[StorageType, ...]) -> str:
     """Resolve a column name in an option's value: as written if such a column exists, and else as an identifier."""
     name = text.strip()
     if all(column.name != name for column in schema.columns):
         name = fold_identifier(name.strip('"'), is_quoted=name.startswith('"'))
     column_type = schema.get_column(name).type
+    types = [item for item in ColumnType if TYPE_DESCRIPTIONS[item].storage_type in storage_types]
     if column_type not in types:
         raise build_invalid_error(f'{option} needs type {" or ".join(types)}, but "{name}" has type {column_type}')
     return name
@@ -163,10 +178,10 @@ def _resolve_option_column(schema: TableSchema, option: str, text: str, types: t
 def _apply_options(schema: TableSchema, options: dict[str, str]) -> TableSchema:
     time_column, retention_us = None, None
     if "time_column" in options:
-        time_column = _resolve_option_column(schema, "time_column", options["time_column"], (ColumnType.TIMESTAMP,))
+        time_column = _resolve_option_column(schema, "time_column", options["time_column"], (StorageType.TIMESTAMP,))
     names = options["group_columns"].split(",") if options.get("group_columns", "").strip() else []
     check_limit("the number of group_columns", len(names), MAX_GROUP_COLUMN_COUNT)
-    group_types = (ColumnType.TEXT, ColumnType.BIGINT)
+    group_types = (StorageType.TEXT, StorageType.BIGINT)
     group_columns = tuple(_resolve_option_column(schema, "group_columns", name, group_types) for name in names)
     if len(set(group_columns)) < len(group_columns):
         raise build_invalid_error(f"group_columns lists a column more than once: '{options['group_columns']}'")

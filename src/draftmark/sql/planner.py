@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from draftmark.column_types import ColumnType
+from draftmark.column_types import TYPE_DESCRIPTIONS, ColumnType
 from draftmark.errors import DraftmarkError
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation
@@ -40,7 +40,9 @@ __all__ = ["SelectPlan", "plan_select"]
 MAX_QUERY_COUNT = 32
 
 _MAX_TEMPLATE_PLAN_SIZE = 128  # Expression nodes. A short statement can expand to thousands.
-_SQL_TYPES = {column_type: SqlType(column_type.value) for column_type in ColumnType}
+_SQL_TYPES = {
+    item: SqlType.__members__.get(item.name) or SqlType(TYPE_DESCRIPTIONS[item].storage_type) for item in ColumnType
+}
 _NUMERIC_METADATA = {b"postgres_type": b"numeric"}
 
 

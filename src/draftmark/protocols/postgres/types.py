@@ -3,7 +3,7 @@
 from enum import IntEnum
 from typing import NamedTuple
 
-from draftmark.column_types import ColumnType
+from draftmark.column_types import TYPE_DESCRIPTIONS
 from draftmark.schema import Column
 
 
@@ -86,6 +86,4 @@ def get_type_size(oid: int) -> int:
 
 
 def get_column_oid(column: Column) -> Oid:
-    if column.type is ColumnType.TIMESTAMP:
-        return Oid.TIMESTAMPTZ if column.has_time_zone else Oid.TIMESTAMP
-    return {ColumnType.TEXT: Oid.TEXT, ColumnType.BIGINT: Oid.INT8, ColumnType.DOUBLE: Oid.FLOAT8}[column.type]
+    return Oid.TIMESTAMPTZ if column.has_time_zone else Oid[TYPE_DESCRIPTIONS[column.type].postgres_name.upper()]
