@@ -1,6 +1,7 @@
 from datetime import datetime
 
 import pyarrow as pa
+import pyarrow.parquet
 
 from draftmark.column_types import ColumnType
 from draftmark.schema import Column, TableSchema
@@ -22,10 +23,18 @@ EXPECTED_ROWS = [
     {"event_time": datetime(2027, 1, 13, 18, 30), "lane": "Köln", "piece_count": None, "weight_kg": -0.25},
 ]
 ARROW = "application/vnd.apache.arrow.stream"
+PARQUET = "application/vnd.apache.parquet"
+NDJSON = "application/x-ndjson"
 
 
 def encode_arrow(table, compression=None):
     sink = pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, table.schema, options=pa.ipc.IpcWriteOptions(compression=compression)) as writer:
         writer.write_table(table)
+    return sink.getvalue().to_pybytes()
+
+
+def encode_parquet(table, **options):
+    sink = pa.BufferOutputStream()
+    pyarrow.parquet.write_table(table, sink, row_group_size=max(1, table.num_rows // 2), **options)
     return sink.getvalue().to_pybytes()

@@ -1,7 +1,6 @@
 """Arrow and Parquet input: conversions without loss, refusals and size limits."""
 
 import gzip
-import io
 import random
 from contextlib import suppress
 from datetime import date, datetime
@@ -16,15 +15,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding import columnar, decode_rows, limits
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation
-from tests.loading.samples import ARROW, CLEAN_CSV, EXPECTED_ROWS, SCHEMA, encode_arrow
-
-PARQUET = "application/vnd.apache.parquet"
-
-
-def encode_parquet(table, **options):
-    sink = io.BytesIO()
-    pyarrow.parquet.write_table(table, sink, row_group_size=max(1, table.num_rows // 2), **options)
-    return sink.getvalue()
+from tests.loading.samples import ARROW, CLEAN_CSV, EXPECTED_ROWS, PARQUET, SCHEMA, encode_arrow, encode_parquet
 
 
 def decode_column(name, values):
@@ -106,7 +97,6 @@ def test_dictionary_is_canonical():
         ("event_time", pa.array([0, 2**62], pa.timestamp("s")), "years 1 to 9999"),
         ("event_time", pa.array([None, 5]), "type int64"),
         ("lane", pa.array([b"A", b"\xff"]).view(pa.string()), "not valid UTF-8"),
-        ("lane", pa.array([None, [1]]), "type list"),
     ],
 )
 def test_bad_value_is_named(name, values, cause):

@@ -9,9 +9,8 @@ import pytest
 
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding import decode_rows, delimited
-from tests.loading.samples import CLEAN_CSV, EXPECTED_ROWS, HEADER, SCHEMA
+from tests.loading.samples import CLEAN_CSV, EXPECTED_ROWS, HEADER, NDJSON, SCHEMA
 
-NDJSON = "application/x-ndjson"
 CLEAN_NDJSON = "".join(json.dumps(row, default=str) + "\n" for row in EXPECTED_ROWS)
 SEMICOLON_CSV = CLEAN_CSV.replace(",", ";")
 SEMICOLON_HEADER = HEADER.replace(",", ";")

@@ -84,6 +84,7 @@ def _parse_notation(header: Message, format_name: str) -> Notation:
         "date-order": None,
         "empty-rows": "keep",
         "null": None,
+        "epoch-unit": None,
     }
     options = {name.replace("-", "_"): header.get_param(name, default) for name, default in defaults.items()}
     try:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 import pyarrow as pa
 import pyarrow.parquet
 
+from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding.limits import check_decoded_size, check_slow_step, make_input_error
 from draftmark.ingest.decoding.parquet_pages import ParquetLayout
 
@@ -26,6 +27,9 @@ def read_arrow_stream(body: pa.Buffer) -> pa.Table:
             check_decoded_size(size_bytes)
     table = pa.ipc.open_stream(body, options=pa.ipc.IpcReadOptions(use_threads=False)).read_all()
     check_decoded_size(size_bytes, table.num_rows)
+    for field in table.schema:
+        if is_nested_type(field.type):
+            raise _make_nested_error(field.name)
     try:
         table.validate(full=True)  # Offsets and indices come from the client.
     except pa.ArrowException:
@@ -34,6 +38,21 @@ def read_arrow_stream(body: pa.Buffer) -> pa.Table:
             for chunk in column.chunks:
                 _view_as_binary(chunk).validate(full=True)
     return table
+
+
+def is_nested_type(data_type: pa.DataType) -> bool:
+    if isinstance(data_type, pa.DictionaryType):
+        return is_nested_type(data_type.value_type)
+    if isinstance(data_type, pa.BaseExtensionType):
+        return is_nested_type(data_type.storage_type)
+    return pa.types.is_nested(data_type) or data_type.num_fields > 0
+
+
+def _make_nested_error(name: str) -> DraftmarkError:
+    """The size of a body does not bound the size of its nested values, so clients convert them."""
+    return make_input_error(
+        f'column "{name}" is nested; send it as JSON text, as draftmark load and the Python client do'
+    )
 
 
 def _view_as_binary(values: pa.Array) -> pa.Array:

@@ -191,7 +191,7 @@ def _select_named_columns(block: pa.Table, header: _Header, row_numbers: np.ndar
             values = pc.replace_substring_regex(values, r'^ +"(.*)" *$|^ +| +$', r"\1")
             values = pc.if_else(pc.equal(pc.binary_length(values), 0), None, values)
         if name:
-            columns.append(values)
+            columns.append(values.cast(pa.string(), safe=False))
         elif values.null_count < len(values) and not (position == 1 and _is_row_label(values)):
             row_number = row_numbers[pc.index(values.is_valid(), True).as_py()]
             raise make_input_error(

@@ -9,11 +9,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.column_types import ColumnType
-from draftmark.ingest.decoding.columns import decode_utf8, is_string_type, normalize_name
-from draftmark.ingest.decoding.limits import InvalidValueError, make_input_error, quote_value
+from draftmark.ingest.decoding.columns import normalize_name
+from draftmark.ingest.decoding.limits import make_input_error, quote_value
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.ingest.decoding.numbers import NUMBER_PATTERNS, detect_decimal_mark, trim_values
+from draftmark.ingest.decoding.numbers import NUMBER_PATTERNS, detect_decimal_mark
+from draftmark.ingest.decoding.texts import STRING_TYPES, decode_utf8
 from draftmark.ingest.decoding.timestamps import match_timestamp
+from draftmark.ingest.decoding.values import InvalidValueError, trim_values
 from draftmark.schema import Column, TableSchema
 
 _SAMPLE_SIZE = 1_000
@@ -59,9 +61,9 @@ class _ColumnEvidence:
         values = values.drop_null()
         if pa.types.is_dictionary(values.type):
             values = values.dictionary_decode()
-        if is_string_type(values.type):
+        if values.type in STRING_TYPES:
             if len(self.distinct_values) < _MAX_COUNTED_VALUES:
-                self.distinct_values.update(pc.unique(values).to_pylist())
+                self.distinct_values.update(pc.unique(values).cast(pa.binary()).to_pylist())
             try:
                 self._add_strings(decode_utf8(values), is_typed, decimal)
             except InvalidValueError:

@@ -26,16 +26,6 @@ class BudgetExceededError(Exception):
 _budget: ContextVar[DecodingBudget | None] = ContextVar("decoding_budget", default=None)
 
 
-class InvalidValueError(Exception):
-    """The value at `index` of an array cannot be stored. The caller adds the row number and the column name."""
-
-    def __init__(self, index: int, cause: str, is_ambiguous: bool = False) -> None:
-        super().__init__(cause)
-        self.index = index
-        self.cause = cause
-        self.is_ambiguous = is_ambiguous
-
-
 class AmbiguousInputError(DraftmarkError):
     """A value has two readings. A later part of the same file may still determine the notation."""
 

@@ -19,9 +19,8 @@ from draftmark.ingest.decoding.limits import (
     make_input_error,
     quote_value,
 )
-from draftmark.schema import TableSchema
-
-_JSON_TYPES = {ColumnType.BIGINT: pa.int64(), ColumnType.DOUBLE: pa.float64()}
+from draftmark.schema import Column, TableSchema
+from draftmark.storage_types import ARROW_TYPES, StorageType
 
 
 class _Members(list[tuple[str, Any]]):
@@ -55,13 +54,21 @@ def _split_blocks(open_stream: StreamOpener) -> Iterator[bytes]:
             yield pending
 
 
+def _get_json_type(column: Column) -> pa.DataType:
+    if column.type is ColumnType.NUMERIC:
+        return pa.decimal128(38, column.scale)
+    if column.storage_type in (StorageType.BIGINT, StorageType.DOUBLE):
+        return ARROW_TYPES[column.storage_type]
+    return pa.bool_() if column.type is ColumnType.BOOLEAN else pa.string()
+
+
 def _parse_uniform_block(block: bytes, schema: TableSchema) -> pa.Table | None:
     line_count = block.count(b"\n") + 1
     # Arrow reads a top-level null as a row, or crashes on it, and allocates every column for every row.
     if not block.startswith(b"{") or block.count(b"\n{") + 1 != line_count:
         return None
     check_decoded_size(block.count(b"{") * schema.raw_row_bytes)
-    json_schema = pa.schema([(column.name, _JSON_TYPES.get(column.type, pa.string())) for column in schema.columns])
+    json_schema = pa.schema([(column.name, _get_json_type(column)) for column in schema.columns])
     try:
         rows = pyarrow.json.read_json(
             pa.BufferReader(block),
@@ -109,4 +116,4 @@ def _parse_lines(block: bytes, schema: TableSchema | None, row_offset: int) -> p
                 columns[name][index] = text.encode(errors="surrogatepass")
     if schema is not None and not columns:
         columns[schema.columns[0].name] = [None] * len(lines)
-    return pa.table({name: pa.array(values, pa.binary()) for name, values in columns.items()})
+    return pa.table({name: pa.array(values, pa.binary()).view(pa.string()) for name, values in columns.items()})

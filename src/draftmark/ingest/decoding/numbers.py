@@ -1,13 +1,25 @@
-"""Numbers written as text, with either decimal mark and optional digit grouping."""
+"""Integers and floats, also written as text with either decimal mark and optional digit grouping."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.ingest.decoding.limits import InvalidValueError, quote_value
+from draftmark.column_types import ColumnType
+from draftmark.ingest.decoding.limits import quote_value
 from draftmark.ingest.decoding.notation import Notation, describe_option
+from draftmark.ingest.decoding.values import (
+    InvalidValueError,
+    find_first,
+    find_first_failure,
+    has_letters,
+    make_type_error,
+    refuse_values,
+    trim_values,
+    view_text_bytes,
+)
+from draftmark.schema import Column
+from draftmark.storage_types import ARROW_TYPES
 
 _GROUP_SEPARATORS = " '\u00a0\u202f\u2019"
 
@@ -18,31 +30,39 @@ def _build_pattern(decimal_mark: str, group_mark: str) -> str:
 
 
 NUMBER_PATTERNS = {"point": _build_pattern(".", ","), "comma": _build_pattern(",", ".")}
-_NON_FINITE_PATTERN = r"(?i)^[-+]?(nan|inf|infinity)$"
+NON_FINITE_PATTERN = r"(?i)^[-+]?(nan|inf|infinity)$"
+_NON_FINITE_CAUSE = f"is not finite; if it marks a missing value, {describe_option('null', 'NaN|inf')}"
 
 
-def find_first(mask: pa.Array) -> int | None:
-    """Return the index of the first true value."""
-    return pc.index(mask, True).as_py() if mask.true_count else None
-
-
-def find_first_failure(values: pa.Array, convert: Callable[[pa.Array], object]) -> int:
-    """Return the index of the first value on which `convert` raises, given that it raises on `values`."""
-    low, high = 0, len(values)
-    while high - low > 1:
-        middle = (low + high) // 2
-        try:
-            convert(values.slice(low, middle - low))
-            low = middle
-        except pa.ArrowInvalid:
-            high = middle
-    return low
-
-
-def trim_values(values: pa.Array) -> pa.Array:
-    """Remove surrounding whitespace; a value that is then empty becomes NULL."""
-    trimmed = pc.utf8_trim_whitespace(values)
-    return pc.if_else(pc.equal(trimmed, ""), None, trimmed)
+def convert_numbers(values: pa.Array, column: Column, notation: Notation) -> pa.Array:
+    """Convert to the storage type of an integer or floating-point `column`."""
+    target_type = ARROW_TYPES[column.storage_type]
+    is_integer = target_type == pa.int64()
+    if pa.types.is_decimal(values.type):
+        # Arrow's direct cast to float64 is not correctly rounded; its cast from text is.
+        values = values if is_integer else values.cast(pa.string()).cast(target_type)
+    elif values.type == pa.string():
+        values = _parse_numbers(values, column, notation)
+    elif not (pa.types.is_integer(values.type) or pa.types.is_floating(values.type)):
+        raise make_type_error(values, column)
+    if pa.types.is_floating(values.type):
+        values = values if values.type == pa.float64() else values.cast(pa.float64())
+        if (is_finite := pc.is_finite(values)).false_count:
+            refuse_values(values, pc.invert(is_finite), _NON_FINITE_CAUSE)
+        if is_integer:
+            refuse_values(values, pc.greater_equal(values, 2.0**63), f"is out of range for {column.type_name}")
+    if column.type is ColumnType.REAL:
+        rounded = values.cast(pa.float32(), safe=False).cast(target_type)
+        is_underflow = pc.and_(values.cast(pa.bool_()), pc.equal(rounded, 0.0))
+        refuse_values(values, pc.or_(pc.is_inf(rounded), is_underflow), "is out of range for REAL")
+        return rounded
+    try:
+        values = values if values.type == column.arrow_type else values.cast(column.arrow_type)
+    except pa.ArrowInvalid:
+        index = find_first_failure(values, lambda part: part.cast(column.arrow_type))
+        cause = f"{values[index].as_py()} is out of range for {column.type_name} or would lose digits"
+        raise InvalidValueError(index, cause) from None
+    return values if values.type == target_type else values.cast(target_type)
 
 
 def detect_decimal_mark(columns: Iterable[pa.Array], notation: Notation) -> None:
@@ -50,6 +70,9 @@ def detect_decimal_mark(columns: Iterable[pa.Array], notation: Notation) -> None
     for values in columns:
         if notation.decimal is not None:
             return
+        text = view_text_bytes(values)
+        if ord(".") not in text and ord(",") not in text:
+            continue
         # A short prefix nearly always decides, which saves matching the whole column.
         for sample in (values.slice(0, 256), values):
             trimmed = trim_values(sample)
@@ -60,43 +83,49 @@ def detect_decimal_mark(columns: Iterable[pa.Array], notation: Notation) -> None
                 break
 
 
-def parse_numbers(values: pa.Array, target_type: pa.DataType, notation: Notation) -> pa.Array:
+def _parse_numbers(values: pa.Array, column: Column, notation: Notation) -> pa.Array:
     """Convert strings to int64 or float64. `detect_decimal_mark` has already seen `values`."""
-    is_point = notation.decimal == "point" or (notation.decimal is None and notation.is_decimal_point_assumed)
+    target_type = ARROW_TYPES[column.storage_type]
     is_integer = pa.types.is_integer(target_type)
     # Arrow's cast would read the hexadecimal 0xFFFFFFFFFFFFFFFF as -1.
-    if not _has_letters(values) if is_integer else is_point:
+    if not has_letters(values) if is_integer else notation.has_decimal_point:
         try:
             numbers = values.cast(target_type)
         except pa.ArrowInvalid:
             pass
         else:
-            _record_decimal_point(values, notation)
+            record_decimal_point(values, notation)
             return numbers
-    values = trim_values(values)
-    _check_number_syntax(values, notation, is_integer)
-    _record_decimal_point(values, notation)
-    group_mark = "." if notation.decimal == "comma" else ","
-    normalized = pc.replace_substring_regex(values, f"^[+]|[{group_mark}{_GROUP_SEPARATORS}]", "")
-    normalized = pc.replace_substring(pc.replace_substring(normalized, ",", "."), "\u2212", "-")
+    normalized = normalize_numbers(values, notation, is_integer)
     if is_integer:
         normalized = pc.replace_substring_regex(normalized, r"\.0*$", "")
     try:
         return normalized.cast(target_type)
     except pa.ArrowInvalid:
         index = find_first_failure(normalized, lambda part: part.cast(target_type))
-        cause = "is out of range for BIGINT" if normalized[index].as_py().lstrip("-").isdigit() else "is not an integer"
+        is_too_large = normalized[index].as_py().lstrip("-").isdigit()
+        cause = f"is out of range for {column.type_name}" if is_too_large else "is not an integer"
         raise InvalidValueError(index, f"{quote_value(values[index].as_py())} {cause}") from None
 
 
-def _record_decimal_point(values: pa.Array, notation: Notation) -> None:
+def normalize_numbers(values: pa.Array, notation: Notation, is_integer: bool) -> pa.Array:
+    """Return the strings with a decimal point and no digit grouping, or refuse one that is not a number."""
+    values = trim_values(values)
+    _check_number_syntax(values, notation, is_integer)
+    record_decimal_point(values, notation)
+    return remove_grouping(values, notation)
+
+
+def remove_grouping(values: pa.Array, notation: Notation) -> pa.Array:
+    group_mark = "." if notation.decimal == "comma" else ","
+    normalized = pc.replace_substring_regex(values, f"^[+]|[{group_mark}{_GROUP_SEPARATORS}]", "")
+    return pc.replace_substring(pc.replace_substring(normalized, ",", "."), "\u2212", "-")
+
+
+def record_decimal_point(values: pa.Array, notation: Notation) -> None:
     """Once 1.234 has been read by assumption, a decimal comma in a later block must be refused."""
     if notation.decimal is None and pc.match_substring(values, ".").true_count:
         notation.decimal = "point"
-
-
-def _has_letters(values: pa.Array) -> bool:
-    return bool(np.frombuffer(values.buffers()[2] or b"", np.uint8).max(initial=0) > ord("9"))
 
 
 def _check_number_syntax(values: pa.Array, notation: Notation, is_integer: bool) -> None:
@@ -114,8 +143,8 @@ def _check_number_syntax(values: pa.Array, notation: Notation, is_integer: bool)
     if index is None:
         return
     value = values.slice(index, 1)
-    if pc.match_substring_regex(value, _NON_FINITE_PATTERN).true_count:
-        cause = "is not finite; NaN and infinities cannot be stored"
+    if pc.match_substring_regex(value, NON_FINITE_PATTERN).true_count:
+        cause = _NON_FINITE_CAUSE
     elif pc.match_substring_regex(value, r"[$€£¥%]").true_count:
         cause = "is not a number; remove its currency or percent sign, or declare the column as TEXT"
     elif any(pc.match_substring_regex(value, pattern).true_count for pattern in NUMBER_PATTERNS.values()):

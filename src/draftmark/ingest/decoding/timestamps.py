@@ -1,4 +1,4 @@
-"""Timestamps written as text: ISO 8601 through Arrow, and other spellings one distinct value at a time."""
+"""Timestamps and dates. ISO 8601 text goes through Arrow, and other spellings one distinct value at a time."""
 
 import re
 from datetime import datetime, timedelta
@@ -6,10 +6,25 @@ from datetime import datetime, timedelta
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.ingest.decoding.limits import InvalidValueError, check_slow_step, quote_value
+from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
+from draftmark.ingest.decoding.decimals import convert_decimals
+from draftmark.ingest.decoding.limits import quote_value
 from draftmark.ingest.decoding.notation import Notation, describe_option
-from draftmark.ingest.decoding.numbers import find_first, trim_values
+from draftmark.ingest.decoding.values import (
+    AmbiguousValueError,
+    InvalidValueError,
+    find_first,
+    make_type_error,
+    map_distinct_values,
+    trim_values,
+    try_cast,
+)
+from draftmark.schema import Column
 
+UNIT_EXPONENTS = {"s": 6, "ms": 3, "us": 0}  # A unit has 10 ** exponent microseconds.
+_DAY_US = 86_400_000_000
+_MIN_TIMESTAMP_US = -62_135_596_800_000_000  # 0001-01-01 00:00:00
+_MAX_TIMESTAMP_US = 253_402_300_799_999_999  # 9999-12-31 23:59:59.999999
 _EPOCH = datetime(1970, 1, 1)
 _MICROSECOND = timedelta(microseconds=1)
 _MONTH_NAMES = "january february march april may june july august september october november december"
@@ -35,10 +50,54 @@ _PATTERNS = [
     )
 ]
 _MAX_TIMESTAMP_LENGTH = 80
+_EPOCH_PATTERN = r"^-?\d+(\.\d+)?([eE][-+]?\d+)?$"
+_EPOCH_ADVICE = f"for Unix time, {describe_option('epoch-unit', 's|ms|us')}"
 
 
-class _AmbiguousDateError(ValueError):
-    pass
+def convert_timestamps(values: pa.Array, column: Column, notation: Notation) -> pa.Array:
+    """Convert to UTC microseconds. A DATE `column` takes the date as written, without its time or offset."""
+    is_date = column.type is ColumnType.DATE
+    if values.type == pa.string():
+        counts, unit_us = _parse_timestamps(values, notation, is_date), 1
+    elif pa.types.is_date32(values.type):
+        counts, unit_us = values.view(pa.int32()).cast(pa.int64()), _DAY_US
+    elif pa.types.is_date64(values.type):
+        counts, unit_us = values.view(pa.int64()), 1_000
+    elif pa.types.is_timestamp(values.type):
+        counts = (pc.local_timestamp(values) if is_date and values.type.tz else values).view(pa.int64())
+        if values.type.unit == "ns":
+            counts, unit_us = _divide_downward(counts, 1_000), 1
+        else:
+            unit_us = 10 ** UNIT_EXPONENTS[values.type.unit]
+    elif not (
+        pa.types.is_integer(values.type) or pa.types.is_floating(values.type) or pa.types.is_decimal(values.type)
+    ):
+        raise make_type_error(values, column)
+    elif notation.epoch_unit is None:
+        raise make_type_error(values, column, f"; {_EPOCH_ADVICE}")
+    else:
+        counts, unit_us = _convert_epochs(values, notation.epoch_unit), 1
+    low, high = _MIN_TIMESTAMP_US // unit_us, _MAX_TIMESTAMP_US // unit_us
+    if any(bound.is_valid and not low <= bound.as_py() <= high for bound in pc.min_max(counts).values()):
+        index = find_first(pc.or_(pc.less(counts, low), pc.greater(counts, high))) or 0
+        raise InvalidValueError(index, f"the {column.type} is outside the years 1 to 9999")
+    if is_date and unit_us != _DAY_US:
+        counts, unit_us = _divide_downward(counts, _DAY_US // unit_us), _DAY_US
+    return (counts if unit_us == 1 else pc.multiply(counts, unit_us)).view(pa.timestamp("us"))
+
+
+def _divide_downward(counts: pa.Array, divisor: int) -> pa.Array:
+    """Round toward the past, so that a row stays in its time bucket also before 1970."""
+    return pa.array(counts.fill_null(0).to_numpy() // divisor, mask=counts.is_null().to_numpy(zero_copy_only=False))
+
+
+def _convert_epochs(values: pa.Array, unit: str) -> pa.Array:
+    column = Column("", ColumnType.NUMERIC, precision=MAX_NUMERIC_PRECISION, scale=UNIT_EXPONENTS[unit])
+    try:
+        return convert_decimals(values, column, Notation(decimal="point"))
+    except InvalidValueError as error:
+        cause = f"{quote_value(values[error.index].as_py())} {unit} after 1970 is outside the years 1 to 9999"
+        raise InvalidValueError(error.index, cause) from None
 
 
 def match_timestamp(text: str) -> re.Match[str] | None:
@@ -52,33 +111,31 @@ def match_timestamp(text: str) -> re.Match[str] | None:
     return None
 
 
-def parse_timestamps(values: pa.Array, notation: Notation) -> pa.Array:
-    """Convert strings to int64 UTC microseconds. Text without an offset is UTC; finer digits are truncated."""
-    for iso_type in (pa.timestamp("us"), pa.timestamp("us", "UTC")):
+def _parse_timestamps(values: pa.Array, notation: Notation, is_date: bool) -> pa.Array:
+    """Convert strings to int64 microseconds. Text without an offset is UTC; finer digits are truncated."""
+    for time_zone in (None,) if is_date else (None, "UTC"):
+        if (timestamps := try_cast(values, pa.timestamp("us", time_zone))) is not None:
+            return timestamps.view(pa.int64())
+    values, epochs = trim_values(values), None
+    if notation.epoch_unit is not None:
+        is_epoch = pc.match_substring_regex(values, _EPOCH_PATTERN)
+        epochs = _convert_epochs(pc.if_else(is_epoch, values, None), notation.epoch_unit)
+        values = pc.if_else(is_epoch, None, values)
+    if notation.date_order is None:
+        _detect_date_order(pc.unique(values), notation)
+
+    def parse_text(text: str) -> int:
         try:
-            values.slice(0, 16).cast(iso_type)  # A failing cast is slow, so reject the wrong type on a prefix.
-            return values.cast(iso_type).view(pa.int64())
-        except pa.ArrowInvalid:
-            pass
-    check_slow_step()
-    encoded = pc.dictionary_encode(trim_values(values))
-    texts = encoded.dictionary.to_pylist()
-    _detect_date_order(encoded.dictionary, notation)
-    timestamps = []
-    for code, text in enumerate(texts):
-        try:
-            timestamps.append(_parse_timestamp(text, notation))
+            local_us, offset_us = parse_timestamp(text, notation)
         except ValueError as error:
-            index = find_first(pc.equal(encoded.indices, code)) or 0
-            raise InvalidValueError(
-                index, f"{quote_value(text)} is not a valid timestamp: {error}", isinstance(error, _AmbiguousDateError)
-            ) from None
-    return pa.array(timestamps, pa.int64()).take(encoded.indices)
+            raise type(error)(f"is not a valid {'date' if is_date else 'timestamp'}: {error}") from None
+        return local_us if is_date else local_us - offset_us
+
+    counts = map_distinct_values(values, parse_text, pa.int64())
+    return counts if epochs is None else pc.coalesce(counts, epochs)
 
 
 def _detect_date_order(texts: pa.Array, notation: Notation) -> None:
-    if notation.date_order is not None:
-        return
     over_twelve = r"(1[3-9]|2\d|3[01])"
     if pc.match_substring_regex(texts, rf"^{over_twelve}[-/.] ?\d{{1,2}}[-/.] ?\d{{4}}").true_count:
         notation.date_order = "dmy"
@@ -91,7 +148,7 @@ def _parse_date(fields: dict[str, str], notation: Notation) -> tuple[int, int, i
     hint = describe_option("date-order", "dmy|mdy")
     if len(fields["year"]) == 2:
         if notation.date_order is None:
-            raise _AmbiguousDateError(f"a two-digit year makes the field order ambiguous; {hint}")
+            raise AmbiguousValueError(f"a two-digit year makes the field order ambiguous; {hint}")
         year += 2000 if year < 69 else 1900  # The POSIX rule.
     if "first" not in fields:
         return year, _MONTHS.get(fields["month"].lower()) or int(fields["month"]), int(fields["day"])
@@ -100,14 +157,16 @@ def _parse_date(fields: dict[str, str], notation: Notation) -> tuple[int, int, i
     if notation.date_order is None and fields["separator"] == ".":
         notation.date_order = "dmy"
     if notation.date_order is None and first != second:
-        raise _AmbiguousDateError(f"the order of day and month is ambiguous; {hint}")
+        raise AmbiguousValueError(f"the order of day and month is ambiguous; {hint}")
     return (year, second, first) if notation.date_order == "dmy" else (year, first, second)
 
 
-def _parse_timestamp(text: str, notation: Notation) -> int:
+def parse_timestamp(text: str, notation: Notation) -> tuple[int, int]:
+    """Return the local time and its offset from UTC, in microseconds."""
     match = match_timestamp(text)
     if match is None:
-        raise ValueError("expected ISO 8601, such as 2027-01-08T10:00:00Z")
+        advice = f"; {_EPOCH_ADVICE}" if re.match(_EPOCH_PATTERN, text) else ""
+        raise ValueError(f"expected ISO 8601, such as 2027-01-08T10:00:00Z{advice}")
     fields = match.groupdict("")
     hour = int(fields["hour"] or 0)
     if fields["meridiem"]:
@@ -118,4 +177,4 @@ def _parse_timestamp(text: str, notation: Notation) -> int:
     year, month, day = _parse_date(fields, notation)
     local_time = datetime(year, month, day, hour, int(fields["minute"] or 0), int(fields["second"] or 0), microsecond)
     offset_us = (int(fields["offset_hour"] or 0) * 60 + int(fields["offset_minute"] or 0)) * 60_000_000
-    return (local_time - _EPOCH) // _MICROSECOND + (offset_us if fields["sign"] == "-" else -offset_us)
+    return (local_time - _EPOCH) // _MICROSECOND, -offset_us if fields["sign"] == "-" else offset_us
