@@ -113,7 +113,7 @@ def list_misses(model_set, rows, aggregation, widening=1.0):
         assert key in groups, (key, aggregation)
         for measure, value, (estimate, low, high) in zip(aggregation.measures, values, groups[key], strict=True):
             if value is not None:
-                assert estimate is not None and low <= estimate <= high, (key, measure, aggregation)
+                assert low is not None and (estimate is None or low <= estimate <= high), (key, measure, aggregation)
                 tolerance = 1e-9 * max(abs(float(value)), 1)
                 cell_count += 1
                 if not low - tolerance <= value <= high + tolerance:

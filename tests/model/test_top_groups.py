@@ -1,4 +1,4 @@
-"""Pruning for ORDER BY ... DESC LIMIT keeps the largest groups and the NULL groups, with unchanged intervals."""
+"""Pruning for ORDER BY ... DESC LIMIT keeps the groups that may be largest or NULL, with unchanged intervals."""
 
 from functools import cache
 
@@ -72,10 +72,13 @@ def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is
     estimates = {key: cells[measure_index][0] for key, cells in complete.items()}
     threshold = sorted(value for value in estimates.values() if value is not None)[-TOP_COUNT]
     assert {key for key, value in estimates.items() if value is None or value >= threshold} <= pruned.keys()
+    intervals = {key: cells[measure_index] for key, cells in complete.items() if estimates[key] is not None}
+    threshold = sorted(low for _, low, _ in intervals.values())[-TOP_COUNT]
+    assert {key for key, (_, _, high) in intervals.items() if high >= threshold} <= pruned.keys()
     assert_groups_close(pruned, {key: complete[key] for key in pruned})
     if predicate_name not in ("three_filters", "two_boxes", "one_depot") and measure_index == 1:
         assert None in estimates.values()
-    if predicate_name == "all" and measure_index != 2:
+    if predicate_name == "all" and measure_index in (0, 3):
         assert len(pruned) < len(complete) / 2
 
 

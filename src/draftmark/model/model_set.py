@@ -49,23 +49,26 @@ class ModelSet:
 
     def estimate_groups(self, aggregation: Aggregation, confidence: float, widening: float = 1.0) -> GroupEstimates:
         """Return each measure's interval at `confidence`, with its error terms multiplied by `widening`."""
-        evaluation, scales = Evaluation(self._index, aggregation), _compute_scales(confidence, widening)
+        scales = _compute_scales(confidence, widening)
+        evaluation = Evaluation(self._index, aggregation, scales)
         intervals = [
             bound_measure(self._index, evaluation, measure, integral, scales)
             for measure, integral in zip(aggregation.measures, evaluation.integrals, strict=True)
         ]
-        return GroupEstimates(evaluation.keys, tuple(intervals), len(evaluation.slots))
+        return GroupEstimates(evaluation.keys, tuple(intervals), len(evaluation.slots), evaluation.may_be_empty)
 
     def explain_aggregation(self, aggregation: Aggregation, confidence: float) -> list[str]:
         """Describe the models that answer, and where the width of each measure's intervals comes from."""
-        evaluation, scales = Evaluation(self._index, aggregation), _compute_scales(confidence, 1.0)
+        scales = _compute_scales(confidence, 1.0)
+        evaluation = Evaluation(self._index, aggregation, scales)
         lines = [
             f"Model of {model.row_count:,} rows in {model.size_bytes:,} bytes: {model.describe_contents()}"
             for model in self.models
         ]
         lines.append(f"Groups: {len(evaluation.slots):,}")
         for measure, integral in zip(aggregation.measures, evaluation.integrals, strict=True):
-            weights = [weight for weight in (integral.positive, integral.negative) if weight != ZERO_WEIGHT]
+            operand = integral.operand
+            weights = [weight for weight in (operand.positive, operand.negative) if weight != ZERO_WEIGHT]
             partials = integral.partials[evaluation.slots][:, weights].sum(1)
             partials = partials[partials[:, ESTIMATE] > 0]
             if len(partials):

@@ -11,11 +11,29 @@ from draftmark.model.weights import ZERO_WEIGHT
 # The share of the count's noise that is assumed to cancel in an average: an unresolved row moves both terms.
 _NOISE_CANCELLATION = 0.85
 _COUNT_TOLERANCE = 1e-6
+_MIN_ROUNDING_COUNT = 128  # Roundings of float64 that any sum may have: in reading values and in merging totals.
+_MAX_ROUNDING_COUNT = 1 << 22  # Longer chains of additions do not round in one direction.
+_MIN_UNCANCELLED_SHARE = 1e-3  # A sum of doubles that keeps this share of its magnitudes is as precise as a scan's.
 
 
 class Scales(NamedTuple):
     noise: float  # Standard deviations.
     misfit: float
+
+
+# The claim that a group has rows must hold for every group, not at a rate, so it takes wider bounds than an interval.
+_PRESENCE_SCALES = Scales(noise=5.0, misfit=1.5)
+
+
+class Operand(NamedTuple):
+    """A measure's positions among the weights of its partials, and what is known of the values that it adds."""
+
+    positive: int
+    negative: int
+    non_null: int
+    is_integer: bool
+    minimum: float = -np.inf
+    maximum: float = np.inf
 
 
 class _Partial(NamedTuple):
@@ -39,8 +57,20 @@ def _get_partial(partials: np.ndarray, weight: int) -> _Partial:
 
 
 @compile_helper
-def _get_signed_partial(partials: np.ndarray, positive: int, negative: int) -> _Partial:
-    plus, minus = _get_partial(partials, positive), _get_partial(partials, negative)
+def _limit_part(part: _Partial, limit: float) -> _Partial:
+    """Next to a filtered-out sentinel, a sum is mostly rounding error, which the values' own range limits."""
+    if not (part.low < limit < part.high):
+        return part
+    if part.estimate <= limit:
+        return _Partial(part.estimate, part.variance, part.down, part.up, part.low, limit, part.grain)
+    return _Partial((part.low + limit) / 2, part.variance, limit, limit, part.low, limit, part.grain)
+
+
+@compile_helper
+def _get_signed_partial(partials: np.ndarray, operand: Operand) -> _Partial:
+    max_count = _get_partial(partials, operand.non_null).high
+    plus = _limit_part(_get_partial(partials, operand.positive), max_count * operand.maximum)
+    minus = _limit_part(_get_partial(partials, operand.negative), max_count * -operand.minimum)
     return _Partial(
         plus.estimate - minus.estimate,
         plus.variance + minus.variance,
@@ -68,44 +98,34 @@ def _bound_partial(partial: _Partial, scales: Scales) -> tuple[float, float]:
     return low if low > partial.low else partial.low, high if high < partial.high else partial.high
 
 
+@compile_helper
+def _bound_rounding(partials: np.ndarray, operand: Operand) -> float:
+    """Return the error of adding in float64, or 0 if the sum is exact or as precise as a scan's."""
+    plus, minus = _get_partial(partials, operand.positive).low, _get_partial(partials, operand.negative).low
+    magnitude = plus + minus
+    if magnitude < 2.0**53 if operand.is_integer else abs(plus - minus) >= _MIN_UNCANCELLED_SHARE * magnitude:
+        return 0.0
+    return magnitude * 2.0**-53 * min(partials[0, LIMIT_HIGH] + _MIN_ROUNDING_COUNT, _MAX_ROUNDING_COUNT)
+
+
 @compile_hot_kernel
-def bound_sums(
-    partials: np.ndarray,
-    slots: np.ndarray,
-    positive: int,
-    negative: int,
-    is_integer: bool,
-    scales: Scales,
-    result: np.ndarray,
-) -> None:
-    """Fill result[(estimate, low, high), index] with the difference of two weights' totals in each of `slots`."""
+def _fill_sums(partials: np.ndarray, slots: np.ndarray, operand: Operand, scales: Scales, result: np.ndarray) -> None:
     for index, slot in enumerate(slots):
-        partial = _get_signed_partial(partials[slot], positive, negative)
+        partial, rounding = _get_signed_partial(partials[slot], operand), _bound_rounding(partials[slot], operand)
         estimate, (low, high) = partial.estimate, _bound_partial(partial, scales)
-        if is_integer:
-            magnitude = _get_partial(partials[slot], positive).high + _get_partial(partials[slot], negative).high
-            tolerance = _COUNT_TOLERANCE + magnitude * (1e-12 if magnitude >= 2.0**53 else 0.0)
-            estimate = np.rint(estimate)
-            low, high = min(np.ceil(low - tolerance), estimate), max(np.floor(high + tolerance), estimate)
+        low, high = low - rounding, high + rounding
+        if operand.is_integer:
+            estimate, low, high = np.rint(estimate), np.ceil(low - _COUNT_TOLERANCE), np.floor(high + _COUNT_TOLERANCE)
         result[0, index], result[1, index], result[2, index] = estimate, min(low, estimate), max(high, estimate)
 
 
 @compile_hot_kernel
-def bound_averages(
-    partials: np.ndarray,
-    slots: np.ndarray,
-    weights: tuple[int, int, int],
-    value_range: tuple[float, float],
-    scales: Scales,
-    result: np.ndarray,
+def _fill_averages(
+    partials: np.ndarray, slots: np.ndarray, operand: Operand, scales: Scales, result: np.ndarray
 ) -> None:
-    """Fill `result` with the ratio of the weights (positive - negative) / count, which lies within `value_range`."""
-    minimum, maximum = value_range
+    minimum, maximum = operand.minimum, operand.maximum
     for index, slot in enumerate(slots):
-        total, count = (
-            _get_signed_partial(partials[slot], weights[0], weights[1]),
-            _get_partial(partials[slot], weights[2]),
-        )
+        total, count = _get_signed_partial(partials[slot], operand), _get_partial(partials[slot], operand.non_null)
         estimate = total.estimate / count.estimate if count.estimate > 0 else 0.0
         total_low, total_high = _bound_partial(total, scales)
         count_low, count_high = _bound_partial(count, scales)
@@ -126,5 +146,40 @@ def bound_averages(
                 min(high, estimate + (noise + misfit) / count_low),
             )
         low, high = min(low, maximum) if low > minimum else minimum, max(high, minimum) if high < maximum else maximum
-        low, high = min(low, high), max(low, high)
+        rounding = _bound_rounding(partials[slot], operand) / divisor
+        low, high = min(low, high) - rounding, max(low, high) + rounding
         result[0, index], result[1, index], result[2, index] = min(max(estimate, low), high), low, high
+
+
+@compile_hot_kernel
+def _fill_certain_counts(
+    partials: np.ndarray, slots: np.ndarray, weight: int, scales: Scales, result: np.ndarray
+) -> None:
+    scales = Scales(max(scales.noise, _PRESENCE_SCALES.noise), max(scales.misfit, _PRESENCE_SCALES.misfit))
+    for index, slot in enumerate(slots):
+        result[index] = np.rint(_bound_partial(_get_partial(partials[slot], weight), scales)[0])
+
+
+def bound_sums(partials: np.ndarray, slots: np.ndarray, operand: Operand, scales: Scales) -> np.ndarray:
+    """Return [(estimate, low, high), index in `slots`] of the total positive - negative."""
+    result = np.empty((3, len(slots)))
+    _fill_sums(partials, slots, operand, scales, result)
+    return result
+
+
+def bound_counts(partials: np.ndarray, slots: np.ndarray, weight: int, scales: Scales) -> np.ndarray:
+    return bound_sums(partials, slots, Operand(weight, ZERO_WEIGHT, weight, is_integer=True), scales)
+
+
+def bound_averages(partials: np.ndarray, slots: np.ndarray, operand: Operand, scales: Scales) -> np.ndarray:
+    """Return [(estimate, low, high), index in `slots`] of the ratio (positive - negative) / non_null."""
+    result = np.empty((3, len(slots)))
+    _fill_averages(partials, slots, operand, scales, result)
+    return result
+
+
+def count_certain_rows(partials: np.ndarray, slots: np.ndarray, weight: int, scales: Scales) -> np.ndarray:
+    """Return a count under `weight` that each of `slots` reaches by its hard limits, or far beyond its interval."""
+    result = np.empty(len(slots))
+    _fill_certain_counts(partials, slots, weight, scales, result)
+    return result

@@ -5,26 +5,16 @@ import pyarrow as pa
 
 from draftmark.model.arrow_arrays import build_validity, wrap_values
 from draftmark.model.leaves.distributions import bound_deviations, bound_quantiles
-from draftmark.model.partials import LIMIT_HIGH
+from draftmark.model.partials import ESTIMATE, LIMIT_HIGH
 from draftmark.model.query.evaluation import Evaluation, Integral
-from draftmark.model.query.intervals import Scales, bound_averages, bound_sums
+from draftmark.model.query.intervals import Scales, bound_averages, bound_counts, bound_sums, count_certain_rows
 from draftmark.model.query.table_index import TableIndex, build_exact_error
 from draftmark.model.regions import RangeSet, intersect_boxes
 from draftmark.model.weights import COUNT_WEIGHT, ZERO_WEIGHT
-from draftmark.sql.aggregation import Interval, Measure
-from draftmark.storage_types import StorageType
+from draftmark.sql.aggregation import And, Interval, Measure
+from draftmark.storage_types import ARROW_TYPES, StorageType
 
-
-def _bound_counts(partials: np.ndarray, slots: np.ndarray, weight: int, scales: Scales) -> np.ndarray:
-    result = np.empty((3, len(slots)))
-    bound_sums(partials, slots, weight, ZERO_WEIGHT, True, scales, result)
-    return result
-
-
-def _bound_means(index: TableIndex, name: str, slots: np.ndarray, integral: Integral, scales: Scales) -> np.ndarray:
-    result, weights = np.empty((3, len(slots))), (integral.positive, integral.negative, integral.count)
-    bound_averages(integral.partials, slots, weights, index.get_value_range(name, integral.boxes), scales, result)
-    return result
+_MIN_VALUE_SHARE = 0.01  # The estimate is NULL if it has no value, and under this share of its rows have one.
 
 
 def _bound_distribution(
@@ -40,41 +30,57 @@ def _bound_distribution(
     def count_values(low: float, high: float) -> np.ndarray:
         boxes = [intersect_boxes(box, {name: RangeSet([(low, high)])}) for box in integral.boxes]
         partials = evaluation.integrator.integrate_boxes([box for box in boxes if box is not None], [COUNT_WEIGHT])
-        return _bound_counts(partials, slots, 0, scales)
+        return bound_counts(partials, slots, 0, scales)
 
-    total = _bound_counts(integral.partials, slots, integral.count, scales)
-    value_range, is_integer = (
-        index.get_value_range(name, integral.boxes),
-        index.summaries[name].type is not StorageType.DOUBLE,
-    )
+    operand = integral.operand
+    total = bound_counts(integral.partials, slots, operand.non_null, scales)
+    value_range = operand.minimum, operand.maximum
     if measure.function == "stddev":
-        means = _bound_means(index, name, slots, integral, scales)
-        return bound_deviations(count_values, total, value_range, is_integer, means)
+        means = bound_averages(integral.partials, slots, operand, scales)
+        return bound_deviations(count_values, total, value_range, operand.is_integer, means)
     fraction = {"min": 0.0, "max": 1.0}.get(measure.function, measure.fraction)
     if fraction in (0, 1) and not evaluation.keys and integral.boxes == [{}]:
         return np.full((3, 1), value_range[int(fraction)])
-    return bound_quantiles(count_values, total, value_range, is_integer, fraction)
+    return bound_quantiles(count_values, total, value_range, operand.is_integer, fraction)
+
+
+def _find_possible_nulls(
+    evaluation: Evaluation, measure: Measure, integral: Integral, min_count: int, scales: Scales
+) -> np.ndarray | None:
+    """Return the mask of the groups that may have rows, but fewer than `min_count` values."""
+    weight = integral.operand.non_null
+    if evaluation.keys and weight == 0 and min_count == 1 and measure.filter == And():
+        return None
+    return count_certain_rows(integral.partials, evaluation.slots, weight, scales) < min_count
 
 
 def bound_measure(
     index: TableIndex, evaluation: Evaluation, measure: Measure, integral: Integral, scales: Scales
 ) -> Interval:
-    slots, function, name = evaluation.slots, measure.function, measure.column or ""
-    is_integer = function == "count" or (
-        function in ("sum", "min", "max") and index.summaries[name].type is not StorageType.DOUBLE
-    )
-    if function in ("count", "sum"):
-        result = np.empty((3, len(slots)))
-        bound_sums(integral.partials, slots, integral.positive, integral.negative, is_integer, scales, result)
-    elif function == "avg":
-        result = _bound_means(index, name, slots, integral, scales)
+    slots, function, partials, operand = evaluation.slots, measure.function, integral.partials, integral.operand
+    if function == "count":
+        result = bound_counts(partials, slots, operand.non_null, scales).astype(np.int64)
+        if evaluation.may_be_empty is not None:
+            result[1] *= ~evaluation.may_be_empty
+        return Interval(*[wrap_values(values, pa.int64()) for values in result])
+    if function in ("sum", "avg"):
+        result = (bound_sums if function == "sum" else bound_averages)(partials, slots, operand, scales)
     else:
         result = _bound_distribution(index, evaluation, measure, integral, scales)
-    value_type, validity = pa.float64(), None
-    if is_integer and np.abs(result).max(initial=0) < 2.0**63:
-        is_timestamp = function in ("min", "max") and index.summaries[name].type is StorageType.TIMESTAMP
-        result, value_type = np.rint(result).astype(np.int64), pa.timestamp("us") if is_timestamp else pa.int64()
-    if function != "count":
-        min_count = np.inf if integral.count == ZERO_WEIGHT else 0.5 + (function == "stddev")
-        validity = build_validity(integral.partials[:, integral.count, LIMIT_HIGH][slots] > min_count)
-    return Interval(*[wrap_values(values, value_type, validity) for values in np.ascontiguousarray(result)])
+    value_type = pa.float64()
+    if operand.is_integer and function in ("sum", "min", "max") and np.abs(result).max(initial=0) < 2.0**63:
+        result, value_type = np.rint(result).astype(np.int64), ARROW_TYPES[index.summaries[measure.column or ""].type]
+    if operand.non_null == ZERO_WEIGHT:
+        return Interval(*[pa.nulls(len(slots), value_type)] * 3)
+    min_count = 1 + (function == "stddev")
+    has_bounds = partials[:, operand.non_null, LIMIT_HIGH][slots] > min_count - 0.5
+    validity = estimate_validity = build_validity(has_bounds)
+    may_be_null = _find_possible_nulls(evaluation, measure, integral, min_count, scales)
+    if function != "sum" and may_be_null is not None and may_be_null.any():
+        row_counts, value_counts = (partials[:, weight, ESTIMATE][slots] for weight in (0, operand.non_null))
+        row_counts = row_counts if evaluation.keys else np.maximum(row_counts, 1)
+        has_estimate = value_counts >= np.minimum(_MIN_VALUE_SHARE * row_counts, 0.5)
+        estimate_validity = build_validity(has_bounds & has_estimate)
+    estimate, low, high = np.ascontiguousarray(result)
+    bounds = wrap_values(low, value_type, validity), wrap_values(high, value_type, validity)
+    return Interval(wrap_values(estimate, value_type, estimate_validity), *bounds, may_be_null)

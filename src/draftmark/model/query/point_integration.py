@@ -1,6 +1,7 @@
 """Integration of one box over point models: exact sums, or one pooled ratio estimate from all samples."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,13 +15,20 @@ from draftmark.model.query.strata import pool_strata
 from draftmark.model.tasks import PossibleRanges, RangeFinder, Task
 
 
+class _Pool(NamedTuple):
+    tasks: list[Task[PointModel]]
+    cells: set[int]  # Those that the tasks' matching rows can lie in.
+    matches_all: bool  # Whether one cell holds all their rows.
+
+
 def integrate_points(
     tasks: Sequence[Task[PointModel]], key_groups: KeyGroups, slots: Slots, partials: np.ndarray
 ) -> None:
     if exact_tasks := [task for task in tasks if task.model.is_exact]:
         sums = _sum_points(exact_tasks, key_groups.family, slots, partials.shape[1])
         add_exact_sums(sums[: slots.slot_count[0]], partials)
-    _estimate_from_samples([task for task in tasks if not task.model.is_exact], key_groups, slots, partials)
+    for pool in _pool_samples([task for task in tasks if not task.model.is_exact]):
+        _estimate_from_samples(pool, key_groups, slots, partials)
 
 
 def _list_cells(region: Region, dimensions: Sequence[PossibleRanges]) -> np.ndarray:
@@ -35,20 +43,23 @@ def _list_cells(region: Region, dimensions: Sequence[PossibleRanges]) -> np.ndar
     return cells
 
 
-def _select_samples(tasks: Sequence[Task[PointModel]]) -> tuple[list[Task[PointModel]], np.ndarray, bool]:
-    """Return the tasks that can have matching rows, their sorted cells, and whether one cell holds all their rows."""
-    selected, finders, cell_lists = [], {}, {}
+def _pool_samples(tasks: Sequence[Task[PointModel]]) -> list[_Pool]:
+    """Pool the tasks that lie wholly in one cell by that cell, and all others that can have matching rows together."""
+    finders, cell_lists = {}, {}
+    pools: dict[int | None, _Pool] = {}
     for task in tasks:
         region = task.region
         if id(region) not in finders:
             finders[id(region)] = RangeFinder(region)
         if dimensions := finders[id(region)].find_all_ranges(task.model):
-            selected.append(task)
             if (id(region), dimensions) not in cell_lists:
-                cell_lists[id(region), dimensions] = _list_cells(region, dimensions)
-    cells = np.array(sorted({cell for each in cell_lists.values() for cell in each.tolist()}), np.int64)
-    matches_all = len(cells) == 1 and all(ranges.holds_all for _, dimensions in cell_lists for ranges in dimensions)
-    return selected, cells, matches_all
+                cell_lists[id(region), dimensions] = _list_cells(region, dimensions).tolist()
+            cells = cell_lists[id(region), dimensions]
+            matches_all = len(cells) == 1 and all(ranges.holds_all for ranges in dimensions)
+            pool = pools.setdefault(cells[0] if matches_all else None, _Pool([], set(), matches_all))
+            pool.tasks.append(task)
+            pool.cells.update(cells)
+    return list(pools.values())
 
 
 def _sum_points(tasks: Sequence[Task[PointModel]], family: int, slots: Slots, weight_count: int) -> np.ndarray:
@@ -68,13 +79,9 @@ def _find_maxima(tasks: Sequence[Task[PointModel]], tables: Sequence[np.ndarray]
     return np.array([max(column) for column in zip(*rows, strict=True)])
 
 
-def _estimate_from_samples(
-    all_tasks: Sequence[Task[PointModel]], key_groups: KeyGroups, slots: Slots, partials: np.ndarray
-) -> None:
-    """Pool the samples that can hold matching rows, and add one ratio estimate per group."""
-    tasks, cells, matches_all = _select_samples(all_tasks)
-    if not tasks:
-        return
+def _estimate_from_samples(pool: _Pool, key_groups: KeyGroups, slots: Slots, partials: np.ndarray) -> None:
+    """Add one ratio estimate per group."""
+    tasks, cells, matches_all = pool.tasks, np.array(sorted(pool.cells), np.int64), pool.matches_all
     weight_count, grains = partials.shape[1], _find_maxima(tasks, [task.model.grains for task in tasks], 0)
     value_limits, needs_points = np.zeros(weight_count), not matches_all  # Otherwise the totals are the answer.
     if key_groups.has_combinations:

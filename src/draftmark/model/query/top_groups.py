@@ -1,8 +1,8 @@
-"""The search for the groups with the largest estimates, which stops integrating a group once it cannot be one of them.
+"""The search for the groups that may be the largest, which stops integrating a group once it cannot be one of them.
 
-A group's bound is the sum, over the tasks, of its estimate where that is known and of a limit on it elsewhere: first
-the keys' totals, then their mass in the time range. The bound holds for the estimate itself, so the kept groups and
-their intervals equal those of a full evaluation.
+A group's bound is the upper end of the interval of its integrated tasks, plus a hard limit for each other task: first
+the keys' totals, then those of the time buckets that the query touches. A group is dropped once enough others have a
+lower bound above that. The kept groups have the intervals of a full evaluation.
 """
 
 from collections.abc import Sequence
@@ -10,35 +10,34 @@ from collections.abc import Sequence
 import numpy as np
 
 from draftmark.model.leaves.leaf_threads import integrate_leaf_tasks
-from draftmark.model.partials import ESTIMATE, LIMIT_HIGH
 from draftmark.model.query.integration import Integrator
+from draftmark.model.query.intervals import Operand, Scales, bound_sums, count_certain_rows
 from draftmark.model.query.top_limits import Term, add_by_group, create_term
 from draftmark.model.regions import Box
-from draftmark.model.weights import ZERO_WEIGHT, Weight
+from draftmark.model.weights import Weight
 
 _FIRST_ROUND_FACTOR = 2  # The first round has this many groups per requested one.
 _ROUND_GROWTH = 4
 _MIN_SCREENED_GROUPS = 200  # With fewer groups, another kernel call costs more than its tighter limits save.
 _MAX_SCREENED_COVERAGE = 0.7  # If the time range holds more of a model's rows, its totals are nearly as tight.
-_BOUND_MARGIN = 1 + 1e-6  # Covers the rounding of estimates, and that of subtracting limits from their sum.
+_BOUND_MARGIN = 1 + 1e-6  # Covers the rounding of totals, and that of subtracting limits from their sum.
 
 
 class TopGroupSearch:
-    """Ranks by the difference of the weights `positive` and `negative`, and needs an integrator with group slots.
+    """Ranks by the sum of `operand`, and needs an integrator with group slots.
 
     `partials` is complete only for the groups in `is_complete`.
     """
 
     def __init__(
-        self, integrator: Integrator, boxes: Sequence[Box], weights: Sequence[Weight], positive: int, negative: int
+        self, integrator: Integrator, boxes: Sequence[Box], weights: Sequence[Weight], operand: Operand, scales: Scales
     ) -> None:
         group_count = integrator.key_groups.group_count
-        self._slots, self._positive, self._negative = integrator.slots, positive, negative
+        self._slots, self._operand, self._scales = integrator.slots, operand, scales
         self.partials, tasks = integrator.integrate_point_models(boxes, weights)
         self.is_complete = np.zeros(group_count, np.bool_)
-        self._terms = [create_term(task, integrator.key_groups, positive) for task in tasks]
+        self._terms = [create_term(task, integrator.key_groups, operand.positive) for task in tasks]
         self._terms.sort(key=lambda term: -term.covered_rows)
-        self._integrated_counts = np.zeros(group_count, np.int32)  # Of leading terms, for a group that was dropped.
         self._pending_limits = np.zeros(group_count)  # The sum over the terms that are not integrated.
         for term in self._terms:
             add_by_group(term.groups, term.limits, _BOUND_MARGIN, self._pending_limits)
@@ -46,8 +45,8 @@ class TopGroupSearch:
 
     def find_top_groups(self, top_count: int) -> None:
         """Complete the `top_count` largest groups. Growing rounds take the groups in descending order of bounds."""
-        bounds = self._pending_limits + self.partials[:-1, self._positive, ESTIMATE]
-        groups, round_size = np.arange(len(bounds)), _FIRST_ROUND_FACTOR * top_count
+        groups, round_size = np.arange(len(self.is_complete)), _FIRST_ROUND_FACTOR * top_count
+        bounds = self._bound_groups(groups)
         while len(groups) > round_size * (_ROUND_GROWTH if self._threshold > 0 else 1):
             groups = groups[np.argpartition(bounds[groups], -round_size)]
             self._run_round(groups[-round_size:])
@@ -57,24 +56,8 @@ class TopGroupSearch:
         if len(groups):
             self._run_round(groups)
 
-    def find_null_groups(self, count: int) -> None:
-        """Complete the groups that have no mass under the weight `count`: they are NULL, which sorts first."""
-        is_unknown = ~self.is_complete & (self.partials[:-1, count, LIMIT_HIGH] <= 0.5)
-        row_limits = self.partials[:-1, 0, LIMIT_HIGH].copy()
-        for term in self._terms:
-            if not is_unknown.any():
-                return
-            term = term.select_groups(is_unknown)
-            limits = term.integrate_by_key([0, count], is_time_only=False)[:, :, LIMIT_HIGH]
-            add_by_group(term.groups, limits[:, 0].copy(), 1.0, row_limits)
-            is_unknown[term.groups[limits[:, 1] > 0.5]] = False
-        is_unknown &= row_limits > 0.5
-        if is_unknown.any():
-            terms = enumerate(self._terms)
-            self._integrate_terms(
-                [term.select_groups(is_unknown & (self._integrated_counts <= index)) for index, term in terms]
-            )
-            self.is_complete |= is_unknown
+    def _bound_groups(self, groups: np.ndarray) -> np.ndarray:
+        return self._pending_limits[groups] + bound_sums(self.partials, groups, self._operand, self._scales)[2]
 
     def _run_round(self, groups: np.ndarray) -> None:
         """Integrate `groups` term by term, and drop each as soon as its bound is below the threshold."""
@@ -90,23 +73,22 @@ class TopGroupSearch:
                 if is_loose and len(groups) > _MIN_SCREENED_GROUPS:
                     terms[index] = self._tighten_limits(terms[index].select_groups(is_candidate))
                     groups = self._drop_groups(groups, is_candidate)
-            for index, term in enumerate(terms):
+            for term in terms:
                 if len(groups):
                     term = term.select_groups(is_candidate)
                     self._integrate_terms([term])
                     add_by_group(term.groups, term.limits, -1.0, self._pending_limits)
-                    self._integrated_counts[groups] = index + 1
                     groups = self._drop_groups(groups, is_candidate)
         self.is_complete[groups] = True
 
     def _tighten_limits(self, term: Term) -> Term:
-        limits = term.integrate_by_key([self._positive], is_time_only=True)[:, 0, ESTIMATE].copy()
+        limits = term.limit_by_time(self._operand.positive)
         add_by_group(term.groups, term.limits - limits, -1.0, self._pending_limits)
         return Term(term.task, term.covered_rows, term.keys, term.groups, limits)
 
     def _drop_groups(self, groups: np.ndarray, is_candidate: np.ndarray) -> np.ndarray:
         """Return the `groups` that can still reach the threshold, and clear `is_candidate` for the others."""
-        is_dropped = self._pending_limits[groups] + self.partials[:, self._positive, ESTIMATE][groups] < self._threshold
+        is_dropped = self._bound_groups(groups) < self._threshold
         is_candidate[groups[is_dropped]] = False
         return groups[~is_dropped]
 
@@ -115,9 +97,9 @@ class TopGroupSearch:
 
     def _update_threshold(self, top_count: int) -> None:
         """Set the threshold to a value that `top_count` complete groups exceed, if that value is positive."""
-        rows = self.partials[self.is_complete.nonzero()[0], :, ESTIMATE]
-        rows = rows[rows[:, 0] > 0.5]  # LIMIT takes a group whose row count rounds to 0 only after all others.
-        estimates = rows[:, self._positive] - (0.0 if self._negative == ZERO_WEIGHT else rows[:, self._negative])
-        if len(estimates) >= top_count:
-            threshold = np.partition(estimates, -top_count)[-top_count] - 1  # The margin keeps ties after rounding.
+        groups = self.is_complete.nonzero()[0]
+        groups = groups[count_certain_rows(self.partials, groups, 0, self._scales) > 0]
+        if len(groups) >= top_count:
+            lows = bound_sums(self.partials, groups, self._operand, self._scales)[1]
+            threshold = np.partition(lows, -top_count)[-top_count] - 1  # The margin keeps ties after rounding.
             self._threshold = threshold if threshold > 0 else -np.inf

@@ -1,4 +1,4 @@
-"""Upper limits on the estimates of a task's keys, for the search for the largest groups."""
+"""Hard upper limits on the totals of a task's keys, for the search for the largest groups."""
 
 from dataclasses import dataclass
 
@@ -9,7 +9,7 @@ from draftmark.model.jit import compile_hot_kernel
 from draftmark.model.key_groups import KeyGroups, Selection
 from draftmark.model.leaf_model import LeafModel
 from draftmark.model.leaves.leaf_threads import integrate_leaf_tasks
-from draftmark.model.partials import ESTIMATE, allocate_partials
+from draftmark.model.partials import LIMIT_HIGH, allocate_partials
 from draftmark.model.query.group_slots import allocate_group_slots
 from draftmark.model.spans import convert_to_spans
 from draftmark.model.tasks import Task
@@ -18,7 +18,7 @@ from draftmark.model.weights import ZERO_WEIGHT
 
 @dataclass(slots=True)
 class Term:
-    """Some keys of a task, with an upper limit on the estimate of each under one weight."""
+    """Some keys of a task, with a hard upper limit on the total of each under one weight."""
 
     task: Task[LeafModel]
     covered_rows: float  # Roughly the model's rows in the time range.
@@ -34,19 +34,19 @@ class Term:
     def build_task(self) -> Task[LeafModel]:
         return Task(self.task.model, self.task.region, Selection(self.keys, self.groups), self.task.weights)
 
-    def integrate_by_key(self, weights: list[int], is_time_only: bool) -> np.ndarray:
-        """Return partials[index in `keys`, index in `weights`, field], for some of the query's weights."""
+    def limit_by_time(self, weight: int) -> np.ndarray:
+        """Return the limits that the time range alone gives under the query's `weight`."""
         task = self.task
-        region = task.region._replace(columns=task.region.columns[:1]) if is_time_only else task.region
-        return _integrate_by_key(task.model, region, self.keys, task.weights[weights])
+        region = task.region._replace(columns=task.region.columns[:1])
+        return _compute_limits(task.model, region, self.keys, task.weights[weight : weight + 1])
 
 
-def _integrate_by_key(model: LeafModel, region: Region, keys: np.ndarray, weights: np.ndarray) -> np.ndarray:
+def _compute_limits(model: LeafModel, region: Region, keys: np.ndarray, weights: np.ndarray) -> np.ndarray:
     slots, selection = allocate_group_slots(len(keys)), Selection(keys, np.arange(len(keys), dtype=np.int32))
     partials = allocate_partials(slots, len(weights))
     if weights[0] != ZERO_WEIGHT:
         integrate_leaf_tasks([Task(model, region, selection, weights)], slots, partials)
-    return partials[:-1]
+    return partials[:-1, 0, LIMIT_HIGH].copy()
 
 
 @compile_hot_kernel
@@ -74,5 +74,5 @@ def create_term(task: Task[LeafModel], key_groups: KeyGroups, weight: int) -> Te
     cache, cache_key = model.query_cache if is_cached else {}, ("totals", key_groups.family, int(weights[0]))
     if cache_key not in cache:
         region = build_unbounded_region(model.schema)
-        cache[cache_key] = _integrate_by_key(model, region, keys, weights)[:, 0, ESTIMATE].copy()
+        cache[cache_key] = _compute_limits(model, region, keys, weights)
     return Term(task, model.count_rows_near(task.region), keys, task.selection.groups, cache[cache_key])
