@@ -14,7 +14,7 @@ from draftmark.model.partials import ESTIMATE, LIMIT_HIGH, LIMIT_LOW, MISFIT_DOW
 from draftmark.model.point_model import PointHeader, PointModel
 from draftmark.model.query.evaluation import Evaluation
 from draftmark.model.query.intervals import Scales
-from draftmark.model.query.measures import bound_measure
+from draftmark.model.query.measures import bound_measure, create_forecast
 from draftmark.model.query.table_index import TableIndex
 from draftmark.model.weights import ZERO_WEIGHT
 from draftmark.schema import TableSchema
@@ -51,8 +51,9 @@ class ModelSet:
         """Return each measure's interval at `confidence`, with its error terms multiplied by `widening`."""
         scales = _compute_scales(confidence, widening)
         evaluation = Evaluation(self._index, aggregation, scales)
+        forecast = create_forecast(aggregation.measures, evaluation)
         intervals = [
-            bound_measure(self._index, evaluation, measure, integral, scales)
+            bound_measure(self._index, evaluation, measure, integral, scales, forecast)
             for measure, integral in zip(aggregation.measures, evaluation.integrals, strict=True)
         ]
         return GroupEstimates(evaluation.keys, tuple(intervals), len(evaluation.slots), evaluation.may_be_empty)

@@ -13,6 +13,11 @@ _THRESHOLD_COUNT = 40
 CountValues = Callable[[float, float], np.ndarray]
 
 
+def count_integrations(value_span: float, is_integer: bool) -> int:
+    """Return about how often a measure calls its CountValues, for values whose extremes differ by `value_span`."""
+    return 2 * int(min(value_span, _THRESHOLD_COUNT) if is_integer else _THRESHOLD_COUNT)
+
+
 class _Thresholds:
     """Sorted thresholds, with counts[threshold, (below, not below), (estimate, low, high), group]."""
 

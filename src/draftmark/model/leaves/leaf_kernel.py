@@ -30,6 +30,7 @@ from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, FIRST_SHAPED_TIER
 from draftmark.model.vector_memory import gather_floats, get_lanes, load_tuple, store_tuple
 from draftmark.model.vectors import LANE_COUNT, Mask, Vector, broadcast_value, has_any_lane, pack_mask, select_value
 from draftmark.model.weights import ZERO_WEIGHT
+from draftmark.query_budget import check_budget
 
 _RECORD_START, _TIME_SHARE, _TIME_RANGE, _LENDER, _ESTIMATE, _LIMIT = range(6)  # In lane_values.
 
@@ -40,6 +41,7 @@ def integrate_leaves(
     """Add each task's integral to partials[slot of each key's group and cell, weight], for the groups' stripes."""
     region = None
     for task in tasks:
+        check_budget()
         if task.region is not region:
             region, weight_count = task.region, partials.shape[1]
             combination_count, run_length = measure_runs(region)

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextvars import copy_context
 
 import numpy as np
 
@@ -26,7 +27,9 @@ def integrate_leaf_tasks(tasks: Sequence[Task[LeafModel]], slots: Slots, partial
         return
     # Windows differ widely in cost, so the threads divide the groups. No two of them write the same slot.
     masks = [sum(1 << bit for bit in range(index, STRIPE_COUNT, thread_count)) for index in range(thread_count)]
-    futures = [_executor.submit(integrate_leaves, tasks, slots, partials, mask) for mask in masks[1:]]
+    futures = [
+        _executor.submit(copy_context().run, integrate_leaves, tasks, slots, partials, mask) for mask in masks[1:]
+    ]
     integrate_leaves(tasks, slots, partials, masks[0])
     for future in futures:
         future.result()

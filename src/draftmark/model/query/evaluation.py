@@ -14,6 +14,7 @@ from draftmark.model.query.table_index import TableIndex
 from draftmark.model.query.top_groups import TopGroupSearch
 from draftmark.model.regions import Box
 from draftmark.model.weights import COUNT_WEIGHT, ZERO_WEIGHT, Weight
+from draftmark.query_budget import ModelForecast
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, Aggregation, And, ColumnKey, Measure, Predicate
 from draftmark.sql.cell_limit import check_cell_count
 from draftmark.storage_types import StorageType
@@ -102,8 +103,10 @@ class Evaluation:
             self.slots = slots[partials[_NO_FILTER][:, 0, LIMIT_HIGH][slots] > 0.5]
             self.may_be_empty = count_certain_rows(partials[_NO_FILTER], self.slots, 0, scales) < 1
         check_cell_count(len(self.slots), len(aggregation.measures))
+        forecast = ModelForecast(len(weight_lists), f"{len(weight_lists)} filtered aggregates")
         for each, weights in weight_lists.items():
             partials[each] = integrator.integrate_boxes(box_lists[each], weights)
+            forecast.finish_step()
         _check_group_count(int(integrator.slots.slot_count[0]), MAX_GROUP_COUNT)
         self.integrals = [
             Integral(box_lists[measure.filter], partials[measure.filter], operand)

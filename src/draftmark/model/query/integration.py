@@ -16,6 +16,7 @@ from draftmark.model.query.table_index import TableIndex
 from draftmark.model.regions import Box
 from draftmark.model.tasks import RangeFinder, Task
 from draftmark.model.weights import Weight
+from draftmark.query_budget import charge_bytes, check_budget
 
 
 class Integrator:
@@ -26,6 +27,7 @@ class Integrator:
         self._cell_space = cell_space
         self.key_groups = key_groups
         self.slots = allocate_query_slots(key_groups.group_count, cell_space.cell_count)
+        charge_bytes(self.slots.slot_of_group.nbytes, "the groups")
 
     def integrate_boxes(self, boxes: Sequence[Box], weights: Sequence[Weight]) -> np.ndarray:
         """Return partials[slot, weight, field]. The first of `weights` is the count."""
@@ -38,7 +40,9 @@ class Integrator:
     ) -> tuple[np.ndarray, list[Task[LeafModel]]]:
         """Return the partials of all point models, and the tasks of the other models."""
         partials, leaf_tasks = allocate_partials(self.slots, len(weights)), []
+        charge_bytes(partials.nbytes, "the groups")  # No page of them has been touched yet.
         for box in boxes:
+            check_budget()
             tasks = self._list_tasks(box, weights)
             leaf_tasks += [task for task in tasks if isinstance(task.model, LeafModel)]
             point_tasks = [task for task in tasks if isinstance(task.model, PointModel)]

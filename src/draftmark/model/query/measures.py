@@ -1,24 +1,43 @@
 """The interval of each kind of measure, as Arrow arrays."""
 
+from collections.abc import Sequence
+
 import numpy as np
 import pyarrow as pa
 
 from draftmark.model.arrow_arrays import build_validity, wrap_values
-from draftmark.model.leaves.distributions import bound_deviations, bound_quantiles
+from draftmark.model.leaves.distributions import bound_deviations, bound_quantiles, count_integrations
 from draftmark.model.partials import ESTIMATE, LIMIT_HIGH
 from draftmark.model.query.evaluation import Evaluation, Integral
 from draftmark.model.query.intervals import Scales, bound_averages, bound_counts, bound_sums, count_certain_rows
 from draftmark.model.query.table_index import TableIndex, build_exact_error
 from draftmark.model.regions import RangeSet, intersect_boxes
 from draftmark.model.weights import COUNT_WEIGHT, ZERO_WEIGHT
+from draftmark.query_budget import ByteScope, ModelForecast, charge_bytes
 from draftmark.sql.aggregation import And, Interval, Measure
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
+_THRESHOLD_COPY_COUNT = 2  # The counts of a threshold are kept, and copied when another is inserted.
 _MIN_VALUE_SHARE = 0.01  # The estimate is NULL if it has no value, and under this share of its rows have one.
 
 
+def create_forecast(measures: Sequence[Measure], evaluation: Evaluation) -> ModelForecast:
+    """Return the forecast of the integrations that the distributions of `measures` need."""
+    step_count = sum(
+        count_integrations(integral.operand.maximum - integral.operand.minimum, integral.operand.is_integer)
+        for measure, integral in zip(measures, evaluation.integrals, strict=True)
+        if measure.function not in ("count", "sum", "avg")
+    )
+    return ModelForecast(step_count, f"MIN, MAX, STDDEV or percentiles of {len(evaluation.slots):,} groups")
+
+
 def _bound_distribution(
-    index: TableIndex, evaluation: Evaluation, measure: Measure, integral: Integral, scales: Scales
+    index: TableIndex,
+    evaluation: Evaluation,
+    measure: Measure,
+    integral: Integral,
+    scales: Scales,
+    forecast: ModelForecast,
 ) -> np.ndarray:
     name, slots = measure.column or "", evaluation.slots
     if name in index.dictionaries or index.summaries[name].type is StorageType.TEXT:
@@ -29,8 +48,12 @@ def _bound_distribution(
 
     def count_values(low: float, high: float) -> np.ndarray:
         boxes = [intersect_boxes(box, {name: RangeSet([(low, high)])}) for box in integral.boxes]
-        partials = evaluation.integrator.integrate_boxes([box for box in boxes if box is not None], [COUNT_WEIGHT])
-        return bound_counts(partials, slots, 0, scales)
+        with ByteScope():
+            partials = evaluation.integrator.integrate_boxes([box for box in boxes if box is not None], [COUNT_WEIGHT])
+            counts = bound_counts(partials, slots, 0, scales)
+        charge_bytes(_THRESHOLD_COPY_COUNT * counts.nbytes, "the groups")
+        forecast.finish_step()
+        return counts
 
     operand = integral.operand
     total = bound_counts(integral.partials, slots, operand.non_null, scales)
@@ -55,7 +78,12 @@ def _find_possible_nulls(
 
 
 def bound_measure(
-    index: TableIndex, evaluation: Evaluation, measure: Measure, integral: Integral, scales: Scales
+    index: TableIndex,
+    evaluation: Evaluation,
+    measure: Measure,
+    integral: Integral,
+    scales: Scales,
+    forecast: ModelForecast,
 ) -> Interval:
     slots, function, partials, operand = evaluation.slots, measure.function, integral.partials, integral.operand
     if function == "count":
@@ -66,7 +94,8 @@ def bound_measure(
     if function in ("sum", "avg"):
         result = (bound_sums if function == "sum" else bound_averages)(partials, slots, operand, scales)
     else:
-        result = _bound_distribution(index, evaluation, measure, integral, scales)
+        with ByteScope():
+            result = _bound_distribution(index, evaluation, measure, integral, scales, forecast)
     value_type = pa.float64()
     if operand.is_integer and function in ("sum", "min", "max") and np.abs(result).max(initial=0) < 2.0**63:
         result, value_type = np.rint(result).astype(np.int64), ARROW_TYPES[index.summaries[measure.column or ""].type]

@@ -13,6 +13,7 @@ from draftmark.model.query.point_kernel import add_exact_sums, add_sample_estima
 from draftmark.model.query.point_scan import allocate_sums, sum_matching_points
 from draftmark.model.query.strata import pool_strata
 from draftmark.model.tasks import PossibleRanges, RangeFinder, Task
+from draftmark.query_budget import ByteScope, charge_bytes, check_budget
 
 
 class _Pool(NamedTuple):
@@ -25,10 +26,12 @@ def integrate_points(
     tasks: Sequence[Task[PointModel]], key_groups: KeyGroups, slots: Slots, partials: np.ndarray
 ) -> None:
     if exact_tasks := [task for task in tasks if task.model.is_exact]:
-        sums = _sum_points(exact_tasks, key_groups.family, slots, partials.shape[1])
-        add_exact_sums(sums[: slots.slot_count[0]], partials)
+        with ByteScope():
+            sums = _sum_points(exact_tasks, key_groups.family, slots, partials.shape[1])
+            add_exact_sums(sums[: slots.slot_count[0]], partials)
     for pool in _pool_samples([task for task in tasks if not task.model.is_exact]):
-        _estimate_from_samples(pool, key_groups, slots, partials)
+        with ByteScope():
+            _estimate_from_samples(pool, key_groups, slots, partials)
 
 
 def _list_cells(region: Region, dimensions: Sequence[PossibleRanges]) -> np.ndarray:
@@ -64,7 +67,9 @@ def _pool_samples(tasks: Sequence[Task[PointModel]]) -> list[_Pool]:
 
 def _sum_points(tasks: Sequence[Task[PointModel]], family: int, slots: Slots, weight_count: int) -> np.ndarray:
     sums = allocate_sums(len(slots.group_of_slot), weight_count)
+    charge_bytes(sums.vectors.nbytes, "the groups")
     for task in tasks:
+        check_budget()
         points, key_map = task.model.family_points[family], task.selection.key_map
         sum_matching_points(points, task.region, key_map, task.weights, slots, sums)
     return sums.values

@@ -76,13 +76,19 @@ def _add_sections(target: np.ndarray, starts: np.ndarray, keys: np.ndarray, sour
 
 
 class WindowMerger:
-    """Call add_sketch for each shard, plan_layout, get_layout and add_piece for each shard, then build_model."""
+    """Call add_sketch for each shard, plan_layout, get_layout and add_piece for each shard, then build_model.
 
-    def __init__(self, schema: TableSchema, is_settled: bool, max_bytes: float = np.inf) -> None:
+    `max_bytes` limits the model, and `memory_bytes` the buffers of sketches and pieces.
+    """
+
+    def __init__(
+        self, schema: TableSchema, is_settled: bool, max_bytes: float = np.inf, memory_bytes: float = np.inf
+    ) -> None:
         self._max_bytes = max_bytes
         self._schema = schema
         self._is_settled = is_settled
-        self._sketches = SketchUnion(schema)
+        self._sketches = SketchUnion(schema, memory_bytes)
+        self._max_buffer_bytes = int(min(_MAX_PARALLEL_PIECE_BYTES, memory_bytes / 6))
         self._outlier_deltas: list[bytes] = []
         self._lock = threading.Lock()
 
@@ -147,7 +153,7 @@ class WindowMerger:
             default=0,
         )
         self._buffers: LifoQueue[MessageBuffer] = LifoQueue()
-        for _ in range(min(max(2, _MAX_PARALLEL_PIECE_BYTES // (piece_bytes + 1)), _THREAD_COUNT + 1)):
+        for _ in range(min(max(1, self._max_buffer_bytes // (piece_bytes + 1)), _THREAD_COUNT + 1)):
             self._buffers.put(MessageBuffer())
 
     def get_layout(self, shard_id: int) -> bytes:

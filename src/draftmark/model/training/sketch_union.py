@@ -5,7 +5,7 @@ import threading
 import numpy as np
 
 from draftmark.model.keys import KeySet, load_key_set, merge_key_sets
-from draftmark.model.training.sketch import Sketch, merge_sketches
+from draftmark.model.training.sketch import Sketch, get_numeric_indices, merge_sketches
 from draftmark.schema import TableSchema
 
 _MAX_UNION_QUANTILE_COUNT = 8_000_000
@@ -15,10 +15,13 @@ _MAX_PENDING_BYTES = 768 << 20
 class SketchUnion:
     """Thread-safe. Of each sketch, only the keys and their row counts are kept to the end."""
 
-    def __init__(self, schema: TableSchema) -> None:
+    def __init__(self, schema: TableSchema, memory_bytes: float) -> None:
         self.key_sets: dict[int, KeySet] = {}
         self.row_counts: dict[int, np.ndarray] = {}
         self._schema = schema
+        self._max_pending_bytes = min(_MAX_PENDING_BYTES, memory_bytes / 10)
+        quantile_bytes = 8 * len(get_numeric_indices(schema)) + 16
+        self._max_quantile_count = int(min(_MAX_UNION_QUANTILE_COUNT, memory_bytes / 12 / quantile_bytes))
         self._merged: list[Sketch] = []  # At most one.
         self._pending: dict[int, Sketch] = {}
         self._lock = threading.Lock()
@@ -32,7 +35,7 @@ class SketchUnion:
             self._pending[sketch_id] = sketch
             if (
                 sum(each.quantiles.nbytes + each.extremes.nbytes for each in self._pending.values())
-                > _MAX_PENDING_BYTES
+                > self._max_pending_bytes
             ):
                 self._merged = [self._merge_pending()[0]]
 
@@ -46,5 +49,5 @@ class SketchUnion:
     def _merge_pending(self) -> tuple[Sketch, dict[int, np.ndarray]]:
         sketch_ids = sorted(self._pending)
         sketches, self._merged = [*map(self._pending.pop, sketch_ids), *self._merged], []
-        union, key_maps = merge_sketches(self._schema, sketches, _MAX_UNION_QUANTILE_COUNT)
+        union, key_maps = merge_sketches(self._schema, sketches, self._max_quantile_count)
         return union, dict(zip(sketch_ids, key_maps, strict=False))
