@@ -37,8 +37,10 @@ def create_source():
     return FixedSource(["empty", "large", "rare", "small"], measures)
 
 
-def query_rows(sql):
-    return list_rows(run_query(sql, create_source()).table)
+def query_rows(sql, source=None):
+    """Return the outputs and their bounds."""
+    table = run_query(sql, source or create_source()).table
+    return list_rows(table.select(range(len(plan_query(sql).output_schema))))
 
 
 @pytest.mark.parametrize(
@@ -142,7 +144,7 @@ def test_combined_measures_keep_the_stated_confidence(expression, correlation):
     def run_with_half_width(values, half_width):
         triples = values[:, :, None] + np.array([0, -half_width, half_width])
         source = FixedSource(list(map(str, range(5000))), {"sum cost": triples[0], "sum weight": triples[1]})
-        return np.array(list_rows(run_query(sql, source).table), dtype=float).T
+        return np.array(query_rows(sql, source), dtype=float).T
 
     expected = run_with_half_width(true_values, 0)[0]
     _, low, high = run_with_half_width(estimates, NormalDist().inv_cdf((1 + confidence) / 2))

@@ -9,7 +9,10 @@ import pyarrow as pa
 
 @dataclass(frozen=True)
 class Answer:
-    """Each aggregate column `A` comes with `A_low` and `A_high`, whose indices are `bound_indices`."""
+    """Each aggregate column `A` comes with `A_low` and `A_high`, whose indices are `bound_indices`.
+
+    A grouped or DISTINCT result ends with the boolean column `may_be_empty`, at `may_be_empty_index`.
+    """
 
     table: pa.Table = field(repr=False)
     command: str
@@ -21,6 +24,7 @@ class Answer:
     rows_scanned: int
     retained_since: str | None
     bound_indices: tuple[int, ...]
+    may_be_empty_index: int | None = None
 
     @property
     def columns(self) -> list[str]:
@@ -51,4 +55,5 @@ def decode_answer(body: bytes) -> Answer:
         rows_scanned=int(fields["rows_scanned"]),
         retained_since=fields.get("retained_since"),
         bound_indices=tuple(json.loads(fields["bound_indices"])),
+        may_be_empty_index=json.loads(fields.get("may_be_empty_index", "null")),
     )

@@ -6,6 +6,7 @@ import pyarrow.compute as pc
 
 from draftmark.sql.aggregation import GroupEstimates, Interval
 from draftmark.sql.executor import GroupSelector
+from draftmark.sql.frames import concatenate_masks
 
 # A model and a scan add floats in different orders, so even a zero-width interval differs by rounding.
 _ROUNDING_TOLERANCE = 1e-9
@@ -31,6 +32,7 @@ def take_groups(estimates: GroupEstimates, indices: np.ndarray) -> GroupEstimate
             Interval(m.estimate.take(indices), m.low.take(indices), m.high.take(indices)) for m in estimates.measures
         ),
         len(indices),
+        None if estimates.may_be_empty is None else estimates.may_be_empty[indices],
     )
 
 
@@ -45,6 +47,7 @@ def replace_groups(estimates: GroupEstimates, key_index: int, keys: pa.Array, ex
             for a, b in zip(kept.measures, exact.measures, strict=True)
         ),
         kept.group_count + exact.group_count,
+        concatenate_masks([kept.may_be_empty, None], [kept.group_count, exact.group_count], False),
     )
 
 

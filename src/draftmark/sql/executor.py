@@ -41,6 +41,7 @@ from draftmark.sql.frames import (
     conform_array,
     conform_interval,
     convert_to_result,
+    fill_mask,
     is_exact_interval,
     unify_integer_widths,
 )
@@ -102,14 +103,14 @@ def _build_frame(
 ) -> Frame:
     keys = [_evaluate_key(case, aggregation, estimates) for case in cases]
     measures = list(map(conform_interval, estimates.measures, scan.measure_types))
-    if not cases or _COUNT_ROWS not in aggregation.measures:
-        return Frame([*keys, *measures], estimates.group_count)
+    if not cases:
+        return Frame(measures, estimates.group_count)
+    has_rows = None if estimates.may_be_empty is None else ~estimates.may_be_empty
+    if _COUNT_ROWS not in aggregation.measures:
+        return Frame([*keys, *measures], estimates.group_count, None, has_rows, has_rows)
     counts = measures[aggregation.measures.index(_COUNT_ROWS)]
-    frame = Frame(
-        [*keys, *measures],
-        estimates.group_count,
-        *(convert_to_numpy(part) > 0 for part in (counts.estimate, counts.low)),
-    )
+    has_rows = fill_mask(has_rows, estimates.group_count) & (convert_to_numpy(counts.low) > 0)
+    frame = Frame([*keys, *measures], estimates.group_count, convert_to_numpy(counts.estimate) > 0, has_rows, has_rows)
     if not aggregation.group_keys and counts.high[0].as_py() == 0:  # A constant key forms a group only if it has rows.
         return frame.take_rows(np.arange(0), frozenset(range(len(frame.columns))))
     return frame
@@ -135,7 +136,7 @@ class _Executor:
             frame = frame.take_rows(indices, stage.output_slot_indices)
         check_cell_count(frame.row_count, len(stage.outputs))
         columns = [evaluate_expression(output, frame) for output in stage.outputs]
-        return Frame(columns, frame.row_count, frame.is_likely, frame.is_certain)
+        return Frame(columns, frame.row_count, *frame.masks)
 
     async def _aggregate(
         self, aggregation: Aggregation, select_groups: GroupSelector, is_empty: bool
@@ -234,6 +235,8 @@ async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
         parts = unify_integer_widths([column.estimate, column.low, column.high]) if has_bounds else [column.estimate]
         arrays += [convert_to_result(part, output.type) for part in parts]
         max_relative_error = max(max_relative_error, _compute_max_relative_error(column, output.type))
+    if plan.stage.is_grouped:
+        arrays.append(pa.array(~fill_mask(frame.has_rows, frame.row_count)))
     schema = plan.result_schema
     if any(output.type is SqlType.WIDE_INTEGER for output in plan.stage.outputs):
         schema = pa.schema([field.with_type(values.type) for field, values in zip(schema, arrays, strict=True)])

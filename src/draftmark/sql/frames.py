@@ -1,5 +1,6 @@
 """Intermediate results, and the Arrow types of their columns and of final results."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -29,13 +30,19 @@ class Frame:
     """Rows of estimates. In a column without uncertainty, the estimate and its bounds may be one object.
 
     A model lists every group that may hold a row. `is_likely` marks the rows that exist according to the estimates,
-    and `is_certain` those that exist according to the lower bounds. None stands for all rows.
+    and `is_certain` those that exist according to the lower bounds. None stands for all rows. Both account for
+    conditions such as HAVING. `has_rows` does not: it marks the groups that certainly hold a matching row.
     """
 
     columns: list[Interval]
     row_count: int
     is_likely: np.ndarray | None = None
     is_certain: np.ndarray | None = None
+    has_rows: np.ndarray | None = None
+
+    @property
+    def masks(self) -> tuple[np.ndarray | None, ...]:
+        return self.is_likely, self.is_certain, self.has_rows
 
     def take_rows(self, indices: np.ndarray, column_indices: frozenset[int]) -> "Frame":
         """Select rows. Only the columns in `column_indices` are valid in the result."""
@@ -44,8 +51,7 @@ class Frame:
             take_interval(column, arrow_indices) if index in column_indices else column
             for index, column in enumerate(self.columns)
         ]
-        is_likely, is_certain = (None if mask is None else mask[indices] for mask in (self.is_likely, self.is_certain))
-        return Frame(columns, len(indices), is_likely, is_certain)
+        return Frame(columns, len(indices), *[None if mask is None else mask[indices] for mask in self.masks])
 
 
 def build_exact_interval(values: pa.Array) -> Interval:
@@ -104,9 +110,17 @@ def concatenate_frames(frames: list[Frame]) -> Frame:
         parts = zip(*((interval.estimate, interval.low, interval.high) for interval in intervals), strict=True)
         arrays = [pa.concat_arrays(unify_integer_widths(list(part))) for part in parts]
         columns.append(build_exact_interval(arrays[0]) if all(map(is_exact_interval, intervals)) else Interval(*arrays))
-    is_likely = np.concatenate([fill_mask(frame.is_likely, frame.row_count) for frame in frames])
-    is_certain = np.concatenate([fill_mask(frame.is_certain, frame.row_count) for frame in frames])
-    return Frame(columns, len(is_likely), is_likely, is_certain)
+    row_counts = [frame.row_count for frame in frames]
+    masks = zip(*(frame.masks for frame in frames), strict=True)
+    return Frame(columns, sum(row_counts), *[concatenate_masks(parts, row_counts, True) for parts in masks])
+
+
+def concatenate_masks(masks: Sequence[np.ndarray | None], row_counts: list[int], default: bool) -> np.ndarray | None:
+    """A mask that is None has `default` in every row."""
+    if all(mask is None for mask in masks):
+        return None
+    parts = zip(masks, row_counts, strict=True)
+    return np.concatenate([np.full(row_count, default) if mask is None else mask for mask, row_count in parts])
 
 
 def fill_mask(mask: np.ndarray | None, row_count: int) -> np.ndarray:

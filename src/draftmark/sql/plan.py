@@ -18,6 +18,9 @@ from draftmark.sql.predicate_algebra import ALL_ROWS
 from draftmark.sql.rewrites import MAX_BRANCH_COUNT
 from draftmark.sql.tokens import check_limit
 
+# The metadata tells this column from an output of the same name.
+MAY_BE_EMPTY_FIELD = pa.field("may_be_empty", pa.bool_(), metadata={b"draftmark": b"may_be_empty"})
+
 _GROUP_EXISTENCE = -1  # In place of a measure, for an aggregate that depends only on which groups exist.
 
 
@@ -106,6 +109,7 @@ class Stage:
     sort_keys: tuple[SortKey, ...] = ()
     limit: int | None = None
     offset: int = 0
+    is_grouped: bool = False  # Its rows come from GROUP BY or DISTINCT, here or in a subquery.
 
     @cached_property
     def output_slot_indices(self) -> frozenset[int]:
@@ -144,6 +148,11 @@ def has_unique_rows(stage: Stage, expressions: list[Expression]) -> bool:
     return source is None or (isinstance(source, Regroup) and indices.issuperset(range(source.key_count)))
 
 
+def find_may_be_empty_index(result_schema: pa.Schema) -> int | None:
+    index = len(result_schema) - 1
+    return index if index >= 0 and result_schema.field(index).equals(MAY_BE_EMPTY_FIELD, check_metadata=True) else None
+
+
 @dataclass(frozen=True)
 class SelectPlan:
     """`has_bounds[i]` says whether output i of `stage` is followed by its _low and _high columns.
@@ -153,11 +162,15 @@ class SelectPlan:
 
     stage: Stage
     has_bounds: tuple[bool, ...]
-    result_schema: pa.Schema
+    output_schema: pa.Schema
     bound_indices: tuple[int, ...]
     aggregations: tuple[Aggregation, ...]
     joint_measure_count: int
     reads_clock: bool
+
+    @property
+    def result_schema(self) -> pa.Schema:
+        return self.output_schema.append(MAY_BE_EMPTY_FIELD) if self.stage.is_grouped else self.output_schema
 
     def replace_condition(self, condition: Expression) -> "SelectPlan":
         """Return the plan with another WHERE clause. The query must aggregate the table, without subqueries."""

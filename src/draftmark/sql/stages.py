@@ -69,7 +69,8 @@ def _build_grouped_stage(
         [key._replace(expression=replace_nodes(key.expression, get_replacement)) for key in select.sort_keys]
     )
     having = TRUE if select.having is TRUE else replace_nodes(select.having, get_replacement)
-    return Stage(None, outputs, select.names, having, sort_keys, select.limit, select.offset)
+    is_grouped = bool(keys) or select.is_distinct
+    return Stage(None, outputs, select.names, having, sort_keys, select.limit, select.offset, is_grouped)
 
 
 def _choose_top_groups(stage: Stage, key_count: int, planner: MeasurePlanner) -> TopGroups | None:
@@ -126,7 +127,10 @@ def build_regroup_stage(select: BoundSelect, source: Stage | None) -> Stage:
 
 
 def build_plain_stage(select: BoundSelect, source: Stage | None) -> Stage:
-    return Stage(source, select.outputs, select.names, select.where, select.sort_keys, select.limit, select.offset)
+    is_grouped = source is not None and source.is_grouped
+    return Stage(
+        source, select.outputs, select.names, select.where, select.sort_keys, select.limit, select.offset, is_grouped
+    )
 
 
 def build_preview_stage(select: BoundSelect, rows: TableRows, default_column: TableColumn) -> Stage:

@@ -7,6 +7,7 @@ import pyarrow as pa
 
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.http.json_rows import encode_rows
+from draftmark.sql.plan import find_may_be_empty_index
 
 _ARROW_OPTIONS = pa.ipc.IpcWriteOptions(use_threads=False)
 
@@ -41,6 +42,8 @@ def _collect_answer_fields(result: QueryResult) -> dict[str, Any]:
         "command": result.command,
         "bound_indices": result.bound_indices,
     }
+    if (index := find_may_be_empty_index(result.table.schema)) is not None:
+        fields["may_be_empty_index"] = index
     if result.retained_since is not None:
         fields["retained_since"] = result.retained_since
     return fields

@@ -12,11 +12,13 @@ from draftmark.protocols.postgres.backend import encode_report
 from draftmark.protocols.postgres.data_rows import describe_field
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.types import Oid, ResultColumn
+from draftmark.sql.plan import find_may_be_empty_index
 
 _ANSWER_COLUMNS = [
     ResultColumn("confidence", Oid.FLOAT8),
     ResultColumn("watermark", Oid.TEXT),
     ResultColumn("status", Oid.TEXT),
+    ResultColumn("max_error_met", Oid.BOOL),
 ]
 _MAX_NOTICE_ROW_COUNT = 20
 
@@ -36,14 +38,20 @@ def describe_answer(schema: pa.Schema, bound_indices: Sequence[int], has_answer_
     columns = [describe_field(field) for field in schema]
     if has_answer_columns:
         return columns + _ANSWER_COLUMNS
-    return [column for index, column in enumerate(columns) if index not in bound_indices]
+    return [columns[index] for index in _list_output_indices(schema, bound_indices)]
+
+
+def _list_output_indices(schema: pa.Schema, bound_indices: Sequence[int]) -> list[int]:
+    hidden_indices = {*bound_indices, find_may_be_empty_index(schema)}
+    return [index for index in range(len(schema)) if index not in hidden_indices]
 
 
 def convert_answer(answer: QueryResult, has_answer_columns: bool) -> Result:
     table = answer.table
     if has_answer_columns:
         columns = describe_answer(table.schema, (), True)
-        result = Result("SELECT", columns, table, (answer.confidence, answer.watermark, answer.status))
+        constants = (answer.confidence, answer.watermark, answer.status, answer.max_error_met)
+        result = Result("SELECT", columns, table, constants)
         # Without a row, the columns cannot state the watermark or the status.
         if table.num_rows == 0 or answer.status != "complete" or answer.retained_since:
             result.notices.append(_encode_notice(answer))
@@ -54,7 +62,7 @@ def convert_answer(answer: QueryResult, has_answer_columns: bool) -> Result:
             f"the answer is {answer.status} at watermark {answer.watermark}, and draftmark.answer_columns is off; "
             "retry later, or turn it on to receive the answer with its status",
         )
-    values = table.select([index for index in range(table.num_columns) if index not in answer.bound_indices])
+    values = table.select(_list_output_indices(table.schema, answer.bound_indices))
     notice = _encode_notice(answer, _describe_intervals(answer))
     return Result("SELECT", describe_answer(values.schema, (), False), values, notices=[notice])
 

@@ -56,7 +56,7 @@ async function runQuery() {
   const bounds = new Set(answer.bound_indices);
   const valueIndices = [...answer.columns.keys()].filter((index) => !bounds.has(index));
   const measureIndices = valueIndices.filter((index) => bounds.has(index + 1));
-  const keyIndices = valueIndices.filter((index) => !bounds.has(index + 1));
+  const keyIndices = valueIndices.filter((index) => !bounds.has(index + 1) && index !== answer.may_be_empty_index);
   current = { request, answer, valueIndices, measureIndices, keyIndices, exactRows: null, elapsedMs: performance.now() - startTime };
   getElement("measure").replaceChildren(...measureIndices.map((index) => createElement("option", { value: index }, answer.columns[index])));
   renderAnswer();
