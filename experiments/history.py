@@ -101,7 +101,8 @@ def _start_gateway(path, label):
 def _list_half_widths(answer):
     """Return the relative half-width of each cell of an answer."""
     columns = [
-        column.cast("float64", safe=False).to_numpy() for column in answer.table.columns[answer.bound_indices[0] - 1 :]
+        column.cast("float64", safe=False).to_numpy()
+        for column in answer.table.columns[answer.bound_indices[0] - 1 : answer.may_be_empty_index]
     ]
     estimates, lows, highs = (np.concatenate(columns[offset::3]) for offset in range(3))
     is_defined = np.abs(estimates) > 0

@@ -78,14 +78,14 @@ def test_sql_output_keeps_stored_text_inert(run_command, cluster, tmp_path):
     run_command("load", "--create", "SQL_Formats", path)
     sql = "SELECT lane, SUM(x) AS x FROM sql_formats GROUP BY lane ORDER BY 2"
     result = run_command("sql", "--format", "csv", sql)
-    assert result.stdout.splitlines()[:2] == ["lane,x,x_low,x_high", "'=1+1,-5,-5,-5"]
+    assert result.stdout.splitlines()[:2] == ["lane,x,x_low,x_high,may_be_empty", "'=1+1,-5,-5,-5,False"]
     assert "status complete" in result.stderr
     table = run_command("sql", sql).stdout
     assert "\\x1b[2J   7      7       7" in table and "watermark" in table
     assert "does not exist" in run_command("sql", "SELECT SUM(y) FROM sql_formats", exit_code=1).stderr
     arguments = ["sql", "--url", cluster.gateways[1].http_url, "--format", "json", sql]
     document = json.loads(CliRunner().invoke(main, arguments, env={"DRAFTMARK_TOKEN": cluster.token}).stdout)
-    assert (document["rows"][0], document["status"]) == (["=1+1", -5, -5, -5], "complete")
+    assert (document["rows"][0], document["status"]) == (["=1+1", -5, -5, -5, False], "complete")
 
 
 def test_demo_survives_a_kill_and_cleans_up(tmp_path):

@@ -180,7 +180,7 @@ class SafetyChecker:
         batch_ids = np.arange(ledger.batch_count)
         previous_counts, previous_watermarks = np.zeros_like(batch_ids), np.full(len(batch_ids), "", "U27")
         for answer in sorted(answers, key=lambda answer: answer.body["watermark"]):
-            rows = np.array(answer.body["rows"], np.int64).reshape(-1, 7)
+            rows = np.array(answer.body["rows"], np.int64).reshape(-1, 8)
             is_selected = (answer.statement.low <= batch_ids) & (batch_ids < answer.statement.high)
             if not np.isin(rows[:, 0], batch_ids[is_selected]).all() or len(set(rows[:, 0])) < len(rows):
                 self._report("unexpected_rows", answer, "a batch_id is repeated, out of range or was never sent")
@@ -267,7 +267,7 @@ def _is_below(left: np.ndarray, right: np.ndarray) -> np.ndarray:
 def _read_intervals(answer: Query) -> np.ndarray:
     """Return the values, lows and highs, each of shape (lane, aggregate). A group that is not listed has zeros."""
     intervals = np.zeros((len(LANES), 9))
-    for lane, *cells in answer.body["rows"]:
+    for lane, *cells, _may_be_empty in answer.body["rows"]:
         intervals[_LANE_INDICES[lane], : len(cells)] = np.array(cells, float)
     intervals = intervals.reshape(-1, 3, 3)
     unbounded = np.array([0.0, -math.inf, math.inf])

@@ -60,7 +60,7 @@ def create_answer(
             for lane, (count, cost) in zip(LANES, totals, strict=True)
         ]
     body = {
-        "rows": [[cell.item() if isinstance(cell, np.generic) else cell for cell in row] for row in rows],
+        "rows": [[cell.item() if isinstance(cell, np.generic) else cell for cell in (*row, False)] for row in rows],
         "watermark": format_watermark(tick),
         "status": "partial" if "lagging_shards" in labels else "complete",
         "lagging_shards": {},

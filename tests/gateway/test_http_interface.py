@@ -113,8 +113,9 @@ def test_json_and_arrow_answers_agree(session):
     watermark = session.insert_columns(table, t=[datetime(2027, 1, 5, 6, 30)] * 2, k=['"é\n', None], x=[0.1, None])
     sql = f"SELECT date_trunc('hour', t) AS h, k, AVG(x) AS a FROM {table} GROUP BY 1, 2 ORDER BY k"
     answer = session.run_query(sql, min_watermark=watermark, confidence=0.99)
-    assert answer["columns"] == ["h", "k", "a", "a_low", "a_high"]
-    assert [row[1:] for row in answer["rows"]] == [['"é\n', 0.1, 0.1, 0.1], [None] * 4]
+    assert answer["columns"] == ["h", "k", "a", "a_low", "a_high", "may_be_empty"]
+    assert (answer["bound_indices"], answer["may_be_empty_index"]) == ([3, 4], 5)
+    assert [row[1:] for row in answer["rows"]] == [['"é\n', 0.1, 0.1, 0.1, False], [*[None] * 4, False]]
     assert datetime.fromisoformat(answer["rows"][0][0]).replace(tzinfo=UTC) == datetime(2027, 1, 5, 6, tzinfo=UTC)
     assert (answer["status"], answer["lagging_shards"], answer["confidence"]) == ("complete", {}, 0.99)
     assert (answer["max_error_met"], answer["rows_scanned"]) == (True, 0)
@@ -138,7 +139,7 @@ def test_exact_sum_keeps_every_digit(session):
     table = session.create_table("k TEXT, x BIGINT")
     session.insert_columns(table, k=["a", "a", "b", "b", "b"], x=[2**62 + 1, 2, *[2**63 - 1] * 3])
     answer = session.run_query(f"SELECT k, SUM(x) FROM {table} GROUP BY k ORDER BY k", mode="exact")
-    assert answer["rows"] == [["a", *[2**62 + 3] * 3], ["b", *[3 * (2**63 - 1)] * 3]]
+    assert answer["rows"] == [["a", *[2**62 + 3] * 3, False], ["b", *[3 * (2**63 - 1)] * 3, False]]
 
 
 def test_as_of_reproduces_an_earlier_answer(session, other_session):

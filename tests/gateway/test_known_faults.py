@@ -46,7 +46,7 @@ def test_in_with_an_unseen_value_and_two_group_columns(session):
     watermark = session.insert_columns(table, lane=["A", "B"], carrier=["x", "y"], x=[5, 7])
     sql = f"SELECT lane, carrier, SUM(x) FROM {table} WHERE lane IN ('A', 'unseen') GROUP BY lane, carrier"
     for answer in iterate_answers(session, table, sql, watermark):
-        assert answer["rows"] == [["A", "x", 5, 5, 5]]
+        assert answer["rows"] == [["A", "x", 5, 5, 5, False]]
 
 
 def test_rare_group_is_listed(session):
@@ -55,7 +55,7 @@ def test_rare_group_is_listed(session):
     lanes[[10, 500_000, 999_999]] = "rare"
     watermark = session.insert_columns(table, lane=lanes)
     for answer in iterate_answers(session, table, f"SELECT lane, COUNT(*) FROM {table} GROUP BY lane", watermark):
-        assert ["rare", 3, 3, 3] in answer["rows"]
+        assert ["rare", 3, 3, 3, False] in answer["rows"]
 
 
 def test_count_is_right_throughout_a_refresh(session, other_session):
@@ -69,7 +69,8 @@ def test_count_is_right_throughout_a_refresh(session, other_session):
         is_finished = False
         while not is_finished:
             is_finished = refresh.done()
-            assert session.run_query(sql, mode="model", min_watermark=watermark)["rows"] == [["a", 120, 120, 120]]
+            answer = session.run_query(sql, mode="model", min_watermark=watermark)
+            assert answer["rows"] == [["a", 120, 120, 120, False]]
         refresh.result()
 
 
@@ -83,7 +84,7 @@ def test_no_group_is_cut(session):
     table = session.create_table("lane TEXT", "group_columns = 'lane'")
     lanes = [f"lane-{index:06}" for index in range(200_000)]
     watermark = session.insert_columns(table, lane=lanes)
-    expected_rows = [[lane, 1, 1, 1] for lane in lanes]
+    expected_rows = [[lane, 1, 1, 1, False] for lane in lanes]
     for answer in iterate_answers(session, table, f"SELECT lane, COUNT(*) FROM {table} GROUP BY lane", watermark):
         assert sorted(answer["rows"]) == expected_rows
 
@@ -100,4 +101,4 @@ def test_day_with_a_daylight_saving_change_has_25_hours(session):
     watermark = session.insert_columns(table, t=[datetime(2025, 11, 1, 5) + timedelta(hours=h) for h in range(73)])
     sql = f"SELECT date_trunc('day', t, 'America/Chicago'), COUNT(*) FROM {table} GROUP BY 1 ORDER BY 1"
     for answer in iterate_answers(session, table, sql, watermark):
-        assert [row[1:] for row in answer["rows"]] == [[24] * 3, [25] * 3, [24] * 3]
+        assert [row[1:4] for row in answer["rows"]] == [[24] * 3, [25] * 3, [24] * 3]

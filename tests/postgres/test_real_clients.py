@@ -39,7 +39,7 @@ def test_psql_runs_a_script(url):
     process = subprocess.run(["psql", "-XAt", url], input=script, capture_output=True, text=True, check=True)
     tag, answer, table = process.stdout.splitlines()
     assert (tag, table, process.stderr) == ("SET", "public|wire_shipments|table|draftmark", "")
-    assert answer.startswith("903|903|903|0.95|") and answer.endswith("Z|complete")
+    assert answer.startswith("903|903|903|0.95|") and answer.endswith("Z|complete|t")
 
 
 @pytest.mark.parametrize("placeholder", ["%s", "%t", "%b"])
@@ -81,7 +81,8 @@ def test_psycopg_runs_ddl_and_explain(url):
 def test_pandas_reads_through_sqlalchemy(url):
     engine = sqlalchemy.create_engine(url.replace("postgresql", "postgresql+psycopg", 1), pool_pre_ping=True)
     frame = pd.read_sql("SELECT lane, COUNT(*) AS n FROM wire_shipments GROUP BY lane ORDER BY n DESC", engine)
-    assert list(frame.columns) == ["lane", "n", "n_low", "n_high", "confidence", "watermark", "status"]
+    answer_columns = ["may_be_empty", "confidence", "watermark", "status", "max_error_met"]
+    assert list(frame.columns) == ["lane", "n", "n_low", "n_high", *answer_columns]
     assert frame["n"].tolist() == [2, 1]
     table = sqlalchemy.Table("wire_shipments", sqlalchemy.MetaData(), autoload_with=engine)
     query = sqlalchemy.select(sqlalchemy.func.avg(table.c.cost_usd).label("cost")).where(table.c.lane == "O'Hare")

@@ -33,8 +33,9 @@ def test_answer_has_bounds_confidence_watermark_and_status(connection):
         "confidence",
         "watermark",
         "status",
+        "max_error_met",
     ]
-    assert cursor.fetchone() == ("CHI-DAL", 10, 9, 11, 0.95, WATERMARK, "complete")
+    assert cursor.fetchone() == ("CHI-DAL", 10, 9, 11, 0.95, WATERMARK, "complete", True)
     assert cursor.statusmessage == "SELECT 2"
 
 

@@ -123,7 +123,8 @@ def assert_matches_duckdb(sql, duckdb_sql=None, time_zone="UTC"):
     for index in plan.bound_indices[::2]:
         assert table.column(index - 1).equals(table.column(index)), sql
         assert table.column(index).equals(table.column(index + 1)), sql
-    table = table.select([index for index in range(table.num_columns) if index not in plan.bound_indices])
+    assert not plan.stage.is_grouped or not any(table.columns[-1].to_pylist()), sql
+    table = table.select([index for index in range(len(plan.output_schema)) if index not in plan.bound_indices])
     duckdb_sql = (duckdb_sql or sql).replace("now()", f"TIMESTAMPTZ '{NOW}'").replace("NOW()", f"TIMESTAMPTZ '{NOW}'")
     expected_table = pa.table(connect_duckdb(time_zone).sql(duckdb_sql))
     actual, expected = (

@@ -19,14 +19,16 @@ def query_values(sql, definition, columns, time_zone="UTC"):
         schema=schema.to_arrow(),
     )
     table = run_query(sql, ExactSource(rows, schema), time_zone, schema).table
-    bound_indices = plan_query(sql, time_zone, schema).bound_indices
-    return list_rows(table.select([index for index in range(table.num_columns) if index not in bound_indices]))
+    plan = plan_query(sql, time_zone, schema)
+    return list_rows(
+        table.select([index for index in range(len(plan.output_schema)) if index not in plan.bound_indices])
+    )
 
 
 def test_aggregates_are_followed_by_bounds_under_default_and_duplicate_names():
     plan = plan_query('SELECT Lane, sum(cost), SUM(pieces)::float8, count(*) + 1, 1 AS "X" FROM Shipments GROUP BY 1')
     sums = ["sum", "sum_low", "sum_high"]
-    assert plan.result_schema.names == ["lane", *sums, *sums, "?column?", "?column?_low", "?column?_high", "X"]
+    assert plan.output_schema.names == ["lane", *sums, *sums, "?column?", "?column?_low", "?column?_high", "X"]
     assert plan.bound_indices == (2, 3, 5, 6, 8, 9)
 
 

@@ -105,7 +105,9 @@ def fill_cluster(cluster: ClusterFile, session: Session, row_count: int) -> dict
     print(explain_query())
     return {
         "acknowledgement": acknowledgement,
-        "rows": {sql: answer["rows"] for sql, answer in answers.items()},
+        "rows": {
+            sql: [row[: answer.get("may_be_empty_index")] for row in answer["rows"]] for sql, answer in answers.items()
+        },
         "watermark": max(answer["watermark"] for answer in answers.values()),
     }
 

@@ -41,7 +41,8 @@ def check_exact_answers(session, expected_rows, **options):
     for sql, rows in expected_rows.items():
         answer = session.run_query(sql, mode="exact", **options)
         expected_cells = [pytest.approx(cell, rel=1e-12) if isinstance(cell, float) else cell for cell in chain(*rows)]
-        assert list(chain(*answer["rows"])) == expected_cells, sql
+        cells = [cell for row in answer["rows"] for cell in row[: answer.get("may_be_empty_index")]]
+        assert cells == expected_cells, sql
 
 
 def check_model_answers(session, expected_rows):

@@ -113,7 +113,8 @@ def score_models(
 def fetch_truth(client: Client, query: Query, watermark: str) -> pa.Table:
     """Return the normalized statistics of `query` from an exact scan of the rows up to `watermark`."""
     answer = client.query(query.truth_sql, mode="exact", as_of=watermark, timeout_ms=600_000)
-    indices = [index for index in range(answer.table.num_columns) if index not in answer.bound_indices]
+    hidden_indices = (*answer.bound_indices, answer.may_be_empty_index)
+    indices = [index for index in range(answer.table.num_columns) if index not in hidden_indices]
     return normalize_truth(query, answer.table.select(indices))
 
 
