@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 from aiohttp import web
@@ -14,20 +13,15 @@ from draftmark.gateway.api import Gateway, QueryRequest, User
 from draftmark.gateway.users import require_role
 from draftmark.ingest.decoding import MAX_BODY_BYTES, BodyDecoder
 from draftmark.ingest.upload_queue import UploadQueue
-from draftmark.protocols.http.results import encode_arrow, encode_json
+from draftmark.protocols.http.result_sender import ResultSender
 
-ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 MAX_QUERY_BODY_BYTES = 2 << 20
 MAX_IN_FLIGHT_INGEST_BYTES = 1 << 30
-MAX_IN_FLIGHT_RESULT_BYTES = 1 << 30
 MAX_IDEMPOTENCY_KEY_LENGTH = 512
 BODY_TIMEOUT_S = 120
 USER_KEY = web.RequestKey("user", User)
 
 _MIN_BATCH_CHARGE_BYTES = 256 << 10  # Bounds the number of small batches in flight.
-_MAX_INLINE_CELL_COUNT = 30_000
-_MAX_INLINE_ARROW_BYTES = 2 << 20
-_WRITE_SIZE_BYTES = 1 << 20
 
 _query_decoder = msgspec.json.Decoder(QueryRequest)
 
@@ -38,35 +32,19 @@ class Handlers:
         self._registry = registry
         self._ingest_bytes = CapacityLimit(MAX_IN_FLIGHT_INGEST_BYTES, "bytes of batches in flight")
         self._query_bytes = create_request_limit()
-        self._result_bytes = CapacityLimit(MAX_IN_FLIGHT_RESULT_BYTES, "bytes of results in flight")
         self._upload_queue = UploadQueue()
         self._decoder = BodyDecoder()
-        self._encoding_executor = ThreadPoolExecutor(4, "encode")
+        self._result_sender = ResultSender()
 
     def close(self) -> None:
         self._decoder.close()
-        self._encoding_executor.shutdown(wait=False, cancel_futures=True)
+        self._result_sender.close()
 
     async def execute_query(self, request: web.Request) -> web.StreamResponse:
         with self._query_bytes.reserve(0) as reservation:
             query = await _read_query(request, reservation)
             result = await self._gateway.execute_statement(query, request[USER_KEY])
-        if ARROW_CONTENT_TYPE in request.headers.get("Accept", ""):
-            encode_result, content_type = encode_arrow, ARROW_CONTENT_TYPE
-            is_small = result.size_bytes <= _MAX_INLINE_ARROW_BYTES
-        else:
-            encode_result, content_type = encode_json, "application/json"
-            is_small = result.table.num_rows * result.table.num_columns <= _MAX_INLINE_CELL_COUNT
-        bodies = {} if result.encoded_bodies is None else result.encoded_bodies
-        if is_small:
-            if content_type not in bodies:
-                bodies[content_type] = [b"".join(encode_result(result))]
-            return web.Response(body=bodies[content_type][0], content_type=content_type)
-        with self._result_bytes.reserve(result.size_bytes):
-            if content_type not in bodies:
-                loop = asyncio.get_running_loop()
-                bodies[content_type] = await loop.run_in_executor(self._encoding_executor, encode_result, result)
-            return await _stream_response(request, bodies[content_type], content_type)
+        return await self._result_sender.send_result(request, result, request[USER_KEY].name)
 
     async def insert_rows(self, request: web.Request) -> web.Response:
         require_role(request[USER_KEY], "writer")
@@ -78,6 +56,9 @@ class Handlers:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
         _check_body_size(request.content_length or 0, MAX_BODY_BYTES)
         schema = await self._gateway.get_table(request.match_info["table"])
+        if request.query.get("table_id", schema.table_id) != schema.table_id:
+            message = f'table "{schema.name}" was dropped and created again: its id differs from table_id'
+            raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, message)
         size_bytes = max(request.content_length or 0, _MIN_BATCH_CHARGE_BYTES)
         async with self._upload_queue.admit_upload(size_bytes) as grow_charge:
             with self._ingest_bytes.reserve(size_bytes) as reservation:
@@ -116,24 +97,6 @@ class Handlers:
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
-
-
-async def _stream_response(
-    request: web.Request, pieces: list[bytes | memoryview], content_type: str
-) -> web.StreamResponse:
-    response = web.StreamResponse(headers={"Content-Type": content_type})
-    response.content_length = sum(map(len, pieces))
-    try:
-        await response.prepare(request)
-        for piece in pieces:
-            for start in range(0, len(piece), _WRITE_SIZE_BYTES):
-                async with asyncio.timeout(BODY_TIMEOUT_S):
-                    await response.write(piece[start : start + _WRITE_SIZE_BYTES])
-                await asyncio.sleep(0)  # A write to a fast reader never yields to the event loop.
-    except (TimeoutError, ConnectionError):
-        if request.transport:
-            request.transport.abort()
-    return response
 
 
 async def _read_query(request: web.Request, reservation: Reservation) -> QueryRequest:

@@ -2,6 +2,8 @@
 
 import asyncio
 import ssl
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
@@ -9,17 +11,39 @@ from draftmark.protocols.postgres.frontend import FrameDecoder
 
 _READ_BYTES = 1 << 16
 _MAX_BUFFERED_BYTES = 1 << 16
+_CLOSE_TIMEOUT_S = 5.0
+
+
+class ClientReader(asyncio.StreamReader):
+    """Reports the end of the connection even while nothing reads from it."""
+
+    is_disconnected = False
+    on_disconnect: Callable[[], None] | None = None
+
+    def feed_eof(self) -> None:
+        super().feed_eof()
+        self._report_disconnect()
+
+    def set_exception(self, exception: Exception) -> None:
+        super().set_exception(exception)
+        self._report_disconnect()
+
+    def _report_disconnect(self) -> None:
+        self.is_disconnected = True
+        if self.on_disconnect:
+            self.on_disconnect()
 
 
 class Connection:
     """Output is held until the client has nothing more to process, so that a pipelined query costs one write."""
 
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, limit: CapacityLimit) -> None:
+    def __init__(self, reader: ClientReader, writer: asyncio.StreamWriter, limit: CapacityLimit) -> None:
         self._reservation = limit.reserve(0)  # For a large frame, until the next one is read.
         self._reader = reader
         self._writer = writer
         self._decoder = FrameDecoder()
         self._output = bytearray()
+        self.on_flush: Callable[[], None] = lambda: None
 
     async def read_frame(self, max_bytes: int, has_type: bool = True) -> tuple[bytes, bytes]:
         self._reservation.release()
@@ -46,6 +70,7 @@ class Connection:
         if self._output:
             self._write_output()
             await self._writer.drain()
+            self.on_flush()
 
     async def start_tls(self, ssl_context: ssl.SSLContext) -> None:
         if self._decoder.size_bytes:
@@ -56,7 +81,23 @@ class Connection:
     def close(self) -> None:
         self._reservation.release()
         self._write_output()
+        is_flushed = self._writer.is_closing() or not self._writer.transport.get_write_buffer_size()
         self._writer.close()
+        if not is_flushed:
+            asyncio.get_running_loop().call_later(_CLOSE_TIMEOUT_S, self.abort)
+
+    def abort(self) -> None:
+        self._writer.transport.abort()
+
+    @contextmanager
+    def watch_disconnect(self, on_disconnect: Callable[[], None]) -> Iterator[None]:
+        if self._reader.is_disconnected:
+            raise ConnectionResetError("the client closed the connection")
+        self._reader.on_disconnect = on_disconnect
+        try:
+            yield
+        finally:
+            self._reader.on_disconnect = None
 
     def _write_output(self) -> None:
         output, self._output = self._output, bytearray()

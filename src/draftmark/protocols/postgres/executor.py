@@ -1,15 +1,21 @@
 """Sends each statement to the gateway, or to the catalog engine if it reads no user table."""
 
 import asyncio
+import sys
+import weakref
 from collections.abc import Sequence
+from contextlib import nullcontext
+from typing import Any
 
 import msgspec
+import pyarrow as pa
 
 from draftmark.gateway.api import Gateway
 from draftmark.protocols.postgres.backends import Backend, BackendRegistry
 from draftmark.protocols.postgres.catalog.engine import CatalogEngine
 from draftmark.protocols.postgres.catalog.messages import CatalogRequest, CatalogResponse, describe_tables
 from draftmark.protocols.postgres.catalog.routing import is_plain_table_query, parse_template, reads_only_catalog
+from draftmark.protocols.postgres.connection import Connection
 from draftmark.protocols.postgres.data_rows import describe_field
 from draftmark.protocols.postgres.parameter_types import infer_parameter_oids
 from draftmark.protocols.postgres.parameters import UNSPECIFIED_OIDS
@@ -17,30 +23,47 @@ from draftmark.protocols.postgres.results import Result, convert_answer, describ
 from draftmark.protocols.postgres.settings import Settings
 from draftmark.protocols.postgres.statements import Statement
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, TYPES, ResultColumn
+from draftmark.protocols.result_limit import RESULT_LIMIT, ResultHolder, add_buffer_bytes
+from draftmark.table_sizes import measure_table
 
 QUERY_KEYWORDS = ("select", "with", "values")
 
 
+class _RowList(list[Sequence[Any]]):
+    """Unlike a plain list, supports weak references."""
+
+
 class Executor:
     def __init__(
-        self, gateway: Gateway, engine: CatalogEngine, registry: BackendRegistry, backend: Backend, settings: Settings
+        self,
+        gateway: Gateway,
+        engine: CatalogEngine,
+        registry: BackendRegistry,
+        backend: Backend,
+        settings: Settings,
+        connection: Connection,
     ) -> None:
         self._gateway = gateway
         self._engine = engine
         self._registry = registry
         self._backend = backend
         self._settings = settings
+        self._connection = connection
+        self._result_holder = ResultHolder(RESULT_LIMIT, backend.user.name, connection.abort)
+        connection.on_flush = self._result_holder.record_progress
 
     async def execute_statement(self, statement: Statement, literals: Sequence[str], oids: Sequence[int]) -> Result:
         sql = statement.bind_parameters(literals)
         if await self._is_catalog_query(statement):
             response = await self._query_catalog(statement.bind_parameters(_add_casts(literals, oids)), False)
             self._apply_effects(response)
-            return Result("SELECT", response.columns, response.decode_rows())
+            return self._hold_result(Result("SELECT", response.columns, _RowList(response.decode_rows())))
         request = msgspec.structs.replace(self._settings.request, sql=sql)
-        answer = await self._gateway.execute_statement(request, self._backend.user)
+        is_query = statement.keyword in (*QUERY_KEYWORDS, "explain")  # As in PostgreSQL, DDL outlives its client.
+        with self._connection.watch_disconnect(self._backend.cancel_statement) if is_query else nullcontext():
+            answer = await self._gateway.execute_statement(request, self._backend.user)
         if statement.keyword in QUERY_KEYWORDS:
-            return convert_answer(answer, self._settings.has_answer_columns)
+            return self._hold_result(convert_answer(answer, self._settings.has_answer_columns))
         return Result(answer.command, [describe_field(field) for field in answer.table.schema], answer.table)
 
     async def describe_statement(self, statement: Statement, oids: list[int]) -> tuple[list[int], list[ResultColumn]]:
@@ -58,6 +81,14 @@ class Executor:
         if statement.keyword in QUERY_KEYWORDS:
             return oids, describe_answer(schema, bound_indices, self._settings.has_answer_columns)
         return oids, [describe_field(field) for field in schema]
+
+    def _hold_result(self, result: Result) -> Result:
+        """Count the rows against the gateway's limit until they are freed: once sent, or when their portal closes."""
+        rows = result.rows
+        size_bytes = add_buffer_bytes(measure_table(rows) if isinstance(rows, pa.Table) else _measure_value(rows))
+        self._result_holder.reserve_bytes(size_bytes)
+        weakref.finalize(rows, self._result_holder.release_bytes, size_bytes)
+        return result
 
     async def _is_catalog_query(self, statement: Statement) -> bool:
         if statement.keyword not in QUERY_KEYWORDS or is_plain_table_query(statement):
@@ -95,6 +126,10 @@ class Executor:
                 backend.terminate_session()
             elif backend.process_id in response.signals:
                 backend.cancel_statement()
+
+
+def _measure_value(value: object) -> int:
+    return sys.getsizeof(value) + (sum(map(_measure_value, value)) if isinstance(value, list) else 0)
 
 
 def _add_casts(literals: Sequence[str], oids: Sequence[int]) -> list[str]:

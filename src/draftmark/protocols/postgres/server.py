@@ -10,7 +10,7 @@ from draftmark.gateway.api import Gateway
 from draftmark.protocols.postgres.backend import encode_report
 from draftmark.protocols.postgres.backends import BackendRegistry
 from draftmark.protocols.postgres.catalog.engine import CatalogEngine
-from draftmark.protocols.postgres.connection import Connection
+from draftmark.protocols.postgres.connection import ClientReader, Connection
 from draftmark.protocols.postgres.errors import PostgresError, SqlState, convert_error
 from draftmark.protocols.postgres.executor import Executor
 from draftmark.protocols.postgres.frontend import CancelRequest
@@ -36,7 +36,7 @@ class PostgresServer:
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def start(self, host: str, port: int) -> None:
-        self._listener = await asyncio.start_server(self._accept_client, host, port, backlog=1024)
+        self._listener = await asyncio.get_running_loop().create_server(self._create_protocol, host, port, backlog=1024)
         self.port: int = self._listener.sockets[0].getsockname()[1]
 
     async def close(self) -> None:
@@ -46,7 +46,11 @@ class PostgresServer:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._catalog_engine.close()
 
-    def _accept_client(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    def _create_protocol(self) -> asyncio.Protocol:
+        reader = ClientReader()
+        return asyncio.StreamReaderProtocol(reader, lambda _, writer: self._accept_client(reader, writer))
+
+    def _accept_client(self, reader: ClientReader, writer: asyncio.StreamWriter) -> None:
         connection = Connection(reader, writer, self._request_bytes)
         if len(self._tasks) >= MAX_CONNECTION_COUNT + _MAX_REFUSING_CONNECTION_COUNT:
             _send_fatal_error(connection, _build_connection_limit_error())
@@ -68,7 +72,7 @@ class PostgresServer:
                 user = await authenticate_user(connection, startup, self._gateway)
             settings = Settings(collect_settings(startup, user))
             with self._registry.register_backend(user, startup.parameters.get("database") or user.name) as backend:
-                executor = Executor(self._gateway, self._catalog_engine, self._registry, backend, settings)
+                executor = Executor(self._gateway, self._catalog_engine, self._registry, backend, settings, connection)
                 await Session(connection, executor, backend, settings).run()
         except PostgresError as error:
             _send_fatal_error(connection, error)

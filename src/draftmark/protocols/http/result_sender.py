@@ -1,0 +1,84 @@
+"""Sends query results, which count against the gateway's limit until the client has read them."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from aiohttp import web
+
+from draftmark.gateway.api import QueryResult
+from draftmark.protocols.http.results import encode_arrow, encode_json
+from draftmark.protocols.result_limit import MAX_UNCOUNTED_RESULT_BYTES, RESULT_LIMIT, ResultHolder, add_buffer_bytes
+from draftmark.table_sizes import MAX_SLICE_BYTES, measure_table
+
+ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
+
+_MAX_INLINE_ARROW_BYTES = 2 << 20
+_MAX_WHOLE_TABLE_BYTES = 8 << 20  # A larger table is encoded only as fast as the client reads it.
+_WRITE_SIZE_BYTES = 256 << 10
+
+
+class ResultSender:
+    def __init__(self) -> None:
+        self._executor = ThreadPoolExecutor(4, "encode")
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    async def send_result(self, request: web.Request, result: QueryResult, user_name: str) -> web.StreamResponse:
+        if ARROW_CONTENT_TYPE in request.headers.get("Accept", ""):
+            encode_result, content_type, max_inline_bytes = encode_arrow, ARROW_CONTENT_TYPE, _MAX_INLINE_ARROW_BYTES
+        else:
+            encode_result, content_type, max_inline_bytes = encode_json, "application/json", MAX_SLICE_BYTES
+        bodies = {} if result.encoded_bodies is None else result.encoded_bodies
+        table_bytes = measure_table(result.table)
+        if table_bytes <= max_inline_bytes:
+            if content_type not in bodies:
+                bodies[content_type] = [b"".join(encode_result(result))]
+            if len(bodies[content_type][0]) <= MAX_UNCOUNTED_RESULT_BYTES:
+                return web.Response(body=bodies[content_type][0], content_type=content_type)
+        response = web.StreamResponse(headers={"Content-Type": content_type})
+        holder = ResultHolder(RESULT_LIMIT, user_name, partial(_abort_connection, request))
+        try:
+            holder.reserve_bytes(add_buffer_bytes(table_bytes))
+            if table_bytes > _MAX_WHOLE_TABLE_BYTES:
+                async for piece in self._encode_in_thread(iter(encode_result(result))):
+                    await _write_piece(request, response, piece, holder)
+                return response
+            if content_type not in bodies:
+                bodies[content_type] = [piece async for piece in self._encode_in_thread(iter(encode_result(result)))]
+            response.content_length = body_bytes = sum(map(len, bodies[content_type]))
+            holder.reserve_bytes(body_bytes)
+            for piece in bodies[content_type]:
+                await _write_piece(request, response, piece, holder)
+        except ConnectionError:
+            _abort_connection(request)
+        except BaseException:
+            if response.prepared:  # The client must not take a part of the body for all of it.
+                _abort_connection(request)
+            raise
+        finally:
+            holder.release_bytes(holder.size_bytes)
+        return response
+
+    async def _encode_in_thread(self, pieces: Iterator[bytes | memoryview]) -> AsyncIterator[bytes | memoryview]:
+        loop = asyncio.get_running_loop()
+        while (piece := await loop.run_in_executor(self._executor, lambda: next(pieces, None))) is not None:
+            yield piece
+
+
+async def _write_piece(
+    request: web.Request, response: web.StreamResponse, piece: bytes | memoryview, holder: ResultHolder
+) -> None:
+    await response.prepare(request)
+    for start in range(0, len(piece), _WRITE_SIZE_BYTES):
+        await response.write(bytes(piece[start : start + _WRITE_SIZE_BYTES]))  # A view would keep all of `piece` alive.
+        holder.record_progress()
+        if len(piece) > _WRITE_SIZE_BYTES:
+            await asyncio.sleep(0)  # A write to a fast reader never yields to the event loop.
+
+
+def _abort_connection(request: web.Request) -> None:
+    if request.transport:
+        request.transport.abort()
