@@ -8,6 +8,7 @@ Outside a query, every function here does nothing. journal/query-budgets.md has 
 import math
 import threading
 import time
+import traceback
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -33,7 +34,7 @@ class _MemoryPool:
     """The bytes that the large queries of this process hold, by user."""
 
     def __init__(self) -> None:
-        self.lock = threading.Lock()
+        self.lock = threading.RLock()
         self._user_bytes: Counter[str] = Counter()
 
     def add_bytes(self, user_name: str, size_bytes: int) -> None:
@@ -66,7 +67,11 @@ class QueryBudget:
         self._token = _current_budget.set(self)
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
+    def __exit__(self, error_type: object, error: BaseException | None, error_traceback: object) -> None:
+        # Tracebacks are often part of a cycle, which would keep the query's arrays until a full garbage collection.
+        while error is not None:
+            traceback.clear_frames(error.__traceback__)
+            error = error.__context__
         self.is_cancelled = True
         self.set_size(0)
         _current_budget.reset(self._token)
@@ -123,7 +128,8 @@ def charge_bytes(size_bytes: int, description: str) -> None:
                 f"which exceeds the limit of {MAX_QUERY_BYTES >> 20} MiB; {_SIZE_ADVICE}",
             )
         check_budget(size_bytes * _MIN_ALLOCATION_S_PER_BYTE)
-        budget.set_size(total_bytes)
+        with _pool.lock:
+            budget.set_size(budget.size_bytes + size_bytes)
 
 
 class ByteScope:

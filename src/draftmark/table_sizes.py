@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 MAX_SLICE_BYTES = 256 << 10  # A few milliseconds of encoding.
 
@@ -10,6 +11,17 @@ MAX_SLICE_BYTES = 256 << 10  # A few milliseconds of encoding.
 def measure_table(table: pa.Table) -> int:
     """Return the size of `table`'s buffers. One that several columns share counts for each, as it does once encoded."""
     return sum(column.get_total_buffer_size() for column in table.columns)
+
+
+def measure_decoded_array(values: pa.Array) -> int:
+    """Return the size that `values` has with its texts copied out of their dictionary."""
+    if not pa.types.is_dictionary(values.type):
+        return values.get_total_buffer_size()
+    return 4 * len(values) + (pc.sum(pc.binary_length(values.dictionary).take(values.indices)).as_py() or 0)
+
+
+def measure_decoded_table(table: pa.Table) -> int:
+    return sum(measure_decoded_array(values) for column in table.columns for values in column.chunks)
 
 
 def count_slice_rows(table: pa.Table, start: int, max_size_bytes: int = MAX_SLICE_BYTES) -> int:

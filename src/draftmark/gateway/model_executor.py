@@ -1,12 +1,14 @@
 """Runs each model query where it delays the others least: on the event loop if it is cheap, else in a thread."""
 
-import asyncio
+import threading
 import time
-from collections.abc import Hashable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Hashable
+from contextlib import ExitStack, suppress
 
-from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT, CapacityLimit
+from draftmark.fair_share import FairExecutor
+from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT
 from draftmark.model.model_set import ModelSet
+from draftmark.query_budget import ByteScope, CpuLimitError, limit_cpu_time
 from draftmark.scan.predicates import collect_columns
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Or, Predicate
 
@@ -15,21 +17,25 @@ MAX_INLINE_COST_S = 0.025
 MAX_ORDINARY_COST_S = 0.1
 
 _MAX_SHAPE_COUNT = 4096
+_MIN_INLINE_LIMIT_S = 0.005
+_MAX_COST_RATIO = 4  # Of a query on the event loop to the earlier ones of its shape.
 
 
 class ModelExecutor:
-    """Predicts the cost of a query from the CPU time of earlier ones of the same shape."""
+    """Predicts the cost of a query from the CPU time of earlier ones of the same shape.
+
+    A query that exceeds the cost limit of the event loop or of the ordinary threads starts again at the next level.
+    """
 
     def __init__(self) -> None:
         self._costs_s: dict[Hashable, float] = {}
-        self._ordinary_executor = ThreadPoolExecutor(3, "model")
-        self._ordinary_limit = CapacityLimit(MIN_PENDING_QUERY_COUNT, "model queries in threads")
-        self._expensive_executor = ThreadPoolExecutor(1, "expensive-model")
-        self._expensive_limit = CapacityLimit(16, "expensive model queries")
+        self._ordinary_executor = FairExecutor(3, MIN_PENDING_QUERY_COUNT, "model queries")
+        self._expensive_executor = FairExecutor(1, 16, "expensive model queries")
+        self._overrun_lock = threading.Lock()
 
     def close(self) -> None:
-        self._ordinary_executor.shutdown(wait=False, cancel_futures=True)
-        self._expensive_executor.shutdown(wait=False, cancel_futures=True)
+        self._ordinary_executor.close()
+        self._expensive_executor.close()
 
     async def estimate_groups(
         self, table_id: str, model_set: ModelSet, aggregation: Aggregation, confidence: float, widening: float
@@ -37,27 +43,44 @@ class ModelExecutor:
         work_class = (len(aggregation.measures) * (1 + _count_conditions(aggregation.predicate))).bit_length()
         # A filter on a group column can make a query a hundred times cheaper than the others with its group keys.
         filtered_keys = frozenset(collect_columns(aggregation.predicate).intersection(model_set.schema.group_columns))
-        shape = (table_id, aggregation.group_keys, aggregation.top_groups is None, work_class, filtered_keys)
-        expected_cost_s = self._costs_s.get(shape)
+        is_additive = all(measure.function in ("count", "sum", "avg") for measure in aggregation.measures)
+        is_ranked = aggregation.top_groups is not None
+        shape = (table_id, aggregation.group_keys, is_ranked, is_additive, work_class, filtered_keys)
         if len(self._costs_s) > _MAX_SHAPE_COUNT:
             self._costs_s.clear()
 
         def run_query() -> GroupEstimates:
             start_cpu_s = time.thread_time()
             try:
-                return model_set.estimate_groups(aggregation, confidence, widening)
+                with ByteScope():
+                    return model_set.estimate_groups(aggregation, confidence, widening)
             finally:
                 cost_s = time.thread_time() - start_cpu_s
                 self._costs_s[shape] = (cost_s + self._costs_s.get(shape, cost_s)) / 2
 
-        if expected_cost_s is not None and expected_cost_s <= MAX_INLINE_COST_S:
-            return run_query()
-        loop = asyncio.get_running_loop()
-        if expected_cost_s is None or expected_cost_s <= MAX_ORDINARY_COST_S:
-            with self._ordinary_limit.reserve():
-                return await loop.run_in_executor(self._ordinary_executor, run_query)
-        with self._expensive_limit.reserve():
-            return await loop.run_in_executor(self._expensive_executor, run_query)
+        return await self._run_by_cost(run_query, self._costs_s.get(shape, MAX_ORDINARY_COST_S))
+
+    async def _run_by_cost(self, run_query: Callable[[], GroupEstimates], expected_cost_s: float) -> GroupEstimates:
+        if expected_cost_s <= MAX_INLINE_COST_S:
+            limit_s = min(_MIN_INLINE_LIMIT_S + _MAX_COST_RATIO * expected_cost_s, 2 * MAX_INLINE_COST_S)
+            with suppress(CpuLimitError), limit_cpu_time(limit_s):
+                return run_query()
+        if expected_cost_s <= MAX_ORDINARY_COST_S:
+            with suppress(CpuLimitError):
+                return await self._ordinary_executor.run_function(lambda: self._run_ordinary(run_query))
+        return await self._expensive_executor.run_function(run_query)
+
+    def _run_ordinary(self, run_query: Callable[[], GroupEstimates]) -> GroupEstimates:
+        """One query at a time may exceed MAX_ORDINARY_COST_S here, so that a lone one loses no work to a restart."""
+        with ExitStack() as stack:
+
+            def acquire_overrun_lock() -> bool:
+                if is_acquired := self._overrun_lock.acquire(blocking=False):
+                    stack.callback(self._overrun_lock.release)
+                return is_acquired
+
+            with limit_cpu_time(MAX_ORDINARY_COST_S, acquire_overrun_lock):
+                return run_query()
 
 
 def _count_conditions(predicate: Predicate) -> int:

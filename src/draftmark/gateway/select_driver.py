@@ -10,16 +10,17 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+import pyarrow as pa
+
 from draftmark.fair_share import FairExecutor, ResultT
 from draftmark.query_budget import ByteScope, CpuLimitError, charge_bytes, limit_cpu_time
 from draftmark.sql.aggregation import GroupEstimates
 from draftmark.sql.executor import RowSource, SelectResult, execute_select
 from draftmark.sql.plan import SelectPlan
-from draftmark.table_sizes import MAX_SLICE_BYTES, measure_table
+from draftmark.table_sizes import MAX_SLICE_BYTES, measure_decoded_table, measure_table
 
 MAX_INLINE_GROUP_COUNT = 30_000
-
-_MAX_INLINE_COST_S = 0.01
+MAX_INLINE_ARRAY_COST_S = 0.01
 
 _SourceCall = Callable[[], Awaitable[Any]]
 
@@ -45,7 +46,7 @@ class _YieldingSource:
 async def run_array_work(function: Callable[[], ResultT], group_count: int) -> ResultT:
     """Call `function`, which has no side effects, on the event loop. If it proves slow, call it again in a thread."""
     if group_count <= MAX_INLINE_GROUP_COUNT:
-        with suppress(CpuLimitError), ByteScope(), limit_cpu_time(_MAX_INLINE_COST_S):
+        with suppress(CpuLimitError), ByteScope(), limit_cpu_time(MAX_INLINE_ARRAY_COST_S):
             return function()
     with ByteScope():
         return await _executor.run_function(function)
@@ -57,7 +58,7 @@ async def run_select(plan: SelectPlan, source: RowSource) -> SelectResult:
     with suppress(CpuLimitError), ByteScope():
         execution = execute_select(plan, _YieldingSource(source))
         while _count_rows(inputs[-1]) <= MAX_INLINE_GROUP_COUNT:
-            with limit_cpu_time(_MAX_INLINE_COST_S):
+            with limit_cpu_time(MAX_INLINE_ARRAY_COST_S):
                 step = _advance_execution(execution, inputs[-1])
             if isinstance(step, SelectResult):
                 return step
@@ -76,7 +77,19 @@ def _count_rows(value: GroupEstimates | Sized | None) -> int:
     return value.group_count if isinstance(value, GroupEstimates) else len(value or ())
 
 
+def _measure_input(value: GroupEstimates | pa.Table) -> int:
+    if isinstance(value, pa.Table):
+        return measure_decoded_table(value)
+    key_bytes = sum(key.get_total_buffer_size() for key in value.keys)
+    return key_bytes + sum(
+        interval.estimate.get_total_buffer_size() * (1 if interval.low is interval.estimate else 3)
+        for interval in value.measures
+    )
+
+
 def _advance_execution(execution: Coroutine[Any, Any, SelectResult], value: object) -> _SourceCall | SelectResult:
+    if value is not None:
+        charge_bytes(_measure_input(value), "the groups or rows")
     try:
         return execution.send(value)
     except StopIteration as stop:
