@@ -63,6 +63,7 @@ class Fault(msgspec.Struct, tag=True):
     is_tolerated: bool  # Every shard and the coordinator keep a quorum, so service must continue.
     gateway_indices: tuple[int, ...] = ()  # The gateways that it affects directly.
     is_planned: bool = False  # An operator's orderly change, which may cost no answer at all.
+    is_degradation: bool = False  # A cut link or a slow disk, which may neither cost an answer nor delay rows much.
 
 
 Event = Header | Insert | Query | Command | Fault

@@ -7,14 +7,16 @@ import os
 import signal
 import sys
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 from typing import Any
 
 import psutil
 
+from tests.faults.conditions import Conditions, ConditionsFile
 from tests.faults.power_loss import discard_unsynced_bytes
 
+ROLES = ("node", "gateway", "coordinator")
 REPLICATION_TIMEOUT_S = 90.0
 _TRAINING_TIMEOUT_S = 30.0
 _TRAINING_NICENESS = 10
@@ -59,12 +61,17 @@ class ClusterCommands:
 
 
 class LocalCluster(ClusterCommands):
-    def __init__(self, output_directory: Path, planted_bug: str | None) -> None:
+    def __init__(self, output_directory: Path, planted_bug: str | None, has_conditions: bool = False) -> None:
+        """`has_conditions` enables `cut_links` and `slow_down_disk`, at the cost of forwarding every connection."""
         self.directory = output_directory / "cluster"
         self.sync_log_path = output_directory / "syncs.log"
         hook_directory = output_directory / "hooks"
         hook_directory.mkdir()
         lines = ["from tests.faults.power_loss import log_sync_calls", f"log_sync_calls({str(self.sync_log_path)!r})"]
+        conditions_path = str(output_directory / "conditions.json")
+        self._conditions_file = ConditionsFile(conditions_path)
+        if has_conditions:
+            lines += ["from tests.faults import conditions", f"conditions.emulate_conditions({conditions_path!r})"]
         if planted_bug:
             lines += ["from tests.faults.planted_bugs import plant_bug", f"plant_bug({planted_bug!r})"]
         (hook_directory / "sitecustomize.py").write_text("\n".join(lines))
@@ -81,6 +88,22 @@ class LocalCluster(ClusterCommands):
     def _read_pids(self, role: str) -> dict[str, int]:
         entries = self.read_cluster_file()[f"{role}s"]
         return {entry.get("node_id", f"{role}-{index}"): entry["pid"] for index, entry in enumerate(entries)}
+
+    def cut_links(self, links: Iterable[tuple[str, str]]) -> contextlib.AbstractContextManager[None]:
+        """For each (sender, recipient), hold back what the first process sends to the second, on any connection."""
+        layout, links = json.loads((self.directory / "layout.json").read_text()), list(links)
+        ports = {name: ports[0] for role in ROLES for name, ports in layout[f"{role}s"].items()}
+        pids = {name: pid for role in ROLES for name, pid in self._read_pids(role).items()}
+        return self._conditions_file.apply_conditions(
+            Conditions(
+                blocked_requests=frozenset((pids[sender], ports[recipient]) for sender, recipient in links),
+                blocked_responses=frozenset((pids[recipient], ports[sender]) for sender, recipient in links),
+            )
+        )
+
+    def slow_down_disk(self, node: str) -> contextlib.AbstractContextManager[None]:
+        pids = frozenset([self._read_pids("node")[node]])
+        return self._conditions_file.apply_conditions(Conditions(slow_disk_pids=pids))
 
     def find_training_node(self) -> str:
         """Block until a node has a runnable training thread."""
@@ -133,9 +156,14 @@ def is_training(pid: int) -> bool:
 
 @contextlib.asynccontextmanager
 async def open_local_cluster(
-    output_directory: Path, node_count: int, gateway_count: int, coordinator: str, planted_bug: str | None
+    output_directory: Path,
+    node_count: int,
+    gateway_count: int,
+    coordinator: str,
+    planted_bug: str | None,
+    has_conditions: bool = False,
 ) -> AsyncIterator[LocalCluster]:
-    cluster = LocalCluster(output_directory.resolve(), planted_bug)
+    cluster = LocalCluster(output_directory.resolve(), planted_bug, has_conditions)
     await cluster.run_command(
         "up", f"--nodes={node_count}", f"--gateways={gateway_count}", f"--coordinator={coordinator}"
     )

@@ -10,13 +10,14 @@ import numpy as np
 from tests.faults.catalog_workload import TABLE_CYCLE_END, USER_CYCLE_END
 from tests.faults.checker import Verdict
 from tests.faults.dataset import TABLES
-from tests.faults.history import Fault, History, Query
+from tests.faults.history import NO_RESPONSE, RETRYABLE_STATUSES, Fault, History, Query
 from tests.faults.ledger import TableLedger
 
 MIN_COMPLETE_SHARE = 0.9
 MIN_ESTIMATED_CELL_COUNT = 1000
 RECOVERY_TIMEOUT_S = 60.0
 FAILOVER_TIMEOUT_S = 10.0  # Twice the target, since the test may share its cores.
+VISIBILITY_TIMEOUT_S = 15.0  # Through a cut link or a slow disk.
 
 
 class FaultCost(NamedTuple):
@@ -28,6 +29,8 @@ class FaultCost(NamedTuple):
     statuses: Counter[str]
     median_query_ms: float
     p99_query_ms: float
+    max_scan_s: float  # The slowest exact query with `as_of`, which waits for no tick. Infinite if one failed.
+    incomplete_model_count: int  # Queries in `model` mode that failed or were not `complete`.
 
 
 def check_progress(history: History, ledgers: dict[str, TableLedger], verdict: Verdict) -> Iterator[str]:
@@ -58,18 +61,22 @@ def check_progress(history: History, ledgers: dict[str, TableLedger], verdict: V
         cost = measure_fault(history, ledgers, fault)
         if cost.statuses["complete"] < (1 if fault.is_planned else MIN_COMPLETE_SHARE) * max(cost.query_count, 1):
             yield f"{name}: the outcomes of estimates were {dict(cost.statuses)}"
+        if fault.is_degradation and cost.incomplete_model_count:
+            yield f"{name}: {cost.incomplete_model_count} model answers were not complete: {dict(cost.statuses)}"
+        if fault.is_degradation and cost.max_visibility_s > VISIBILITY_TIMEOUT_S:
+            yield f"{name}: a batch was visible after {cost.max_visibility_s:.1f} s, expected {VISIBILITY_TIMEOUT_S} s"
         if cost.max_write_s > FAILOVER_TIMEOUT_S:
             yield f"{name}: a batch took {cost.max_write_s:.1f} s, expected at most {FAILOVER_TIMEOUT_S} s"
 
 
 def measure_fault(history: History, ledgers: dict[str, TableLedger], fault: Fault) -> FaultCost:
     excluded_gateways = fault.gateway_indices if fault.is_tolerated else ()
-    queries = [
-        query
-        for query in history.queries
-        if _is_estimate(query)
-        and fault.started_s <= query.sent_s < fault.ended_s
-        and query.gateway_index not in excluded_gateways
+    served = [query for query in history.queries if query.gateway_index not in excluded_gateways]
+    queries = [query for query in served if _is_estimate(query) and fault.started_s <= query.sent_s < fault.ended_s]
+    scan_times_s = [
+        np.inf if query.http_status in (NO_RESPONSE, *RETRYABLE_STATUSES) else query.received_s - query.sent_s
+        for query in served
+        if "as_of" in query.options and fault.started_s < query.received_s and query.sent_s < fault.ended_s
     ]
     latencies_ms = [1000 * (query.received_s - query.sent_s) for query in queries] or [np.nan]
     statuses = Counter(query.body.get("status") or f"http {query.http_status}" for query in queries)
@@ -84,7 +91,18 @@ def measure_fault(history: History, ledgers: dict[str, TableLedger], fault: Faul
                 is_selected[insert.batch_id] &= insert.sent_s > ledger.acknowledged_s[insert.batch_id]
         write_times_s += list(ledger.acknowledged_s[is_selected] - ledger.sent_s[is_selected])
     median_ms, p99_ms = np.percentile(latencies_ms, [50, 99])
-    return FaultCost(max(write_times_s), max(visibility_times_s), len(queries), statuses, median_ms, p99_ms)
+    return FaultCost(
+        max(write_times_s),
+        max(visibility_times_s),
+        len(queries),
+        statuses,
+        median_ms,
+        p99_ms,
+        max_scan_s=max(scan_times_s, default=np.nan),
+        incomplete_model_count=sum(
+            query.options["mode"] == "model" and query.body.get("status") != "complete" for query in queries
+        ),
+    )
 
 
 def _is_estimate(query: Query) -> bool:

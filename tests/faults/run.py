@@ -10,7 +10,7 @@ from tests.faults.dataset import Dataset
 from tests.faults.history import HistoryWriter, read_history
 from tests.faults.local_cluster import RecoveryError, open_local_cluster
 from tests.faults.report import Report, build_report
-from tests.faults.scenarios import FaultInjector
+from tests.faults.scenarios import CONDITION_SCENARIOS, FaultInjector
 from tests.faults.transport import GatewayAddress, open_transport
 from tests.faults.workload import Workload
 
@@ -44,7 +44,12 @@ async def _record_history(output_directory: Path, options: RunOptions, history: 
             recovery_errors.append(str(error))
 
     async with open_local_cluster(
-        output_directory, options.node_count, options.gateway_count, options.coordinator, options.planted_bug
+        output_directory,
+        options.node_count,
+        options.gateway_count,
+        options.coordinator,
+        options.planted_bug,
+        has_conditions=any(name in CONDITION_SCENARIOS for name in options.scenarios),
     ) as cluster:
         cluster_file = cluster.read_cluster_file()
         addresses = [

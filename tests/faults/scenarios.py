@@ -5,17 +5,17 @@ import contextlib
 import random
 import shutil
 import signal
+import sys
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
 from tests.faults.history import HistoryWriter
-from tests.faults.local_cluster import LocalCluster, RecoveryError
+from tests.faults.local_cluster import ROLES, LocalCluster, RecoveryError
 from tests.faults.power_loss import list_files, mark_files_synced
 from tests.faults.workload import Workload
 
 QUIET_INTERVAL_S = 2.0
-_ROLES = ("node", "gateway", "coordinator")
 _DURATION_RANGE_S = (5.0, 12.0)
 _LONG_DURATION_S = 36.0  # Past both the 20 s after which answers are partial and the 30 s after which they are stale.
 
@@ -53,6 +53,28 @@ class FaultInjector:
             self._cluster.send_signal(targets, signal.SIGSTOP)
             await asyncio.sleep(self._choose_duration_s(is_long))
             self._cluster.send_signal(targets, signal.SIGCONT)
+
+    async def cut_links(
+        self, name: str, role: str, peer_role: str, peer_count: int = 1, is_one_way: bool = False
+    ) -> None:
+        """Cut one process from `peer_count` others. With `is_one_way`, it still receives from them."""
+        peers = self._choose_targets(peer_role, peer_count)
+        (target,) = self._choose_other_node(peers[0]) if role == "node" else self._choose_targets(role, 1)
+        links = [(target, peer) for peer in peers] + [(peer, target) for peer in peers if not is_one_way]
+        is_tolerated = self._is_tolerated(role, 1) and self._is_tolerated(peer_role, 1)
+        with (
+            self._record_fault(name, [target, *peers], is_tolerated, is_degradation=True),
+            self._cluster.cut_links(links),
+        ):
+            await asyncio.sleep(_LONG_DURATION_S)
+
+    async def slow_down_disk(self, name: str, role: str) -> None:
+        (node,) = self._choose_other_node(self._controller) if role == "node" else self._choose_targets(role, 1)
+        with (
+            self._record_fault(name, [node], is_tolerated=True, is_degradation=True),
+            self._cluster.slow_down_disk(node),
+        ):
+            await asyncio.sleep(_LONG_DURATION_S)
 
     async def restart_node(self, name: str) -> None:
         (node,) = self._choose_targets("node", 1)
@@ -161,9 +183,9 @@ class FaultInjector:
         if role == "trainer-peer":
             return self._choose_other_node(self._trainer)
         if role == "all":
-            return [name for role in _ROLES for name in self._cluster.list_names(role)]
+            return [name for role in ROLES for name in self._cluster.list_names(role)]
         if role == "host":
-            return [name for role in _ROLES for name in self._choose_targets(role, 1)]
+            return [name for role in ROLES for name in self._choose_targets(role, 1)]
         names = self._cluster.list_names(role)
         return self._random.sample(names, min(count, len(names)))
 
@@ -179,15 +201,19 @@ class FaultInjector:
         return _LONG_DURATION_S if is_long else self._random.uniform(*_DURATION_RANGE_S)
 
     def _record_fault(
-        self, name: str, targets: list[str], is_tolerated: bool, is_planned: bool = False
+        self, name: str, targets: list[str], is_tolerated: bool, is_planned: bool = False, is_degradation: bool = False
     ) -> contextlib.AbstractContextManager[None]:
-        gateways = self._cluster.list_names("gateway")
+        gateways = [] if is_degradation else self._cluster.list_names("gateway")
         indices = tuple(index for index, gateway in enumerate(gateways) if gateway in targets)
         label = (
             f"{name} {','.join(target[0] + target.split('-')[1] for target in targets)}" if len(targets) <= 3 else name
         )
         return self._history.record_fault(
-            label.strip(), is_tolerated=is_tolerated, gateway_indices=indices, is_planned=is_planned
+            label.strip(),
+            is_tolerated=is_tolerated,
+            gateway_indices=indices,
+            is_planned=is_planned,
+            is_degradation=is_degradation,
         )
 
 
@@ -207,7 +233,24 @@ def _corrupt_files(directory: Path, generator: random.Random) -> None:
 
 _kill, _pause = FaultInjector.kill_processes, FaultInjector.pause_processes
 _interrupt, _cut_power = FaultInjector.interrupt_training, partial(_kill, is_power_loss=True)
-SCENARIOS: dict[str, Callable[[FaultInjector, str], Awaitable[None]]] = {
+_cut = FaultInjector.cut_links
+Scenario = Callable[[FaultInjector, str], Awaitable[None]]
+CONDITION_SCENARIOS: dict[str, Scenario] = {
+    "cut-node-node": partial(_cut, role="node", peer_role="node"),
+    "cut-node-node-one-way": partial(_cut, role="node", peer_role="node", is_one_way=True),
+    "cut-node-controller": partial(_cut, role="node", peer_role="controller"),
+    "cut-node-controller-one-way": partial(_cut, role="node", peer_role="controller", is_one_way=True),
+    "cut-node-gateways": partial(_cut, role="node", peer_role="gateway", peer_count=sys.maxsize),
+    "cut-gateway-node-one-way": partial(_cut, role="gateway", peer_role="node", is_one_way=True),
+    "cut-gateway-controller": partial(_cut, role="gateway", peer_role="controller"),
+    "cut-node-coordinator": partial(_cut, role="node", peer_role="coordinator"),
+    "cut-controller-coordinator": partial(_cut, role="controller", peer_role="coordinator"),
+    "cut-gateway-coordinator": partial(_cut, role="gateway", peer_role="coordinator"),
+    "cut-coordinator-gateway-one-way": partial(_cut, role="coordinator", peer_role="gateway", is_one_way=True),
+    "slow-disk-node": partial(FaultInjector.slow_down_disk, role="node"),
+    "slow-disk-controller": partial(FaultInjector.slow_down_disk, role="controller"),
+}
+SCENARIOS: dict[str, Scenario] = {
     "kill-node": partial(_kill, role="node"),
     "kill-controller": partial(_kill, role="controller"),
     "kill-gateway": partial(_kill, role="gateway"),
@@ -244,4 +287,5 @@ SCENARIOS: dict[str, Callable[[FaultInjector, str], Awaitable[None]]] = {
     "deposed-primary": FaultInjector.resume_deposed_primary,
     "old-disk": FaultInjector.restore_old_directory,
     "old-disk-lagging-peer": partial(FaultInjector.restore_old_directory, has_lagging_peer=True),
+    **CONDITION_SCENARIOS,
 }
