@@ -34,6 +34,8 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     max_concurrent_replica_moves: PositiveInt = 16
     audit_cores_per_shard: float = 0.005  # The scan time that each gateway may spend on audits; 0 disables them.
     model_budget_bytes: PositiveInt = 32_000_000_000  # The models of all tables, which each gateway host maps.
+    # Above it, the models of a table omit group columns. 0 derives it from the memory of the hosts.
+    max_table_key_count: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
 class NodeRecord(msgspec.Struct, frozen=True):
@@ -61,6 +63,7 @@ class EpochRecord(msgspec.Struct, frozen=True):
     members: tuple[str, ...] = ()  # The voters. Empty in a new shard, which commits nothing until they are set.
     version: int = 0  # Incremented by every write.
     generation: int = 0  # The epoch of the last operator override, which discards the other replicas' data.
+    recovered_tick: int = 0  # The last tick issued before that override. Rows that arrive later are stamped after it.
 
 
 class ControllerRecord(msgspec.Struct, frozen=True):

@@ -36,6 +36,7 @@ from draftmark.gateway.users import require_role
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
 from draftmark.gateway.warmup import warm_up_models
 from draftmark.ingest.writer import BatchWriter
+from draftmark.query_budget import QueryBudget
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
 from draftmark.sql.parser import parse_statement
@@ -116,7 +117,12 @@ class GatewayService:
 
     async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult:
         arrival_time = time.monotonic()
-        with self._count_errors(), self._statement_limit.reserve(), self._admission.admit_query() as backlog_entry:
+        with (
+            self._count_errors(),
+            QueryBudget(user.name),
+            self._statement_limit.reserve(),
+            self._admission.admit_query() as backlog_entry,
+        ):
             statement = await _parse_statement(request.sql)
             if not isinstance(statement, Select | Explain):
                 backlog_entry.release()

@@ -34,6 +34,6 @@ class DropRowsResponse(msgspec.Struct, frozen=True):
     pass
 
 
-WRITE = Method("store.write", WriteRequest, WriteResponse)
+WRITE = Method("store.write", WriteRequest, WriteResponse, "ingest")
 CLOSE_TICK = Method("store.close_tick", CloseTickRequest, CloseTickResponse)
 DROP_ROWS = Method("store.drop_rows", DropRowsRequest, DropRowsResponse)

@@ -20,6 +20,7 @@ from draftmark.replication.methods import Envelope, ReplicaStatus
 from draftmark.replication.override import is_override_source
 from draftmark.replication.state import ReplicaState
 from draftmark.rpc import Empty
+from draftmark.storage.commands import CloseTick, encode_entry
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal import WriteAheadLog
 from draftmark.storage.wal_segment import WalRecord, recover_segments
@@ -55,7 +56,11 @@ class ReplicaHost:
 
         After OVERLOADED nothing was written. After NOT_PRIMARY or UNAVAILABLE the entry may still commit.
         """
-        return await self._get_replica(shard_id).propose(payload)
+        hosted = self._get_replica(shard_id)
+        # The copy that an override kept may have missed ticks, which are published and must gain no rows.
+        if self.stores[shard_id].closed_tick < (recovered_tick := hosted.state.record.recovered_tick):
+            await hosted.propose(encode_entry([CloseTick(recovered_tick)]))
+        return await hosted.propose(payload)
 
     async def wait_for_failure(self) -> None:
         """Raise the error, such as a full disk or a failed fsync, that has stopped every replica."""

@@ -1,6 +1,7 @@
 """Calls to a shard's primary or to any of its replicas, across failovers."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from typing import Any
@@ -9,6 +10,7 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.methods import LIST_REPLICAS, ReplicaStatus
 from draftmark.rpc import Empty, Method
+from draftmark.rpc.client import PROBE_INTERVAL_S
 from draftmark.rpc.method import RequestT, ResponseT
 from draftmark.tasks import gather_bounded
 
@@ -18,6 +20,7 @@ _FAILOVER_CODES = frozenset({ErrorCode.NOT_PRIMARY, ErrorCode.UNAVAILABLE, Error
 _MIN_BACKOFF_S = 0.01
 _MAX_BACKOFF_S = 0.32
 _SUSPICION_S = 5.0  # A replica that failed or was slow is tried last for this long.
+_REPLICA_RETRY_DELAY_S = 0.1
 _STATUS_TIMEOUT_S = 1.0
 
 
@@ -72,24 +75,33 @@ class ShardClient:
         request: RequestT,
         timeout_s: float,
         hedge_after_s: float | None = None,
+        preferred_node_id: str | None = None,
     ) -> ResponseT:
-        """Call one replica. Call the next when it fails retryably or, if given, every `hedge_after_s`.
+        """Call one replica, and the next when it fails retryably, ignores pings or has taken `hedge_after_s`.
 
-        The primary is tried first unless it failed or was slow recently. Each replica is tried at most once.
+        `preferred_node_id` is tried first, and then the primary unless it failed or was slow recently. A replica is
+        tried again only if it was unavailable and the call to another one is still pending.
         """
         deadline_s = time.monotonic() + timeout_s
-        untried = deque(self._rank_replicas(shard_id))
+        ranked = sorted(self._rank_replicas(shard_id), key=lambda node_id: node_id != preferred_node_id)
+        waiting = deque((node_id, 0.0) for node_id in ranked)
         calls: dict[asyncio.Task[ResponseT], str] = {}
         failure = DraftmarkError(ErrorCode.UNAVAILABLE, f"shard {shard_id} has no replica that answers")
+
+        async def call_after(node_id: str, delay_s: float) -> ResponseT:
+            if delay_s:
+                await asyncio.sleep(delay_s)
+            return await self._call_node(node_id, method, request, max(deadline_s - time.monotonic(), 0.0))
+
         try:
-            while untried or calls:
-                if untried:
-                    node_id = untried.popleft()
-                    remaining_s = max(deadline_s - time.monotonic(), 0.0)
-                    calls[asyncio.create_task(self._call_node(node_id, method, request, remaining_s))] = node_id
-                done, _ = await asyncio.wait(
-                    calls, timeout=hedge_after_s if untried else None, return_when=asyncio.FIRST_COMPLETED
-                )
+            while waiting or calls:
+                if waiting:
+                    node_id, delay_s = waiting.popleft()
+                    calls[asyncio.create_task(call_after(node_id, delay_s))] = node_id
+                if waiting:
+                    done = await self._wait_until_hedge(calls, hedge_after_s)
+                else:
+                    done, _ = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
                 for call in done:
                     node_id = calls.pop(call)
                     try:
@@ -99,14 +111,31 @@ class ShardClient:
                             raise
                         failure = error
                         self._suspect_node(node_id)
+                        if error.code == ErrorCode.UNAVAILABLE:
+                            waiting.append((node_id, _REPLICA_RETRY_DELAY_S))
                 if not done:
                     self._suspect_node(node_id)
-                if time.monotonic() >= deadline_s:
-                    untried.clear()
+                if time.monotonic() >= deadline_s or (not calls and all(delay_s for _, delay_s in waiting)):
+                    waiting.clear()
             raise failure
         finally:
             for call in calls:
                 _abandon_call(call)
+
+    async def _wait_until_hedge(
+        self, calls: dict[asyncio.Task[ResponseT], str], hedge_after_s: float | None
+    ) -> set[asyncio.Task[ResponseT]]:
+        """Return the first finished calls, or none after `hedge_after_s` or once all of their nodes are silent."""
+        hedge_at_s = time.monotonic() + (math.inf if hedge_after_s is None else hedge_after_s)
+        nodes, rpc_client = self._topology.nodes, self._context.rpc_client
+        while True:
+            timeout_s = min(PROBE_INTERVAL_S, hedge_at_s - time.monotonic())
+            done, _ = await asyncio.wait(calls, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+            if done or timeout_s < PROBE_INTERVAL_S:
+                return done
+            addresses = [nodes[node_id].address for node_id in calls.values() if node_id in nodes]
+            if sum(map(rpc_client.probe_silence, addresses)) == len(addresses):
+                return done
 
     async def count_under_replicated_shards(self) -> int:
         return len(await self.list_under_replicated_shards())

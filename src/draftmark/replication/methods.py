@@ -55,10 +55,10 @@ class Chunk(msgspec.Struct, frozen=True):
     checksum: int
 
 
-DELIVER_MESSAGE = Method("replication.deliver_message.v1", Envelope, Empty)
+DELIVER_MESSAGE = Method("replication.deliver_message.v1", Envelope, Empty, "replication")
 # Messages of one method stay in order. With a method of their own, entries do not delay heartbeats.
-DELIVER_ENTRIES = Method("replication.deliver_entries.v1", Envelope, Empty)
+DELIVER_ENTRIES = Method("replication.deliver_entries.v1", Envelope, Empty, "replication")
 LIST_REPLICAS = Method("replication.list_replicas.v1", Empty, list[ReplicaStatus])
-OPEN_SNAPSHOT = Method("replication.open_snapshot.v1", SnapshotRequest, SnapshotManifest)
-READ_CHUNK = Method("replication.read_chunk.v1", ChunkRequest, Chunk)
-CLOSE_SNAPSHOT = Method("replication.close_snapshot.v1", SnapshotRequest, Empty)
+OPEN_SNAPSHOT = Method("replication.open_snapshot.v1", SnapshotRequest, SnapshotManifest, "replication")
+READ_CHUNK = Method("replication.read_chunk.v1", ChunkRequest, Chunk, "replication")
+CLOSE_SNAPSHOT = Method("replication.close_snapshot.v1", SnapshotRequest, Empty, "replication")

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from draftmark.coordinator.base import Coordinator
-from draftmark.coordinator.records import EpochRecord, decode_record, encode_record, get_epoch_key
+from draftmark.coordinator.records import TICK_KEY, EpochRecord, decode_record, encode_record, get_epoch_key
 from draftmark.errors import DraftmarkError, ErrorCode
 
 
@@ -27,8 +27,14 @@ async def force_recovery(coordinator: Coordinator, shard_id: int, node_id: str) 
         version=record.version + 1,
         generation=record.epoch + 1,
     )
-    if await coordinator.commit_transaction({key: entry.revision}, {key: encode_record(forced)}) is None:
-        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"shard {shard_id} changed meanwhile; check whether it recovered")
+    while await coordinator.read_entry(key) == entry:
+        # Comparing the tick ensures that no later one is closed on the copies that are being discarded.
+        tick_entry = await coordinator.read_entry(TICK_KEY)
+        forced = replace(forced, recovered_tick=decode_record(tick_entry.value, int) if tick_entry else 0)
+        expected = {key: entry.revision, TICK_KEY: tick_entry.revision if tick_entry else 0}
+        if await coordinator.commit_transaction(expected, {key: encode_record(forced)}) is not None:
+            return
+    raise DraftmarkError(ErrorCode.UNAVAILABLE, f"shard {shard_id} changed meanwhile; check whether it recovered")
 
 
 def is_override_source(record: EpochRecord, node_id: str) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 import hmac
 import itertools
 import ssl
+import time
 
 import msgspec
 
@@ -23,6 +24,8 @@ _CONNECT_CHECK_COUNT = 4
 _PING_CHECK_COUNT = 4
 _FAILURE_CHECK_COUNT = 12
 _IDLE_CHECK_COUNT = 60
+PROBE_INTERVAL_S = 0.25
+_SILENT_PROBE_COUNT = 4
 
 
 class _ClientConnection(Connection):
@@ -34,6 +37,8 @@ class _ClientConnection(Connection):
         self.liveness_probe_ids: set[int] = set()  # The pending calls whose own timeout judges a silent peer.
         self.idle_check_count = 0
         self._address = address
+        self._probe_count = 0  # Since the last byte from the peer; a local pause adds only one.
+        self._probed_at_s = 0.0
         self._server_nonce: bytes | None = None
         self._has_started = False
         self._has_unconfirmed_message = False  # One was written after the last byte from the peer.
@@ -75,6 +80,7 @@ class _ClientConnection(Connection):
 
     def buffer_updated(self, nbytes: int) -> None:
         self._has_unconfirmed_message = False
+        self._probe_count = 0
         super().buffer_updated(nbytes)
 
     def handle_close(self, reason: str) -> None:
@@ -82,6 +88,14 @@ class _ClientConnection(Connection):
         for future in self.pending_calls.values():
             if not future.done():
                 future.set_exception(DraftmarkError(ErrorCode.UNAVAILABLE, f"peer {self._address}: {reason}"))
+
+    def probe_silence(self) -> bool:
+        if time.monotonic() - self._probed_at_s >= 0.9 * PROBE_INTERVAL_S:
+            self._probed_at_s = time.monotonic()
+            self._probe_count += self._has_started
+            if self._probe_count == 1 and self.is_authenticated:
+                self.write_control(FrameKind.PING)
+        return self._probe_count >= _SILENT_PROBE_COUNT
 
     def check_liveness(self) -> None:
         is_busy = bool(self.pending_calls or self.queue.size_bytes)
@@ -157,6 +171,11 @@ class RpcClient:
         if connection.queue.size_bytes <= MAX_ONE_WAY_QUEUED_BYTES:
             message_id = next(self._message_ids)
             connection.write_message(Message(FrameKind.ONE_WAY, method.method_id, message_id, encode_body(request)))
+
+    def probe_silence(self, address: str) -> bool:
+        """Ping the peer, and return whether it has ignored that for 0.75 s. Call it every PROBE_INTERVAL_S."""
+        connection = self._connections.get(address)
+        return connection is not None and connection.probe_silence()
 
     async def close(self) -> None:
         if self._check_timer is not None:

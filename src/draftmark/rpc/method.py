@@ -1,7 +1,7 @@
 """Typed method descriptors and peer addresses."""
 
 import zlib
-from typing import Generic, TypeVar
+from typing import Generic, Literal, TypeVar
 
 import msgspec
 
@@ -9,6 +9,9 @@ from draftmark.errors import DraftmarkError, ErrorCode
 
 RequestT = TypeVar("RequestT")
 ResponseT = TypeVar("ResponseT")
+
+# What the bytes of a call count toward in `sent_bytes`. Between two nodes, "models" counts as "training".
+Purpose = Literal["ingest", "replication", "training", "models", "scans", "control"]
 
 
 class Empty(msgspec.Struct, frozen=True):
@@ -18,8 +21,11 @@ class Empty(msgspec.Struct, frozen=True):
 class Method(Generic[RequestT, ResponseT]):
     """A named call whose request and response are MessagePack. A `memoryview` field is decoded without a copy."""
 
-    def __init__(self, name: str, request_type: type[RequestT], response_type: type[ResponseT]) -> None:
+    def __init__(
+        self, name: str, request_type: type[RequestT], response_type: type[ResponseT], purpose: Purpose = "control"
+    ) -> None:
         self.name = name
+        self.purpose: Purpose = purpose
         self.method_id = zlib.crc32(name.encode())
         self.request_decoder = msgspec.msgpack.Decoder(request_type)
         self.response_decoder = msgspec.msgpack.Decoder(response_type)

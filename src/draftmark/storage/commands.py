@@ -55,6 +55,7 @@ class FinishBatch(_TaggedStruct, frozen=True, tag=3):
     first_tick: int
     last_tick: int
     is_retained: bool = True
+    is_permanent: bool = False  # The record never expires.
 
 
 class ReleasePieces(_TaggedStruct, frozen=True, tag=4):

@@ -130,8 +130,9 @@ class ShardState(msgspec.Struct):
             return
         del self.open_records[command.batch_key]
         if command.is_retained:
+            expiry_age_us = MAX_TICK if command.is_permanent else self.age_us + BATCH_RETENTION_US
             self.finished_records[command.batch_key] = FinishedRecord(
-                record.digest, command.first_tick, command.last_tick, self.age_us + BATCH_RETENTION_US
+                record.digest, command.first_tick, command.last_tick, expiry_age_us
             )
 
     def _append_rows(self, command: AppendRows) -> tuple[Result, RowBlock | None]:

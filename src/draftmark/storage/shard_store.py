@@ -122,6 +122,15 @@ class ShardStore:
             row_counts[table_id] += sum(block.row_count for block in blocks)
         return dict(+row_counts)
 
+    def find_split_tick(self, table_id: str, after_tick: int, through_tick: int, row_count: int) -> int:
+        """Return the first end of a segment or block `row_count` or more rows past `after_tick`, or `through_tick`."""
+        segments, blocks = self._select_rows(table_id, after_tick, through_tick)
+        parts = [(segment.last_tick, segment.row_count * (segment.first_tick > after_tick)) for segment in segments]
+        for tick, part_row_count in sorted(parts + [(block.tick, block.row_count) for block in blocks]):
+            if (row_count := row_count - part_row_count) <= 0:
+                return min(tick, through_tick)
+        return through_tick
+
     def read_rows(
         self,
         schema: TableSchema,
