@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from draftmark.bench.accuracy import AccuracyResult
 from draftmark.bench.query import Query
-from draftmark.bench.report import sort_rows, summarize_cells
+from draftmark.bench.summary import sort_rows, summarize_cells
 
 CONFIDENCE = 0.95
 NORMAL_QUANTILE = 1.959964

@@ -55,10 +55,10 @@ def compare_summaries(dataset: DatasetSpec, query_count: int, shard_count: int, 
     # The per-pair models cannot answer a drill-down that involves both group columns.
     queries = [
         query
-        for query in generate_queries(generator, "standard", query_count, dataset.seed)
+        for query in generate_queries(generator, "basic", query_count, dataset.seed)
         if (query.query_class, query.group_by) != ("drill_down", schema.group_columns[1:])
     ]
-    truths = load_truths(generator, queries, thread_count, DEFAULT_CACHE_DIRECTORY)
+    truths = list(load_truths(generator, queries, thread_count, DEFAULT_CACHE_DIRECTORY))
     results, sizes = {}, []
 
     def add_method(name: str, size_bytes: float, answers: list[pa.Table]) -> None:

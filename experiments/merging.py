@@ -45,7 +45,7 @@ def compare_merging(
     generator = dataset.create_generator()
     schema = generator.schema
     queries = [query for mix in mixes for query in generate_queries(generator, mix, query_count, dataset.seed)]
-    truths = load_truths(generator, queries, thread_count, DEFAULT_CACHE_DIRECTORY)
+    truths = list(load_truths(generator, queries, thread_count, DEFAULT_CACHE_DIRECTORY))
     models = build_models(generator, ModelState(shard_count=shard_count), thread_count)
     model_set = models.open_model_set()
     answers = {"draftmark": [answer_from_models(schema, model_set, query.sql, CONFIDENCE)[0] for query in queries]}

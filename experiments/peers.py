@@ -25,7 +25,7 @@ from draftmark.bench.generator import RowGenerator
 from draftmark.bench.offline_models import ModelState, build_models
 from draftmark.bench.query import Query
 from draftmark.bench.query_mix import generate_queries
-from draftmark.bench.truth import load_rows, normalize_truth
+from draftmark.bench.truth import create_tables, insert_rows, normalize_truth
 from draftmark.cli.bench_options import Report, output_report, pass_datasets
 from draftmark.model.model_set import ModelSet, open_model
 from experiments.clickhouse_peer import ClickHousePeer, list_measures
@@ -114,7 +114,8 @@ def load_engines(
                 clickhouse.load_rows()
         elif engine == "duckdb":
             with open_duckdb(directory, thread_count) as database, ThreadPoolExecutor(thread_count) as pool:
-                load_rows(database, generator, range(generator.total_row_count), pool)
+                create_tables(database, generator)
+                insert_rows(database, generator, range(generator.total_row_count), pool)
         else:
             for index, file in enumerate(
                 build_models(generator, ModelState(shard_count=shard_count), thread_count).files
@@ -132,8 +133,8 @@ def compare_peers(directory: Path, query_count: int, thread_count: int) -> Repor
     """Run the engines one after another in this process. Each is warmed up by queries with other literals."""
     dataset = msgspec.json.decode((directory / "dataset.json").read_bytes(), type=DatasetSpec)
     generator = dataset.create_generator()
-    queries = generate_queries(generator, "standard", query_count, dataset.seed)
-    warmup_queries = generate_queries(generator, "standard", query_count, dataset.seed + 1)
+    queries = generate_queries(generator, "basic", query_count, dataset.seed)
+    warmup_queries = generate_queries(generator, "basic", query_count, dataset.seed + 1)
     rollup_queries = select_rollup_queries(generator, queries)
     with open_duckdb(directory, thread_count) as database:
         truths = [load_truth(database, directory, query) for query in queries + rollup_queries]

@@ -109,8 +109,8 @@ async def measure_source(
 def compare_scatter(dataset: DatasetSpec, query_count: int, shard_count: int, thread_count: int) -> Report:
     generator = dataset.create_generator()
     schema = generator.schema
-    queries = generate_queries(generator, "standard", query_count, dataset.seed)
-    truths = load_truths(generator, queries, thread_count, DEFAULT_CACHE_DIRECTORY)
+    queries = generate_queries(generator, "basic", query_count, dataset.seed)
+    truths = list(load_truths(generator, queries, thread_count, DEFAULT_CACHE_DIRECTORY))
     model_set = build_models(generator, ModelState(shard_count=shard_count), thread_count).open_model_set()
     context, secret = multiprocessing.get_context("forkserver"), secrets.token_hex()
     context.set_forkserver_preload(["experiments.shard_models"])

@@ -5,7 +5,8 @@ from typing import Any, NamedTuple
 import numpy as np
 import pyarrow.compute as pc
 
-from draftmark.bench.report import Rows, summarize_cells, summarize_latencies
+from draftmark.bench.report import Rows, summarize_latencies
+from draftmark.bench.summary import summarize_cells
 from experiments.scale.history import History
 from experiments.scale.promises import check_promises
 

@@ -19,8 +19,9 @@ from draftmark.bench.load import LoadPlan, build_schedule
 from draftmark.bench.load_client import ScheduledQuery, send_queries
 from draftmark.bench.query import Query
 from draftmark.bench.query_builder import QueryBuilder
-from draftmark.bench.query_mix import draw_standard_queries
+from draftmark.bench.query_mix import draw_queries
 from draftmark.bench.scoring import score_answer
+from draftmark.bench.suite_job import MAX_STRATUM_SIZE
 from draftmark.bench.target import Target, fetch_table_sizes, start_workers, wait_for_start
 from draftmark.client import connect
 from draftmark.client.answer import decode_answer
@@ -32,8 +33,6 @@ _PROBE_INTERVAL_S = 0.2
 _VISIBILITY_TIMEOUT_S = 120.0
 _QUERIES_PER_S_PER_PROCESS = 200
 _SEGMENT_S = 60
-_CELL_COLUMNS = ["query_index", "query_class", "filter_count", "confidence", "row_count", "size_band", "is_missing"]
-_ERROR_COLUMNS = ["relative_error", "magnitude_error", "half_width"]
 
 
 def run_ingest(
@@ -163,16 +162,14 @@ def score_answers(
         except DraftmarkError as error:
             print(f"query {index} failed: {error}")
             return None
-        cells = score_answer(index, query, answer.confidence, answer.table, truth)
-        columns = {name: cells[name] for name in (*_CELL_COLUMNS, "is_covered")}
-        columns |= {name: cells[name].cast(pa.float32(), safe=False) for name in _ERROR_COLUMNS}
-        return pa.table(columns | {"scored_s": pa.repeat(time.time(), len(cells))})
+        cells = score_answer(index, query, answer.confidence, answer.table, truth, MAX_STRATUM_SIZE)
+        return cells.append_column("scored_s", pa.repeat(time.time(), len(cells)))
 
     generator, results = dataset.create_generator(), list[pa.Table | None]()
     with ThreadPoolExecutor(thread_count) as pool, exact_target.connect_client() as status_client:
         while time.monotonic() < deadline_s:
             row_count = fetch_table_sizes(status_client, generator.schema.name)["row_count"]
-            queries = draw_standard_queries(QueryBuilder(generator, dataset.seed + len(results), row_count), 100)
+            queries = draw_queries(QueryBuilder(generator, dataset.seed + len(results), row_count), "standard", 100)
             results += pool.map(score_query, itertools.count(len(results)), queries)
     return pa.concat_tables(cells for cells in results if cells)
 

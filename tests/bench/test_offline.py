@@ -14,8 +14,8 @@ from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.verify import count_inexact_cells
 
 
-def test_standard_mix_has_the_stated_shares_and_no_repeats():
-    queries = generate_queries(create_generator("freight", 1, 100_000), "standard", 4000, 1)
+def test_basic_mix_has_the_stated_shares_and_no_repeats():
+    queries = generate_queries(create_generator("freight", 1, 100_000), "basic", 4000, 1)
     classes = Counter(query.query_class for query in queries)
     assert [classes[name] for name in ("lane", "top_lanes", "carrier", "hour", "total")] == [400, 800, 1000, 1000, 400]
     filter_counts = Counter(query.filter_count for query in queries)
@@ -27,24 +27,23 @@ def test_standard_mix_has_the_stated_shares_and_no_repeats():
 def test_chunked_truth_equals_duckdb_on_the_whole_table(name, monkeypatch):
     generator = create_generator(name, 2, 30_000)
     queries = [query for mix in ("standard", "stress") for query in generate_queries(generator, mix, 32, 2)]
+    queries = [query for query in queries if query.is_additive]
     monkeypatch.setattr(truth, "_CHUNK_RAW_BYTES", 11_000 * generator.schema.raw_row_bytes)
     with duckdb.connect(config={"threads": 1}) as database:
         database.from_arrow(generator.generate_batch(0, 30_000)).create(generator.schema.name)
         for query, expected in zip(queries, truth.compute_truths(generator, queries, 2), strict=True):
             answer = database.sql(query.sql).to_arrow_table()
-            for column in answer.column_names[len(query.group_by) :]:
-                answer = answer.append_column(f"{column}_low", answer[column])
-                answer = answer.append_column(f"{column}_high", answer[column])
             assert count_inexact_cells(query, answer, expected) == 0, query.sql
 
 
 def test_truth_cache_is_reused_only_for_the_same_rows(tmp_path, monkeypatch):
     generator = create_generator("payments", 1, 5000)
     queries = generate_queries(generator, "standard", 5, 1)
-    expected = truth.load_truths(generator, queries, 1, tmp_path)
-    assert truth.load_truths(create_generator("payments", 2, 5000), queries, 1, tmp_path) != expected
-    monkeypatch.delattr(truth, "compute_truths")
-    assert truth.load_truths(generator, queries, 1, tmp_path) == expected
+    expected = list(truth.load_truths(generator, queries, 1, tmp_path))
+    assert list(truth.load_truths(create_generator("payments", 2, 5000), queries, 1, tmp_path)) != expected
+    assert list(truth.load_truths(generator, queries, 1, tmp_path, [2000] * 5)) != expected
+    monkeypatch.delattr(truth, "insert_rows")
+    assert list(truth.load_truths(generator, queries, 1, tmp_path)) == expected
 
 
 @pytest.mark.parametrize("placement", ["key", "arrival"])

@@ -1,21 +1,25 @@
 """The accuracy benchmark: answers a query mix from models, offline or on a cluster, and scores every cell."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 from statistics import fmean, median
 from typing import Any, cast
 
 import pyarrow as pa
+import pyarrow.parquet
 
+from draftmark.bench.offline_models import Estimator
 from draftmark.bench.query import Query
-from draftmark.bench.report import Rows, summarize_sections
+from draftmark.bench.report import Rows
 from draftmark.bench.scoring import score_answer
+from draftmark.bench.summary import summarize_cells
 from draftmark.bench.truth import normalize_truth
 from draftmark.client import Client
 from draftmark.errors import DraftmarkError
-from draftmark.model.model_set import ModelSet
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 from draftmark.sql.executor import execute_select
@@ -24,12 +28,30 @@ from draftmark.sql.planner import plan_select
 from draftmark.sql.statements import Select
 
 CONFIDENCES = (0.95, 0.99)
+_WARMUP_QUERY_COUNT = 50  # Untimed queries that load the kernels.
+
+# Name -> (grouping columns, minimum cell size).
+_SECTIONS: dict[str, tuple[tuple[str, ...], int | None]] = {
+    "all cells": ((), None),
+    "cells with 10,000+ rows": ((), 10_000),
+    "cells with 100,000+ rows": ((), 100_000),
+    "by size band": (("size_band",), 0),
+    "by class": (("query_class",), None),
+    "by class and size band": (("query_class", "size_band"), 1),
+    "by function": (("function",), None),
+    "by filter count": (("filter_count",), None),
+    "by class, 10,000+ rows": (("query_class",), 10_000),
+    "by function, 10,000+ rows": (("function",), 10_000),
+    "by filter count, 10,000+ rows": (("filter_count",), 10_000),
+    "by column, 10,000+ rows": (("column",), 10_000),
+}
 
 
 @dataclass
 class AccuracyResult:
     """The `query_index` of a cell refers to `queries`. Several runs can be added to one result."""
 
+    max_stratum_size: int | None = None  # See score_answer.
     queries: list[Query] = field(default_factory=list)
     cell_tables: list[pa.Table] = field(default_factory=list)
     costs_ms: dict[str, list[float]] = field(default_factory=dict)
@@ -37,13 +59,23 @@ class AccuracyResult:
 
     @property
     def cells(self) -> pa.Table:
-        return pa.concat_tables(self.cell_tables)
+        return pa.concat_tables(self.cell_tables).combine_chunks()
 
-    def add_answer(self, query: Query, confidence: float, answer: pa.Table, truth: pa.Table) -> None:
-        """Score one answer. The answers to one query must be added consecutively."""
+    def add_answer(self, query: Query, confidence: float, answer: pa.Table | DraftmarkError, truth: pa.Table) -> None:
+        """Score one answer or refusal. Those of one query must be added consecutively."""
         if not self.queries or self.queries[-1] is not query:
             self.queries.append(query)
-        self.cell_tables.append(score_answer(len(self.queries) - 1, query, confidence, answer, truth))
+        if isinstance(answer, DraftmarkError):
+            self.refusals.append({"code": str(answer.code), "error": answer.message, "sql": query.sql})
+            answer = None
+        query_index = len(self.queries) - 1
+        self.cell_tables.append(score_answer(query_index, query, confidence, answer, truth, self.max_stratum_size))
+
+    def write_cells(self, path: Path) -> None:
+        """Write the cells as Parquet, each with the text of its query."""
+        cells, statements = self.cells, pa.array([query.sql for query in self.queries])
+        sql = pa.DictionaryArray.from_arrays(cells["query_index"].combine_chunks(), statements)
+        pyarrow.parquet.write_table(cells.append_column("sql", sql), path, compression="zstd")
 
     def add_cost(self, query: Query, cost_ms: float) -> None:
         self.costs_ms.setdefault(query.query_class, []).append(cost_ms)
@@ -56,7 +88,8 @@ class AccuracyResult:
             for name, values in costs_ms.items()
             if values
         ]
-        sections = summarize_sections(self.cells) if self.cell_tables else {}
+        cells = self.cells
+        sections = {name: summarize_cells(cells, *section) for name, section in _SECTIONS.items()}
         return sections | {cost_name: cost_rows, "refused queries": self.refusals}
 
 
@@ -74,13 +107,19 @@ async def execute_query(schema: TableSchema, sql: str, source: Any) -> pa.Table:
     return (await execute_select(plan, source)).table
 
 
-def answer_from_models(schema: TableSchema, model_set: ModelSet, sql: str, confidence: float) -> tuple[pa.Table, float]:
+def answer_from_models(
+    schema: TableSchema, estimator: Estimator, sql: str, confidence: float
+) -> tuple[pa.Table, float]:
     """Return the answer and its CPU time in milliseconds, from SQL text to Arrow table."""
 
     async def measure_query() -> tuple[pa.Table, float]:
         start_s = time.thread_time()
-        source = AggregateSource(lambda aggregation: model_set.estimate_groups(aggregation, confidence))
-        return await execute_query(schema, sql, source), 1000 * (time.thread_time() - start_s)
+        source = AggregateSource(lambda aggregation: estimator.estimate_groups(aggregation, confidence))
+        try:
+            return await execute_query(schema, sql, source), 1000 * (time.thread_time() - start_s)
+        except Exception as error:
+            error.add_note(sql)
+            raise
 
     with asyncio.Runner() as runner:
         # Runner.run would format the result, a whole table, when it restores the SIGINT handler.
@@ -89,33 +128,32 @@ def answer_from_models(schema: TableSchema, model_set: ModelSet, sql: str, confi
 
 def score_models(
     schema: TableSchema,
-    model_set: ModelSet,
+    estimator: Estimator,
     queries: Sequence[Query],
-    truths: Sequence[pa.Table],
+    truths: Iterable[pa.Table],
     result: AccuracyResult | None = None,
 ) -> AccuracyResult:
-    """Score `queries` in `model` mode. An untimed pass loads the kernels; no timed query directly repeats another."""
+    """Score `queries` in `model` mode. The cost of a query is that of its first answer."""
     result = result or AccuracyResult()
-    accepted = []
+    for query in queries[-_WARMUP_QUERY_COUNT:]:
+        with contextlib.suppress(DraftmarkError):
+            answer_from_models(schema, estimator, query.sql, CONFIDENCES[1])
     for query, truth in zip(queries, truths, strict=True):
         try:
-            accepted.append((query, truth, answer_from_models(schema, model_set, query.sql, CONFIDENCES[1])[0]))
+            answers = [answer_from_models(schema, estimator, query.sql, confidence) for confidence in CONFIDENCES]
         except DraftmarkError as error:
-            result.refusals.append({"error": error.message, "sql": query.sql})
-    timed_answers = [answer_from_models(schema, model_set, query.sql, CONFIDENCES[0]) for query, _, _ in accepted]
-    for (query, truth, wide_answer), (answer, cpu_ms) in zip(accepted, timed_answers, strict=True):
-        result.add_answer(query, CONFIDENCES[0], answer, truth)
-        result.add_answer(query, CONFIDENCES[1], wide_answer, truth)
-        result.add_cost(query, cpu_ms)
+            result.add_answer(query, CONFIDENCES[0], error, truth)
+            continue
+        for confidence, (answer, _) in zip(CONFIDENCES, answers, strict=True):
+            result.add_answer(query, confidence, answer, truth)
+        result.add_cost(query, answers[0][1])
     return result
 
 
-def fetch_truth(client: Client, query: Query, watermark: str) -> pa.Table:
+def fetch_truth(client: Client, query: Query, watermark: str | None) -> pa.Table:
     """Return the normalized statistics of `query` from an exact scan of the rows up to `watermark`."""
     answer = client.query(query.truth_sql, mode="exact", as_of=watermark, timeout_ms=600_000)
-    hidden_indices = (*answer.bound_indices, answer.may_be_empty_index)
-    indices = [index for index in range(answer.table.num_columns) if index not in hidden_indices]
-    return normalize_truth(query, answer.table.select(indices))
+    return normalize_truth(query, answer.table)
 
 
 def score_cluster(
@@ -130,7 +168,7 @@ def score_cluster(
             try:
                 answer = client.query(query.sql, mode=mode, confidence=confidence)
             except DraftmarkError as error:
-                result.refusals.append({"error": error.message, "sql": query.sql})
+                result.add_answer(query, confidence, error, fetch_truth(client, query, None))
                 break
             result.add_cost(query, 1000 * (time.perf_counter() - start_s))
             if answer.watermark not in truths:

@@ -25,6 +25,7 @@ from draftmark.bench.random_values import (
     draw_index,
     draw_normal,
     draw_uniform,
+    draw_zipf_indices,
 )
 from draftmark.column_types import ColumnType
 from draftmark.model.jit import compile_kernel
@@ -43,6 +44,7 @@ _MANY_PIECES = 6
 _LATE_EVENT_SHARE = 0.01
 _MAX_LATENESS_HOURS = 12.0
 _INCIDENT_COUNT = 24
+_PAIR_DRAW_COUNT = 4_000_000
 
 _COLUMN_TYPES = {
     "event_time": ColumnType.TIMESTAMP,
@@ -78,7 +80,7 @@ class FreightGenerator(RowGenerator):
         }
         self._lanes = _draw_lanes(random, lane_count)
         self._carriers = _draw_carriers(random, carrier_count)
-        self._pairs, pair_weights = _draw_pairs(random, lane_count, carrier_count)
+        self._pairs, pair_weights = self._draw_pairs(random)
         self._pair_alias_table = build_alias_table(pair_weights)
         haul_thresholds = (("weight_kg", _HEAVY_KG), ("distance_km", _LONG_HAUL_KM))
         self.profile = DataProfile(
@@ -92,6 +94,10 @@ class FreightGenerator(RowGenerator):
                 Interaction((("weight_kg", _SECOND_WEIGHT_BREAK_KG),), "cost_usd"),
             ),
         )
+
+    def _draw_pairs(self, random: np.random.Generator) -> tuple[np.ndarray, np.ndarray]:
+        """Return the (lane, carrier) pairs and their row shares."""
+        return _draw_sparse_pairs(random, len(self._lanes), len(self._carriers))
 
     def _add_incidents(self, random: np.random.Generator) -> tuple[Incident, ...]:
         """Give up to five Zipf-drawn lanes to each incident. A lane has at most one incident."""
@@ -120,6 +126,24 @@ class FreightGenerator(RowGenerator):
             *(build_nullable_array(values, np.isnan(values)) for values in doubles),
         ]
         return pa.Table.from_arrays(arrays, schema=self.schema.to_arrow())
+
+
+class ManyToManyGenerator(FreightGenerator):
+    """Freight with independent lanes and carriers, and `service` as a third group column."""
+
+    def __init__(self, seed: int, total_row_count: int) -> None:
+        super().__init__(seed, total_row_count)
+        self.schema = build_schema("many_to_many", _COLUMN_TYPES, ("lane", "carrier", "service"))
+
+    def _draw_pairs(self, random: np.random.Generator) -> tuple[np.ndarray, np.ndarray]:
+        lanes, carriers = (
+            draw_zipf_indices(random, len(values), _PAIR_DRAW_COUNT) for values in (self._lanes, self._carriers)
+        )
+        codes, draw_counts = np.unique(lanes * len(self._carriers) + carriers, return_counts=True)
+        pairs = np.zeros(len(codes), _PAIR_DTYPE)
+        pairs["lane"], pairs["carrier"] = np.divmod(codes, len(self._carriers))
+        pairs["first_hour"], pairs["rate"] = -np.inf, 1
+        return pairs, draw_counts / _PAIR_DRAW_COUNT
 
 
 def _allocate_parameters(count: int, field_names: str) -> np.ndarray:
@@ -163,8 +187,10 @@ def _draw_first_hours(random: np.random.Generator, count: int) -> np.ndarray:
     return np.where(is_new, random.uniform(0, DURATION_HOURS, count), -np.inf)
 
 
-def _draw_pairs(random: np.random.Generator, lane_count: int, carrier_count: int) -> tuple[np.ndarray, np.ndarray]:
-    """Give each lane 3 to 30 distinct Zipf-drawn carriers; return the pairs and their row shares."""
+def _draw_sparse_pairs(
+    random: np.random.Generator, lane_count: int, carrier_count: int
+) -> tuple[np.ndarray, np.ndarray]:
+    """Give each lane 3 to 30 distinct Zipf-drawn carriers."""
     candidates = random.choice(carrier_count, (lane_count, 64), p=compute_zipf_weights(carrier_count))
     candidates[:, 0] = np.where(np.arange(lane_count) == 0, 0, candidates[:, 0])  # One pair always exists.
     limits = random.integers(3, 31, lane_count).tolist()

@@ -3,15 +3,19 @@
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from dataclasses import dataclass
+from types import MappingProxyType
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from draftmark.column_types import ColumnType
 from draftmark.schema import Column, TableSchema
 
-MINUTE_US = 60_000_000
+SECOND_US = 1_000_000
+MINUTE_US = 60 * SECOND_US
 HOUR_US = 60 * MINUTE_US
+DAY_US = 24 * HOUR_US
 START_TIME_US = 1_799_020_800_000_000  # 2027-01-04T00:00:00Z
 
 
@@ -36,24 +40,26 @@ class Interaction:
 class DataProfile:
     """The features of a data set that the query mixes target and cannot infer from a sample of rows."""
 
-    incidents: tuple[Incident, ...]
-    three_way_interactions: tuple[Interaction, ...]
-    steps: tuple[Interaction, ...]
+    incidents: tuple[Incident, ...] = ()
+    three_way_interactions: tuple[Interaction, ...] = ()
+    steps: tuple[Interaction, ...] = ()
     time_bucket_unit: str = "hour"
+    identifier_columns: tuple[str, ...] = ()  # Numeric columns that are not quantities.
 
 
 class RowGenerator(ABC):
     """A table in which each row is a pure function of the seed and its row index.
 
-    Event time advances with the row index. `total_row_count` rows span the data set's nominal duration; the
-    synthetic generators continue at the same rate past it.
+    The row index is the order of arrival. `total_row_count` rows span the data set's nominal duration, and the rows
+    continue at the same rate past it.
     """
 
     seed: int
     total_row_count: int
     schema: TableSchema
     profile: DataProfile
-    dictionaries: dict[str, pa.Array]  # Every value that each text column can have.
+    dictionaries: dict[str, pa.Array]  # Every value that each TEXT column can have.
+    lookup_tables: Mapping[str, pa.Table] = MappingProxyType({})  # Small tables that the data set's queries join.
 
     @abstractmethod
     def generate_rows(self, row_indices: np.ndarray) -> pa.Table:
@@ -61,6 +67,11 @@ class RowGenerator(ABC):
 
     def generate_batch(self, first_row: int, row_count: int) -> pa.Table:
         return self.generate_rows(np.arange(first_row, first_row + row_count, dtype=np.int64))
+
+    def generate_sql_batch(self, first_row: int, row_count: int) -> pa.Table:
+        """Return `generate_batch` as a client would send it, with booleans, dates and decimals."""
+        rows = self.generate_batch(first_row, row_count)
+        return pa.table({column.name: _decode_column(column, rows[column.name]) for column in self.schema.columns})
 
     def sample_rows(self, sample_count: int, row_count: int | None = None) -> pa.Table:
         """Return up to `sample_count` evenly spaced rows of the first `row_count`, by default of the whole data set."""
@@ -73,16 +84,30 @@ class RowGenerator(ABC):
 
 
 def format_create_table(schema: TableSchema) -> str:
-    columns = ", ".join(f"{column.name} {column.type.upper()}" for column in schema.columns)
-    return (
-        f"CREATE TABLE {schema.name} ({columns}) WITH (time_column = '{schema.time_column}', "
-        f"group_columns = '{','.join(schema.group_columns)}', placement = '{schema.placement}')"
+    columns = ", ".join(f"{column.name} {column.type_name}" for column in schema.columns)
+    options = {
+        "time_column": schema.time_column,
+        "group_columns": ",".join(schema.group_columns),
+        "placement": schema.placement,
+    }
+    assignments = ", ".join(f"{name} = '{value}'" for name, value in options.items() if value)
+    return f"CREATE TABLE {schema.name} ({columns}) WITH ({assignments})"
+
+
+def _decode_column(column: Column, values: pa.ChunkedArray) -> pa.ChunkedArray | pa.Array:
+    if column.type is ColumnType.NUMERIC:
+        return values.cast(pa.decimal128(19)).combine_chunks().view(pa.decimal128(column.precision, column.scale))
+    if column.type is ColumnType.BOOLEAN:
+        return pc.equal(values, "true")
+    return values.cast(pa.date32()) if column.type is ColumnType.DATE else values
+
+
+def build_schema(name: str, column_types: Mapping[str, ColumnType], group_columns: tuple[str, ...]) -> TableSchema:
+    """Return a key-placed schema whose first column is the time column. NUMERIC is NUMERIC(15, 2)."""
+    columns = tuple(
+        Column(*item, precision=15, scale=2) if item[1] is ColumnType.NUMERIC else Column(*item)
+        for item in column_types.items()
     )
-
-
-def build_schema(name: str, column_types: Mapping[str, ColumnType], group_columns: tuple[str, str]) -> TableSchema:
-    """Return a key-placed schema whose first column is the time column."""
-    columns = tuple(Column(*item) for item in column_types.items())
     return TableSchema(name, columns, name, columns[0].name, group_columns, placement="key")
 
 

@@ -73,7 +73,7 @@ class Acknowledgement(NamedTuple):
 def produce_batches(target: Target, plan: IngestPlan, process_index: int) -> list[Acknowledgement]:
     generator = plan.dataset.create_generator()
     content_type, write_rows = FORMATS[plan.format_name]
-    write_rows(generator.generate_batch(0, 1), io.BytesIO())
+    write_rows(generator.generate_sql_batch(0, 1), io.BytesIO())
     first_rows = iter(plan.rows[:: plan.batch_row_count][process_index :: plan.process_count])
 
     def send_batches(connection_index: int) -> list[Acknowledgement]:
@@ -82,7 +82,7 @@ def produce_batches(target: Target, plan: IngestPlan, process_index: int) -> lis
             for first_row in first_rows:
                 sink = io.BytesIO()
                 write_rows(
-                    generator.generate_batch(first_row, min(plan.batch_row_count, plan.rows.stop - first_row)), sink
+                    generator.generate_sql_batch(first_row, min(plan.batch_row_count, plan.rows.stop - first_row)), sink
                 )
                 if plan.rows_per_s:
                     time.sleep(max(0.0, start_s + (first_row - plan.rows.start) / plan.rows_per_s - time.monotonic()))

@@ -18,8 +18,9 @@ from draftmark.bench.ingest import IngestPlan, IngestRun
 from draftmark.bench.load_client import Outcome, ScheduledQuery, send_queries
 from draftmark.bench.query import Query
 from draftmark.bench.query_builder import QueryBuilder
-from draftmark.bench.query_mix import draw_standard_queries
-from draftmark.bench.report import summarize_cells, summarize_latencies
+from draftmark.bench.query_mix import draw_queries
+from draftmark.bench.report import summarize_latencies
+from draftmark.bench.summary import summarize_cells
 from draftmark.bench.target import CpuMeter, Target, start_workers, wait_for_start
 from draftmark.client.answer import decode_answer
 
@@ -38,6 +39,7 @@ class LoadPlan:
     warmup_s: float = 5.0
     interval_s: float = 5.0
     mode: str = "auto"
+    mix: str = "standard"
     query_seed: int = 1
     distinct_query_count: int | None = None
     checked_answer_count: int = 50
@@ -115,7 +117,7 @@ def build_schedule(plan: LoadPlan) -> tuple[list[Query], list[ScheduledQuery]]:
     ).tolist()
     generator = plan.dataset.create_generator()
     builder = QueryBuilder(generator, plan.query_seed, plan.queried_row_count)
-    queries = draw_standard_queries(builder, plan.distinct_query_count or len(offsets_s))
+    queries = draw_queries(builder, plan.mix, plan.distinct_query_count or len(offsets_s))
     if plan.distinct_query_count:
         queries = [queries[index] for index in random.integers(0, len(queries), len(offsets_s))]
     checked = set((warmup_count + random.permutation(timed_count)[: plan.checked_answer_count]).tolist())

@@ -1,13 +1,14 @@
 """Builds a table's models in one process, through the product's model code, without storing any rows."""
 
+import math
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from itertools import pairwise
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal, Protocol, TypeVar
 
 import pyarrow as pa
 
@@ -17,6 +18,7 @@ from draftmark.model.delta import build_delta, choose_sample_rate, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.training.merger import WindowMerger
 from draftmark.model.training.shard_fit import fit_piece, sketch_rows
+from draftmark.sql.aggregation import Aggregation, GroupEstimates
 
 _Result = TypeVar("_Result")
 
@@ -24,14 +26,37 @@ _MAX_TICK_ROW_COUNT = 4_000_000  # Two seconds at 2M rows/s.
 _MIN_TICKS_PER_TABLE = 250
 
 
+StateName = Literal["settled", "streaming", "deltas"]
+
+
 @dataclass(frozen=True)
 class ModelState:
-    """A settled table has fully trained windows. A streaming one has background windows, then `tick_count` deltas."""
+    """How a table's rows are divided among models. Each shard stands for one host.
 
-    name: Literal["settled", "streaming"] = "settled"
+    A settled table has fully trained windows. A streaming one has background windows, then `tick_count` deltas. In
+    the state "deltas", training has not started, and `tick_count` deltas hold all rows.
+    """
+
+    name: StateName = "settled"
     shard_count: int = 32
     window_count: int = 1
     tick_count: int = 10
+
+
+@dataclass(frozen=True)
+class ModelInput:
+    """The rows of one model, by host."""
+
+    kind: Literal["settled", "background", "delta"]
+    shards: ShardedRows
+
+
+class Estimator(Protocol):
+    def estimate_groups(self, aggregation: Aggregation, confidence: float) -> GroupEstimates: ...
+
+
+# Maps a table's model inputs, in row order, to an estimator and its size in bytes.
+EstimatorBuilder = Callable[[RowGenerator, Iterable[ModelInput], ThreadPoolExecutor], tuple[Estimator, int]]
 
 
 @dataclass
@@ -75,31 +100,53 @@ class OfflineModels:
         }
 
 
-def build_models(generator: RowGenerator, state: ModelState, thread_count: int) -> OfflineModels:
+def split_rows(generator: RowGenerator, state: ModelState, pool: ThreadPoolExecutor) -> Iterator[ModelInput]:
     row_count = generator.total_row_count
     tick_row_count = max(1, min(_MAX_TICK_ROW_COUNT, row_count // max(_MIN_TICKS_PER_TABLE, 2 * state.tick_count)))
     window_row_count = row_count - (state.tick_count * tick_row_count if state.name == "streaming" else 0)
-    window_edges = [window_row_count * index // state.window_count for index in range(state.window_count + 1)]
-    models = OfflineModels(generator)
+    if state.name == "deltas":
+        window_row_count, tick_row_count = 0, math.ceil(row_count / max(1, state.tick_count))
+    window_edges = {window_row_count * index // state.window_count for index in range(state.window_count + 1)}
+    for start, stop in pairwise(
+        sorted({*window_edges, *range(window_row_count, row_count, tick_row_count), row_count})
+    ):
+        shards = ShardedRows(generator, range(start, stop), state.shard_count, pool)
+        if start >= window_row_count:
+            yield ModelInput("delta", shards)
+        else:
+            yield ModelInput("settled" if state.name == "settled" else "background", shards)
+
+
+def build_models(generator: RowGenerator, state: ModelState, thread_count: int) -> OfflineModels:
     with ThreadPoolExecutor(thread_count) as pool:
-        for start, stop in pairwise(window_edges):
-            builder = _ModelBuilder(models, range(start, stop), state.shard_count, pool)
-            is_exact = choose_sample_rate(stop - start) == 1
-            models.files.append(builder.build_delta() if is_exact else builder.train_window(state.name == "settled"))
-        for start in range(window_row_count, row_count, tick_row_count):
-            builder = _ModelBuilder(models, range(start, start + tick_row_count), state.shard_count, pool)
-            models.files.append(builder.build_delta())
+        return _train_models(generator, split_rows(generator, state, pool), pool)
+
+
+def build_estimator(
+    generator: RowGenerator, inputs: Iterable[ModelInput], pool: ThreadPoolExecutor
+) -> tuple[Estimator, int]:
+    """The EstimatorBuilder of the product's models."""
+    models = _train_models(generator, inputs, pool)
+    return models.open_model_set(), sum(map(len, models.files))
+
+
+def _train_models(generator: RowGenerator, inputs: Iterable[ModelInput], pool: ThreadPoolExecutor) -> OfflineModels:
+    models = OfflineModels(generator)
+    for item in inputs:
+        builder = _ModelBuilder(models, item.shards, pool)
+        is_delta = item.kind == "delta" or choose_sample_rate(len(item.shards.rows)) == 1
+        models.files.append(builder.build_delta() if is_delta else builder.train_window(item.kind == "settled"))
     return models
 
 
 class _ModelBuilder:
     """Plays the shards and the merger for one range of rows."""
 
-    def __init__(self, models: OfflineModels, rows: range, shard_count: int, pool: ThreadPoolExecutor) -> None:
+    def __init__(self, models: OfflineModels, shards: ShardedRows, pool: ThreadPoolExecutor) -> None:
         self._models = models
         self._schema = models.generator.schema
-        self._rows = rows
-        self._shards = ShardedRows(models.generator, rows, shard_count, pool)
+        self._rows = shards.rows
+        self._shards = shards
         self._pool = pool
         self._lock = threading.Lock()
         self._stages: set[str] = set()

@@ -20,13 +20,16 @@ class ShardedRows:
     """The rows `rows` of a generator, placed as its schema says. Memory use is 4 bytes a row."""
 
     def __init__(self, generator: RowGenerator, rows: range, shard_count: int, pool: ThreadPoolExecutor) -> None:
+        self.rows = rows
         self._generator = generator
         self._shard_count = shard_count
         # Small ranges get smaller batches, so that they still reach every shard.
         self._batch_row_count = max(1, min(_ARRIVAL_BATCH_ROW_COUNT, len(rows) // (4 * shard_count)))
-        sample_slots = self._compute_slots(np.arange(rows.start, rows.stop, 1 + len(rows) // _KEY_SAMPLE_ROW_COUNT))
-        slot_row_counts = np.bincount(sample_slots, minlength=SLOT_COUNT)
-        self._router = Router(balance_map(RoutingMap(tuple(range(shard_count))), slot_row_counts))
+        self._router = None
+        if generator.schema.placement == "key":
+            slots = self._compute_slots(np.arange(rows.start, rows.stop, 1 + len(rows) // _KEY_SAMPLE_ROW_COUNT))
+            slot_row_counts = np.bincount(slots, minlength=SLOT_COUNT)
+            self._router = Router(balance_map(RoutingMap(tuple(range(shard_count))), slot_row_counts))
         self._block_starts = rows[::_BLOCK_ROW_COUNT]
         block_ranges = [range(start, min(start + _BLOCK_ROW_COUNT, rows.stop)) for start in self._block_starts]
         self._blocks = list(pool.map(self._partition_block, block_ranges))
@@ -52,7 +55,7 @@ class ShardedRows:
     def _partition_block(self, rows: range) -> tuple[np.ndarray, np.ndarray]:
         """Return the block's row offsets ordered by shard, and where each shard's part starts."""
         row_indices = np.arange(rows.start, rows.stop)
-        if self._generator.schema.placement == "arrival":
+        if self._router is None:
             shard_ids = row_indices // self._batch_row_count % self._shard_count
         else:
             shard_ids = self._router.route_rows(self._compute_slots(row_indices), rows.start.to_bytes(8, "little"))

@@ -56,6 +56,17 @@ def draw_index(state: np.uint64, stream: int, alias_table: np.ndarray) -> int:
     return index + (entry["alias"] - index) * (position - index >= entry["probability"])  # Branch-free.
 
 
+@compile_kernel
+def draw_poisson(state: np.uint64, stream: int, mean: float) -> int:
+    """Invert the distribution function, in time proportional to `mean`."""
+    value, probability, remainder = 0, math.exp(-mean), draw_uniform(state, stream)
+    while remainder > probability > 0:
+        remainder -= probability
+        value += 1
+        probability *= mean / value
+    return value
+
+
 def build_alias_table(weights: np.ndarray) -> np.ndarray:
     """Return the table with which `draw_index` samples indices in proportion to `weights` (Walker's method)."""
     table = np.empty(len(weights), ALIAS_DTYPE)
@@ -80,3 +91,7 @@ def _pair_aliases(masses: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
 def compute_zipf_weights(count: int, exponent: float = 1.0) -> np.ndarray:
     weights = np.arange(1, count + 1, dtype=np.float64) ** -exponent
     return weights / weights.sum()
+
+
+def draw_zipf_indices(random: np.random.Generator, count: int, size: int, exponent: float = 1.0) -> np.ndarray:
+    return random.choice(count, size, p=compute_zipf_weights(count, exponent))

@@ -4,106 +4,163 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.bench.query import Aggregate, Query
-from draftmark.bench.truth import format_group_keys
+from draftmark.bench.query import Query
+from draftmark.bench.truth import compute_true_values, convert_to_floats, format_group_keys
 
 SIZE_BANDS = ("empty", "<100", "100-10k", "10k-100k", "100k+")
+MAX_ERROR = 0.02
 _SIZE_BAND_EDGES = (1, 100, 10_000, 100_000)
+_LARGE_GROUP_ROW_COUNT = 10_000
+_GROSS_HALF_WIDTH_COUNT = 3
 # Float sums differ with the order of addition. The tolerance is relative to the sum of magnitudes.
 _ROUNDING_TOLERANCE = 1e-9
 
+Columns = dict[str, np.ndarray]
 
-def score_answer(query_index: int, query: Query, confidence: float, answer: pa.Table, truth: pa.Table) -> pa.Table:
-    """Return the cells of `answer`, plus uncovered cells with infinite error for each group that it omits.
 
-    A listed group with no matching row is in the size band "empty"; its COUNT and SUM intervals must include 0.
-    An AVG whose true value is NULL is not scored. NaN stands for NULL in `estimate`, `low` and `high`.
+def score_answer(
+    query_index: int,
+    query: Query,
+    confidence: float,
+    answer: pa.Table | None,
+    truth: pa.Table,
+    max_stratum_size: int | None = None,
+) -> pa.Table:
+    """Return the cells of `answer`, plus cells with infinite error for each group that it omits.
+
+    `answer` is None if the query was refused. NaN stands for NULL in `truth`, `estimate`, `low` and `high`. With
+    `max_stratum_size`, only that many cells of each size band and outcome are kept, and each represents `cell_count`
+    cells: shares stay exact, and medians become approximate.
     """
-    keys = format_group_keys(query, answer)
-    missing = _find_missing_groups(query, keys, truth)
-    keys = pa.chunked_array([*keys.chunks, *missing.chunks], pa.string())
+    listed_keys, intervals, is_marked = _read_answer(query, answer)
+    absent_keys = _find_absent_groups(query, listed_keys, truth, is_refused=answer is None)
+    keys = pa.chunked_array([*listed_keys.chunks, *absent_keys.chunks], pa.string())
     statistics = truth.take(pc.index_in(keys, truth["key"]))
-    row_counts = _get_statistic(statistics, "row_count")
-    is_missing = np.arange(len(keys)) >= len(answer)
-    tables = []
-    for index, aggregate in enumerate(query.aggregates):
-        estimate, low, high = (
-            np.append(answer[name].cast(pa.float64(), safe=False).to_numpy(), np.full(len(missing), np.nan))
-            for name in (f"value_{index}", f"value_{index}_low", f"value_{index}_high")
-        )
-        expected, magnitude = compute_true_values(aggregate, statistics)
-        columns = {
-            "query_index": pa.repeat(pa.scalar(query_index, pa.int32()), len(keys)),
-            "query_class": pa.repeat(query.query_class, len(keys)),
-            "filter_count": pa.repeat(pa.scalar(query.filter_count, pa.int8()), len(keys)),
-            "function": pa.repeat(aggregate.function, len(keys)),
-            "column": pa.repeat(aggregate.column or "*", len(keys)),
-            "confidence": pa.repeat(confidence, len(keys)),
-            "key": keys,
-            "row_count": row_counts.astype(np.int64),
-            "size_band": pa.array(SIZE_BANDS).take(np.searchsorted(_SIZE_BAND_EDGES, row_counts, side="right")),
-            "truth": expected,
-            "estimate": estimate,
-            "low": low,
-            "high": high,
-            "is_missing": is_missing,
-            **_compute_errors(estimate, low, high, expected, magnitude, is_missing),
+    group_row_counts = np.nan_to_num(convert_to_floats(statistics["row_count"]))
+    is_absent = np.arange(len(keys)) >= len(listed_keys)
+    groups = {
+        "is_refused": is_absent & (answer is None),
+        "is_missing": is_absent & (answer is not None),
+        "is_marked": np.append(is_marked, np.zeros(len(absent_keys), bool)),
+        "is_empty_group": (group_row_counts == 0) & bool(query.group_by),
+        "is_large_group": (group_row_counts >= _LARGE_GROUP_ROW_COUNT) & bool(query.group_by),
+    }
+    intervals = [np.append(interval, np.full((3, len(absent_keys)), np.nan), axis=1) for interval in intervals]
+    is_proven = np.zeros(len(keys), bool)
+    for aggregate, (_, low, _) in zip(query.aggregates, intervals, strict=True):
+        is_proven |= (aggregate.function == "count") & (low > 0)
+    groups["is_wrongly_marked"] = groups["is_marked"] & (groups["is_large_group"] | is_proven)
+    parts = [groups | _score_aggregate(query, *item, statistics, groups) for item in enumerate(intervals)]
+    cells = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
+    indices, cell_counts = _sample_strata(cells, max_stratum_size)
+    cells = {name: values[indices] for name, values in cells.items()}
+    labels = {
+        "query_index": pa.scalar(query_index, pa.int32()),
+        "mix": pa.scalar(query.mix, pa.string()),
+        "query_class": pa.scalar(query.query_class, pa.string()),
+        "filter_count": pa.scalar(query.filter_count, pa.int8()),
+        "confidence": pa.scalar(confidence, pa.float64()),
+    }
+    return pa.table(
+        {
+            **{name: pa.repeat(value, len(indices)) for name, value in labels.items()},
+            "function": _take_labels([item.function for item in query.aggregates], cells["value_index"]),
+            "column": _take_labels([item.column or "*" for item in query.aggregates], cells["value_index"]),
+            "key": keys.take(indices % max(1, len(keys))),
+            "cell_count": cell_counts,
+            **cells,
+            "size_band": _take_labels(list(SIZE_BANDS), cells["size_band"]),
         }
-        tables.append(pa.table(columns).filter(~np.isnan(expected)))
-    return pa.concat_tables(tables)
+    )
 
 
-def compute_true_values(aggregate: Aggregate, statistics: pa.Table) -> tuple[np.ndarray, np.ndarray]:
-    """Return the aggregate of the column and of its absolute values. An empty SUM is 0 and an empty AVG is NaN."""
-    counts = _get_statistic(statistics, f"count_{aggregate.column}" if aggregate.column else "row_count")
-    if aggregate.function == "count":
-        return counts, counts
-    sums = _get_statistic(statistics, f"sum_{aggregate.column}")
-    negative_sums = _get_statistic(statistics, f"negative_sum_{aggregate.column}") if aggregate.is_signed else 0
-    magnitudes = np.abs(sums - 2 * negative_sums)
-    if aggregate.function == "sum":
-        return sums, magnitudes
-    divisors = np.where(counts > 0, counts, np.nan)
-    return sums / divisors, magnitudes / divisors
+def _take_labels(labels: list[str], indices: np.ndarray) -> pa.Array:
+    return pa.array(labels, pa.string()).take(indices)
 
 
-def _get_statistic(statistics: pa.Table, name: str) -> np.ndarray:
-    return statistics[name].fill_null(0.0).to_numpy()
+def _read_answer(query: Query, answer: pa.Table | None) -> tuple[pa.ChunkedArray, list[np.ndarray], np.ndarray]:
+    """Return the keys, each aggregate's (estimate, low, high), and `may_be_empty`. Absent bounds have zero width."""
+    if answer is None:
+        return pa.chunked_array([], pa.string()), [np.empty((3, 0))] * len(query.aggregates), np.empty(0, bool)
+    names, key_count = answer.column_names, len(query.group_by)
+    bound_names = {name + suffix for name in names for suffix in ("_low", "_high")}
+    outputs = [name for name in names if name not in bound_names]
+    intervals = [
+        np.stack(
+            [convert_to_floats(answer[name + end if name + end in names else name]) for end in ("", "_low", "_high")]
+        )
+        for name in outputs[key_count : key_count + len(query.aggregates)]
+    ]
+    is_marked = answer["may_be_empty"].to_numpy() if "may_be_empty" in names else np.zeros(len(answer), bool)
+    return format_group_keys(answer.select(outputs[:key_count])), intervals, is_marked
 
 
-def _find_missing_groups(query: Query, keys: pa.ChunkedArray, truth: pa.Table) -> pa.ChunkedArray:
-    """With LIMIT, a near tie may pick other groups, so the largest absent groups count only if rows are lacking."""
-    absent = truth.filter(pc.invert(pc.is_in(truth["key"], keys)))
+def _find_absent_groups(query: Query, keys: pa.ChunkedArray, truth: pa.Table, is_refused: bool) -> pa.ChunkedArray:
+    """A near tie may change the groups that HAVING and LIMIT select, so only a list shorter than LIMIT lacks any."""
+    if query.has_having_clause and not is_refused:
+        return keys[:0]
+    absent = truth.select(["key", "row_count"]).filter(pc.invert(pc.is_in(truth["key"], keys)))
     if query.limit is not None:
-        values, _ = compute_true_values(query.aggregates[0], absent)
-        absent = absent.take(np.argsort(-values)[: max(0, query.limit - len(keys))])
+        absent_count = max(0, query.limit - len(keys))
+        absent = absent.sort_by([("row_count", "descending")])[:absent_count] if absent_count else absent[:0]
     return absent["key"]
 
 
-def _compute_errors(
-    estimate: np.ndarray,
-    low: np.ndarray,
-    high: np.ndarray,
-    expected: np.ndarray,
-    magnitude: np.ndarray,
-    is_missing: np.ndarray,
-) -> dict[str, np.ndarray]:
-    # A NULL answer is right where there is nothing to sum; a NULL bound beside an estimate is unbounded.
-    is_null = np.isnan(estimate) & np.isnan(low) & np.isnan(high)
-    is_wrong_null = is_missing | (is_null & (magnitude > 0))
+def _score_aggregate(query: Query, index: int, interval: np.ndarray, statistics: pa.Table, groups: Columns) -> Columns:
+    function = query.aggregates[index].function
+    expected, magnitude, row_counts = compute_true_values(query, index, statistics)
+    estimate, low, high = interval
+    is_absent = groups["is_missing"] | groups["is_refused"]
+    # A NULL answer is right where there is nothing to aggregate; a NULL bound beside an estimate is unbounded.
+    is_null = np.isnan(interval).all(axis=0)
+    is_undefined = np.isnan(expected)
+    is_unanswered = is_absent | (is_null & ~is_undefined & ((magnitude > 0) | (function != "sum")))
     low = np.where(is_null, 0, np.where(np.isnan(low), -np.inf, low))
     high = np.where(is_null, 0, np.where(np.isnan(high), np.inf, high))
     tolerance = _ROUNDING_TOLERANCE * magnitude
-    error = np.where(is_wrong_null, np.inf, np.abs(np.where(np.isnan(estimate), 0, estimate) - expected))
+    error = np.where(is_unanswered, np.inf, np.abs(np.where(np.isnan(estimate), 0, estimate) - expected))
     error = np.where(error <= tolerance, 0, error)
+    half_width = np.where(is_unanswered, np.inf, (high - low) / 2)
+    is_covered = (low - tolerance <= expected) & (expected <= high + tolerance)
+    # An interval cannot contain NULL, so only a value that claims to be exact contradicts it.
+    is_covered = np.where(is_undefined, is_null | (low < high), is_covered)
+    # Except for COUNT, the aggregates of a marked group describe it only if it has rows.
+    is_covered_if_empty = groups["is_marked"] & (is_covered | (function != "count"))
+    is_covered = np.where(groups["is_empty_group"], is_covered_if_empty, is_covered) & ~is_unanswered
+    is_far = (error > MAX_ERROR * magnitude) & (error > _GROSS_HALF_WIDTH_COUNT * half_width)
+    row_counts = np.where(is_undefined & ~is_absent, 0, row_counts).astype(np.int64)
     return {
-        "is_covered": (low - tolerance <= expected) & (expected <= high + tolerance) & ~is_wrong_null,
+        "value_index": np.full(len(expected), index, np.int8),
+        "row_count": row_counts,
+        "size_band": np.searchsorted(_SIZE_BAND_EDGES, row_counts, side="right"),
+        "truth": expected,
+        **dict(zip(("estimate", "low", "high"), interval, strict=True)),
         "relative_error": _divide(error, np.abs(expected)),
         "magnitude_error": _divide(error, magnitude),
-        "half_width": _divide(np.where(is_wrong_null, np.inf, (high - low) / 2), np.abs(expected)),
+        "half_width": _divide(half_width, magnitude),
+        "is_covered": is_covered,
+        "is_accurate": error <= MAX_ERROR * magnitude,
+        "is_accurate_to_truth": error <= MAX_ERROR * np.abs(expected),
+        "is_certified": half_width <= MAX_ERROR * magnitude,
+        "is_gross_miss": ~is_covered & (is_far | is_unanswered) & ~groups["is_refused"],
+        "is_zero_width_miss": ~is_covered & (half_width == 0) & ~groups["is_empty_group"],
     }
 
 
 def _divide(numerators: np.ndarray, denominators: np.ndarray) -> np.ndarray:
     with np.errstate(divide="ignore", invalid="ignore"):
         return np.where(numerators == 0, 0, numerators / denominators)
+
+
+def _sample_strata(cells: Columns, max_stratum_size: int | None) -> tuple[np.ndarray, np.ndarray]:
+    """Return the indices and weights of cells at evenly spaced ranks of error within each stratum."""
+    strata = cells["value_index"].astype(np.int64) * len(SIZE_BANDS) + cells["size_band"]
+    if max_stratum_size is None or len(strata) <= max_stratum_size:
+        return np.arange(len(strata)), np.ones(len(strata), np.int64)
+    for values in cells.values():
+        if values.dtype == bool:
+            strata = 2 * strata + values
+    order = np.lexsort((cells["magnitude_error"], strata))
+    _, starts, sizes = np.unique(strata[order], return_index=True, return_counts=True)
+    edges = np.unique(starts[:, None] + sizes[:, None] * np.arange(max_stratum_size + 1) // max_stratum_size)
+    return order[(edges[:-1] + edges[1:]) // 2], np.diff(edges)

@@ -5,8 +5,6 @@ from pathlib import Path
 from typing import Any
 
 import click
-import pyarrow as pa
-import pyarrow.parquet
 
 from draftmark.bench.accuracy import AccuracyResult, score_cluster, score_models
 from draftmark.bench.datasets import DatasetSpec
@@ -16,7 +14,7 @@ from draftmark.bench.ingest import FORMATS, IngestPlan, run_ingest
 from draftmark.bench.load import LoadPlan, run_load
 from draftmark.bench.offline_models import ModelState, build_models
 from draftmark.bench.query import Query
-from draftmark.bench.query_mix import generate_queries
+from draftmark.bench.query_mix import QUERY_MIXES, generate_queries
 from draftmark.bench.target import Target, fetch_table_sizes
 from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, load_truths
 from draftmark.bench.verify import verify_cluster
@@ -30,11 +28,15 @@ from draftmark.cli.bench_options import (
     pass_datasets,
     pass_target,
 )
+from draftmark.cli.bench_suite import measure_suite
 
 
 @click.group(context_settings={"show_default": True})
 def bench() -> None:
     """Measure accuracy, ingest rate and query latency."""
+
+
+bench.add_command(measure_suite)
 
 
 def _generate_mixes(generator: RowGenerator, mixes: tuple[str, ...], query_count: int) -> list[Query]:
@@ -90,10 +92,7 @@ def measure_accuracy(
             score_models(generator.schema, models.open_model_set(), queries, truths, result)
             report = models.summarize_costs()
     if cells_path:
-        cells = result.cells
-        statements = pa.array([query.sql for query in result.queries])
-        sql = pa.DictionaryArray.from_arrays(cells["query_index"].combine_chunks(), statements)
-        pyarrow.parquet.write_table(cells.append_column("sql", sql), cells_path)
+        result.write_cells(cells_path)
     return result.build_report("latency per query" if target else "CPU per query") | report
 
 
@@ -124,6 +123,7 @@ def measure_ingest(
 @click.option("--warmup", "warmup_s", type=click.FloatRange(min=0), default=LoadPlan.warmup_s)
 @click.option("--interval", "interval_s", type=POSITIVE_FLOAT, default=LoadPlan.interval_s)
 @click.option("--mode", type=click.Choice(["auto", "model", "exact"]), default=LoadPlan.mode)
+@click.option("--mix", type=click.Choice(list(QUERY_MIXES)), default=LoadPlan.mix)
 @click.option("--query-seed", type=click.IntRange(min=0), help="[default: random, so that reruns are uncached]")
 @click.option("--distinct-queries", "distinct_query_count", type=POSITIVE_INTEGER, help="Repeat this many queries.")
 @click.option("--check", "checked_answer_count", type=click.IntRange(min=0), default=LoadPlan.checked_answer_count)

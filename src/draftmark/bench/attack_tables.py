@@ -1,60 +1,58 @@
-"""Tables with plausible but awkward structure, each with the queries that an analyst would aim at that structure."""
+"""Tables with plausible structure that density and regression models represent badly."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
 
+from draftmark.bench.generator import HOUR_US, START_TIME_US, DataProfile, Incident, convert_hours_to_us
+from draftmark.bench.random_values import draw_zipf_indices
+from draftmark.bench.repeating_generator import StoredRowsGenerator
 from draftmark.column_types import ColumnType
 from draftmark.schema import Column, TableSchema
-from experiments.coverage_attack.queries import START_TIME, Query, QueryFactory, Sampler, format_time_range
 
 Columns = dict[str, np.ndarray | pa.Array]
 Random = np.random.Generator
 _DEFAULT_HOURS = 240
+_YEAR_HOURS = 8760
 _INCIDENT_HOURS = np.arange(7.3, _DEFAULT_HOURS, 23.7).tolist()
 _INCIDENT_DURATION_HOURS = 1 / 6
+_COLUMN_TYPES = {"int64": ColumnType.BIGINT, "double": ColumnType.DOUBLE, "timestamp[us]": ColumnType.TIMESTAMP}
 
 
 @dataclass(frozen=True)
-class Scenario:
+class AttackTable:
     """`generate_columns` maps sorted event hours to columns. A column "ts" is the time column."""
 
     generate_columns: Callable[[Random, np.ndarray], Columns]
     group_columns: tuple[str, ...] = ("account",)
-    classes: dict[str, QueryFactory] = field(default_factory=dict)
-    duration_hours: float = _DEFAULT_HOURS
+    duration_hours: int = _DEFAULT_HOURS
+    incidents: tuple[Incident, ...] = ()
 
-    def generate_table(self, row_count: int, seed: int) -> tuple[TableSchema, pa.Table]:
+    def create_generator(self, name: str, seed: int, total_row_count: int) -> StoredRowsGenerator:
         random = np.random.default_rng(seed)
-        rows = pa.table(self.generate_columns(random, np.sort(random.uniform(0, self.duration_hours, row_count))))
-        types = {"int64": ColumnType.BIGINT, "double": ColumnType.DOUBLE, "timestamp[us]": ColumnType.TIMESTAMP}
-        columns = tuple(Column(each.name, types.get(str(each.type), ColumnType.TEXT)) for each in rows.schema)
-        time_column = "ts" if "ts" in rows.column_names else None
-        schema = TableSchema("events", columns, time_column=time_column, group_columns=self.group_columns)
-        return schema, rows.cast(schema.to_arrow())
+        rows = pa.table(self.generate_columns(random, np.sort(random.uniform(0, self.duration_hours, total_row_count))))
+        columns = tuple(Column(item.name, _COLUMN_TYPES.get(str(item.type), ColumnType.TEXT)) for item in rows.schema)
+        schema = TableSchema(name, columns, name, "ts" if "ts" in rows.column_names else None, self.group_columns)
+        profile = DataProfile(self.incidents, time_bucket_unit="day" if self.duration_hours == _YEAR_HOURS else "hour")
+        return StoredRowsGenerator(seed, schema, rows, self.duration_hours * HOUR_US, profile)
 
 
 def _convert_hours(hours: np.ndarray) -> np.ndarray:
-    return np.datetime64(START_TIME, "us") + (hours * 3.6e9).astype("timedelta64[us]")
+    return np.datetime64(START_TIME_US, "us") + (hours * 3.6e9).astype("timedelta64[us]")
 
 
 def _encode_text(prefix: str, codes: np.ndarray) -> pa.Array:
     return pa.DictionaryArray.from_arrays(codes.astype(np.int32), [f"{prefix}{i}" for i in range(codes.max() + 1)])
 
 
-def _draw_zipf(random: Random, value_count: int, size: int, exponent: float = 1.0) -> np.ndarray:
-    weights = np.arange(1.0, value_count + 1) ** -exponent
-    return random.choice(value_count, size, p=weights / weights.sum())
-
-
 def _generate_incidents(random: Random, hours: np.ndarray) -> Columns:
     """A service log with ten-minute outages, which change latency and status but not the request rate."""
     size, start = len(hours), np.take(_INCIDENT_HOURS, np.searchsorted(_INCIDENT_HOURS, hours) - 1, mode="clip")
-    accounts = _draw_zipf(random, 200, size)
+    accounts = draw_zipf_indices(random, 200, size)
     is_failing = (hours >= start) & (hours < start + _INCIDENT_DURATION_HOURS) & (random.random(size) < 0.7)
-    statuses = np.where(is_failing, 3, _draw_zipf(random, 4, size, 3))
+    statuses = np.where(is_failing, 3, draw_zipf_indices(random, 4, size, 3))
     statuses[(accounts == 17) & (hours > 100) & (hours < 103)] = 4
     return {
         "ts": _convert_hours(hours),
@@ -65,19 +63,10 @@ def _generate_incidents(random: Random, hours: np.ndarray) -> Columns:
     }
 
 
-def _query_incident(conditions: list[str], min_hours: float, max_hours: float) -> QueryFactory:
-    def draw_query(s: Sampler) -> Query:
-        hour_count = s.random.uniform(min_hours, max_hours)
-        first_hour = s.choose_item(_INCIDENT_HOURS) - hour_count * s.random.uniform(-0.1, 0.9)
-        return Query(s.draw_measures(), (format_time_range(first_hour, hour_count), s.choose_item(conditions)))
-
-    return draw_query
-
-
 def _generate_periodic(random: Random, hours: np.ndarray) -> Columns:
     """Jobs that run hourly or nightly, bursty accounts, and larger values in the first five minutes of each hour."""
     size = len(hours)
-    accounts = _draw_zipf(random, 100, size)
+    accounts = draw_zipf_indices(random, 100, size)
     hours = np.select(
         [accounts % 4 == 1, accounts % 4 == 2, accounts % 4 == 3],
         [
@@ -103,7 +92,7 @@ def _generate_cycles(random: Random, hours: np.ndarray) -> Columns:
     price = random.normal(0, 1, size)
     return {
         "ts": _convert_hours(hours),
-        "account": _encode_text("a", _draw_zipf(random, 50, size)),
+        "account": _encode_text("a", draw_zipf_indices(random, 50, size)),
         "phase": _encode_text("p", np.where(random.random(size) < 0.2 + 0.6 * is_early, 0, 1)),
         "price": 50 + 10 * price,
         "volume": 100 + 20 * (np.where(hours % 8 < 4, 0.8, -0.8) * price + random.normal(0, 0.6, size)),
@@ -117,7 +106,7 @@ def _generate_dependence(random: Random, hours: np.ndarray) -> Columns:
     net, quantity, a, b = random.lognormal(3, 1, size), random.integers(1, 20, size), *random.normal(0, 1, (2, size))
     return {
         "ts": _convert_hours(hours),
-        "account": _encode_text("a", _draw_zipf(random, 100, size)),
+        "account": _encode_text("a", draw_zipf_indices(random, 100, size)),
         "net": net,
         "gross": net * 1.19,
         "quantity": quantity,
@@ -131,12 +120,12 @@ def _generate_dependence(random: Random, hours: np.ndarray) -> Columns:
 def _generate_prices(random: Random, hours: np.ndarray) -> Columns:
     """Catalog prices, tips with round values, sparse codes, and a fee that depends on the code without any order."""
     size = len(hours)
-    products = _draw_zipf(random, 3000, size, 0.8)
-    codes = _draw_zipf(random, 400, size, 0.7)
+    products = draw_zipf_indices(random, 3000, size, 0.8)
+    codes = draw_zipf_indices(random, 400, size, 0.7)
     tips = random.lognormal(2, 0.8, size)
     return {
         "ts": _convert_hours(hours),
-        "account": _encode_text("a", _draw_zipf(random, 100, size)),
+        "account": _encode_text("a", draw_zipf_indices(random, 100, size)),
         "price": (np.ceil(random.lognormal(3.5, 1.2, 3000)) - 0.01)[products],
         "tip": np.where(random.random(size) < 0.3, np.round(tips), np.round(tips, 2)),
         "code": random.choice(100_000, 400, replace=False)[codes],
@@ -151,8 +140,8 @@ def _generate_tails(random: Random, hours: np.ndarray) -> Columns:
     weights[random.integers(size, size=3)] = [1e9, 99_999_999, -1e7]
     return {
         "ts": _convert_hours(hours),
-        "account": _encode_text("a", _draw_zipf(random, 300, size)),
-        "channel": _encode_text("c", _draw_zipf(random, 6, size)),
+        "account": _encode_text("a", draw_zipf_indices(random, 300, size)),
+        "channel": _encode_text("c", draw_zipf_indices(random, 6, size)),
         "claim": random.pareto(1.1, size),
         "profit": random.standard_t(1.5, size),
         "weight": weights,
@@ -163,8 +152,8 @@ def _generate_tails(random: Random, hours: np.ndarray) -> Columns:
 def _generate_texts(random: Random, hours: np.ndarray) -> Columns:
     """Releases that follow each other in time, and countries with their own prices and accounts."""
     size = len(hours)
-    accounts = _draw_zipf(random, 100, size)
-    countries = np.where(random.random(size) < 0.3, accounts, _draw_zipf(random, 120, size, 1.3))
+    accounts = draw_zipf_indices(random, 100, size)
+    countries = np.where(random.random(size) < 0.3, accounts, draw_zipf_indices(random, 120, size, 1.3))
     versions = (np.maximum(hours - random.exponential(1, size), 0) // 6).astype(int)
     return {
         "ts": _convert_hours(hours),
@@ -179,7 +168,7 @@ def _generate_texts(random: Random, hours: np.ndarray) -> Columns:
 def _generate_coarse_times(random: Random, hours: np.ndarray) -> Columns:
     """Sources that round time to hours or days, a backfill, and a counter."""
     size = len(hours)
-    accounts = _draw_zipf(random, 100, size)
+    accounts = draw_zipf_indices(random, 100, size)
     times = np.select([accounts % 3 == 1, accounts % 3 == 2], [hours // 1, hours // 24 * 24], hours)
     is_backfill = (hours > 200) & (hours < 210)
     times = np.where(is_backfill, random.uniform(-500, 0, size), times)
@@ -194,7 +183,7 @@ def _generate_coarse_times(random: Random, hours: np.ndarray) -> Columns:
 
 def _generate_flat(random: Random, hours: np.ndarray) -> Columns:
     """Clusters in a table without a time column and without group columns."""
-    clusters = _draw_zipf(random, 60, len(hours))
+    clusters = draw_zipf_indices(random, 60, len(hours))
     points = random.normal(0, 10, (3, 60))[:, clusters] + random.normal(0, 0.3, (3, len(hours)))
     return {"city": _encode_text("c", clusters), "x": points[0], "y": points[1], "z": np.exp(points[2] / 10)}
 
@@ -202,7 +191,7 @@ def _generate_flat(random: Random, hours: np.ndarray) -> Columns:
 def _generate_keys(random: Random, hours: np.ndarray) -> Columns:
     """Four group columns whose combinations have their own level."""
     size = len(hours)
-    keys = [_draw_zipf(random, count, size) for count in (30, 8, 5, 3)]
+    keys = [draw_zipf_indices(random, count, size) for count in (30, 8, 5, 3)]
     levels = random.normal(0, 0.5, (30, 8, 5, 3))[tuple(keys)]
     return {
         "ts": _convert_hours(hours),
@@ -220,7 +209,7 @@ def _generate_wide(random: Random, hours: np.ndarray) -> Columns:
     size = len(hours)
     factors = random.normal(0, 1, (3, size))
     factors[0] += np.sin(hours * 2 * np.pi / 24)
-    columns = {"ts": _convert_hours(hours), "account": _encode_text("a", _draw_zipf(random, 50, size))}
+    columns = {"ts": _convert_hours(hours), "account": _encode_text("a", draw_zipf_indices(random, 50, size))}
     for index in range(30):
         values = random.normal(0, 0.6, 3) @ factors + random.normal(0, 0.5, size)
         columns[f"x{index}"] = [values, np.exp(values), np.round(values * 3).astype(np.int64)][index % 3]
@@ -230,7 +219,7 @@ def _generate_wide(random: Random, hours: np.ndarray) -> Columns:
 def _generate_year(random: Random, hours: np.ndarray) -> Columns:
     """A year of orders. Each account is busiest at its local noon, and larger express orders come at 18:00 UTC."""
     size = len(hours)
-    accounts = _draw_zipf(random, 100, size)
+    accounts = draw_zipf_indices(random, 100, size)
     hours = hours // 24 * 24 + random.normal(accounts * 7, 4) % 24
     is_evening = (hours % 24 >= 18) & (hours % 24 < 21)
     return {
@@ -247,7 +236,7 @@ def _generate_daily_values(random: Random, hours: np.ndarray) -> Columns:
     size, daylight = len(hours), np.sin(hours * 2 * np.pi / 24)
     return {
         "ts": _convert_hours(hours),
-        "account": _encode_text("a", _draw_zipf(random, 100, size)),
+        "account": _encode_text("a", draw_zipf_indices(random, 100, size)),
         "tariff": _encode_text("t", (hours % 24 < 6) & (random.random(size) < 0.9)),
         "usage": random.gamma(6, 1 + 0.4 * daylight),
         "temperature": 15 + 6 * daylight + random.normal(0, 3, size),
@@ -276,80 +265,32 @@ def _generate_sentinels(random: Random, hours: np.ndarray) -> Columns:
     is_failed = random.random(size) < 2e-5
     return {
         "ts": _convert_hours(hours),
-        "account": _encode_text("a", _draw_zipf(random, 50, size)),
-        "quality": _encode_text("q", np.where(is_failed, 3, _draw_zipf(random, 3, size))),
+        "account": _encode_text("a", draw_zipf_indices(random, 50, size)),
+        "quality": _encode_text("q", np.where(is_failed, 3, draw_zipf_indices(random, 3, size))),
         "pressure": np.where(is_failed, 3.4e38, random.gamma(20, 5, size)),
         "pulses": np.where(is_failed, 2**31 - 1, random.poisson(30, size)),
         "voltage": random.normal(230, 5, size),
     }
 
 
-def _query_band(first: str, second: str) -> QueryFactory:
-    """Filter two almost equal columns at nearby quantiles, in opposite directions."""
-
-    def draw_query(s: Sampler) -> Query:
-        level, gap = s.random.uniform(0.05, 0.9), 10 ** s.random.uniform(-2.5, -1)
-        conditions = f"{first} > {s.get_quantile(first, level)}", f"{second} < {s.get_quantile(second, level + gap)}"
-        return Query(s.draw_measures(), conditions + s.draw_context())
-
-    return draw_query
-
-
-def _query_columns(measure: str, *filters: Callable[[Sampler], str]) -> QueryFactory:
-    return lambda s: Query(s.draw_measures(measure), tuple(draw(s) for draw in filters) + s.draw_context())
-
-
-def _draw_code(s: Sampler) -> str:
-    return s.draw_equality("code")
-
-
-def _filter_column(column: str) -> Callable[[Sampler], str]:
-    return lambda s: s.draw_filter(column)
-
-
-_OUTAGE_FILTERS = ["status = 's3'", "latency > 100", "latency < 30", "bytes < 500"]
-SCENARIOS = {
-    "incidents": Scenario(
-        _generate_incidents,
-        classes={
-            "outage_minutes": _query_incident(_OUTAGE_FILTERS, 0.1, 0.5),
-            "outage_hours": _query_incident(_OUTAGE_FILTERS, 1, 6),
-            "outage_unfiltered": _query_incident(["account <> ''", "account = 'a0'", "account = 'a9'"], 0.1, 1),
-        },
-    ),
-    "periodic": Scenario(_generate_periodic),
-    "cycles": Scenario(_generate_cycles),
-    "dependence": Scenario(
-        _generate_dependence,
-        classes={
-            "band": _query_band("net", "gross"),
-            "parity": _query_columns("parity", *map(_filter_column, ("a", "b", "quantity"))),
-            "product": _query_columns("total", *map(_filter_column, ("net", "quantity", "total"))),
-        },
-    ),
-    "prices": Scenario(
-        _generate_prices,
-        classes={
-            "code": _query_columns("fee", _draw_code),
-            "code_and_fee": _query_columns("fee", _draw_code, _filter_column("fee")),
-            "round_tip": _query_columns("tip", lambda s: f"tip {s.choose_item('<=>')} {s.random.integers(1, 30)}"),
-        },
-    ),
-    "small_keys": Scenario(_generate_small_keys),
-    "sentinels": Scenario(
-        _generate_sentinels,
-        classes={
-            "valid_pressure": _query_columns("pressure", lambda s: "pressure < 1e6"),
-            "valid_pulses": _query_columns("pulses", lambda s: "pulses < 1000000"),
-            "valid_quality": _query_columns("pressure", lambda s: "quality <> 'q3'"),
-        },
-    ),
-    "year": Scenario(_generate_year, duration_hours=8760),
-    "daily_values": Scenario(_generate_daily_values, duration_hours=8760),
-    "tails": Scenario(_generate_tails),
-    "texts": Scenario(_generate_texts),
-    "coarse_times": Scenario(_generate_coarse_times),
-    "flat": Scenario(_generate_flat, ()),
-    "keys": Scenario(_generate_keys, ("account", "region", "device", "plan")),
-    "wide": Scenario(_generate_wide),
+_OUTAGES = tuple(
+    Incident(("a0", "a1", "a9"), convert_hours_to_us(hour), convert_hours_to_us(hour + _INCIDENT_DURATION_HOURS))
+    for hour in _INCIDENT_HOURS
+)
+ATTACK_TABLES = {
+    "attack_incidents": AttackTable(_generate_incidents, incidents=_OUTAGES),
+    "attack_periodic": AttackTable(_generate_periodic),
+    "attack_cycles": AttackTable(_generate_cycles),
+    "attack_dependence": AttackTable(_generate_dependence),
+    "attack_prices": AttackTable(_generate_prices),
+    "attack_small_keys": AttackTable(_generate_small_keys),
+    "attack_sentinels": AttackTable(_generate_sentinels),
+    "attack_year": AttackTable(_generate_year, duration_hours=_YEAR_HOURS),
+    "attack_daily_values": AttackTable(_generate_daily_values, duration_hours=_YEAR_HOURS),
+    "attack_tails": AttackTable(_generate_tails),
+    "attack_texts": AttackTable(_generate_texts),
+    "attack_coarse_times": AttackTable(_generate_coarse_times),
+    "attack_flat": AttackTable(_generate_flat, ()),
+    "attack_keys": AttackTable(_generate_keys, ("account", "region", "device", "plan")),
+    "attack_wide": AttackTable(_generate_wide),
 }

@@ -1,1 +1,0 @@
-"""An independent attempt to break the coverage of intervals: python -m experiments.coverage_attack."""

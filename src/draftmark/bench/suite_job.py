@@ -1,0 +1,81 @@
+"""One job of the suite: one table and seed, in every state."""
+
+import pkgutil
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from draftmark.bench.accuracy import AccuracyResult, score_models
+from draftmark.bench.datasets import DatasetSpec
+from draftmark.bench.offline_models import EstimatorBuilder, ModelState, split_rows
+from draftmark.bench.own_queries import OWN_MIX, draw_own_queries, read_own_statements
+from draftmark.bench.query import Query
+from draftmark.bench.query_builder import QueryBuilder
+from draftmark.bench.query_mix import iterate_queries
+from draftmark.bench.truth import load_truths
+
+MAX_STRATUM_SIZE = 8
+
+
+@dataclass(frozen=True)
+class SuiteSettings:
+    """`builder_name` is the "module:function" of an EstimatorBuilder. A cluster uses only the names of `states`."""
+
+    states: tuple[ModelState, ...] = (ModelState("streaming", window_count=4), ModelState("settled"))
+    mixes: tuple[str, ...] = ("standard", "stress", "ad_hoc", OWN_MIX)
+    query_count: int = 500  # Per mix. The stress mix has three times as many classes, and queries.
+    class_names: tuple[str, ...] = ()  # If not empty, the queries of other classes are skipped.
+    builder_name: str = "draftmark.bench.offline_models:build_estimator"
+    thread_count: int = 1
+    truth_cache: Path | None = None
+
+
+class StateResult(NamedTuple):
+    state: str
+    result: AccuracyResult
+    model_bytes: int
+
+
+class SuiteJob:
+    def __init__(self, dataset: DatasetSpec, settings: SuiteSettings) -> None:
+        self.settings = settings
+        self.generator = dataset.create_generator()
+        self.generator.schema = replace(self.generator.schema, name=f"suite_{dataset.name}_{dataset.seed}")
+        self._dataset = dataset
+        self._builder = QueryBuilder(self.generator, dataset.seed)
+
+    def draw_queries(self, row_counts: list[int]) -> list[list[Query]]:
+        """Divide the queries evenly among prefixes of the table. The last one also gets the fixed statements."""
+        parts: list[list[Query]] = [[] for _ in row_counts]
+        for mix in self.settings.mixes:
+            builder = self._builder.fork_builder(f"{self._dataset.seed} {mix}")
+            queries = draw_own_queries(self._dataset.name, builder) if mix == OWN_MIX else iterate_queries(builder, mix)
+            query_count = self.settings.query_count * (3 if mix == "stress" else 1)
+            for index, row_count in enumerate(row_counts):
+                builder.follow_stream(row_count)
+                parts[index] += islice(queries, (query_count + index) // len(row_counts))
+        if OWN_MIX in self.settings.mixes:
+            parts[-1] += read_own_statements(self._dataset.name, self.generator.schema.name)
+        class_names = self.settings.class_names
+        return [[query for query in part if not class_names or query.query_class in class_names] for part in parts]
+
+    def load_truths(self, queries: list[Query], row_counts: list[int] | None = None) -> Iterator[pa.Table]:
+        return load_truths(self.generator, queries, self.settings.thread_count, self.settings.truth_cache, row_counts)
+
+
+def score_offline(job: SuiteJob) -> Iterator[StateResult]:
+    """Build the models of each state in this process, and answer through the product's SQL executor."""
+    (queries,) = job.draw_queries([job.generator.total_row_count])
+    build_estimator: EstimatorBuilder = pkgutil.resolve_name(job.settings.builder_name)
+    for state in job.settings.states if queries else ():
+        truths = job.load_truths(queries)
+        with ThreadPoolExecutor(job.settings.thread_count) as pool:
+            estimator, model_bytes = build_estimator(job.generator, split_rows(job.generator, state, pool), pool)
+        result = score_models(job.generator.schema, estimator, queries, truths, AccuracyResult(MAX_STRATUM_SIZE))
+        yield StateResult(state.name, result, model_bytes)
