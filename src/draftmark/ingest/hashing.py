@@ -65,6 +65,11 @@ def _normalize_column(array: pa.Array) -> tuple[np.ndarray, np.ndarray]:
     return (_replace_nulls(values, is_valid) if len(is_valid) else values), is_valid
 
 
+def hash_values(array: pa.Array) -> np.ndarray:
+    """Return one int64 per row that depends only on its logical value."""
+    return _normalize_column(array)[0]
+
+
 def compute_digest(rows: pa.Table) -> bytes:
     """Hash the rows in order. Columns of only NULLs are skipped, so the digest is stable across ADD COLUMN."""
     digest = xxhash.xxh3_128(rows.num_rows.to_bytes(8, "little"))
