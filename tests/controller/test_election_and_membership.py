@@ -8,14 +8,23 @@ import pytest
 
 from draftmark.cluster import admin
 from draftmark.config import CoordinatorConfig, NodeConfig
+from draftmark.controller import handover, membership
 from draftmark.controller.election import CANDIDATE_COUNT, run_controller_election, select_candidates
-from draftmark.controller.membership import is_move_in_progress, run_membership
+from draftmark.controller.liveness import LivenessMonitor
+from draftmark.controller.membership import is_move_in_progress
 from draftmark.coordinator import records
 from draftmark.coordinator.context import PING_NODE, open_context, register_node
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import ClusterSettings, EpochRecord, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.storage.model_transfer import SuspectNodes
+from draftmark.tasks import gather_or_cancel
 from tests.waiting import wait_until
+
+
+async def run_membership(context, term):
+    liveness = LivenessMonitor(context, SuspectNodes())
+    await gather_or_cancel([liveness.run(), membership.run_membership(context, term, liveness)])
 
 
 class FaultyLink:
@@ -40,6 +49,8 @@ class Fleet(AsyncExitStack):
         self.settings = ClusterSettings(**{"controller_timeout_s": 0.3} | settings)
         self.contexts = {}
         self.elections = {}
+        self.monitors = {}
+        self.slow_disk_ids = set()
         self.terms = {}  # By node id, while its controller runs.
 
     @property
@@ -71,8 +82,27 @@ class Fleet(AsyncExitStack):
             finally:
                 del self.terms[context.config.node_id]
 
-        task = self.elections[context.config.node_id] = asyncio.create_task(run_controller_election(context, run))
+        node_id = context.config.node_id
+        monitor = self.monitors[node_id] = handover.HandoverMonitor(context, lambda: node_id in self.slow_disk_ids)
+        election = run_controller_election(context, run, lambda: monitor.find_problem() is None)
+        task = self.elections[node_id] = asyncio.create_task(election)
         self.callback(task.cancel)
+
+    async def monitor_term(self, context, term):
+        liveness = LivenessMonitor(context, SuspectNodes())
+        await gather_or_cancel([liveness.run(), self.monitors[context.config.node_id].monitor_term(liveness)])
+
+    async def expect_one_handover(self, inject_fault):
+        """Return the successor of the controller to whose node id `inject_fault` is applied."""
+        await self.add_nodes(4, self.monitor_term)
+        await wait_until(lambda: self.terms)
+        (node_id,) = self.terms
+        await inject_fault(node_id)
+        await wait_until(lambda: self.terms and node_id not in self.terms)
+        terms = dict(self.terms)
+        await asyncio.sleep(1)
+        assert self.terms == terms
+        return next(iter(terms))
 
     async def complete_moves(self):
         """Do what the shards' primaries would."""
@@ -90,6 +120,12 @@ class Fleet(AsyncExitStack):
         await self.add_nodes(node_count, run_membership)
         await wait_until(lambda: len(self.topology.shards) == node_count)
         await self.complete_moves()
+
+
+@pytest.fixture(autouse=True)
+def shorten_handover_intervals(monkeypatch):
+    monkeypatch.setattr(handover, "CHECK_INTERVAL_S", 0.05)
+    monkeypatch.setattr(handover, "COMPARISON_INTERVAL_S", 0.05)
 
 
 def run_with_fleet(**settings):
@@ -208,6 +244,73 @@ async def test_controller_that_reaches_only_its_own_host_resigns(fleet):
     await wait_until(lambda: fleet.terms.get(node_id) is not term)
     await wait_until(lambda: fleet.terms)
     assert await term.commit_transaction({}, {"key": b"value"}) is None
+
+
+@run_with_fleet(controller_timeout_s=3)
+async def test_controller_with_a_cut_link_hands_over_once_to_a_node_at_neither_end(fleet):
+    end_ids = []
+
+    def block_calls(source_id, target_id):
+        client = fleet.contexts[source_id].rpc_client
+        call = client.call
+
+        async def call_unless_cut(address, *arguments):
+            if address == fleet.contexts[target_id].address:
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, "injected cut")
+            return await call(address, *arguments)
+
+        client.call = call_unless_cut
+
+    async def cut_link(node_id):
+        end_ids.extend([node_id, min(fleet.contexts.keys() - {node_id})])
+        block_calls(*end_ids)
+        block_calls(*reversed(end_ids))
+
+    assert await fleet.expect_one_handover(cut_link) not in end_ids
+
+
+@run_with_fleet(controller_timeout_s=3)
+async def test_controller_keeps_its_role_when_no_node_is_fitter(fleet):
+    await fleet.add_nodes(4, fleet.monitor_term)
+    await wait_until(lambda: fleet.terms)
+    terms = dict(fleet.terms)
+    fleet.contexts[max(fleet.contexts.keys() - terms.keys())].rpc_server.unregister(PING_NODE)
+    fleet.slow_disk_ids.update(fleet.contexts)
+    await asyncio.sleep(2)
+    assert fleet.terms == terms
+
+
+@run_with_fleet(controller_timeout_s=3)
+async def test_controller_with_a_slow_disk_hands_over_once(fleet):
+    async def slow_down_disk(node_id):
+        fleet.slow_disk_ids.add(node_id)
+
+    await fleet.expect_one_handover(slow_down_disk)
+
+
+@run_with_fleet(controller_timeout_s=3)
+async def test_removed_controller_resigns_although_its_process_runs(fleet):
+    await fleet.expect_one_handover(
+        lambda node_id: fleet.coordinator.commit_transaction({}, {records.get_node_key(node_id): None})
+    )
+
+
+@run_with_fleet(controller_timeout_s=3)
+async def test_stalled_controller_hands_over_but_the_role_does_not_circulate(fleet):
+    node_ids = []
+
+    async def publish_nothing(context, term):
+        node_ids.append(context.config.node_id)
+        await fleet.monitor_term(context, term)
+
+    shard = records.ShardRecord(0, ("node-0",))
+    await fleet.coordinator.commit_transaction({}, {records.get_shard_key(0): encode_record(shard)})
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(handover, "STALL_TIMEOUT_S", 0.2)
+        await fleet.add_nodes(3, publish_nothing)
+        await wait_until(lambda: len(node_ids) >= 3)
+        await asyncio.sleep(1.5)
+    assert sorted(node_ids) == sorted(fleet.contexts)
 
 
 @run_with_fleet(initial_node_count=4)

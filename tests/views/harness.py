@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from draftmark.column_types import ColumnType
 from draftmark.config import CoordinatorConfig, GatewayConfig, NodeConfig
-from draftmark.controller.view import VIEW_KEY, Manifest, ViewRecord, decode_view
+from draftmark.controller.health import read_published_manifest
 from draftmark.coordinator.context import open_context
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import SETTINGS_KEY, ClusterSettings, encode_record, get_table_key
@@ -22,7 +22,6 @@ from draftmark.node.server import run_node
 from draftmark.replication.client import ShardClient
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, And, Measure
-from draftmark.storage.model_transfer import FileDownload
 from draftmark.tasks import cancel_tasks
 
 TIMEOUT_S = 120.0
@@ -45,6 +44,21 @@ async def wait_until(condition):
                 if not error.retryable:
                     raise
             await asyncio.sleep(0.02)
+
+
+async def wait_for_row_count(views, schema, expected_row_count):
+    async def has_rows():
+        return count_modelled_rows(await views.acquire_view(0, 1), schema) == expected_row_count
+
+    await wait_until(has_rows)
+
+
+def run_scenario(directory, scenario, node_count=3):
+    async def run():
+        async with InProcessCluster(directory, node_count) as cluster:
+            await scenario(cluster)
+
+    asyncio.run(run())
 
 
 class InProcessCluster:
@@ -106,22 +120,31 @@ class InProcessCluster:
     async def drop_table(self, schema):
         await self.coordinator.commit_transaction({}, {get_table_key(schema.name): None})
 
-    async def insert_rows(self, schema, row_count):
+    async def insert_rows(self, schema, row_count, lane_count=200):
         """Return the tick that covers the rows."""
-        lanes = pa.array(self._random.integers(0, 200, row_count)).cast(pa.string()).dictionary_encode()
+        lanes = pa.array(self._random.integers(0, lane_count, row_count)).cast(pa.string()).dictionary_encode()
         rows = pa.table([lanes, self._random.lognormal(size=row_count)], schema=schema.to_arrow())
         key = uuid.uuid4().hex
         return (await wait_until(lambda: self._writer.write_batch(schema, rows, key)))[1]
 
     async def acquire_view(self, min_tick=0):
-        return await wait_until(lambda: self.views.acquire_view(min_tick, TIMEOUT_S))
+        """Return a view none of whose tables is still loading."""
 
-    async def read_record(self):
-        return decode_view((await self.coordinator.read_entry(VIEW_KEY)).value, ViewRecord)
+        async def acquire_loaded_view():
+            view = await self.views.acquire_view(min_tick, TIMEOUT_S)
+            return not any(view.is_loading(each.table_id) for each in self.context.topology.tables.values()) and view
+
+        return await wait_until(acquire_loaded_view)
+
+    async def restart_nodes(self, deletes_models=False):
+        await self.stop_nodes(*self.node_ids)
+        for path in self.directory.glob("node-*/models/*") if deletes_models else ():
+            path.unlink(missing_ok=True)
+        for node_id in self.node_ids:
+            self.start_node(node_id)
 
     async def read_manifest(self):
-        record = await self.read_record()
-        return decode_view(await FileDownload(self.context, record.manifest).fetch_content(), Manifest)
+        return await read_published_manifest(self.context)
 
     def find_copies(self, digest):
         return sorted(self.directory.glob(f"node-*/models/{digest}"))

@@ -28,6 +28,7 @@ from draftmark.storage.model_transfer import (
     order_holders,
 )
 from tests.views.harness import COMMON_CONFIG
+from tests.waiting import wait_until
 
 
 async def never_answer(_):
@@ -140,6 +141,7 @@ def test_slots_limit_concurrency_but_ignore_a_paused_holder(tmp_path):
             os.utime(tmp_path / "slot-0.lock", (0, 0))
             async with asyncio.timeout(30), hold_slot(tmp_path / "slot", 1, heartbeat_timeout_s=600):
                 pass
+        await wait_until(lambda: not list(tmp_path.iterdir()))
 
     asyncio.run(scenario())
-    assert counts["max_active"] == 2 and not list(tmp_path.iterdir())
+    assert counts["max_active"] == 2

@@ -2,28 +2,19 @@ import asyncio
 
 import pytest
 
-from draftmark.controller import deltas, retention, training, training_policy
+from draftmark.controller import job_retries, retention, training, training_policy
 from draftmark.controller.view import ModelKind
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
 from draftmark.node import model_builder
 from draftmark.replication.client import ShardClient
-from tests.views.harness import TIMEOUT_S, InProcessCluster, count_modelled_rows, wait_until
-
-
-def run_scenario(directory, scenario):
-    async def run():
-        async with InProcessCluster(directory) as cluster:
-            await scenario(cluster)
-
-    asyncio.run(run())
-
-
-async def wait_for_row_count(views, schema, expected_row_count):
-    async def has_rows():
-        return count_modelled_rows(await views.acquire_view(0, 1), schema) == expected_row_count
-
-    await wait_until(has_rows)
+from tests.views.harness import (
+    TIMEOUT_S,
+    count_modelled_rows,
+    run_scenario,
+    wait_for_row_count,
+    wait_until,
+)
 
 
 async def count_stored_rows(cluster, schema):
@@ -88,7 +79,7 @@ def test_optimize_survives_controller_failover_and_is_visible_on_every_gateway(t
 
 def test_optimize_reports_a_training_error(tmp_path, monkeypatch):
     monkeypatch.setattr(model_builder.WindowMerger, "plan_layout", lambda _: 1 / 0)
-    monkeypatch.setattr(training, "_MAX_OPTIMIZE_FAILURE_COUNT", 1)
+    monkeypatch.setattr(job_retries, "STUCK_FAILURE_COUNT", 1)
 
     async def scenario(cluster):
         schema = await cluster.create_table()
@@ -136,9 +127,9 @@ def test_unreachable_shard_is_labelled_and_its_rows_appear_when_it_returns(tmp_p
 
 
 def test_delta_that_omits_rows_is_never_served_and_affects_only_its_table(tmp_path, monkeypatch):
-    merge_deltas, faulty_names = deltas.merge_deltas, {"faulty"}
+    merge_deltas, faulty_names = model_builder.merge_deltas, {"faulty"}
     monkeypatch.setattr(
-        deltas, "merge_deltas", lambda schema, parts: merge_deltas(schema, parts[schema.name in faulty_names :])
+        model_builder, "merge_deltas", lambda schema, parts: merge_deltas(schema, parts[schema.name in faulty_names :])
     )
 
     async def scenario(cluster):
@@ -174,11 +165,7 @@ def test_model_files_are_repaired_from_a_copy_or_rebuilt_from_rows(tmp_path):
         _, cold_views = await cluster.start_gateway("host-b")
         await wait_for_row_count(cold_views, schema, 30_000)
 
-        await cluster.stop_nodes(*cluster.node_ids)
-        for path in tmp_path.glob("node-*/models/*"):
-            path.unlink()
-        for node_id in cluster.node_ids:
-            cluster.start_node(node_id)
+        await cluster.restart_nodes(deletes_models=True)
         await cluster.insert_rows(schema, 5)
         await wait_for_row_count(cluster.views, schema, 30_005)
 

@@ -1,11 +1,14 @@
 """Drives the training policy and the view's edits with simulated ingest, lagging shards and failing jobs."""
 
+import dataclasses
+import itertools
 import random
 from collections import Counter
 
 import msgspec
 import pytest
 
+from draftmark.controller.job_retries import JobRetries
 from draftmark.controller.training_policy import MAX_SETTLE_ROW_COUNT, JobKind, TrainingPolicy
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.storage.model_files import FileReference
@@ -143,6 +146,35 @@ def test_optimize_plans_one_settled_window_per_size_limit():
         table.view = table.view.replace_models(ModelRecord(job.rows, job.output_kind, FILE))
     table.check_partition()
     assert table.policy.plan_optimize(optimize_tick) == []
+
+
+def test_optimize_trains_adjacent_models_after_a_new_shard_lagged():
+    cuts = [Cut(1), Cut(10), Cut(20), Cut(30, {3: 0}), Cut(40), Cut(50)]
+    models = tuple(ModelRecord(RowRange(*ends, 100), ModelKind.DELTA, FILE) for ends in itertools.pairwise(cuts))
+    (job,) = TrainingPolicy(models, cuts[-1], None, 8192).plan_optimize(5)
+    assert job.rows == RowRange(Cut(1), Cut(40), 400)
+
+
+def test_job_that_kills_its_merger_is_never_retried_unchanged_and_its_parts_stay_apart():
+    table, retries, attempts, now_s = SimulatedTable(), JobRetries(), [], 0.0
+    table.job_kinds = {JobKind.FIRST_LEVEL}
+    for rows_per_shard in [1_000_000] * 88 + [0] * 20:
+        table.advance_tick(rows_per_shard)
+    while True:
+        policy = dataclasses.replace(table.policy, max_row_counts={JobKind.MERGE: retries.get_max_row_count(now_s)})
+        if not (jobs := policy.plan_background([], set(JobKind))):
+            break
+        attempts.append((jobs[0].rows.start.tick, jobs[0].rows.end.tick, retries.memory_share))
+        if jobs[0].rows.row_count > 80_000_000:
+            retries.record_failure(jobs[0], "connection lost", now_s)
+            now_s = retries.retry_at_s
+        else:
+            retries.reset_failures()
+            table.view = table.view.replace_models(ModelRecord(jobs[0].rows, jobs[0].output_kind, FILE))
+        assert len(set(attempts)) == len(attempts) < 10
+    table.check_partition()
+    assert {model.kind for model in table.view.models} == {ModelKind.SETTLED}
+    assert retries.get_max_row_count(now_s + 3600) > 264_000_000
 
 
 def test_a_trillion_rows_take_few_windows_and_optimize_retrains_only_the_newest():

@@ -38,24 +38,39 @@ class Term:
         return await self.coordinator.commit_transaction({**expected, CONTROLLER_KEY: self.revision}, writes)
 
 
-async def run_controller_election(context: ProcessContext, run: Callable[[Term], Awaitable[object]]) -> None:
+class Resignation(Exception):
+    """Ends a term. The node `successor_id`, if any, may take over at once, and the others after the timeout."""
+
+    def __init__(self, reason: str, successor_id: str = "") -> None:
+        super().__init__(reason)
+        self.successor_id = successor_id
+
+
+async def run_controller_election(
+    context: ProcessContext, run: Callable[[Term], Awaitable[object]], is_healthy: Callable[[], bool]
+) -> None:
     """Campaign until cancelled. `run(term)` runs while this node is the controller, and is cancelled on loss."""
     while True:
-        term = await _win_election(context)
+        term, successor_id = await _win_election(context, is_healthy), ""
         logger.info("became the controller in term %d", term.revision)
         tasks = [asyncio.ensure_future(run(term)), asyncio.create_task(_send_heartbeats(context, term))]
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
-                if not task.cancelled() and task.exception():
-                    logger.error("the controller failed in term %d", term.revision, exc_info=task.exception())
+                error = None if task.cancelled() else task.exception()
+                if isinstance(error, Resignation):
+                    successor_id = error.successor_id
+                    logger.warning("the controller hands over to %s, because %s", successor_id or "any node", error)
+                elif error is not None:
+                    logger.error("the controller failed in term %d", term.revision, exc_info=error)
         finally:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
             with suppress(DraftmarkError, TimeoutError):
                 async with asyncio.timeout(0.5):
-                    await term.commit_transaction({}, {CONTROLLER_KEY: None, HEARTBEAT_KEY: None})
+                    heartbeat = successor_id.encode() or None
+                    await term.commit_transaction({}, {CONTROLLER_KEY: None, HEARTBEAT_KEY: heartbeat})
         logger.info("term %d ended", term.revision)
         await asyncio.sleep(context.topology.settings.controller_timeout_s / 3)
 
@@ -70,11 +85,12 @@ def select_candidates(topology: Topology) -> set[str]:
     return {node_id for *_, node_id in heapq.nsmallest(CANDIDATE_COUNT, ranked_nodes)}
 
 
-async def _win_election(context: ProcessContext) -> Term:
+async def _win_election(context: ProcessContext, is_healthy: Callable[[], bool]) -> Term:
     """Poll the heartbeat, and take over once it is absent or has been unchanged for the timeout.
 
     Only the sleeps between successful polls count as elapsed time, so neither a coordinator outage nor a pause of
     this process deposes a healthy controller. Other nodes poll rarely, in case all candidates are down.
+    An unhealthy node waits longer than the healthy ones, and a removed node never takes over.
     """
     topology, node_id = context.topology, context.node_config.node_id
     observed_revision, unchanged_s = -1, 0.0
@@ -90,8 +106,10 @@ async def _win_election(context: ProcessContext) -> Term:
             revision = heartbeat.revision if heartbeat else 0
             if revision != observed_revision:
                 observed_revision, unchanged_s = revision, 0.0
-            # A heartbeat with this node's id is from before a restart, or from a takeover with an unknown outcome.
-            if heartbeat is None or heartbeat.value == node_id.encode() or unchanged_s >= timeout_s * 0.99:
+            # A heartbeat with this node's id is from a handover, a restart, or a takeover with an unknown outcome.
+            is_vacant = heartbeat is None or heartbeat.value == node_id.encode()
+            delay_s = timeout_s * ((not is_vacant) + (not is_healthy()))
+            if unchanged_s >= delay_s * 0.99 and node_id in topology.nodes:
                 record = encode_record(ControllerRecord(node_id, context.address))
                 term_revision = await context.coordinator.commit_transaction(
                     {HEARTBEAT_KEY: revision}, {CONTROLLER_KEY: record, HEARTBEAT_KEY: node_id.encode()}

@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection
 
 import msgspec
 
+from draftmark.controller.liveness import LivenessMonitor
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.storage.model_files import FileReference
@@ -25,15 +26,18 @@ from draftmark.tasks import cancel_tasks, gather_or_cancel
 logger = logging.getLogger(__name__)
 
 AUDIT_INTERVAL_S = 3.0
-ABSENCE_TIMEOUT_S = 30.0  # The copies on a node that is unreachable for this long no longer count.
+ABSENCE_TIMEOUT_S = 30.0  # The copies on a node that has not listed its files for this long are replaced.
 _ROUNDS_PER_FULL_AUDIT = 20
-_MAX_REPAIR_COUNT = 4
+_MAX_PARALLEL_REPAIR_COUNT = 4
+_MAX_QUEUED_REPAIR_COUNT = 512
 
 
 class FileAuditor:
-    def __init__(self, context: ProcessContext, distributor: FileDistributor) -> None:
+    def __init__(self, context: ProcessContext, distributor: FileDistributor, liveness: LivenessMonitor) -> None:
         self._context = context
         self._distributor = distributor
+        self._liveness = liveness
+        self._repair_slots = asyncio.Semaphore(_MAX_PARALLEL_REPAIR_COUNT)
         self._unreachable_since_s: dict[str, float] = {}
         self._repairs: dict[str, asyncio.Task[None]] = {}
         self._changes: dict[str, FileReference] = {}
@@ -58,7 +62,7 @@ class FileAuditor:
     async def _find_copies(
         self, files: Collection[FileReference], includes_all_nodes: bool, is_exhaustive: bool
     ) -> dict[str, list[str]]:
-        """Return by digest the nodes that have each file, or that had it before a short absence."""
+        """Return by digest the nodes that have each file, or that should have it and are not known to be down."""
         nodes = self._context.topology.nodes
         expected: dict[str, set[str]] = defaultdict(set, {node_id: set() for node_id in nodes if includes_all_nodes})
         for file in files:
@@ -79,8 +83,9 @@ class FileAuditor:
             request = RetainRequest(frozenset(expected_digests), is_exhaustive)
             digests = await self._context.rpc_client.call(address, RETAIN_MODEL_FILES, request, AUDIT_INTERVAL_S)
         except DraftmarkError:
-            absence_s = time.monotonic() - self._unreachable_since_s.setdefault(node_id, time.monotonic())
-            return expected_digests if absence_s < ABSENCE_TIMEOUT_S and node_id in self._context.topology.nodes else ()
+            self._unreachable_since_s.setdefault(node_id, time.monotonic())
+            is_down = node_id in self._liveness.list_failed_nodes(ABSENCE_TIMEOUT_S)
+            return () if is_down or node_id not in self._context.topology.nodes else expected_digests
         self._unreachable_since_s.pop(node_id, None)
         return digests
 
@@ -88,24 +93,28 @@ class FileAuditor:
         copies = await self._find_copies(files, includes_all_nodes, is_exhaustive=True)
         active_ids = {node.node_id for node in self._context.topology.nodes.values() if not node.is_draining}
         required_count = min(MIN_COPY_COUNT, len(active_ids - self._unreachable_since_s.keys()))
+        now_s = time.monotonic()
+        active_ids -= {key for key, since_s in self._unreachable_since_s.items() if now_s - since_s > ABSENCE_TIMEOUT_S}
         for file in files:
             holders = [
                 node_id for node_id in copies[file.digest] if file.holders or node_id not in self._unreachable_since_s
             ]
+            holders.sort(key=lambda node_id: node_id not in active_ids)
             found = msgspec.structs.replace(file, holders=tuple(holders[:TARGET_COPY_COUNT]))
             if not holders:
                 if file.holders:
                     logger.error("every copy of model file %s is lost; rebuilding it from rows", file.digest)
                     self._changes[file.digest] = found
             elif len(active_ids.intersection(holders)) < required_count:
-                if file.digest not in self._repairs and len(self._repairs) < _MAX_REPAIR_COUNT:
-                    self._repairs[file.digest] = asyncio.create_task(self._repair_file(found))
-            elif len(set(holders).intersection(file.holders)) < required_count:
+                if file.digest not in self._repairs and len(self._repairs) < _MAX_QUEUED_REPAIR_COUNT:
+                    self._repairs[file.digest] = asyncio.create_task(self._repair_file(found, active_ids))
+            elif len(active_ids.intersection(holders, file.holders)) < required_count:
                 self._changes[file.digest] = found
 
-    async def _repair_file(self, file: FileReference) -> None:
+    async def _repair_file(self, file: FileReference, active_ids: set[str]) -> None:
         try:
-            self._changes[file.digest] = await self._distributor.repair_file(file)
+            async with self._repair_slots:
+                self._changes[file.digest] = await self._distributor.repair_file(file, active_ids)
         except DraftmarkError as error:
             logger.warning("repairing model file %s failed: %s", file.digest, error)
         finally:

@@ -25,11 +25,8 @@ _MAX_SHARDS_PER_TRANSACTION = 100
 _JOIN_QUIET_ROUND_COUNT = 8  # Nodes that join together are placed together.
 
 
-async def run_membership(context: ProcessContext, term: Term) -> None:
-    liveness = LivenessMonitor(context)
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(liveness.run())
-        tasks.create_task(_Membership(context, term, liveness).run())
+async def run_membership(context: ProcessContext, term: Term, liveness: LivenessMonitor) -> None:
+    await _Membership(context, term, liveness).run()
 
 
 def is_move_in_progress(topology: Topology, shard: ShardRecord) -> bool:
@@ -56,7 +53,8 @@ class _Membership:
                 previous = (available, evicted)
                 draining = {node.node_id for node in self._topology.nodes.values() if node.is_draining}
                 available = (self._liveness.reachable_node_ids & self._topology.nodes.keys()) - draining
-                evicted = draining | self._liveness.list_failed_nodes()
+                delay_s = self._topology.settings.replica_replacement_delay_s
+                evicted = draining | self._liveness.list_failed_nodes(delay_s)
                 quiet_round_count = 0 if available - previous[0] else quiet_round_count + 1
                 self._has_changes |= (available, evicted) != previous
                 is_complete = not self._topology.shards and len(available) == self._topology.settings.initial_node_count

@@ -4,10 +4,12 @@ from enum import StrEnum
 
 import msgspec
 
-from draftmark.controller.view import ModelKind, RowRange
+from draftmark.controller.view import ModelKind, ModelRecord, RowRange
 from draftmark.rpc import Empty, Method
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
+
+MIN_LARGE_VALUE_COUNT = 500_000
 
 
 class ShardRows(msgspec.Struct, frozen=True):
@@ -17,14 +19,15 @@ class ShardRows(msgspec.Struct, frozen=True):
     through_tick: int
 
 
-class ShardResult(msgspec.Struct, frozen=True):
-    row_count: int
-    content: bytes  # Empty if there are no rows.
+class CountRowsRequest(msgspec.Struct, frozen=True):
+    shard_id: int
+    ranges: list[tuple[str, int, int]]  # (table_id, after_tick, through_tick)
 
 
 class DeltaRequest(msgspec.Struct, frozen=True):
     rows: ShardRows
     sample_rate: float
+    is_large: bool
 
 
 class TrainingQueue(StrEnum):
@@ -60,18 +63,28 @@ class TrainPieceRequest(msgspec.Struct, frozen=True):
 
 
 class BuildModelRequest(msgspec.Struct, frozen=True):
-    task_id: str
     schema: TableSchema
     parts: tuple[RowRange, ...]
     kind: ModelKind
-    max_bytes: int
+    max_bytes: int | None  # None for a model of points: a delta, or a window that keeps every row.
     shard_ids: tuple[int, ...]
     queue: TrainingQueue
-    delta_files: tuple[FileReference, ...]  # If given, the model is their concatenation and no rows are read.
+    delta_files: tuple[FileReference, ...] = ()  # If given, the model is their concatenation and no rows are read.
+    memory_share: float = 1.0  # Of the memory that the merger would use otherwise.
+    task_id: str = ""
 
     @property
     def row_count(self) -> int:
         return sum(part.row_count for part in self.parts)
+
+    @property
+    def rows(self) -> RowRange:
+        return RowRange(self.parts[0].start, self.parts[-1].end, self.row_count)
+
+    @property
+    def is_large(self) -> bool:
+        """Large deltas have their own threads and slots, so that a small one never waits for them."""
+        return self.row_count * len(self.schema.columns) >= MIN_LARGE_VALUE_COUNT
 
     def list_shard_rows(self) -> list[ShardRows]:
         return [
@@ -102,15 +115,16 @@ class GatewayReport(msgspec.Struct, frozen=True):
 
 class ControllerReport(msgspec.Struct, frozen=True):
     staged_manifest: FileReference | None
-    optimize_errors: dict[str, str]
+    optimize_errors: dict[str, tuple[int, str]]  # By table id: the requests through this tick failed, and why.
 
 
-BUILD_DELTA = Method("build_delta", DeltaRequest, ShardResult)
-SEND_ROWS = Method("send_rows", SendRowsRequest, Empty)
-TRAIN_PIECE = Method("train_piece", TrainPieceRequest, Empty)
-BUILD_MODEL = Method("build_model_v2", BuildModelRequest, FileReference)
+COUNT_ROWS = Method("count_rows", CountRowsRequest, list[int])
+BUILD_DELTA = Method("build_delta_v2", DeltaRequest, bytes, "training")  # The response is empty if there are no rows.
+SEND_ROWS = Method("send_rows", SendRowsRequest, Empty, "training")
+TRAIN_PIECE = Method("train_piece", TrainPieceRequest, Empty, "training")
+BUILD_MODEL = Method("build_model_v3", BuildModelRequest, ModelRecord, "training")
 RENEW_TASK = Method("renew_task", TaskHeartbeat, Empty)
-WRITE_TASK_OUTPUT = Method("write_task_output", TaskOutput, Empty)
+WRITE_TASK_OUTPUT = Method("write_task_output", TaskOutput, Empty, "training")
 # A long poll: it returns when another manifest is staged, or after POLL_INTERVAL_S.
 POLL_CONTROLLER = Method("poll_controller", GatewayReport, ControllerReport)
 POLL_INTERVAL_S = 1.0

@@ -4,26 +4,30 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 
 from draftmark.controller.cadence import Cadence, GatewayTracker, choose_tick
-from draftmark.controller.deltas import DeltaCollector, count_table_rows
+from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
+from draftmark.controller.deltas import DeltaCollector
 from draftmark.controller.election import Term
 from draftmark.controller.file_audit import FileAuditor
+from draftmark.controller.host_memory import read_host_memory
+from draftmark.controller.key_limit import choose_coarsening, compute_default_key_limit
+from draftmark.controller.liveness import LivenessMonitor
 from draftmark.controller.model_messages import POLL_CONTROLLER, POLL_INTERVAL_S, ControllerReport, GatewayReport
-from draftmark.controller.retention import RowReclaimer, read_deletable_ticks
+from draftmark.controller.recovery import TableRecords, recount_rows
+from draftmark.controller.retention import RowReclaimer
 from draftmark.controller.training import Trainer
 from draftmark.controller.view import (
     VIEW_KEY,
     Cut,
     Manifest,
-    ModelKind,
     ModelRecord,
-    RowRange,
     TableView,
     ViewRecord,
+    decode_manifest,
     decode_view,
     encode_view,
 )
@@ -42,25 +46,25 @@ PREFETCH_TIMEOUT_S = 2.0
 _RETRY_DELAY_S = 0.25
 
 
-async def run_publisher(context: ProcessContext, term: Term, distributor: FileDistributor) -> None:
-    """Publish views until cancelled."""
-    await Publisher(context, term, distributor).run()
-
-
 class Publisher:
     """`_manifest` always covers exactly the rows through `_tick`, whether or not that pair has been published yet."""
 
-    def __init__(self, context: ProcessContext, term: Term, distributor: FileDistributor) -> None:
+    def __init__(
+        self, context: ProcessContext, term: Term, distributor: FileDistributor, liveness: LivenessMonitor
+    ) -> None:
         self._context = context
         self._term = term
         self._distributor = distributor
         self._shard_client = shard_client = ShardClient(context)
         self._cadence = Cadence()
         self._gateways = GatewayTracker()
-        self._collector = DeltaCollector(context, distributor, shard_client)
-        self._reclaimer = RowReclaimer(context, term, shard_client)
-        self._auditor = FileAuditor(context, distributor)
-        self._trainer = Trainer(context, self._is_prefetched, self._expedite_tick)
+        self._deltas = DeltaScheduler(context, liveness.suspects, self._expedite_tick)
+        self._collector = DeltaCollector(context, self._deltas, shard_client)
+        self._reclaimer = RowReclaimer(context, shard_client)
+        self._records = TableRecords(term)
+        self._auditor = FileAuditor(context, distributor, liveness)
+        self._trainer = Trainer(context, liveness.suspects, self._is_prefetched, self._expedite_tick)
+        self._default_key_limit = compute_default_key_limit(read_host_memory().total_bytes)
         self._demand_changed = Signal()
         self._staging_changed = Signal()
         self._manifest_changed = Signal()
@@ -74,6 +78,7 @@ class Publisher:
         self._issued_at_s = time.monotonic()
 
     async def run(self) -> None:
+        """Publish views until cancelled."""
         self._context.rpc_server.register(POLL_CONTROLLER, self._answer_gateway)
         try:
             while True:
@@ -96,6 +101,7 @@ class Publisher:
             self._shard_client.close()
             await self._trainer.close()
             await self._collector.close()
+            await self._deltas.close()
 
     async def _advance_ticks(self) -> None:
         topology = self._context.topology
@@ -120,6 +126,7 @@ class Publisher:
             await asyncio.sleep(_RETRY_DELAY_S)
 
     async def _load_view(self) -> None:
+        await self._records.load_records()
         entry = await self._context.coordinator.read_entry(VIEW_KEY)
         if entry is None:
             return
@@ -136,25 +143,20 @@ class Publisher:
             logger.error("every copy of the manifest is lost; rebuilding all models from rows")
             self._tick, self._manifest = recovered
             return
-        self._tick, self._manifest = record.tick, decode_view(content, Manifest)
+        self._tick, self._manifest = record.tick, decode_manifest(content)
         self._staged = self._published = (self._manifest, record.manifest)
         self._published_tick = record.tick
 
     async def _recover_manifest(self) -> tuple[int, Manifest]:
         """List each table's retained rows as one model without a file, which the trainer then rebuilds."""
-        deletable_ticks = await read_deletable_ticks(self._context)
         tick, shard_ids = await self._issue_tick()
-        tables = {}
-        for after_tick in {0, *deletable_ticks.values()}:
-            row_counts = await self._collector.close_tick(Cut(after_tick), tick, shard_ids)
-            if len(row_counts) < len(shard_ids):
-                raise DraftmarkError(ErrorCode.UNAVAILABLE, "rebuilding the manifest needs every shard")
-            for table_id in set(deletable_ticks).union(*row_counts.values()):
-                if deletable_ticks.get(table_id, 0) == after_tick:
-                    rows = RowRange(Cut(after_tick), Cut(tick), count_table_rows(row_counts, table_id))
-                    models = (ModelRecord(rows, ModelKind.WINDOW, None),) if rows.row_count else ()
-                    tables[table_id] = TableView(models, retained_tick=after_tick)
-        return tick, Manifest(tables, shard_ids)
+        generations = self._get_generations()
+        if len(await self._collector.close_tick(Cut(tick), tick, shard_ids)) < len(shard_ids):
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "rebuilding the manifest needs every shard")
+        await self._context.topology.refresh()
+        schemas = self._context.topology.tables.values()
+        tables = {schema.table_id: self._records.restore_table(schema.table_id, tick) for schema in schemas}
+        return tick, Manifest(await recount_rows(self._shard_client, tables, shard_ids), shard_ids, {}, generations)
 
     async def _issue_tick(self) -> tuple[int, tuple[int, ...]]:
         """Return a new tick and every shard that can hold rows stamped with it."""
@@ -172,34 +174,81 @@ class Publisher:
         shards = self._context.topology.shards.values()
         return tick, tuple(sorted(shard.shard_id for shard in shards if shard.created_tick < tick))
 
+    def _get_generations(self) -> dict[int, int]:
+        return {key: epoch.generation for key, epoch in self._context.topology.epochs.items() if epoch.generation}
+
     async def _advance_manifest(self) -> None:
         tick, shard_ids = await self._issue_tick()
-        cut, deltas = await self._collector.collect_deltas(self._manifest.get_cut(self._tick), tick, shard_ids)
-        self._cadence.record_rows(sum(delta.rows.row_count for delta in deltas.values()), time.monotonic())
-        if cut.lagging_ticks.keys() != self._manifest.lagging_shards.keys():
+        previous, generations = self._manifest, self._get_generations()
+        cut, jobs = await self._collector.collect_deltas(previous, previous.get_cut(self._tick), tick, shard_ids)
+        self._cadence.record_rows(sum(job.request.row_count for job in jobs.values()), time.monotonic())
+        if cut.lagging_ticks.keys() != previous.lagging_shards.keys():
             logger.warning("shards lagging at tick %d: %s", tick, sorted(cut.lagging_ticks))
         schemas = {schema.table_id: schema for schema in self._context.topology.tables.values()}
+        for table_id in previous.tables.keys() - schemas.keys():
+            self._deltas.cancel_late_jobs(table_id)
         moved_files = self._auditor.take_changes()
         if self._staged and self._staged[1].digest in moved_files:
             self._staged = None
         tables = {}
-        for table_id in schemas.keys() & (self._manifest.tables.keys() | deltas.keys()):
-            table = self._manifest.tables.get(table_id, TableView()).replace_files(moved_files)
-            tables[table_id] = self._update_table(schemas[table_id], table, deltas.get(table_id), cut)
-        self._tick = tick
-        self._manifest = Manifest(tables, shard_ids, {key: value or None for key, value in cut.lagging_ticks.items()})
-        self._trainer.schedule_jobs(schemas, self._manifest, cut)
+        for table_id in schemas.keys() & (previous.tables.keys() | jobs.keys()):
+            table = previous.tables.get(table_id, TableView())
+            table = table.replace_files(moved_files) if moved_files else table
+            tables[table_id] = self._update_table(schemas[table_id], table, jobs.get(table_id), cut)
+        lagging_shards = {key: value or None for key, value in cut.lagging_ticks.items()}
+        manifest = Manifest(tables, shard_ids, lagging_shards, previous.shard_generations)
+        if manifest.shard_generations != generations:
+            manifest = await self._apply_recoveries(manifest, generations)
+        self._tick, self._manifest = tick, manifest
+        if manifest.shard_generations == generations:
+            self._trainer.schedule_jobs(schemas, manifest, cut)
 
-    def _update_table(self, schema: TableSchema, table: TableView, delta: ModelRecord | None, cut: Cut) -> TableView:
-        if delta is not None:
-            table = msgspec.structs.replace(table, models=(*table.models, delta))
+    def _update_table(self, schema: TableSchema, table: TableView, job: DeltaJob | None, cut: Cut) -> TableView:
+        table = self._deltas.apply_results(schema.table_id, table, job)
         if schema.retention_us is not None:
             table = table.drop_models(cut.tick - schema.retention_us, cut)
-        return self._trainer.apply_results(schema, table, cut)
+        table = self._trainer.apply_results(schema, table, cut)
+        configured_limit = self._context.topology.settings.max_table_key_count
+        if table.coarsening is not None and configured_limit > table.coarsening.max_key_count:
+            coarsening = None
+        else:
+            coarsening = choose_coarsening(schema, table, configured_limit or self._default_key_limit)
+        if coarsening == table.coarsening:
+            return table
+        logger.warning("rebuilding the models of table %s with coarsening %s", schema.name, coarsening)
+        table = self._invalidate_models(schema.table_id, table, lambda _: True)
+        return msgspec.structs.replace(table, coarsening=coarsening)
+
+    async def _apply_recoveries(self, manifest: Manifest, generations: dict[int, int]) -> Manifest:
+        """Invalidate the models of the shards that an operator has recovered, which may have lost or gained rows.
+
+        This repeats at every tick until all shards have counted their rows again.
+        """
+        shards = self._context.topology.shards
+        recovered = [shards[key] for key, value in generations.items() if manifest.shard_generations.get(key) != value]
+
+        def is_invalid(model: ModelRecord) -> bool:
+            return any(model.rows.end.get_tick(shard.shard_id) > shard.created_tick for shard in recovered)
+
+        tables = {key: self._invalidate_models(key, table, is_invalid) for key, table in manifest.tables.items()}
+        if not manifest.lagging_shards:
+            with _log_retryable_errors():
+                tables = await recount_rows(self._shard_client, tables, manifest.shard_ids)
+                manifest = msgspec.structs.replace(manifest, shard_generations=generations)
+                logger.warning("rebuilding the models of recovered shards %s", [each.shard_id for each in recovered])
+        return msgspec.structs.replace(manifest, tables=tables)
+
+    def _invalidate_models(
+        self, table_id: str, table: TableView, is_invalid: Callable[[ModelRecord], bool]
+    ) -> TableView:
+        self._deltas.cancel_late_jobs(table_id)
+        self._trainer.cancel_table_jobs(table_id)
+        return table.invalidate_models(is_invalid)
 
     async def _publish_view(self, tick: int, manifest: Manifest) -> None:
         staged = self._staged
         if staged is None or staged[0] != manifest:
+            await self._records.store_records(manifest)
             self._staged = staged = (manifest, await self._distributor.store_file(encode_view(manifest)))
             self._staging_changed.notify()
             deadline_s = time.monotonic() + PREFETCH_TIMEOUT_S

@@ -6,9 +6,21 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
-from draftmark.controller.model_messages import RENEW_TASK, WRITE_TASK_OUTPUT, TaskHeartbeat, TaskOutput
+import msgspec
+
+from draftmark.controller.model_messages import (
+    BUILD_MODEL,
+    RENEW_TASK,
+    WRITE_TASK_OUTPUT,
+    BuildModelRequest,
+    TaskHeartbeat,
+    TaskOutput,
+)
+from draftmark.controller.view import ModelRecord
+from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient
+from draftmark.storage.model_transfer import get_node_address
 from draftmark.tasks import cancel_tasks
 
 RequestT = TypeVar("RequestT")
@@ -41,6 +53,11 @@ async def run_remote_task(
         if not call.done():
             client.send(address, RENEW_TASK, TaskHeartbeat(task_id, is_cancelled=True))
         await cancel_tasks([call])
+
+
+async def build_remote_model(context: ProcessContext, node_id: str, request: BuildModelRequest) -> ModelRecord:
+    address, request = get_node_address(context, node_id), msgspec.structs.replace(request, task_id=uuid.uuid4().hex)
+    return await run_remote_task(context.rpc_client, address, BUILD_MODEL, request, request.task_id, request.row_count)
 
 
 class TaskRegistry:

@@ -4,11 +4,9 @@ import asyncio
 import logging
 from collections.abc import Callable, Iterable
 
-from draftmark.controller.election import Term
-from draftmark.controller.view import RETENTION_PREFIX, Manifest
+from draftmark.controller.view import Manifest
 from draftmark.coordinator.context import ProcessContext
-from draftmark.coordinator.records import decode_record, encode_record
-from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import CLOSE_TICK, DROP_ROWS, CloseTickRequest, DropRowsRequest
 from draftmark.ingest.routing_maps import delete_routing_maps
 from draftmark.replication.client import ShardClient
@@ -22,16 +20,9 @@ GRACE_PERIOD_S = 60.0
 _CALL_TIMEOUT_S = 10.0
 
 
-async def read_deletable_ticks(context: ProcessContext) -> dict[str, int]:
-    """Return by table id the tick through which rows may have been deleted. It survives the loss of the manifest."""
-    entries = await context.coordinator.read_prefix(RETENTION_PREFIX)
-    return {key.removeprefix(RETENTION_PREFIX): decode_record(entry.value, int) for key, entry in entries.items()}
-
-
 class RowReclaimer:
-    def __init__(self, context: ProcessContext, term: Term, shard_client: ShardClient) -> None:
+    def __init__(self, context: ProcessContext, shard_client: ShardClient) -> None:
         self._context = context
-        self._term = term
         self._shard_client = shard_client
         self._deleted_ticks: dict[str, int] = {}
 
@@ -50,7 +41,6 @@ class RowReclaimer:
         for table_id, table in manifest.tables.items():
             tick = table.retained_tick
             if tick > self._deleted_ticks.get(table_id, 0):
-                await self._write_deletable_tick(table_id, encode_record(tick))
                 shard_ids = [
                     shard.shard_id for shard in self._context.topology.shards.values() if shard.created_tick < tick
                 ]
@@ -63,18 +53,12 @@ class RowReclaimer:
             self._call_shard(shard_id, CLOSE_TICK, CloseTickRequest(shard_id, tick, 0))
             for shard_id in manifest.shard_ids
         )
-        deletable_ticks = await read_deletable_ticks(self._context)
-        table_ids = set(deletable_ticks).union(*(response.row_counts for response in responses if response))
+        table_ids = set(self._deleted_ticks).union(*(response.row_counts for response in responses if response))
         await self._context.topology.refresh()  # A table is created before its first row, so absent means dropped.
         for table_id in table_ids - {schema.table_id for schema in self._context.topology.tables.values()}:
             await delete_routing_maps(self._context.coordinator, table_id)
             await self._drop_rows(list(self._context.topology.shards), table_id, None)
-            await self._write_deletable_tick(table_id, None)
             self._deleted_ticks.pop(table_id, None)
-
-    async def _write_deletable_tick(self, table_id: str, value: bytes | None) -> None:
-        if await self._term.commit_transaction({}, {RETENTION_PREFIX + table_id: value}) is None:
-            raise DraftmarkError(ErrorCode.UNAVAILABLE, "this node lost the election")
 
     async def _drop_rows(self, shard_ids: Iterable[int], table_id: str, through_tick: int | None) -> bool:
         responses = await gather_or_cancel(

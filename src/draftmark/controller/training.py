@@ -2,27 +2,28 @@
 
 import asyncio
 import bisect
+import contextlib
 import logging
+import math
 import random
 import time
-import uuid
-from collections import Counter
-from collections.abc import Callable, Collection
-from dataclasses import dataclass, field, replace
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
 import msgspec
 
+from draftmark.controller.job_retries import JobRetries
 from draftmark.controller.model_budget import ModelBudget
-from draftmark.controller.model_messages import BUILD_MODEL, BuildModelRequest, TrainingQueue
-from draftmark.controller.remote_tasks import run_remote_task
+from draftmark.controller.model_messages import BuildModelRequest, TrainingQueue
+from draftmark.controller.remote_tasks import build_remote_model
 from draftmark.controller.training_policy import JobKind, TrainingJob, TrainingPolicy
 from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.model.delta import choose_sample_rate
 from draftmark.schema import TableSchema
-from draftmark.storage.model_files import FileReference
-from draftmark.storage.model_transfer import SuspectNodes, get_node_address
+from draftmark.storage.model_transfer import SuspectNodes
 from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
@@ -34,11 +35,12 @@ _MAX_JOB_COUNTS = {
     JobKind.OPTIMIZE: 2,
     JobKind.MERGE: 6,
 }
+# Jobs that keep every row take milliseconds, and each of many small tables needs one every few ticks.
+_MAX_SMALL_JOB_COUNT = 512
+_MAX_PARALLEL_SMALL_JOB_COUNT = 8
 _MAX_DIRECT_SWAP_BYTES = 4 << 20  # Gateways fetch a smaller file while its manifest is staged.
 _PREFETCH_BYTES_PER_S = 5_000_000
 _MIN_PREFETCH_TIMEOUT_S = 10.0
-_MAX_BACKOFF_S = 60.0
-_MAX_OPTIMIZE_FAILURE_COUNT = 3
 _MIN_BULK_ROW_COUNT = 400_000_000
 _MIN_HISTORY_ROW_COUNT = 10_000_000_000
 
@@ -51,61 +53,65 @@ def _choose_queue(job: TrainingJob) -> TrainingQueue:
     return TrainingQueue.URGENT if job.kind <= JobKind.FIRST_LEVEL else TrainingQueue.MERGE
 
 
-@dataclass
+@dataclass(eq=False)
 class _RunningJob:
     job: TrainingJob
-    max_bytes: int
     node_id: str
-    task: asyncio.Task[FileReference | None]
+    task: asyncio.Task[ModelRecord | None]
 
 
 @dataclass
 class _TableState:
     jobs: list[_RunningJob] = field(default_factory=list)
-    optimize_tick: int = 0
-    optimize_error: str | None = None
-    failure_counts: Counter[JobKind] = field(default_factory=Counter)
-    retry_at_s: dict[JobKind, float] = field(default_factory=dict)
+    retries: dict[JobKind, JobRetries] = field(default_factory=lambda: defaultdict(JobRetries))
+    optimize_tick: int = 0  # The request in progress. Later ones wait for it, or they could postpone it forever.
+    requested_tick: int = 0
+    optimize_error: tuple[int, str] | None = None  # The last request that failed.
 
 
 class Trainer:
     """Holds nothing that a failover needs: the policy plans from the manifest, and gateways repeat their requests."""
 
     def __init__(
-        self, context: ProcessContext, is_prefetched: Callable[[str], bool], expedite_tick: Callable[[], None]
+        self,
+        context: ProcessContext,
+        suspects: SuspectNodes,
+        is_prefetched: Callable[[str], bool],
+        expedite_tick: Callable[[], None],
     ) -> None:
         self._context = context
         self._is_prefetched = is_prefetched
         self._expedite_tick = expedite_tick
-        self._tables: dict[str, _TableState] = {}
+        self._tables: dict[str, _TableState] = defaultdict(_TableState)
         self._announced_at_s: dict[str, float] = {}
-        self._cancelled_tasks: set[asyncio.Task[FileReference | None]] = set()
-        self._suspects = SuspectNodes()
+        self._cancelled_tasks: set[asyncio.Task[ModelRecord | None]] = set()
+        self._suspects = suspects
+        self._small_job_slots = asyncio.Semaphore(_MAX_PARALLEL_SMALL_JOB_COUNT)
         self._connected_node_ids: set[str] = set()  # Their last first-level job succeeded.
         self._max_exact_row_count = bisect.bisect(range(1, 1 << 40), False, key=lambda n: choose_sample_rate(n) < 1)
 
     async def close(self) -> None:
         await cancel_tasks([*self._cancelled_tasks, *(running.task for running in self._list_jobs())])
 
-    def request_optimize(self, table_id: str, tick: int) -> str | None:
-        """Return the error that ended the request, if any."""
-        state = self._tables.setdefault(table_id, _TableState())
-        if tick > state.optimize_tick:
-            state.optimize_tick, state.optimize_error = tick, None
-            state.failure_counts[JobKind.OPTIMIZE] = 0
+    def request_optimize(self, table_id: str, tick: int) -> tuple[int, str] | None:
+        """Return the tick through which requests have failed, and the error."""
+        state = self._tables[table_id]
+        if tick > state.requested_tick:
+            state.requested_tick = tick
             self._expedite_tick()
         return state.optimize_error
 
+    def cancel_table_jobs(self, table_id: str) -> None:
+        """Discard the results too: the table's models have become invalid."""
+        self._cancel_jobs(self._tables[table_id], lambda _: True)
+        self._tables[table_id].retries.clear()
+
     def apply_results(self, schema: TableSchema, table: TableView, cut: Cut) -> TableView:
         """Swap in the finished models that gateways can load in time, and announce the others."""
-        state = self._tables.setdefault(schema.table_id, _TableState())
+        state = self._tables[schema.table_id]
         finished = [running for running in state.jobs if running.task.done()]
         state.jobs = [running for running in state.jobs if running not in finished]
-        results = [
-            ModelRecord(running.job.rows, running.job.output_kind, file, running.max_bytes)
-            for running in finished
-            if (file := running.task.result())
-        ]
+        results = [model for running in finished if (model := running.task.result())]
         upcoming = []
         for model in (*table.upcoming_models, *results):
             replaced = table.replace_models(model)
@@ -115,43 +121,59 @@ class Trainer:
                 table = replaced
             else:
                 upcoming.append(model)
-        table = msgspec.structs.replace(table, upcoming_models=tuple(upcoming))
-        policy = self._create_policy(schema, table, cut)
-        if table.optimized_tick < state.optimize_tick <= cut.min_tick and not policy.plan_optimize(state.optimize_tick):
-            table = msgspec.structs.replace(table, optimized_tick=state.optimize_tick)
-        return table
+        policy, optimized_tick = self._create_policy(schema, table, cut), table.optimized_tick
+        for tick in (state.optimize_tick, state.requested_tick):
+            if optimized_tick < tick <= cut.min_tick and not policy.plan_optimize(tick):
+                optimized_tick = tick
+        ended_tick = max(optimized_tick, state.optimize_error[0] if state.optimize_error else 0)
+        if state.optimize_tick <= ended_tick:
+            state.optimize_tick = state.requested_tick if state.requested_tick > ended_tick else 0
+        error = next((retries.last_error for retries in state.retries.values() if retries.is_stuck), None)
+        return msgspec.structs.replace(
+            table, upcoming_models=tuple(upcoming), optimized_tick=optimized_tick, training_error=error
+        )
 
     def schedule_jobs(self, schemas: dict[str, TableSchema], manifest: Manifest, cut: Cut) -> None:
-        for table_id in self._tables.keys() - (schemas.keys() & manifest.tables.keys()):
+        for table_id in self._tables.keys() - manifest.tables.keys():
             self._cancel_jobs(self._tables.pop(table_id), lambda _: True)
-        live_digests = {file.digest for file in manifest.iterate_files()}
-        self._announced_at_s = {key: value for key, value in self._announced_at_s.items() if key in live_digests}
-        free_counts = Counter(_MAX_JOB_COUNTS) - Counter(running.job.kind for running in self._list_jobs())
+        upcoming = (model for table in manifest.tables.values() for model in table.upcoming_models)
+        digests = {model.file.digest for model in upcoming if model.file}
+        self._announced_at_s = {key: value for key, value in self._announced_at_s.items() if key in digests}
         budget = ModelBudget(self._context.topology.settings.model_budget_bytes, schemas, manifest)
         oversize_bytes = budget.compute_oversize_bytes()
         planned = [
-            (job, schemas[table_id])
+            (job, table.get_model_schema(schemas[table_id]))
             for table_id, table in manifest.tables.items()
-            if table_id in schemas
-            for job in self._plan_jobs(schemas[table_id], table, cut, free_counts.keys(), oversize_bytes)
+            for job in self._plan_jobs(schemas[table_id], table, cut, oversize_bytes)
         ]
-        for job, schema in sorted(planned, key=lambda entry: (entry[0].kind, entry[0].rows.start.tick)):
-            if free_counts[job.kind]:
-                free_counts[job.kind] -= 1
-                node_id = self._choose_node(job.kind)
-                max_bytes = budget.compute_max_bytes(schema, job.rows, job.output_kind)
+        pool_counts = Counter(self._get_pool(running.job) for running in self._list_jobs())
+        node_counts = Counter(running.node_id for running in self._list_jobs())
+        for job, schema in sorted(planned, key=lambda entry: entry[0].priority):
+            state, pool = self._tables[schema.table_id], self._get_pool(job)
+            # A table's first job of a kind has extra slots, so that no other table's long jobs can keep it waiting.
+            is_first = all(running.job.kind is not job.kind for running in state.jobs)
+            if pool_counts[pool] < (_MAX_SMALL_JOB_COUNT if pool is None else _MAX_JOB_COUNTS[pool] * (1 + is_first)):
+                node_id = self._choose_node(job.kind, node_counts)
+                pool_counts[pool] += 1
+                node_counts[node_id] += 1
+                is_trained = pool not in (None, JobKind.COALESCE)
+                max_bytes = budget.compute_max_bytes(schema, job.rows, job.output_kind) if is_trained else None
                 task = asyncio.create_task(self._run_job(job, max_bytes, schema, node_id, manifest.shard_ids))
-                self._tables[schema.table_id].jobs.append(_RunningJob(job, max_bytes, node_id, task))
+                state.jobs.append(_RunningJob(job, node_id, task))
 
-    def _plan_jobs(
-        self, schema: TableSchema, table: TableView, cut: Cut, free_kinds: Collection[JobKind], oversize_bytes: float
-    ) -> list[TrainingJob]:
-        state = self._tables.setdefault(schema.table_id, _TableState())
-        policy = replace(self._create_policy(schema, table, cut), oversize_bytes=oversize_bytes)
+    def _get_pool(self, job: TrainingJob) -> JobKind | None:
+        """Return the kind whose slots the job uses; None for a small job."""
+        return job.kind if job.rows.row_count > self._max_exact_row_count else None
+
+    def _plan_jobs(self, schema: TableSchema, table: TableView, cut: Cut, oversize_bytes: float) -> list[TrainingJob]:
+        state, now_s = self._tables[schema.table_id], time.monotonic()
+        policy = self._create_policy(schema, table, cut, oversize_bytes)
         self._cancel_jobs(state, lambda job: job.rows.start.tick < table.retained_tick)
-        kinds = [kind for kind in free_kinds if state.retry_at_s.get(kind, 0) <= time.monotonic()]
+        kinds = set(_MAX_JOB_COUNTS) - {kind for kind, retries in state.retries.items() if retries.retry_at_s > now_s}
+        if table.is_behind:
+            kinds.discard(JobKind.REBUILD)  # The missing deltas are still being built.
         requested = []
-        if table.optimized_tick < state.optimize_tick <= cut.min_tick and state.optimize_error is None:
+        if 0 < state.optimize_tick <= cut.min_tick:
             requested = [
                 job
                 for job in policy.plan_optimize(state.optimize_tick)
@@ -166,13 +188,22 @@ class Trainer:
                 ),
             )
         busy = [running.job.rows for running in state.jobs] + [model.rows for model in table.upcoming_models]
-        startable = [
+        jobs = [
             job for job in requested if job.kind in kinds and not any(job.rows.overlaps_range(rows) for rows in busy)
         ]
-        return startable + policy.plan_background(busy + [job.rows for job in requested], kinds)
+        jobs += policy.plan_background(busy + [job.rows for job in requested], kinds)
+        for kind in (kinds & state.retries.keys()) - {job.kind for job in (*jobs, *(each.job for each in state.jobs))}:
+            state.retries[kind].reset_failures()  # The work that failed is no longer needed.
+        return jobs
 
-    def _create_policy(self, schema: TableSchema, table: TableView, cut: Cut) -> TrainingPolicy:
-        return TrainingPolicy(table.models, cut, schema.retention_us, self._max_exact_row_count)
+    def _create_policy(
+        self, schema: TableSchema, table: TableView, cut: Cut, oversize_bytes: float = math.inf
+    ) -> TrainingPolicy:
+        retries = self._tables[schema.table_id].retries
+        row_limits = {kind: each.get_max_row_count(time.monotonic()) for kind, each in retries.items()}
+        return TrainingPolicy(
+            table.models, cut, schema.retention_us, self._max_exact_row_count, oversize_bytes, row_limits
+        )
 
     def _awaits_first_level(self, job: TrainingJob) -> bool:
         """A bulk job keeps its inputs live for minutes, and deltas are their slowest and least accurate form."""
@@ -200,12 +231,11 @@ class Trainer:
             self._cancelled_tasks.add(running.task)
             running.task.add_done_callback(self._cancelled_tasks.discard)
 
-    def _choose_node(self, kind: JobKind) -> str:
+    def _choose_node(self, kind: JobKind, job_counts: Counter[str]) -> str:
         """Prefer an idle node other than the controller's, whose event loop sets the pace of the watermark.
 
         First-level jobs are frequent, so they reuse the nodes that already have a connection to every host.
         """
-        job_counts = Counter(running.node_id for running in self._list_jobs())
         own_id = self._context.node_config.node_id
         return min(
             self._context.topology.nodes.values(),
@@ -220,11 +250,11 @@ class Trainer:
         ).node_id
 
     async def _run_job(
-        self, job: TrainingJob, max_bytes: int, schema: TableSchema, node_id: str, shard_ids: tuple[int, ...]
-    ) -> FileReference | None:
-        state = self._tables[schema.table_id]
+        self, job: TrainingJob, max_bytes: int | None, schema: TableSchema, node_id: str, shard_ids: tuple[int, ...]
+    ) -> ModelRecord | None:
+        state, is_small = self._tables[schema.table_id], self._get_pool(job) is None
+        retries = state.retries[job.kind]
         request = BuildModelRequest(
-            task_id=uuid.uuid4().hex,
             schema=schema,
             parts=job.split_rows(len(shard_ids)),
             kind=job.output_kind,
@@ -232,34 +262,29 @@ class Trainer:
             shard_ids=shard_ids,
             queue=_choose_queue(job),
             delta_files=tuple(model.file for model in job.inputs if model.file and job.kind is JobKind.COALESCE),
+            memory_share=retries.memory_share,
         )
         description = f"{job.kind.name} job of table {schema.name} ({job.rows.row_count} rows) on {node_id}"
         started_at_s = time.monotonic()
         try:
-            address = get_node_address(self._context, node_id)
-            file = await run_remote_task(
-                self._context.rpc_client, address, BUILD_MODEL, request, request.task_id, request.row_count
-            )
+            async with self._small_job_slots if is_small else contextlib.nullcontext():
+                model = await build_remote_model(self._context, node_id, request)
         except DraftmarkError as error:
             logger.warning("%s failed: %s", description, error)
-            self._record_failure(job, state, node_id, error)
+            self._connected_node_ids.discard(node_id)
+            retries.record_failure(job, f"{description} failed: {error}", time.monotonic())
+            if error.retryable:
+                self._suspects.add(node_id)
+            elif job.kind is JobKind.OPTIMIZE and retries.is_stuck and state.optimize_tick:
+                state.optimize_error = (state.optimize_tick, error.message)
             return None
-        level = logging.DEBUG if job.kind is JobKind.COALESCE else logging.INFO
-        logger.log(level, "%s built %d bytes in %.2f s", description, file.size_bytes, time.monotonic() - started_at_s)
-        state.failure_counts[job.kind] = 0
+        assert model.file is not None
+        level = logging.DEBUG if max_bytes is None else logging.INFO
+        duration_s = time.monotonic() - started_at_s
+        logger.log(level, "%s built %d bytes in %.2f s", description, model.file.size_bytes, duration_s)
+        retries.reset_failures()
         if job.kind is JobKind.FIRST_LEVEL:
             self._connected_node_ids.add(node_id)
         if job.kind is JobKind.REBUILD or job.output_kind is ModelKind.SETTLED:
             self._expedite_tick()
-        return file
-
-    def _record_failure(self, job: TrainingJob, state: _TableState, node_id: str, error: DraftmarkError) -> None:
-        self._connected_node_ids.discard(node_id)
-        if error.retryable:
-            self._suspects.add(node_id)
-            return
-        state.failure_counts[job.kind] += 1
-        failure_count = state.failure_counts[job.kind]
-        state.retry_at_s[job.kind] = time.monotonic() + min(2.0 ** min(failure_count - 1, 10), _MAX_BACKOFF_S)
-        if job.kind is JobKind.OPTIMIZE and failure_count >= _MAX_OPTIMIZE_FAILURE_COUNT:
-            state.optimize_error = error.message
+        return model

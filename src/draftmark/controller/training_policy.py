@@ -2,8 +2,8 @@
 
 import itertools
 import math
-from collections.abc import Callable, Collection, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -52,6 +52,11 @@ class TrainingJob:
     def rows(self) -> RowRange:
         return join_ranges(self.inputs)
 
+    @property
+    def priority(self) -> tuple[JobKind, int]:
+        """The lowest starts first: within a kind, the oldest rows, except that the newest are rebuilt first."""
+        return self.kind, self.inputs[0].rows.start.tick * (-1 if self.kind is JobKind.REBUILD else 1)
+
     def split_rows(self, shard_count: int) -> tuple[RowRange, ...]:
         """Split the rows into ranges that each shard trains in parallel, so that few shards can use many cores."""
         row_count = _count_rows(self.inputs)
@@ -92,11 +97,13 @@ class TrainingPolicy:
     retention_us: int | None
     max_exact_row_count: int  # A run of at most this many rows is kept whole, so training it gains nothing.
     oversize_bytes: float = math.inf  # A larger window is retrained, so that it fits the model budget.
+    max_row_counts: Mapping[JobKind, float] = field(default_factory=dict)  # Of the kinds whose larger jobs failed.
 
     def plan_optimize(self, optimize_tick: int) -> list[TrainingJob]:
         """Return the jobs that remain until the published rows through `optimize_tick` are in settled windows."""
-        run = tuple(model for model in self.models if model.rows.start.min_tick < optimize_tick)
-        return self._plan_settling(run, JobKind.OPTIMIZE)
+        # A new shard that lags is at tick 0, so such models need not be adjacent. A job's inputs must be.
+        indices = [index for index, model in enumerate(self.models) if model.rows.start.min_tick < optimize_tick]
+        return self._plan_settling(self.models[: max(indices, default=-1) + 1], JobKind.OPTIMIZE)
 
     def plan_background(self, busy_ranges: Collection[RowRange], kinds: Collection[JobKind]) -> list[TrainingJob]:
         """Return jobs of the given `kinds` that overlap neither each other nor `busy_ranges`."""
@@ -120,7 +127,7 @@ class TrainingPolicy:
 
     def _plan_rebuilds(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
         for run in self._find_trainable_runs(busy, lambda model: model.needs_rebuild):
-            for group in self._split_run(run):
+            for group in self._split_run(run, JobKind.REBUILD):
                 yield _create_job(JobKind.REBUILD, group)
 
     def _plan_idle(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
@@ -139,7 +146,7 @@ class TrainingPolicy:
 
     def _plan_first_level(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
         for run in self._find_trainable_runs(busy, lambda model: model.kind is ModelKind.DELTA):
-            for group in self._split_run(run):
+            for group in self._split_run(run, JobKind.FIRST_LEVEL):
                 # The start of a coalesced delta, unlike its end, keeps the age of its oldest rows.
                 is_due = self.cut.tick - group[0].rows.start.tick >= FIRST_LEVEL_INTERVAL_US
                 is_final = group[-1] is not self.models[-1]
@@ -151,13 +158,13 @@ class TrainingPolicy:
             # Gateways fetch a coalesced delta again, so large deltas are coalesced only if training falls behind.
             is_small = _count_rows(run) <= len(run) * self.max_exact_row_count
             if len(run) > (MAX_SMALL_DELTA_COUNT if is_small else MAX_DELTA_COUNT):
-                merge = max(self._list_merges(run), key=lambda merge: merge.growth, default=None)
+                merge = max(self._list_merges(run, JobKind.COALESCE), key=lambda merge: merge.growth, default=None)
                 if merge and merge.growth >= COALESCE_GROWTH:
                     yield TrainingJob(JobKind.COALESCE, merge.inputs, ModelKind.DELTA)
 
     def _plan_merge(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
         runs = self._find_trainable_runs(busy, lambda model: model.kind is not ModelKind.DELTA)
-        merges = [merge for run in runs for merge in self._list_merges(run)]
+        merges = [merge for run in runs for merge in self._list_merges(run, JobKind.MERGE)]
         balanced = [merge for merge in merges if merge.is_balanced]
         best = max(balanced, key=lambda merge: merge.readiness, default=None)
         if best is None or best.readiness < 1:
@@ -179,7 +186,7 @@ class TrainingPolicy:
     def _plan_settling(self, run: Run, kind: JobKind) -> list[TrainingJob]:
         return [
             TrainingJob(kind, group, ModelKind.SETTLED)
-            for group in self._split_run(run)
+            for group in self._split_run(run, kind)
             if len(group) > 1 or group[0].kind is not ModelKind.SETTLED or group[0].needs_rebuild
         ]
 
@@ -192,22 +199,24 @@ class TrainingPolicy:
     def _find_trainable_runs(self, busy: list[RowRange], is_eligible: Callable[[ModelRecord], bool]) -> list[Run]:
         return self._find_runs(busy, lambda model: is_eligible(model) and self.is_readable(model.rows))
 
-    def _list_merges(self, run: Run) -> Iterator[_Merge]:
+    def _list_merges(self, run: Run, kind: JobKind) -> Iterator[_Merge]:
+        max_row_count = self.max_row_counts.get(kind, math.inf)
         for first, model in enumerate(run):
             row_count = largest_row_count = model.rows.row_count
             for last in range(first + 1, min(len(run), first + 4 * MAX_WINDOW_COUNT)):
                 row_count += run[last].rows.row_count
                 largest_row_count = max(largest_row_count, run[last].rows.row_count)
-                if not self._fits_retention(model, run[last]):
+                if row_count > max_row_count or not self._fits_retention(model, run[last]):
                     break
                 yield _Merge(run[first : last + 1], row_count, largest_row_count)
 
-    def _split_run(self, run: Run) -> list[Run]:
+    def _split_run(self, run: Run, kind: JobKind) -> list[Run]:
+        max_row_count = min(MAX_SETTLE_ROW_COUNT, self.max_row_counts.get(kind, math.inf))
         groups: list[list[ModelRecord]] = []
         row_count = 0
         for model in run:
             row_count += model.rows.row_count
-            if groups and row_count <= MAX_SETTLE_ROW_COUNT and self._fits_retention(groups[-1][0], model):
+            if groups and row_count <= max_row_count and self._fits_retention(groups[-1][0], model):
                 groups[-1].append(model)
             else:
                 groups.append([model])

@@ -3,17 +3,18 @@
 The coordinator holds one small ViewRecord. It names a manifest file, which lists the models of every table.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from enum import IntEnum
 from typing import TypeVar
 
 import msgspec
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model import container
+from draftmark.schema import TableSchema
 from draftmark.storage.model_files import Buffer, FileReference
 
 VIEW_KEY = "view"
-RETENTION_PREFIX = "retention/"  # Followed by a table id. The value is the tick through which nodes may delete rows.
 FORMAT_VERSION = 1
 
 
@@ -55,16 +56,23 @@ class ModelKind(IntEnum):
 
 
 class ModelRecord(msgspec.Struct, frozen=True, array_like=True):
-    """`file` is None if the model could not be built, and has no holders if every copy is lost."""
+    """`file` is None if the model has yet to be built, and has no holders if every copy is lost."""
 
     rows: RowRange
     kind: ModelKind
     file: FileReference | None
     max_bytes: int | None = None  # The limit under which a window was trained, if it is known.
+    format_version: int = 1  # Of the file. The records of version 0.2.0 lack this field.
+    key_sketch: bytes = b""  # See `key_limit`.
 
     @property
     def needs_rebuild(self) -> bool:
         return self.file is None or not self.file.holders
+
+
+class Coarsening(msgspec.Struct, frozen=True):
+    omitted_columns: tuple[str, ...]  # The group columns that the table's models treat as ordinary columns.
+    max_key_count: int  # The limit that the table exceeded.
 
 
 class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -72,6 +80,28 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     upcoming_models: tuple[ModelRecord, ...] = ()  # Gateways prefetch these before they replace a run of `models`.
     retained_tick: int = 0
     optimized_tick: int = 0  # OPTIMIZE TABLE has finished for the rows through this tick.
+    coarsening: Coarsening | None = None
+    is_behind: bool = False  # A delta is still being built, so gateways refuse inserts.
+    training_error: str | None = None  # Of a job that keeps failing.
+
+    @property
+    def rebuilding_row_count(self) -> int:
+        return sum(model.rows.row_count for model in self.models if model.needs_rebuild)
+
+    def get_model_schema(self, schema: TableSchema) -> TableSchema:
+        """Return the schema with which the table's models are built and queried."""
+        if self.coarsening is None:
+            return schema
+        names = tuple(name for name in schema.group_columns if name not in self.coarsening.omitted_columns)
+        return msgspec.structs.replace(schema, group_columns=names)
+
+    def invalidate_models(self, is_invalid: Callable[[ModelRecord], bool]) -> "TableView":
+        """Remove the files of the invalid models, so that they are rebuilt from rows."""
+        return msgspec.structs.replace(
+            self,
+            models=tuple(ModelRecord(each.rows, each.kind, None) if is_invalid(each) else each for each in self.models),
+            upcoming_models=tuple(model for model in self.upcoming_models if not is_invalid(model)),
+        )
 
     def replace_models(self, replacement: ModelRecord) -> "TableView":
         """Substitute `replacement` for the run of models with the same rows. Change nothing if there is no such run."""
@@ -112,6 +142,7 @@ class Manifest(msgspec.Struct, frozen=True):
     tables: dict[str, TableView] = {}  # By table id. A table that is absent has no rows.
     shard_ids: tuple[int, ...] = ()
     lagging_shards: dict[int, int | None] = {}  # None: no row of that shard is covered.
+    shard_generations: dict[int, int] = {}  # The nonzero `EpochRecord.generation`s that the row counts reflect.
 
     def iterate_files(self) -> Iterator[FileReference]:
         for table in self.tables.values():
@@ -143,3 +174,16 @@ def decode_view(content: Buffer, value_type: type[ViewT]) -> ViewT:
             ErrorCode.UNSUPPORTED, f"{value_type.__name__} has format version {content[0]}, expected {FORMAT_VERSION}"
         )
     return msgspec.msgpack.decode(content[1:], type=value_type)
+
+
+def decode_manifest(content: Buffer) -> Manifest:
+    """Return the manifest without the files of another model format, for which this version has no reader."""
+    manifest = decode_view(content, Manifest)
+    for table_id, table in manifest.tables.items():
+        if any(map(_has_other_format, table.models + table.upcoming_models)):
+            manifest.tables[table_id] = table.invalidate_models(_has_other_format)
+    return manifest
+
+
+def _has_other_format(model: ModelRecord) -> bool:
+    return model.format_version != container.FORMAT_VERSION

@@ -20,7 +20,7 @@ class ControllerLink:
         self,
         context: ProcessContext,
         create_report: Callable[[], GatewayReport],
-        handle_response: Callable[[GatewayReport, ControllerReport], None],
+        handle_response: Callable[[ControllerReport], None],
     ) -> None:
         self._context = context
         self._create_report = create_report
@@ -50,7 +50,7 @@ class ControllerLink:
                 response = await self._context.rpc_client.call(
                     self._controller.address, POLL_CONTROLLER, report, POLL_INTERVAL_S + 1
                 )
-                self._handle_response(report, response)
+                self._handle_response(response)
             except DraftmarkError as error:
                 logger.debug("polling the controller failed: %s", error)
                 await asyncio.sleep(_RETRY_DELAY_S)

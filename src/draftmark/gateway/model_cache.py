@@ -5,18 +5,23 @@ import contextlib
 import logging
 import mmap
 import random
+import time
+import weakref
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
 
-from draftmark.controller.view import Manifest, decode_view
+from draftmark.controller.view import decode_manifest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.served_view import LoadedManifest, TableModels
 from draftmark.model.base_model import Model
 from draftmark.model.model_set import open_model
+from draftmark.schema import TableSchema
+from draftmark.storage.hedging import run_hedged
 from draftmark.storage.host_slots import hold_slot
 from draftmark.storage.model_files import FileReference, ModelFileStore
 from draftmark.storage.model_transfer import FileDownload
@@ -29,87 +34,123 @@ ResultT = TypeVar("ResultT")
 FILE_GRACE_PERIOD_S = 30.0
 _DOWNLOAD_LOCK_TIMEOUT_S = 0.5
 _MAX_PARALLEL_DOWNLOAD_COUNT = 16
+_THREAD_COUNT = 4
+_MIN_LARGE_BYTES = 4 << 20
+_CACHE_TIMEOUT_S = 0.7  # For a file of no size. After it, the file is downloaded to memory.
+_MIN_CACHE_BYTES_PER_S = 10_000_000
+_CACHE_BYPASS_S = 10.0
 _MIN_SPREAD_FILE_BYTES = 32 << 20  # All gateway hosts fetch at once, so one holder would limit a larger file.
 
 
-class ModelCache:
-    """The gateways of a host share the directory: one of them downloads a file, and all of them map it."""
+class _Workers:
+    """Loading has its own threads, so that a backlog of queries cannot delay the next watermark."""
 
-    def __init__(self, context: ProcessContext) -> None:
+    def __init__(self) -> None:
+        self.download_slots = asyncio.Semaphore(_MAX_PARALLEL_DOWNLOAD_COUNT)
+        self.executor = ThreadPoolExecutor(_THREAD_COUNT, "model-cache")
+
+
+class ModelCache:
+    """The gateways of a host share the directory: one of them downloads a file, and all of them map it.
+
+    Each table loads by itself, and small files and tables never wait for large ones.
+    """
+
+    def __init__(self, context: ProcessContext, handle_table_load: Callable[[LoadedManifest], None]) -> None:
         self.fetched_bytes = 0
         self.fetched_wire_bytes = 0
         self._context = context
+        self._handle_table_load = handle_table_load
         self._store = ModelFileStore(context.gateway_config.cache_directory / "models", is_durable=False)
         self._models: dict[str, Model] = {}
         self._loads: dict[str, asyncio.Task[None]] = {}
         self._failed_digests: set[str] = set()
-        self._download_slots = asyncio.Semaphore(_MAX_PARALLEL_DOWNLOAD_COUNT)
-        # Loading has its own threads, so that a backlog of queries cannot delay the next watermark.
-        self._executor = ThreadPoolExecutor(4, "model-cache")
+        self._latest_tables: dict[str, TableModels] = {}
+        self._table_loads: set[asyncio.Task[None]] = set()
+        self._table_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
+        self._small_workers, self._large_workers = _Workers(), _Workers()
+        self._disk_executor = ThreadPoolExecutor(_THREAD_COUNT, "model-disk")
+        self._bypass_until_s = 0.0
 
     async def close(self) -> None:
-        await cancel_tasks(self._loads.values())
-        self._executor.shutdown(wait=False)
+        await cancel_tasks([*self._table_loads, *self._loads.values()])
+        for executor in (self._small_workers.executor, self._large_workers.executor, self._disk_executor):
+            executor.shutdown(wait=False)
 
     def has_model(self, digest: str) -> bool:
         return digest in self._models
 
-    async def load_manifest(self, reference: FileReference, previous: LoadedManifest | None) -> LoadedManifest:
-        """Omit the tables with a file that cannot be fetched. Such files are retried without being waited for."""
-        manifest = decode_view(await self._read_file(reference), Manifest)
-        loads = [
-            load
-            for table in manifest.tables.values()
-            for model in table.models
-            if model.file and (load := self._start_load(model.file)) and model.file.digest not in self._failed_digests
-        ]
-        if loads:
-            await asyncio.wait(loads)
-        for table in manifest.tables.values():
-            for model in table.upcoming_models:
-                if model.file:
-                    self._start_load(model.file)
-        tables = {}
-        for table_id, table in manifest.tables.items():
-            digests = tuple(model.file.digest if model.file else "" for model in table.models)
-            previous_table = previous.tables.get(table_id) if previous else None
-            if previous_table is not None and previous_table.digests == digests:
-                tables[table_id] = previous_table
-            elif all(map(self.has_model, digests)):
-                tables[table_id] = TableModels(digests, [self._models[digest] for digest in digests])
-        loaded = LoadedManifest(reference.digest, manifest, tables)
-        await self.build_model_sets(loaded)
-        return loaded
+    async def read_manifest(self, reference: FileReference) -> LoadedManifest:
+        return LoadedManifest(reference.digest, decode_manifest(await self._read_file(reference)))
 
-    async def build_model_sets(self, loaded: LoadedManifest) -> None:
-        for schema in list(self._context.topology.tables.values()):
-            table = loaded.tables.get(schema.table_id)
-            if table is not None and not table.has_model_set(schema):
-                try:
-                    await self._run_in_thread(table.get_model_set, schema)
-                except Exception:
-                    # Queries on this table repeat the attempt and report the error; other tables are unaffected.
-                    logger.exception("building the model set of table %s failed", schema.name)
+    def start_table_loads(self, loaded: LoadedManifest) -> None:
+        """Load the tables that `loaded` lacks. A file that has failed before is retried without being waited for."""
+        schemas = {schema.table_id: schema for schema in self._context.topology.tables.values()}
+        for table_id, view in loaded.manifest.tables.items():
+            files = [model.file for model in view.models if model.file]
+            digests = tuple(file.digest for file in files)
+            for model in view.models + view.upcoming_models:
+                if model.file and model.file.digest not in self._models and model.file.digest not in self._loads:
+                    self._loads[model.file.digest] = asyncio.create_task(self._load_model(model.file))
+            if len(files) < len(view.models) or not self._failed_digests.isdisjoint(digests):
+                continue
+            schema = view.get_model_schema(schemas[table_id]) if table_id in schemas else None
+            table = loaded.tables.get(table_id) or self._latest_tables.get(table_id)
+            if table and table.digests == digests and (schema is None or table.has_model_set(schema)):
+                loaded.tables[table_id] = table
+            elif table_id not in loaded.loading_table_ids:
+                loaded.loading_table_ids.add(table_id)
+                task = asyncio.create_task(self._load_table(loaded, table_id, schema, digests))
+                self._table_loads.add(task)
+                task.add_done_callback(self._table_loads.discard)
 
     def release_models(self, manifests: Collection[LoadedManifest]) -> None:
         digests = _collect_digests(manifests)
         self._models = {digest: model for digest, model in self._models.items() if digest in digests}
         self._failed_digests &= digests
+        table_ids = {table_id for loaded in manifests for table_id in loaded.manifest.tables}
+        self._latest_tables = {
+            table_id: table
+            for table_id, table in self._latest_tables.items()
+            if table_id in table_ids and digests.issuperset(table.digests)
+        }
 
     async def delete_unused_files(self, manifests: Collection[LoadedManifest]) -> None:
         with contextlib.suppress(OSError):
-            await self._run_in_thread(self._store.retain_files, _collect_digests(manifests), FILE_GRACE_PERIOD_S)
+            await self._access_disk(self._store.retain_files, _collect_digests(manifests), FILE_GRACE_PERIOD_S)
 
-    def _start_load(self, reference: FileReference) -> asyncio.Task[None] | None:
-        if reference.digest not in self._models and reference.digest not in self._loads:
-            self._loads[reference.digest] = asyncio.create_task(self._load_model(reference))
-        return self._loads.get(reference.digest)
+    async def _load_table(
+        self, loaded: LoadedManifest, table_id: str, schema: TableSchema | None, digests: tuple[str, ...]
+    ) -> None:
+        try:
+            if loads := [self._loads[digest] for digest in digests if digest in self._loads]:
+                await asyncio.wait(loads)
+            async with self._table_locks.setdefault(table_id, asyncio.Lock()):  # A slow table takes one thread.
+                if loaded.is_released or not all(map(self.has_model, digests)):
+                    return
+                table = self._latest_tables.get(table_id)
+                if table is None or table.digests != digests:
+                    table = TableModels(digests, [self._models[digest] for digest in digests])
+                if schema is not None:
+                    executor = self._get_workers(sum(model.size_bytes for model in table.models)).executor
+                    try:
+                        await asyncio.wrap_future(executor.submit(table.get_model_set, schema))
+                    except Exception:
+                        # Queries on this table repeat the attempt and report the error; other tables are unaffected.
+                        logger.exception("building the model set of table %s failed", schema.name)
+                loaded.tables[table_id] = self._latest_tables[table_id] = table
+        finally:
+            loaded.loading_table_ids.remove(table_id)
+            self._handle_table_load(loaded)
 
     async def _load_model(self, reference: FileReference) -> None:
+        workers = self._get_workers(reference.size_bytes)
         try:
-            self._models[reference.digest] = await self._run_in_thread(
-                _open_resident_model, await self._read_file(reference)
-            )
+            async with workers.download_slots:
+                content = await self._read_file(reference)
+            opening = workers.executor.submit(_open_resident_model, content)
+            self._models[reference.digest] = await asyncio.wrap_future(opening)
+            self._failed_digests.discard(reference.digest)
         except Exception as error:
             is_unexpected = not isinstance(error, DraftmarkError)
             logger.warning("loading model file %s failed: %s", reference.digest, error, exc_info=is_unexpected)
@@ -117,19 +158,35 @@ class ModelCache:
         finally:
             del self._loads[reference.digest]
 
+    def _get_workers(self, size_bytes: int) -> _Workers:
+        return self._large_workers if size_bytes >= _MIN_LARGE_BYTES else self._small_workers
+
     async def _read_file(self, reference: FileReference) -> memoryview:
+        """The manifests and deltas on which the watermark depends stay in memory while the cache is slow."""
+        if reference.size_bytes >= _MIN_SPREAD_FILE_BYTES:
+            return await self._read_through_cache(reference)
+        if (started_at_s := time.monotonic()) < self._bypass_until_s:
+            attempts = [self._download_file, self._read_through_cache]
+        else:
+            attempts = [self._read_through_cache, self._download_file]
+        timeout_s = _CACHE_TIMEOUT_S + reference.size_bytes / _MIN_CACHE_BYTES_PER_S
+        content = await run_hedged([partial(attempt, reference) for attempt in attempts], timeout_s)
+        if started_at_s >= self._bypass_until_s and time.monotonic() - started_at_s > timeout_s:
+            self._bypass_until_s = time.monotonic() + _CACHE_BYPASS_S
+        return content
+
+    async def _read_through_cache(self, reference: FileReference) -> memoryview:
         digest, content = reference.digest, None
-        async with self._download_slots:
-            try:
-                async with hold_slot(self._store.get_path(digest), 1, _DOWNLOAD_LOCK_TIMEOUT_S):
-                    if (cached := await self._run_in_thread(self._store.map_file, digest)) is not None:
-                        return cached
-                    content = await self._download_file(reference)
-                    await self._run_in_thread(self._store.write_file, digest, content)
-                    return await self._run_in_thread(self._store.map_file, digest, False) or content
-            except OSError as error:
-                logger.warning("keeping model file %s in memory, because the cache failed: %s", digest, error)
-                return content or await self._download_file(reference)
+        try:
+            async with hold_slot(self._store.get_path(digest), 1, _DOWNLOAD_LOCK_TIMEOUT_S):
+                if (cached := await self._access_disk(self._store.map_file, digest)) is not None:
+                    return cached
+                content = await self._download_file(reference)
+                await self._access_disk(self._store.write_file, digest, content)
+                return await self._access_disk(self._store.map_file, digest, False) or content
+        except OSError as error:
+            logger.warning("keeping model file %s in memory, because the cache failed: %s", digest, error)
+            return content or await self._download_file(reference)
 
     async def _download_file(self, reference: FileReference) -> memoryview:
         if reference.size_bytes >= _MIN_SPREAD_FILE_BYTES:
@@ -141,8 +198,8 @@ class ModelCache:
         self.fetched_wire_bytes += download.wire_bytes
         return content
 
-    async def _run_in_thread(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
-        return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+    async def _access_disk(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
+        return await asyncio.get_running_loop().run_in_executor(self._disk_executor, function, *arguments)
 
 
 def _open_resident_model(content: memoryview) -> Model:

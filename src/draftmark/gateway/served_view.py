@@ -1,8 +1,9 @@
 """The models and the watermark with which a gateway answers one query."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
+from draftmark.controller.health import TrainingState, assess_training
 from draftmark.controller.view import Manifest, ModelKind, TableView
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.base_model import Model
@@ -18,6 +19,10 @@ class TableStatistics(NamedTuple):
     point_bytes: int
     window_count: int
     delta_count: int
+    rebuilding_row_count: int
+    unmodeled_group_columns: tuple[str, ...]
+    training_state: TrainingState
+    training_problem: str | None
 
 
 class TableModels:
@@ -39,11 +44,13 @@ class TableModels:
         return latest[1]
 
 
-@dataclass(frozen=True)
+@dataclass(eq=False)
 class LoadedManifest:
     digest: str
     manifest: Manifest
-    tables: dict[str, TableModels]  # By table id. A table of the manifest is absent if one of its files is.
+    tables: dict[str, TableModels] = field(default_factory=dict)  # By table id, once all of a table's files are open.
+    loading_table_ids: set[str] = field(default_factory=set)
+    is_released: bool = False  # A later view has replaced it.
 
     @property
     def has_all_tables(self) -> bool:
@@ -64,22 +71,40 @@ class ServedView:
     def shard_ids(self) -> tuple[int, ...]:
         return self._loaded.manifest.shard_ids
 
+    def has_models(self, schema: TableSchema) -> bool:
+        return not self.lacks_models(schema.table_id)
+
+    def lacks_models(self, table_id: str) -> bool:
+        return table_id not in self._loaded.tables and table_id in self._loaded.manifest.tables
+
+    def is_loading(self, table_id: str) -> bool:
+        return table_id in self._loaded.loading_table_ids
+
+    def is_behind(self, table_id: str) -> bool:
+        return self._loaded.manifest.tables.get(table_id, _EMPTY_TABLE).is_behind
+
+    def check_backlog(self, schema: TableSchema) -> None:
+        """Raise OVERLOADED if the table receives rows faster than the cluster can model them."""
+        if self.is_behind(schema.table_id):
+            message = f'the models of table "{schema.name}" are behind its inserts; retry the batch'
+            raise DraftmarkError(ErrorCode.OVERLOADED, message)
+
     def get_model_set(self, schema: TableSchema) -> ModelSet:
+        if self.lacks_models(schema.table_id):
+            activity = "loaded" if self.is_loading(schema.table_id) else "rebuilt from its rows"
+            message = f'a model of table "{schema.name}" is being {activity}; retry, or use mode "exact"'
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
         table = self._loaded.tables.get(schema.table_id)
         if table is None:
-            if schema.table_id in self._loaded.manifest.tables:
-                raise DraftmarkError(
-                    ErrorCode.UNAVAILABLE,
-                    f'a model of table "{schema.name}" is being rebuilt from its rows; retry, or use mode "exact"',
-                )
             table = self._loaded.tables[schema.table_id] = TableModels((), [])
-        return table.get_model_set(schema)
+        return table.get_model_set(self._get_table_view(schema).get_model_schema(schema))
 
     def count_rows(self, schema: TableSchema) -> int:
         return sum([record.rows.row_count for record in self._get_table_view(schema).models])
 
     def get_table_statistics(self, schema: TableSchema) -> TableStatistics:
-        records = self._get_table_view(schema).models
+        view = self._get_table_view(schema)
+        records, (training_state, training_problem) = view.models, assess_training(view)
         table = self._loaded.tables.get(schema.table_id)
         delta_count = sum(record.kind is ModelKind.DELTA for record in records)
         return TableStatistics(
@@ -88,6 +113,10 @@ class ServedView:
             point_bytes=sum(model.point_bytes for model in table.models) if table else 0,
             window_count=len(records) - delta_count,
             delta_count=delta_count,
+            rebuilding_row_count=view.rebuilding_row_count,
+            unmodeled_group_columns=view.coarsening.omitted_columns if view.coarsening else (),
+            training_state=training_state,
+            training_problem=training_problem,
         )
 
     def get_retained_tick(self, schema: TableSchema) -> int:
@@ -98,7 +127,7 @@ class ServedView:
         table = self._loaded.manifest.tables.get(schema.table_id)
         if table is None:
             return self._loaded.manifest.get_cut(self.tick).min_tick >= tick
-        return table.optimized_tick >= tick
+        return table.optimized_tick >= tick and not self.is_loading(schema.table_id)
 
     def _get_table_view(self, schema: TableSchema) -> TableView:
         return self._loaded.manifest.tables.get(schema.table_id, _EMPTY_TABLE)

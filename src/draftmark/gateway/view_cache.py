@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -30,6 +32,7 @@ logger = logging.getLogger(__name__)
 
 START_TIMEOUT_S = 10.0
 MIN_COORDINATOR_TIMEOUT_S = 1.0  # For the reads that every answer needs, whatever its timeout_ms.
+_TABLE_LOAD_TIMEOUT_S = 0.1  # A published view is then served, and only the queries of its unloaded tables wait.
 _TICK_READ_INTERVAL_S = 1.0
 _CLEANUP_INTERVAL_S = 5.0
 _RETRY_DELAY_S = 0.2
@@ -50,7 +53,7 @@ class _Demand:
 class ViewCache:
     def __init__(self, context: ProcessContext, shared_read: SharedRead | None = None) -> None:
         self._context = context
-        self._models = ModelCache(context)
+        self._models = ModelCache(context, self._handle_table_load)
         self._floor = FloorReader(context.coordinator, self._observe_entry, shared_read or SharedRead())
         self._freshness = FreshnessTracker()
         self._link = ControllerLink(context, self._create_report, self._handle_response)
@@ -84,8 +87,11 @@ class ViewCache:
         await self._floor.close()
         await self._models.close()
 
-    async def acquire_view(self, min_tick: int, timeout_s: float) -> ServedView:
-        """Return a view at or after `min_tick` and every watermark that any gateway has served before this call."""
+    async def acquire_view(self, min_tick: int, timeout_s: float, table_id: str = "") -> ServedView:
+        """Return a view at or after `min_tick` and every watermark that any gateway has served before this call.
+
+        Within the timeout, also wait for the models of `table_id` if they are loading or a delta is late.
+        """
         started_at_s = time.monotonic()
         floor_timeout_s = max(timeout_s, MIN_COORDINATOR_TIMEOUT_S)
         try:
@@ -106,7 +112,14 @@ class ViewCache:
                         f"the watermark is {format_watermark(self._tick)} after {timeout_s:.3g} s, "
                         f"before the required {format_watermark(min_tick)}",
                     )
-        return self.latest_view
+        view = self.latest_view
+        while view.lacks_models(table_id) and (view.is_loading(table_id) or view.is_behind(table_id)):
+            if (remaining_s := started_at_s + floor_timeout_s - time.monotonic()) <= 0:
+                break
+            await self._view_changed.wait(remaining_s)
+            if view.lacks_models(table_id) and not view.is_loading(table_id):
+                view = self.latest_view
+        return view
 
     @property
     def latest_view(self) -> ServedView:
@@ -172,7 +185,7 @@ class ViewCache:
         while not condition():
             if time.monotonic() >= deadline_s:
                 return False
-            await self._view_changed.wait(deadline_s - time.monotonic())
+            await self._view_changed.wait(deadline_s - time.monotonic() if timeout_s < math.inf else None)
         return True
 
     @contextlib.contextmanager
@@ -194,25 +207,31 @@ class ViewCache:
             for model in table.upcoming_models
             if model.file and self._models.has_model(model.file.digest)
         )
+        loaded_digests = (loaded.digest for loaded in manifests if not loaded.loading_table_ids)
         demands = sorted(self._demands, key=lambda demand: demand.tick)
         return GatewayReport(
             gateway_id=self._context.gateway_config.gateway_id,
             staged_digest=self._staged.digest if self._staged else "",
-            ready_digests=frozenset((*(loaded.digest for loaded in manifests), *upcoming_digests)),
+            ready_digests=frozenset((*loaded_digests, *upcoming_digests)),
             awaited_tick=max(demands[-1].tick if demands else 0, 0 if self.is_fresh(self._tick) else self._tick + 1),
             written_tick=self._written_tick,
             optimize_ticks={demand.optimized_table_id: demand.tick for demand in demands if demand.optimized_table_id},
         )
 
-    def _handle_response(self, report: GatewayReport, response: ControllerReport) -> None:
+    def _handle_response(self, response: ControllerReport) -> None:
         if response.staged_manifest is not None:
             self._staged = response.staged_manifest
             self._has_work.set()
-        for table_id, error in response.optimize_errors.items():
+        for table_id, (failed_tick, error) in response.optimize_errors.items():
             for demand in self._demands:
-                if demand.optimized_table_id == table_id and demand.tick <= report.optimize_ticks[table_id]:
+                if demand.optimized_table_id == table_id and demand.tick <= failed_tick:
                     demand.error = error
                     self._view_changed.notify()
+
+    def _handle_table_load(self, loaded: LoadedManifest) -> None:
+        self._view_changed.notify()
+        if not loaded.loading_table_ids:
+            self._link.send_report()
 
     def _observe_entry(self, entry: Entry) -> None:
         if self._published is None or entry.revision > self._published[1]:
@@ -243,7 +262,11 @@ class ViewCache:
         if self._published is not None and self._published[0].tick > self._tick:
             record, revision = self._published
             loaded = await self._load_manifest(record.manifest)
+            timeout_s = _TABLE_LOAD_TIMEOUT_S if self._loaded else math.inf
+            await self._wait_until(lambda: not loaded.loading_table_ids, timeout_s)
             await self._floor.confirm_view(record.tick, revision)
+            for replaced in itertools.takewhile(lambda other: other is not loaded, self._list_manifests()):
+                replaced.is_released = True
             self._tick, self._loaded = record.tick, loaded
             while any(prefetched is loaded for prefetched in self._prefetched):
                 self._prefetched.popleft()
@@ -256,16 +279,15 @@ class ViewCache:
             self._attempted_digest = self._staged.digest
             await self._load_manifest(self._staged)
         elif self._loaded is not None:
-            await self._models.build_model_sets(self._loaded)  # A column may have been added.
+            self._models.start_table_loads(self._loaded)  # A column may have been added.
 
     async def _load_manifest(self, reference: FileReference) -> LoadedManifest:
-        manifests = self._list_manifests()
-        for loaded in manifests:
-            if loaded.digest == reference.digest and loaded.has_all_tables:
-                return loaded
-        loaded = await self._models.load_manifest(reference, manifests[-1] if manifests else None)
-        self._prefetched.append(loaded)
-        self._link.send_report()
+        loaded = next((each for each in self._list_manifests() if each.digest == reference.digest), None)
+        if loaded is None:
+            loaded = await self._models.read_manifest(reference)
+            self._prefetched.append(loaded)
+            self._link.send_report()
+        self._models.start_table_loads(loaded)
         return loaded
 
     async def _read_issued_ticks(self) -> None:

@@ -3,19 +3,26 @@
 import asyncio
 import ctypes
 import gc
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
-from draftmark.controller.deltas import fetch_delta, merge_verified_deltas, verify_row_count
-from draftmark.controller.model_messages import BuildModelRequest, DeltaRequest, TrainingQueue
+from draftmark.controller.deltas import LAG_TIMEOUT_S
+from draftmark.controller.host_memory import read_host_memory
+from draftmark.controller.key_limit import sketch_keys
+from draftmark.controller.model_messages import BUILD_DELTA, BuildModelRequest, DeltaRequest, ShardRows, TrainingQueue
 from draftmark.controller.remote_tasks import OutputReceiver
-from draftmark.controller.view import ModelKind
+from draftmark.controller.view import ModelKind, ModelRecord
 from draftmark.coordinator.context import ProcessContext
-from draftmark.model.delta import choose_sample_rate
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model import container
+from draftmark.model.delta import choose_sample_rate, merge_deltas
+from draftmark.model.model_set import open_model
 from draftmark.model.training.merger import WindowMerger
 from draftmark.node.piece_collector import PieceCollector
 from draftmark.node.shard_groups import Group
-from draftmark.node.shard_trainer import count_training_slots, create_training_executor
+from draftmark.node.shard_trainer import count_training_slots, create_delta_executors, create_training_executor
 from draftmark.replication.client import ShardClient
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
@@ -26,8 +33,12 @@ ResultT = TypeVar("ResultT")
 _MAX_PARALLEL_GROUP_COUNT = 256
 _MAX_PARALLEL_FILE_COUNT = 4
 _THREAD_COUNT = 4
-_DELTA_TIMEOUT_S = 20.0
-_DELTA_HEDGE_AFTER_S = 1.0
+_DELTA_HEDGE_AFTER_S = 2.5  # The primary has just answered, so it is more likely overloaded than paused.
+_MIN_DELTA_ROWS_PER_S = 200_000
+_RETRY_DELAY_S = 0.2
+_MEMORY_SHARE = 0.6  # Of the available memory. The host also fits pieces, and serves its replicas.
+_MIN_MEMORY_BYTES = 128 << 20
+_MEMORY_BYTES_PER_MODEL_BYTE = 6
 _MIN_TRIMMED_ROW_COUNT = 50_000_000
 _TRIM_DELAY_S = 5.0  # By then, the threads of a cancelled job have usually released its merger.
 
@@ -39,6 +50,15 @@ def _trim_heap() -> None:
         malloc_trim(0)
 
 
+def _inspect_model(content: bytes, expected_row_count: int) -> bytes:
+    """Verify the model's row count, and return its key sketch."""
+    model = open_model(content)
+    if model.row_count != expected_row_count:
+        message = f"the model covers {model.row_count} rows, but the shards hold {expected_row_count}"
+        raise DraftmarkError(ErrorCode.INTERNAL, message)
+    return sketch_keys(model.keys)
+
+
 class ModelBuilder:
     def __init__(self, context: ProcessContext, distributor: FileDistributor, receiver: OutputReceiver) -> None:
         self._context = context
@@ -46,20 +66,33 @@ class ModelBuilder:
         self._receiver = receiver
         self._shard_client = ShardClient(context)
         self._executors = {queue: create_training_executor(_THREAD_COUNT) for queue in TrainingQueue}
+        self._delta_executors = create_delta_executors()
+        self._reserved_bytes = 0  # The expected peak memory of the windows in progress.
 
-    async def build_model(self, request: BuildModelRequest) -> FileReference:
-        if request.delta_files or choose_sample_rate(request.row_count) == 1:
-            deltas = await (self._download_deltas(request) if request.delta_files else self._fetch_all_rows(request))
-            model = await self._compute(request, merge_verified_deltas, request.schema, deltas, request.row_count)
+    async def build_model(self, request: BuildModelRequest) -> ModelRecord:
+        if request.max_bytes is None:
+            deltas = await (self._download_deltas(request) if request.delta_files else self._fetch_deltas(request))
+            content = await self._compute(request, merge_deltas, request.schema, deltas)
         else:
-            try:
-                model = await self._train_window(request)
-            finally:
-                if request.row_count >= _MIN_TRIMMED_ROW_COUNT:
-                    asyncio.get_running_loop().call_later(
-                        _TRIM_DELAY_S, self._executors[request.queue].submit, _trim_heap
-                    )
-        return await self._distributor.store_file(model)
+            with self._reserve_memory(request, request.max_bytes) as (max_bytes, memory_bytes):
+                content = await self._train_window(request, max_bytes, memory_bytes)
+        key_sketch = await self._compute(request, _inspect_model, content, request.row_count)
+        file = await self._distributor.store_file(content)
+        return ModelRecord(request.rows, request.kind, file, request.max_bytes, container.FORMAT_VERSION, key_sketch)
+
+    @contextmanager
+    def _reserve_memory(self, request: BuildModelRequest, max_bytes: int) -> Iterator[tuple[int, int]]:
+        """Yield the size limit of a window that this host can merge, and the memory that the merger may use."""
+        free_bytes = _MEMORY_SHARE * read_host_memory().available_bytes - self._reserved_bytes
+        memory_bytes = max(_MIN_MEMORY_BYTES, int(request.memory_share * free_bytes))
+        max_bytes = min(max_bytes, memory_bytes // _MEMORY_BYTES_PER_MODEL_BYTE)
+        self._reserved_bytes += max_bytes * _MEMORY_BYTES_PER_MODEL_BYTE
+        try:
+            yield max_bytes, memory_bytes
+        finally:
+            self._reserved_bytes -= max_bytes * _MEMORY_BYTES_PER_MODEL_BYTE
+            if request.row_count >= _MIN_TRIMMED_ROW_COUNT:
+                asyncio.get_running_loop().call_later(_TRIM_DELAY_S, self._executors[request.queue].submit, _trim_heap)
 
     async def _download_deltas(self, request: BuildModelRequest) -> list[bytes]:
         slots = asyncio.Semaphore(_MAX_PARALLEL_FILE_COUNT)
@@ -70,16 +103,27 @@ class ModelBuilder:
 
         return await gather_or_cancel(map(download, request.delta_files))
 
-    async def _fetch_all_rows(self, request: BuildModelRequest) -> list[bytes]:
-        results = await gather_or_cancel(
-            fetch_delta(self._shard_client, DeltaRequest(rows, 1.0), _DELTA_TIMEOUT_S, _DELTA_HEDGE_AFTER_S)
-            for rows in request.list_shard_rows()
-        )
-        return [result.content for result in results if result.row_count]
+    async def _fetch_deltas(self, request: BuildModelRequest) -> list[bytes]:
+        sample_rate, work_s = choose_sample_rate(request.row_count), request.row_count / _MIN_DELTA_ROWS_PER_S
+        deadline_s = time.monotonic() + LAG_TIMEOUT_S + work_s
 
-    async def _train_window(self, request: BuildModelRequest) -> bytes:
-        merger = WindowMerger(request.schema, request.kind is ModelKind.SETTLED, request.max_bytes)
-        collector = PieceCollector(self._context, self._receiver, self._distributor.suspects, request)
+        async def fetch_delta(rows: ShardRows) -> bytes:
+            task = DeltaRequest(rows, sample_rate, request.is_large)
+            while True:
+                try:
+                    return await self._shard_client.call_replica(
+                        rows.shard_id, BUILD_DELTA, task, deadline_s - time.monotonic(), _DELTA_HEDGE_AFTER_S + work_s
+                    )
+                except DraftmarkError as error:
+                    if not error.retryable or time.monotonic() + _RETRY_DELAY_S >= deadline_s:
+                        raise
+                await asyncio.sleep(_RETRY_DELAY_S)
+
+        return list(filter(None, await gather_or_cancel(map(fetch_delta, request.list_shard_rows()))))
+
+    async def _train_window(self, request: BuildModelRequest, max_bytes: int, memory_bytes: int) -> bytes:
+        merger = WindowMerger(request.schema, request.kind is ModelKind.SETTLED, max_bytes, memory_bytes)
+        collector = PieceCollector(self._context, self._receiver, self._distributor.suspects, request, memory_bytes)
         sketched_groups: list[Group] = []
 
         async def add_sketch(group: Group, sketch: bytes) -> None:
@@ -99,9 +143,9 @@ class ModelBuilder:
         )
         await self._compute(request, merger.plan_layout)
         await gather_bounded(map(add_pieces, range(len(sketched_groups))), _MAX_PARALLEL_GROUP_COUNT)
-        model = await self._compute(request, merger.build_model)
-        await self._compute(request, verify_row_count, model, request.row_count)
-        return model
+        return await self._compute(request, merger.build_model)
 
     async def _compute(self, request: BuildModelRequest, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
-        return await asyncio.get_running_loop().run_in_executor(self._executors[request.queue], function, *arguments)
+        delays_tick = request.kind is ModelKind.DELTA and not request.delta_files
+        executor = self._delta_executors[request.is_large] if delays_tick else self._executors[request.queue]
+        return await asyncio.get_running_loop().run_in_executor(executor, function, *arguments)

@@ -2,10 +2,13 @@
 
 import asyncio
 import math
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from draftmark.controller.model_messages import (
     BUILD_DELTA,
     BUILD_MODEL,
+    COUNT_ROWS,
     RENEW_TASK,
     SEND_ROWS,
     TRAIN_PIECE,
@@ -28,9 +31,11 @@ from draftmark.storage.model_transfer import (
     FileDistributor,
     FileDownload,
     RetainRequest,
+    compute_copy_timeout_s,
 )
 
 FILE_GRACE_PERIOD_S = 60.0
+_DISK_THREAD_COUNT = 8
 
 
 def register_model_service(context: ProcessContext, host: ReplicaHost) -> FileDistributor:
@@ -44,6 +49,7 @@ def register_model_service(context: ProcessContext, host: ReplicaHost) -> FileDi
     server.register(READ_MODEL_CHUNK, files.read_chunk)
     server.register(COPY_MODEL_FILE, files.copy_file)
     server.register(RETAIN_MODEL_FILES, files.retain_files)
+    server.register(COUNT_ROWS, trainer.count_rows)
     server.register(BUILD_DELTA, trainer.build_delta)
     server.register(SEND_ROWS, lambda request: tasks.run_task(request.task_id, trainer.send_rows(request)))
     server.register(TRAIN_PIECE, lambda request: tasks.run_task(request.task_id, trainer.train_piece(request)))
@@ -54,27 +60,43 @@ def register_model_service(context: ProcessContext, host: ReplicaHost) -> FileDi
 
 
 class _FileService:
+    """Reads and writes have their own threads, so a slow disk delays nothing else. Work for it does not accumulate."""
+
     def __init__(self, context: ProcessContext, distributor: FileDistributor) -> None:
         self._context = context
         self._distributor = distributor
         self._encoder = ChunkEncoder()
         self._store = ModelFileStore(context.node_config.data_directory / "models", is_durable=True)
+        self._read_executor = ThreadPoolExecutor(_DISK_THREAD_COUNT, "model-read")
+        self._write_executor = ThreadPoolExecutor(_DISK_THREAD_COUNT, "model-write")
+        self._write_deadlines_s: dict[asyncio.Future[None], float] = {}
+        self._listing_lock = asyncio.Lock()
 
     async def read_chunk(self, request: ChunkRequest) -> bytes:
         content = self._distributor.get_offered_content(request.digest)
         if content is None:
-            content = await asyncio.to_thread(self._store.map_file, request.digest, verify_checksum=request.offset == 0)
+            read = self._read_executor.submit(self._store.map_file, request.digest, verify_checksum=request.offset == 0)
+            content = await asyncio.wrap_future(read)
         if content is None:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"this node has no valid copy of model file {request.digest}")
         return await self._encoder.encode_chunk(request, content)
 
     async def copy_file(self, source: FileReference) -> Empty:
+        if min(self._write_deadlines_s.values(), default=math.inf) < time.monotonic():
+            raise DraftmarkError(ErrorCode.OVERLOADED, "this node's disk is still writing a model file that timed out")
         content = self._distributor.get_offered_content(source.digest)
         if content is None:
             content = await FileDownload(self._context, source).fetch_content()
-        await asyncio.to_thread(self._store.write_file, source.digest, content)
+        write = asyncio.wrap_future(self._write_executor.submit(self._store.write_file, source.digest, content))
+        self._write_deadlines_s[write] = time.monotonic() + compute_copy_timeout_s(source.size_bytes)
+        write.add_done_callback(self._write_deadlines_s.pop)
+        await write
         return Empty()
 
     async def retain_files(self, request: RetainRequest) -> frozenset[str]:
         grace_s = FILE_GRACE_PERIOD_S if request.is_exhaustive else math.inf
-        return frozenset(await asyncio.to_thread(self._store.retain_files, request.digests, grace_s))
+        if self._listing_lock.locked():
+            raise DraftmarkError(ErrorCode.OVERLOADED, "this node is still listing its model files")
+        async with self._listing_lock:
+            listing = self._read_executor.submit(self._store.retain_files, request.digests, grace_s)
+            return frozenset(await asyncio.wrap_future(listing))

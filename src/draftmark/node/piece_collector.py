@@ -18,7 +18,8 @@ logger = logging.getLogger(__name__)
 
 ResultHandler = Callable[[Group, bytes], Awaitable[None]]
 
-_MAX_HELD_RESULT_COUNT = 6  # A large window's piece takes hundreds of megabytes.
+_MAX_HELD_RESULT_COUNT = 6
+_MEMORY_BYTES_PER_RESULT = 1 << 30  # A large window's sketch or piece takes hundreds of megabytes.
 _REPLICA_ROUND_COUNT = 3
 
 
@@ -30,13 +31,20 @@ class PieceCollector:
     """Serves one job."""
 
     def __init__(
-        self, context: ProcessContext, receiver: OutputReceiver, suspects: SuspectNodes, request: BuildModelRequest
+        self,
+        context: ProcessContext,
+        receiver: OutputReceiver,
+        suspects: SuspectNodes,
+        request: BuildModelRequest,
+        memory_bytes: int,
     ) -> None:
         self._context = context
         self._receiver = receiver
         self._suspects = suspects
         self._request = request
-        self._result_slots = asyncio.Semaphore(_MAX_HELD_RESULT_COUNT)
+        self._result_slots = asyncio.Semaphore(
+            min(1 + memory_bytes // _MEMORY_BYTES_PER_RESULT, _MAX_HELD_RESULT_COUNT)
+        )
 
     def plan_groups(self, slot_count: int) -> list[Group]:
         topology = self._context.topology

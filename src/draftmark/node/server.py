@@ -6,8 +6,10 @@ import sys
 
 from draftmark.config import NodeConfig
 from draftmark.controller.election import Term, run_controller_election
+from draftmark.controller.handover import HandoverMonitor
+from draftmark.controller.liveness import LivenessMonitor
 from draftmark.controller.membership import run_membership
-from draftmark.controller.publisher import run_publisher
+from draftmark.controller.publisher import Publisher
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.context import ProcessContext, open_context, register_node
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -33,9 +35,18 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
             register_write_service(context, host)
             register_scan_service(context, host)
             distributor = register_model_service(context, host)
+            handover = HandoverMonitor(context, lambda: False)
 
             async def run_controller(term: Term) -> None:
-                await gather_or_cancel([run_membership(context, term), run_publisher(context, term, distributor)])
+                liveness = LivenessMonitor(context, distributor.suspects)
+                await gather_or_cancel(
+                    [
+                        liveness.run(),
+                        handover.monitor_term(liveness),
+                        run_membership(context, term, liveness),
+                        Publisher(context, term, distributor, liveness).run(),
+                    ]
+                )
 
             await register_node(context)
             logger.info("%s is serving at %s", config.node_id, context.address)
@@ -43,7 +54,7 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
                 [
                     host.wait_for_failure(),
                     _watch_registration(context),
-                    run_controller_election(context, run_controller),
+                    run_controller_election(context, run_controller, lambda: handover.find_problem() is None),
                 ]
             )
 

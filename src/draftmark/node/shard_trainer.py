@@ -9,7 +9,7 @@ import secrets
 import sys
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
@@ -19,10 +19,10 @@ import pyarrow as pa
 
 from draftmark.controller.model_messages import (
     SEND_ROWS,
+    CountRowsRequest,
     DeltaRequest,
     RowSource,
     SendRowsRequest,
-    ShardResult,
     ShardRows,
     TrainingQueue,
     TrainPieceRequest,
@@ -55,6 +55,11 @@ def create_training_executor(thread_count: int) -> ThreadPoolExecutor:
     return ThreadPoolExecutor(thread_count, "training", _lower_thread_priority)
 
 
+def create_delta_executors() -> dict[bool, ThreadPoolExecutor]:
+    """Return threads of normal priority, by `BuildModelRequest.is_large`."""
+    return {is_large: ThreadPoolExecutor(_DELTA_THREAD_COUNT, "delta") for is_large in (False, True)}
+
+
 def _lower_thread_priority() -> None:
     if sys.platform == "linux":  # Elsewhere the priority belongs to the whole process.
         thread_id = threading.get_native_id()
@@ -67,10 +72,15 @@ def count_training_slots() -> int:
     return max(1, core_count // _CORES_PER_SLOT)
 
 
+def _model_rows(build: Callable[[Iterator[pa.Table]], bytes], pipe: RowPipe) -> bytes:
+    """Return the result of `build`, or nothing if there are no rows."""
+    chunks = pipe.iterate_chunks()
+    first_chunk = next(chunks, None)
+    return b"" if first_chunk is None else build(itertools.chain([first_chunk], chunks))
+
+
 def _train_rows(request: TrainPieceRequest, chunks: Iterator[pa.Table]) -> bytes:
-    if (first_chunk := next(chunks, None)) is None:
-        return b""
-    schema, chunks = request.sources[0].rows.schema, itertools.chain([first_chunk], chunks)
+    schema = request.sources[0].rows.schema
     if request.layout is None:
         return sketch_rows(schema, chunks)
     return fit_piece(schema, request.layout, chunks, _BULK_THREAD_COUNT if request.queue is TrainingQueue.BULK else 1)
@@ -89,35 +99,32 @@ class ShardTrainer:
         self._training_executor = create_training_executor(len(TrainingQueue) * self._slot_count + 2)
         # Training threads wait for other nodes' reads, so a shared pool could deadlock.
         self._read_executor = create_training_executor(len(TrainingQueue))
-        self._delta_executor = ThreadPoolExecutor(_DELTA_THREAD_COUNT, "delta")
+        self._delta_executors = create_delta_executors()
         self._delta_queue_length = 0
 
-    async def build_delta(self, request: DeltaRequest) -> ShardResult:
+    async def count_rows(self, request: CountRowsRequest) -> list[int]:
+        store = self._host.get_store(request.shard_id)
+        await store.wait_closed(max((tick for *_, tick in request.ranges), default=0), _CATCH_UP_TIMEOUT_S)
+        count_rows = functools.cache(store.count_rows)
+        return [count_rows(*ticks).get(table_id, 0) for table_id, *ticks in request.ranges]
+
+    async def build_delta(self, request: DeltaRequest) -> bytes:
         if self._delta_queue_length >= _MAX_DELTA_QUEUE_LENGTH:
             raise DraftmarkError(ErrorCode.OVERLOADED, f"{_MAX_DELTA_QUEUE_LENGTH} deltas are queued on this node")
         # Samples must be independent between shards and ticks, or their errors would not cancel.
         seed = secrets.randbits(63)
         self._delta_queue_length += 1
         try:
-            row_count, chunks = await self._open_rows(request.rows)
-            if not row_count:
-                return ShardResult(0, b"")
-            with closing(RowPipe(chunks, has_writer=False)) as pipe:
-                build = functools.partial(
-                    build_delta, request.rows.schema, pipe.iterate_chunks(), request.sample_rate, seed
-                )
-                return ShardResult(
-                    row_count, await asyncio.get_running_loop().run_in_executor(self._delta_executor, build)
-                )
+            with closing(RowPipe(await self._open_rows(request.rows), has_writer=False)) as pipe:
+                build = functools.partial(build_delta, request.rows.schema, sample_rate=request.sample_rate, seed=seed)
+                executor = self._delta_executors[request.is_large]
+                return await asyncio.get_running_loop().run_in_executor(executor, _model_rows, build, pipe)
         finally:
             self._delta_queue_length -= 1
 
     async def train_piece(self, request: TrainPieceRequest) -> Empty:
         local_source, *other_sources = request.sources
-        row_count, chunks = await self._open_rows(local_source.rows)
-        if not row_count and not other_sources:
-            return Empty()
-        with closing(RowPipe(chunks, has_writer=True)) as pipe:
+        with closing(RowPipe(await self._open_rows(local_source.rows), has_writer=True)) as pipe:
 
             async def read_sources() -> bytes:
                 reads = (self._read_source(source, pipe) for source in other_sources)
@@ -126,8 +133,10 @@ class ShardTrainer:
                 return b""
 
             async def train_rows() -> bytes:
-                loop = asyncio.get_running_loop()
-                return await loop.run_in_executor(self._training_executor, _train_rows, request, pipe.iterate_chunks())
+                train = functools.partial(_train_rows, request)
+                return await asyncio.get_running_loop().run_in_executor(
+                    self._training_executor, _model_rows, train, pipe
+                )
 
             async with hold_slot(Path(f"{self._slot_prefix}-{request.queue}"), self._slot_count, _SLOT_TIMEOUT_S):
                 content, _ = await gather_or_cancel([train_rows(), read_sources()])
@@ -136,7 +145,7 @@ class ShardTrainer:
         return Empty()
 
     async def send_rows(self, request: SendRowsRequest) -> Empty:
-        _, chunks = await self._open_rows(request.rows)
+        chunks = await self._open_rows(request.rows)
         while content := await asyncio.get_running_loop().run_in_executor(
             self._read_executor, encode_next_chunk, chunks
         ):
@@ -152,9 +161,9 @@ class ShardTrainer:
             request = SendRowsRequest(task_id, self._context.address, source.rows)
             await run_remote_task(self._context.rpc_client, address, SEND_ROWS, request, task_id)
 
-    async def _open_rows(self, rows: ShardRows) -> tuple[int, Iterator[pa.Table]]:
-        """Return the row count and the chunks of a local replica."""
+    async def _open_rows(self, rows: ShardRows) -> Iterator[pa.Table]:
         store = self._host.get_store(rows.shard_id)
         await store.wait_closed(rows.through_tick, _CATCH_UP_TIMEOUT_S)
-        row_count = store.count_rows(rows.after_tick, rows.through_tick).get(rows.schema.table_id, 0)
-        return row_count, store.read_rows(rows.schema, rows.after_tick, rows.through_tick) if row_count else iter(())
+        # The merger verifies the row count, so rows that retention has dropped cannot go unnoticed.
+        after_tick = max(rows.after_tick, store.get_dropped_tick(rows.schema.table_id))
+        return store.read_rows(rows.schema, after_tick, rows.through_tick)

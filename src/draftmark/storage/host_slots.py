@@ -12,25 +12,38 @@ import os
 import random
 import time
 from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 _MAX_POLL_INTERVAL_S = 0.1
+# A slow disk must not block the event loop. One thread keeps the operations on a slot in order.
+_EXECUTOR = ThreadPoolExecutor(1, "host-slots")
 
 
 @contextlib.asynccontextmanager
 async def hold_slot(path_prefix: Path, slot_count: int, heartbeat_timeout_s: float) -> AsyncIterator[None]:
-    poll_interval_s = 0.005
-    while (slot := _try_lock_slot(path_prefix, slot_count, heartbeat_timeout_s)) is None:
-        await asyncio.sleep(poll_interval_s * random.uniform(0.5, 1.0))
-        poll_interval_s = min(1.5 * poll_interval_s, _MAX_POLL_INTERVAL_S)
-    path, descriptor = slot
-    heartbeat = asyncio.create_task(_send_heartbeats(descriptor, heartbeat_timeout_s / 5))
-    try:
+    slot: tuple[Path, int] | None = None
+
+    def acquire_slot() -> bool:
+        nonlocal slot
+        slot = _try_lock_slot(path_prefix, slot_count, heartbeat_timeout_s)
+        return slot is not None
+
+    def release_slot() -> None:
+        if slot is not None:
+            with contextlib.suppress(OSError):
+                slot[0].unlink()
+            os.close(slot[1])
+
+    with contextlib.ExitStack() as stack:
+        stack.callback(_EXECUTOR.submit, release_slot)
+        poll_interval_s = 0.005
+        while not await asyncio.wrap_future(_EXECUTOR.submit(acquire_slot)):
+            await asyncio.sleep(poll_interval_s * random.uniform(0.5, 1.0))
+            poll_interval_s = min(1.5 * poll_interval_s, _MAX_POLL_INTERVAL_S)
+        assert slot is not None
+        stack.callback(asyncio.create_task(_send_heartbeats(slot[1], heartbeat_timeout_s / 5)).cancel)
         yield
-    finally:
-        heartbeat.cancel()
-        path.unlink(missing_ok=True)
-        os.close(descriptor)
 
 
 def _try_lock_slot(path_prefix: Path, slot_count: int, heartbeat_timeout_s: float) -> tuple[Path, int] | None:
@@ -56,4 +69,4 @@ def _try_lock_slot(path_prefix: Path, slot_count: int, heartbeat_timeout_s: floa
 async def _send_heartbeats(descriptor: int, interval_s: float) -> None:
     while True:
         await asyncio.sleep(interval_s)
-        os.utime(descriptor)
+        await asyncio.wrap_future(_EXECUTOR.submit(os.utime, descriptor))

@@ -19,6 +19,7 @@ Buffer = bytes | memoryview
 
 _DIGEST_PATTERN = re.compile(r"[0-9a-f]{32}")
 _HASH_CHUNK_BYTES = 1 << 20
+_MARK_INTERVAL_S = 10.0  # Marking a file as in use is a disk write.
 
 
 class FileReference(msgspec.Struct, frozen=True, array_like=True):
@@ -87,13 +88,15 @@ class ModelFileStore:
         """
         self.directory.mkdir(parents=True, exist_ok=True)
         remaining = set()
-        for path in self.directory.iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                if path.name in digests:
-                    os.utime(path)
-                elif abs(time.time() - path.stat().st_mtime) > grace_s:
-                    path.unlink()
-                    continue
-                if _DIGEST_PATTERN.fullmatch(path.name):
-                    remaining.add(path.name)
+        with os.scandir(self.directory) as entries:
+            for entry in entries:
+                with contextlib.suppress(FileNotFoundError):
+                    age_s = abs(time.time() - entry.stat().st_mtime)
+                    if entry.name not in digests and age_s > grace_s:
+                        os.unlink(entry)
+                        continue
+                    if entry.name in digests and age_s > _MARK_INTERVAL_S:
+                        os.utime(entry)
+                    if _DIGEST_PATTERN.fullmatch(entry.name):
+                        remaining.add(entry.name)
         return remaining

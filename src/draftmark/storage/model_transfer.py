@@ -1,10 +1,12 @@
 """Copying model files between processes. The receiver always pulls, in compressed chunks, and verifies the digest."""
 
 import asyncio
+import contextlib
 import logging
 import mmap
 import time
 from collections.abc import Collection, Sequence
+from functools import partial
 
 import msgspec
 import xxhash
@@ -14,8 +16,9 @@ from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.wire.wire_format import CHUNK_BYTES, decode_chunk, encode_chunk
 from draftmark.rpc import Empty, Method
+from draftmark.storage.hedging import run_hedged
 from draftmark.storage.model_files import FileReference, compute_digest
-from draftmark.tasks import cancel_tasks, gather_or_cancel
+from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -39,9 +42,9 @@ class RetainRequest(msgspec.Struct, frozen=True):
     is_exhaustive: bool  # Whether the node may delete its other files, after a grace period.
 
 
-READ_MODEL_CHUNK = Method("read_model_chunk", ChunkRequest, bytes)
+READ_MODEL_CHUNK = Method("read_model_chunk", ChunkRequest, bytes, "models")
 # The node copies the file from the reference's holders to its disk.
-COPY_MODEL_FILE = Method("copy_model_file", FileReference, Empty)
+COPY_MODEL_FILE = Method("copy_model_file", FileReference, Empty, "training")
 # The response has the digests of all files on the node.
 RETAIN_MODEL_FILES = Method("retain_model_files", RetainRequest, frozenset[str])
 
@@ -53,17 +56,23 @@ def get_node_address(context: ProcessContext, node_id: str) -> str:
     return node.address
 
 
+def compute_copy_timeout_s(size_bytes: int) -> float:
+    return 4 + size_bytes / _MIN_BYTES_PER_S
+
+
 class SuspectNodes:
     """Nodes that recently failed a call from this process."""
 
     def __init__(self) -> None:
+        self.unreachable_ids: set[str] = set()  # On the controller, the nodes that missed their last ping.
         self._failed_at_s: dict[str, float] = {}
 
     def add(self, node_id: str) -> None:
         self._failed_at_s[node_id] = time.monotonic()
 
     def __contains__(self, node_id: str) -> bool:
-        return time.monotonic() - self._failed_at_s.get(node_id, -_SUSPICION_S) < _SUSPICION_S
+        failed_at_s = self._failed_at_s.get(node_id, -_SUSPICION_S)
+        return node_id in self.unreachable_ids or time.monotonic() - failed_at_s < _SUSPICION_S
 
 
 class FileDownload:
@@ -87,23 +96,18 @@ class FileDownload:
     async def _fetch_first_chunk(self, holders: Sequence[str]) -> tuple[str, bytes]:
         # A holder verifies the whole file before it sends the first chunk.
         verify_s = self._reference.size_bytes / 100_000_000
-        untried = list(holders)
-        calls: dict[asyncio.Task[bytes], str] = {}
         failures = []
-        try:
-            while untried or calls:
-                if untried:
-                    holder = untried.pop(0)
-                    calls[asyncio.create_task(self._fetch_chunk(holder, 0, 3 + verify_s))] = holder
-                hedge_after_s = 0.2 + verify_s if untried else None
-                done, _ = await asyncio.wait(calls, timeout=hedge_after_s, return_when=asyncio.FIRST_COMPLETED)
-                for call in done:
-                    holder = calls.pop(call)
-                    if call.exception() is None:
-                        return holder, call.result()
-                    failures.append(f"{holder}: {call.exception()}")
-        finally:
-            await cancel_tasks(calls)
+
+        async def fetch_chunk(holder: str) -> tuple[str, bytes]:
+            try:
+                return holder, await self._fetch_chunk(holder, 0, 3 + verify_s)
+            except DraftmarkError as error:
+                failures.append(f"{holder}: {error}")
+                raise
+
+        if holders:
+            with contextlib.suppress(DraftmarkError):
+                return await run_hedged([partial(fetch_chunk, holder) for holder in holders], 0.2 + verify_s)
         raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no holder serves model file {self._reference.digest}: {failures}")
 
     async def _fetch_remainder(self, holder: str, first_chunk: bytes) -> memoryview:
@@ -177,10 +181,9 @@ class FileDistributor:
         source = FileReference(digest, len(content), (self._context.node_config.node_id,))
         return await self._create_copies(source, [], memoryview(content))
 
-    async def repair_file(self, reference: FileReference) -> FileReference:
-        """Add copies of a file that every node in `reference.holders` has."""
-        nodes = self._context.topology.nodes
-        kept = [holder for holder in reference.holders if holder in nodes and not nodes[holder].is_draining]
+    async def repair_file(self, reference: FileReference, active_ids: Collection[str]) -> FileReference:
+        """Add copies of a file. Of its holders, only those in `active_ids` count and remain."""
+        kept = [key for key in reference.holders if key in active_ids and key in self._context.topology.nodes]
         return await self._create_copies(reference, kept, None)
 
     async def _create_copies(
@@ -202,7 +205,7 @@ class FileDistributor:
                     holders.append(node_id)
         if not holders:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no node stored model file {source.digest}")
-        # Readers try the holders in order, and this node, often the controller, has other work.
+        # Readers try the holders in order, and this node, a merger or the controller, has other work.
         holders.sort(key=lambda node_id: node_id == self._context.node_config.node_id)
         # A copy that is still in progress is listed last; the audit notices if it never completes.
         return FileReference(source.digest, source.size_bytes, (*holders, *copies.values()))
@@ -217,7 +220,7 @@ class FileDistributor:
     async def _copy_file(self, node_id: str, source: FileReference) -> bool:
         try:
             address = get_node_address(self._context, node_id)
-            timeout_s = 4 + source.size_bytes / _MIN_BYTES_PER_S
+            timeout_s = compute_copy_timeout_s(source.size_bytes)
             await self._context.rpc_client.call(address, COPY_MODEL_FILE, source, timeout_s)
         except DraftmarkError as error:
             logger.warning("storing model file %s on %s failed: %s", source.digest, node_id, error)

@@ -1,0 +1,138 @@
+"""Has other nodes build the delta models of a tick. A table whose delta is late does not delay the others."""
+
+import asyncio
+import logging
+import math
+import time
+import zlib
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+
+from draftmark.controller.model_messages import BuildModelRequest, TrainingQueue
+from draftmark.controller.remote_tasks import build_remote_model
+from draftmark.controller.view import ModelKind, ModelRecord, RowRange, TableView
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError
+from draftmark.schema import TableSchema
+from draftmark.storage.hedging import run_hedged
+from draftmark.storage.model_transfer import SuspectNodes, order_holders
+from draftmark.tasks import cancel_tasks
+
+logger = logging.getLogger(__name__)
+
+LARGE_DELTA_TIMEOUT_S = 6.0  # How long other tables wait for a large delta. A small one is late only through a fault.
+_MAX_MERGER_COUNT = 8  # Each keeps a connection to every primary.
+_MAX_PARALLEL_JOB_COUNT = 24  # Of small deltas, and again of large ones.
+_HEDGE_AFTER_S = 2.0
+_RETRY_DELAY_S = 0.2
+
+
+@dataclass(eq=False)
+class DeltaJob:
+    request: BuildModelRequest
+    attempted_at_s: float = field(default_factory=time.monotonic)
+    task: asyncio.Task[ModelRecord | None] = field(init=False)
+
+    def get_model(self) -> ModelRecord:
+        """Until the job has succeeded, the record has no file, and gateways refuse the table's model queries."""
+        return (self.task.result() if self.task.done() else None) or ModelRecord(
+            self.request.rows, ModelKind.DELTA, None
+        )
+
+
+class DeltaScheduler:
+    def __init__(self, context: ProcessContext, suspects: SuspectNodes, expedite_tick: Callable[[], None]) -> None:
+        self._context = context
+        self._suspects = suspects
+        self._expedite_tick = expedite_tick
+        self._tasks: set[asyncio.Task[ModelRecord | None]] = set()
+        self._late_jobs: dict[str, list[DeltaJob]] = {}  # By table id.
+        self._slots = {is_large: asyncio.Semaphore(_MAX_PARALLEL_JOB_COUNT) for is_large in (False, True)}
+
+    async def close(self) -> None:
+        await cancel_tasks(self._tasks)
+
+    async def run_jobs(
+        self, deltas: Collection[tuple[TableSchema, RowRange, tuple[int, ...]]], deadline_s: float
+    ) -> dict[str, DeltaJob]:
+        """Start a job for each (schema, rows, ids of the shards with rows). Return when each has ended or is late."""
+        node_ids, jobs = self._list_mergers() if deltas else [], {}
+        for schema, rows, shard_ids in deltas:
+            request = BuildModelRequest(schema, (rows,), ModelKind.DELTA, None, shard_ids, TrainingQueue.URGENT)
+            job = jobs[schema.table_id] = DeltaJob(request)
+            job.task = asyncio.create_task(self._run_job(job, node_ids, deadline_s))
+            self._tasks.add(job.task)
+            job.task.add_done_callback(self._tasks.discard)
+        for job in jobs.values():
+            while (
+                not job.task.done() and (wait_s := min(deadline_s, self._get_late_time_s(job)) - time.monotonic()) > 0
+            ):
+                await asyncio.wait([job.task], timeout=wait_s)
+        return jobs
+
+    def apply_results(self, table_id: str, table: TableView, new_job: DeltaJob | None) -> TableView:
+        """Append the model of `new_job`, and give their files to the late deltas that have finished."""
+        jobs = self._late_jobs.pop(table_id, [])
+        for job in jobs:
+            if ModelRecord(job.request.rows, ModelKind.DELTA, None) not in table.models:
+                job.task.cancel()  # A window has replaced it.
+            elif job.task.done():
+                table = table.replace_models(job.get_model())
+        if new_job is not None:
+            table = msgspec.structs.replace(table, models=(*table.models, new_job.get_model()))
+            if not new_job.task.done():
+                logger.warning("the delta of table %s is late", new_job.request.schema.name)
+                new_job.task.add_done_callback(lambda _: self._expedite_tick())
+                jobs.append(new_job)
+        if jobs := [job for job in jobs if not job.task.done() and not job.task.cancelling()]:
+            self._late_jobs[table_id] = jobs
+        return msgspec.structs.replace(table, is_behind=bool(jobs))
+
+    def cancel_late_jobs(self, table_id: str) -> None:
+        for job in self._late_jobs.pop(table_id, ()):
+            job.task.cancel()
+
+    def _get_late_time_s(self, job: DeltaJob) -> float:
+        if not all(late.task.done() for late in self._late_jobs.get(job.request.schema.table_id, ())):
+            return -math.inf
+        delays_others = job.request.is_large and len(self._context.topology.tables) > 1
+        return job.attempted_at_s + LARGE_DELTA_TIMEOUT_S if delays_others else math.inf
+
+    def _list_mergers(self) -> list[str]:
+        """Return the same few nodes at every tick. The controller is one of them only if no other node is usable."""
+        own_id = self._context.node_config.node_id
+        nodes = [
+            node
+            for node in self._context.topology.nodes.values()
+            if node.node_id != own_id and not node.is_draining and node.node_id not in self._suspects
+        ]
+        return order_holders(nodes, own_id)[:_MAX_MERGER_COUNT] or [own_id]
+
+    async def _run_job(self, job: DeltaJob, node_ids: list[str], deadline_s: float) -> ModelRecord | None:
+        request = job.request
+        first_index = zlib.crc32(request.schema.table_id.encode()) % len(node_ids)
+        node_ids = [*node_ids[first_index:], *node_ids[:first_index], self._context.node_config.node_id]
+        async with self._slots[request.is_large]:
+            while True:
+                ranked_ids = sorted(dict.fromkeys(node_ids), key=self._suspects.__contains__)
+                attempts = [partial(self._build_delta, request, node_id) for node_id in ranked_ids]
+                try:
+                    return await run_hedged(attempts[: 1 if request.is_large else 2], _HEDGE_AFTER_S)
+                except DraftmarkError as error:
+                    # A merger waits for a shard beyond `deadline_s`, so work that timed out is left to the trainer.
+                    if not error.retryable or time.monotonic() >= deadline_s:
+                        return None
+                job.attempted_at_s = time.monotonic()
+                await asyncio.sleep(_RETRY_DELAY_S)
+
+    async def _build_delta(self, request: BuildModelRequest, node_id: str) -> ModelRecord:
+        try:
+            return await build_remote_model(self._context, node_id, request)
+        except DraftmarkError as error:
+            logger.warning("%s built no delta of table %s: %s", node_id, request.schema.name, error)
+            if error.retryable:
+                self._suspects.add(node_id)
+            raise

@@ -1,0 +1,47 @@
+"""What the published view says about training and model files, for the status and for administration."""
+
+from typing import Literal
+
+from draftmark.controller.view import VIEW_KEY, Manifest, TableView, ViewRecord, decode_manifest, decode_view
+from draftmark.coordinator.context import ProcessContext
+from draftmark.storage.model_files import FileReference
+from draftmark.storage.model_transfer import MIN_COPY_COUNT, FileDownload
+
+TrainingState = Literal["ok", "coarsened", "behind", "rebuilding", "stuck"]
+
+
+def assess_training(table: TableView) -> tuple[TrainingState, str | None]:
+    """Return the table's most severe state, and its description."""
+    if table.training_error is not None:
+        return "stuck", table.training_error
+    if table.is_behind:
+        return "behind", f"inserts are refused until {table.rebuilding_row_count:,} new rows have a model"
+    if table.rebuilding_row_count:
+        return "rebuilding", f"the models of {table.rebuilding_row_count:,} rows are being rebuilt"
+    if table.coarsening is not None:
+        return "coarsened", (
+            f"the table has over {table.coarsening.max_key_count:,} keys (max_table_key_count), so its models treat "
+            f"these group columns as ordinary columns: {', '.join(table.coarsening.omitted_columns)}"
+        )
+    return "ok", None
+
+
+async def read_published_manifest(context: ProcessContext) -> Manifest:
+    return (await _read_view(context))[0]
+
+
+async def count_dependent_files(context: ProcessContext, node_id: str) -> int:
+    """Return the number of published files that would have too few copies without the draining node `node_id`."""
+    active_ids = {node.node_id for node in context.topology.nodes.values() if not node.is_draining}
+    required_count = min(MIN_COPY_COUNT, len(active_ids))
+    _, files = await _read_view(context)
+    return sum(node_id in file.holders and len(active_ids & set(file.holders)) < required_count for file in files)
+
+
+async def _read_view(context: ProcessContext) -> tuple[Manifest, list[FileReference]]:
+    entry = await context.coordinator.read_entry(VIEW_KEY)
+    if entry is None:
+        return Manifest(), []
+    reference = decode_view(entry.value, ViewRecord).manifest
+    manifest = decode_manifest(await FileDownload(context, reference).fetch_content())
+    return manifest, [reference, *manifest.iterate_files()]

@@ -1,0 +1,85 @@
+"""Estimates the keys of a table, and chooses the group columns that its models omit when there are too many.
+
+A key sketch has one HyperLogLog (Flajolet et al., 2007) for each group column, and one for their combinations.
+"""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.controller.view import Coarsening, TableView
+from draftmark.ingest.hashing import hash_values
+from draftmark.model.keys import KeySet
+from draftmark.schema import TableSchema
+
+MAX_DEFAULT_KEY_COUNT = 8_000_000
+_HOST_BYTES_PER_KEY = 1500
+_MIN_SKETCHED_KEY_COUNT = 1000  # Smaller models cannot matter, and their sketches would only enlarge the manifest.
+_REGISTER_COUNT = 256  # Indexed by the low byte of a hash. The standard error is 6.5%.
+_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
+
+def compute_default_key_limit(host_memory_bytes: int) -> int:
+    return min(MAX_DEFAULT_KEY_COUNT, host_memory_bytes // _HOST_BYTES_PER_KEY)
+
+
+def sketch_keys(keys: KeySet) -> bytes:
+    if keys.key_count < _MIN_SKETCHED_KEY_COUNT:
+        return b""
+    families = [_hash_dictionary(values) for values in keys.dictionaries]
+    combinations = np.zeros(keys.combinations.shape[1], np.uint64)
+    for hashes, codes in zip(families, keys.combinations, strict=True):
+        combinations = _mix_hashes(combinations + hashes.take(codes))
+    return b"".join(_compute_registers(hashes).tobytes() for hashes in (*families, combinations))
+
+
+def estimate_key_counts(sketches: Iterable[bytes]) -> list[float]:
+    """Return the distinct values of each group column and then the combinations, over all of `sketches`."""
+    arrays = [np.frombuffer(sketch, np.uint8) for sketch in sketches if sketch]
+    counts = []
+    for registers in np.maximum.reduce(arrays).reshape(-1, _REGISTER_COUNT) if arrays else ():
+        count = 0.718 * _REGISTER_COUNT**2 / float((0.5**registers).sum())
+        if count < 2.5 * _REGISTER_COUNT and (empty_count := int((registers == 0).sum())):
+            count = _REGISTER_COUNT * math.log(_REGISTER_COUNT / empty_count)
+        counts.append(count)
+    return counts
+
+
+def choose_coarsening(schema: TableSchema, table: TableView, max_key_count: int) -> Coarsening | None:
+    """Past `max_key_count`, omit the columns with the most values until at most half as many keys can remain.
+
+    Every change rebuilds the table's models, and the margin makes another one less likely.
+    """
+    counts = estimate_key_counts(model.key_sketch for model in table.models)
+    if sum(counts) <= max_key_count:
+        return table.coarsening
+    value_counts = dict(zip(table.get_model_schema(schema).group_columns, counts[:-1], strict=True))
+
+    def bound_key_count() -> float:
+        return sum(value_counts.values()) + min(math.prod(value_counts.values()), counts[-1]) * (len(value_counts) > 1)
+
+    while bound_key_count() > max_key_count / 2:
+        del value_counts[max(value_counts, key=value_counts.__getitem__)]
+    omitted_columns = tuple(name for name in schema.group_columns if name not in value_counts)
+    return Coarsening(omitted_columns, max_key_count)
+
+
+def _hash_dictionary(values: pa.Array) -> np.ndarray:
+    column = values.dictionary_encode() if pa.types.is_string(values.type) else values
+    return _mix_hashes(hash_values(column).view(np.uint64))
+
+
+def _mix_hashes(hashes: np.ndarray) -> np.ndarray:
+    for _ in range(2):
+        hashes = hashes * _MULTIPLIER
+        hashes ^= hashes >> np.uint64(32)
+    return hashes
+
+
+def _compute_registers(hashes: np.ndarray) -> np.ndarray:
+    bit_lengths = np.frexp((hashes >> np.uint64(32)).astype(np.float64))[1]
+    has_rank = np.zeros((_REGISTER_COUNT, 34), bool)
+    has_rank[hashes.astype(np.uint8), 33 - bit_lengths] = True
+    return (has_rank * np.arange(34, dtype=np.uint8)).max(1)

@@ -1,0 +1,84 @@
+"""Makes a manifest agree with the shards again, after the loss of its file or of a shard's rows."""
+
+from collections.abc import Collection
+
+import msgspec
+
+from draftmark.controller.election import Term
+from draftmark.controller.model_messages import COUNT_ROWS, CountRowsRequest
+from draftmark.controller.view import Coarsening, Cut, Manifest, ModelKind, ModelRecord, RowRange, TableView
+from draftmark.coordinator.base import MAX_TRANSACTION_KEY_COUNT
+from draftmark.coordinator.records import decode_record, encode_record
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.replication.client import ShardClient
+from draftmark.tasks import gather_or_cancel
+
+# Each is followed by a table id.
+RETENTION_PREFIX = "retention/"  # TableView.retained_tick
+COARSENING_PREFIX = "coarsening/"  # TableView.coarsening
+_COUNT_TIMEOUT_S = 10.0
+
+
+class TableRecords:
+    """Keeps in the coordinator the parts of the manifest that the rows do not determine."""
+
+    def __init__(self, term: Term) -> None:
+        self._term = term
+        self._values: dict[str, bytes] = {}
+
+    async def load_records(self) -> None:
+        for prefix in (RETENTION_PREFIX, COARSENING_PREFIX):
+            entries = await self._term.coordinator.read_prefix(prefix)
+            self._values |= {key: entry.value for key, entry in entries.items()}
+
+    async def store_records(self, manifest: Manifest) -> None:
+        """Call this before `manifest` is published, so that no row returns that an answer has omitted as expired."""
+        values = {
+            prefix + table_id: encode_record(value)
+            for table_id, table in manifest.tables.items()
+            for prefix, value in ((RETENTION_PREFIX, table.retained_tick), (COARSENING_PREFIX, table.coarsening))
+            if value
+        }
+        keys = [key for key in values.keys() | self._values.keys() if values.get(key) != self._values.get(key)]
+        for start in range(0, len(keys), MAX_TRANSACTION_KEY_COUNT):
+            writes = {key: values.get(key) for key in keys[start : start + MAX_TRANSACTION_KEY_COUNT]}
+            if await self._term.commit_transaction({}, writes) is None:
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, "this node lost the election")
+        self._values = values
+
+    def restore_table(self, table_id: str, tick: int) -> TableView:
+        """List the retained rows through `tick` as one model without a file. `recount_rows` sets its row count."""
+        retained_tick = decode_record(self._values.get(RETENTION_PREFIX + table_id, b"0"), int)
+        coarsening = self._values.get(COARSENING_PREFIX + table_id)
+        return TableView(
+            (ModelRecord(RowRange(Cut(retained_tick), Cut(tick), 0), ModelKind.WINDOW, None),),
+            retained_tick=retained_tick,
+            coarsening=decode_record(coarsening, Coarsening) if coarsening else None,
+        )
+
+
+async def recount_rows(
+    shard_client: ShardClient, tables: dict[str, TableView], shard_ids: Collection[int]
+) -> dict[str, TableView]:
+    """Give each model without a file the row count that the shards now have, and drop those without rows."""
+    ranges = [(key, model.rows) for key, table in tables.items() for model in table.models if model.file is None]
+
+    async def count_shard_rows(shard_id: int) -> list[int]:
+        ticks = [(key, rows.start.get_tick(shard_id), rows.end.get_tick(shard_id)) for key, rows in ranges]
+        return await shard_client.call_primary(
+            shard_id, COUNT_ROWS, CountRowsRequest(shard_id, ticks), _COUNT_TIMEOUT_S
+        )
+
+    row_counts = map(sum, zip(*await gather_or_cancel(map(count_shard_rows, shard_ids)), strict=True))
+
+    def update_model(model: ModelRecord) -> ModelRecord:
+        if model.file is not None:
+            return model
+        return msgspec.structs.replace(model, rows=RowRange(model.rows.start, model.rows.end, next(row_counts)))
+
+    return {
+        table_id: msgspec.structs.replace(
+            table, models=tuple(model for model in map(update_model, table.models) if model.rows.row_count)
+        )
+        for table_id, table in tables.items()
+    }
