@@ -1,6 +1,7 @@
 """The interface between client protocols and the gateway."""
 
 from dataclasses import dataclass, field
+from datetime import datetime
 from functools import cached_property
 from typing import Annotated, Any, Literal, Protocol
 
@@ -10,6 +11,7 @@ import pyarrow as pa
 from draftmark.schema import TableSchema
 
 MAX_TIMEOUT_MS = 7 * 86_400_000
+DEFAULT_MAX_ERROR = 0.02
 
 Role = Literal["reader", "writer", "admin"]
 AnswerStatus = Literal["complete", "stale", "partial"]
@@ -20,12 +22,15 @@ class QueryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sql: str
     mode: Literal["auto", "model", "exact"] = "auto"
     confidence: Annotated[float, msgspec.Meta(ge=0.95, le=0.999)] = 0.95
-    max_error: Annotated[float, msgspec.Meta(ge=0)] = 0.02
+    max_error: Annotated[float, msgspec.Meta(ge=0)] = DEFAULT_MAX_ERROR
     timeout_ms: Annotated[float, msgspec.Meta(gt=0, le=MAX_TIMEOUT_MS)] | None = None
     min_watermark: str | None = None
     as_of: str | None = None
     lagging_shards: dict[str, str | None] | None = None
     time_zone: str = "UTC"
+    now: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
+    include_group_ids: bool = False
+    group_ids: tuple[str, ...] | None = None
 
 
 @dataclass(frozen=True)
@@ -42,6 +47,9 @@ class QueryResult:
     rows_scanned: int = 0
     retained_since: str | None = None
     bound_indices: tuple[int, ...] = ()
+    max_error: float = DEFAULT_MAX_ERROR
+    now: datetime | None = None  # The value of now(), if the statement uses it.
+    group_ids: list[str] | None = None
     # By content type. It is None unless the result is cached and has been requested again.
     encoded_bodies: dict[str, list[bytes | memoryview]] | None = field(default=None, compare=False)
 
@@ -58,9 +66,13 @@ class InsertResult(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class User:
+    """A user as it was authenticated. `user_id` tells it from other users that have had its name."""
+
     name: str
     role: Role
     answer_columns: bool = True
+    user_id: bytes = b""
+    password_salt: bytes = b""  # Identifies the password that it presented.
 
 
 class Gateway(Protocol):

@@ -5,6 +5,7 @@ import dataclasses
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass
+from datetime import datetime
 
 import pyarrow as pa
 
@@ -40,6 +41,7 @@ class PlannedQuery:
     plan: SelectPlan
     arrival_time: float  # By time.monotonic().
     backlog_entry: Reservation
+    now: datetime | None = None  # The value of now(), if `plan` uses it.
 
 
 def get_timeout_s(request: QueryRequest, default_s: float) -> float:
@@ -105,7 +107,15 @@ class QueryRunner:
         await self._loop_slicer.wait_for_slice()
         model_set = None if schema is NO_TABLE else view.get_model_set(schema)
         options = (request.mode, request.confidence, request.max_error, request.timeout_ms, request.time_zone)
-        cache_key = (request.sql, options, view.status, model_set)
+        cache_key = (
+            request.sql,
+            options,
+            request.now,
+            request.include_group_ids,
+            request.group_ids,
+            view.status,
+            model_set,
+        )
         if result := self._result_cache.get_result(view.tick, cache_key):
             self._metrics.cache_hits.inc()
             return result
@@ -194,6 +204,8 @@ async def _execute_plan(query: PlannedQuery, source: ExactSource, status: Answer
         rows_scanned=source.job.row_count,
         retained_since=None if scope.schema.retention_us is None else format_watermark(scope.after_tick),
         bound_indices=tuple(query.plan.bound_indices),
+        max_error=query.request.max_error,
+        now=query.now,
     )
 
 

@@ -53,7 +53,7 @@ async def authenticate_user(connection: Connection, startup: Startup, gateway: G
     if startup.minor_version or extensions:
         connection.write(backend.encode_protocol_negotiation(extensions))
     user_name = startup.parameters.get("user", "")
-    user, credentials = await _find_credentials(gateway, user_name)
+    _, credentials = await _find_credentials(gateway, user_name)
     failure = PostgresError(SqlState.INVALID_PASSWORD, f'password authentication failed for user "{user_name}"')
     server = ScramMechanism(_MECHANISM).make_server(lambda _: credentials)
     connection.write(backend.encode_authentication(backend.AUTHENTICATION_SASL, _MECHANISM.encode() + b"\0\0"))
@@ -71,7 +71,9 @@ async def authenticate_user(connection: Connection, startup: Startup, gateway: G
         signature = server.get_server_final().encode()
     except ScramException:
         raise failure from None
-    if user is None:
+    # The client decides how long the exchange takes, so the user or its password may have changed meanwhile.
+    user, current_credentials = await _find_credentials(gateway, user_name)
+    if user is None or current_credentials != credentials:
         raise failure
     connection.write(backend.encode_authentication(backend.AUTHENTICATION_SASL_FINAL, signature))
     connection.write(backend.encode_authentication(backend.AUTHENTICATION_OK))
