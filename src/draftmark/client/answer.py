@@ -25,6 +25,8 @@ class Answer:
     retained_since: str | None
     bound_indices: tuple[int, ...]
     may_be_empty_index: int | None = None
+    now: str | None = None
+    group_ids: list[str] | None = None
 
     @property
     def columns(self) -> list[str]:
@@ -56,4 +58,6 @@ def decode_answer(body: bytes) -> Answer:
         retained_since=fields.get("retained_since"),
         bound_indices=tuple(json.loads(fields["bound_indices"])),
         may_be_empty_index=json.loads(fields.get("may_be_empty_index", "null")),
+        now=fields.get("now"),
+        group_ids=json.loads(fields.get("group_ids", "null")),
     )

@@ -1,5 +1,6 @@
 """The interface between client protocols and the gateway."""
 
+import sys
 from dataclasses import dataclass, field
 from datetime import datetime
 from functools import cached_property
@@ -55,7 +56,7 @@ class QueryResult:
 
     @cached_property
     def size_bytes(self) -> int:
-        return self.table.get_total_buffer_size()
+        return self.table.get_total_buffer_size() + sum(map(sys.getsizeof, self.group_ids or ()))
 
 
 class InsertResult(msgspec.Struct, frozen=True):
@@ -84,6 +85,10 @@ class Gateway(Protocol):
 
     async def get_scram_credentials(self, user_name: str) -> tuple[User, ScramCredentials]:
         """Return the user and its SCRAM-SHA-256 (salt, stored key, server key, iteration count)."""
+        ...
+
+    async def refresh_user(self, user: User) -> User:
+        """Return the user of a session with its current role, or raise UNAUTHENTICATED if it was dropped."""
         ...
 
     async def list_tables(self) -> list[TableSchema]: ...

@@ -18,7 +18,7 @@ from draftmark.gateway.scan_planner import ModelQuery, ScanPlanner
 from draftmark.gateway.scanner import ScanJob
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
-from draftmark.sql.executor import GroupSelector
+from draftmark.sql.projection import GroupSelector
 
 WIDENINGS_PREFIX = "widenings/"  # Followed by "TABLE_ID/CLASS"; the value is a factor above 1.
 MIN_INTERVAL_S = 1.0

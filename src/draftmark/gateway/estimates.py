@@ -1,36 +1,23 @@
-"""Array operations on GroupEstimates: finding wide intervals, substituting exact groups, and scoring coverage."""
+"""Array operations on GroupEstimates: substituting exact groups, and scoring coverage."""
+
+from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.sql.aggregation import GroupEstimates, Interval
-from draftmark.sql.executor import GroupSelector
-from draftmark.sql.frames import concatenate_masks
+from draftmark.sql.aggregation import GroupEstimates
+from draftmark.sql.frames import concatenate_intervals, concatenate_masks, take_interval
+from draftmark.sql.precision import convert_to_floats
 
 # A model and a scan add floats in different orders, so even a zero-width interval differs by rounding.
 _ROUNDING_TOLERANCE = 1e-9
 
 
-def find_wide_groups(estimates: GroupEstimates, select_groups: GroupSelector, max_error: float) -> np.ndarray:
-    """Return the selected groups with a measure whose half-width exceeds `max_error` times its estimate."""
-    is_wide = np.zeros(estimates.group_count, dtype=bool)
-    for interval in estimates.measures:
-        estimate, low, high = _convert_interval(interval)
-        with np.errstate(invalid="ignore"):
-            is_wide |= high - low > 2 * max_error * np.abs(np.nan_to_num(estimate))
-    if not is_wide.any():
-        return np.arange(0)
-    indices = select_groups(estimates)
-    return indices[is_wide[indices]]
-
-
 def take_groups(estimates: GroupEstimates, indices: np.ndarray) -> GroupEstimates:
     return GroupEstimates(
         tuple(key.take(indices) for key in estimates.keys),
-        tuple(
-            Interval(m.estimate.take(indices), m.low.take(indices), m.high.take(indices)) for m in estimates.measures
-        ),
+        tuple(take_interval(interval, pa.array(indices)) for interval in estimates.measures),
         len(indices),
         None if estimates.may_be_empty is None else estimates.may_be_empty[indices],
     )
@@ -41,11 +28,8 @@ def replace_groups(estimates: GroupEstimates, key_index: int, keys: pa.Array, ex
     is_replaced = pc.is_in(estimates.keys[key_index], keys).to_numpy(zero_copy_only=False)
     kept = take_groups(estimates, np.flatnonzero(~is_replaced))
     return GroupEstimates(
-        tuple(map(_concatenate, kept.keys, exact.keys)),
-        tuple(
-            Interval(_concatenate(a.estimate, b.estimate), _concatenate(a.low, b.low), _concatenate(a.high, b.high))
-            for a, b in zip(kept.measures, exact.measures, strict=True)
-        ),
+        tuple(pa.concat_arrays(_unify_types(pair)) for pair in zip(kept.keys, exact.keys, strict=True)),
+        tuple(concatenate_intervals(pair, _unify_types) for pair in zip(kept.measures, exact.measures, strict=True)),
         kept.group_count + exact.group_count,
         concatenate_masks([kept.may_be_empty, None], [kept.group_count, exact.group_count], False),
     )
@@ -60,8 +44,8 @@ def count_covered_cells(served: GroupEstimates, exact: GroupEstimates, functions
     indices = [exact_indices.get(key, exact.group_count) for key in _list_keys(served)]
     cell_count = covered_count = 0
     for function, interval, exact_interval in zip(functions, served.measures, exact.measures, strict=True):
-        _, low, high = _convert_interval(interval)
-        truth = np.append(_convert_to_floats(exact_interval.estimate), np.nan)[indices]
+        low, high = convert_to_floats(interval.low), convert_to_floats(interval.high)
+        truth = np.append(convert_to_floats(exact_interval.estimate), np.nan)[indices]
         if function in ("count", "sum"):
             truth, low, high = np.nan_to_num(truth), np.nan_to_num(low), np.nan_to_num(high)
         tolerance = _ROUNDING_TOLERANCE * np.maximum(np.abs(truth), 1)
@@ -74,24 +58,8 @@ def _list_keys(estimates: GroupEstimates) -> list[tuple[object, ...]]:
     return list(zip(*(key.to_pylist() for key in estimates.keys), strict=True)) if estimates.keys else [()]
 
 
-def _convert_interval(interval: Interval) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    return _convert_to_floats(interval.estimate), _convert_to_floats(interval.low), _convert_to_floats(interval.high)
-
-
-def _convert_to_floats(values: pa.Array) -> np.ndarray:
-    """Return float64 values, with NaN for NULL. Text (MIN and MAX of it) has no numeric interval, and is all NaN."""
-    if pa.types.is_string(values.type):
-        return np.full(len(values), np.nan)
-    if pa.types.is_timestamp(values.type):
-        values = values.cast(pa.int64())
-    if pa.types.is_decimal(values.type):
-        values = values.cast(pa.float64())
-    return values.to_numpy(zero_copy_only=False).astype(np.float64, copy=False)
-
-
-def _concatenate(modelled: pa.Array, exact: pa.Array) -> pa.Array:
-    if modelled.type == exact.type:
-        return pa.concat_arrays([modelled, exact])
+def _unify_types(arrays: Sequence[pa.Array]) -> list[pa.Array]:
+    modelled, exact = arrays
     # An exact SUM of BIGINT may be a decimal where the model's is an integer or a float.
     common_type = exact.type if pa.types.is_decimal(exact.type) else modelled.type
-    return pa.concat_arrays([modelled.cast(common_type, safe=False), exact.cast(common_type, safe=False)])
+    return [values.cast(common_type, safe=False) for values in arrays]

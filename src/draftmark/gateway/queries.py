@@ -6,21 +6,24 @@ import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 from datetime import datetime
+from functools import partial
 
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.admission import LoopSlicer, Reservation, SlotQueue
+from draftmark.gateway.admission import LoopSlicer, Reservation
 from draftmark.gateway.api import AnswerStatus, QueryRequest, QueryResult
 from draftmark.gateway.coverage import classify_query
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.result_cache import ResultCache
 from draftmark.gateway.scanner import RowScope, ScanJob
-from draftmark.gateway.select_driver import run_select
+from draftmark.gateway.select_driver import run_array_work, run_select
 from draftmark.gateway.served_view import ServedView
-from draftmark.gateway.sources import Engines, ExactSource, ModelSource
+from draftmark.gateway.sources import Engines, ExactSource, FallbackSource, ModelSource
 from draftmark.gateway.view_cache import ViewCache
+from draftmark.query_budget import MIN_MODEL_TIMEOUT_S, set_deadline
 from draftmark.schema import TableSchema
+from draftmark.sql.group_ids import request_group_ids
 from draftmark.sql.plan import SelectPlan
 from draftmark.ticks import format_watermark, parse_watermark
 
@@ -60,7 +63,6 @@ class QueryRunner:
         self._metrics = metrics
         self._result_cache = ResultCache()
         self._loop_slicer = LoopSlicer()
-        self._exact_slots = SlotQueue(8, 256, "exact queries")
 
     async def run_query(self, query: PlannedQuery) -> QueryResult:
         request = query.request
@@ -68,6 +70,11 @@ class QueryRunner:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, 'as_of requires mode "exact"')
         if request.lagging_shards and request.as_of is None:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, "lagging_shards requires as_of")
+        if request.group_ids is not None and request.mode != "exact":
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, 'group_ids requires mode "exact"')
+        if request.include_group_ids or request.group_ids is not None:
+            stage = request_group_ids(query.plan.stage, request.group_ids)
+            query = dataclasses.replace(query, plan=dataclasses.replace(query.plan, stage=stage))
         result = await (self._run_exact(query) if request.mode == "exact" else self._run_on_models(query))
         self._metrics.record_query(request.mode, result, time.monotonic() - query.arrival_time)
         return result
@@ -75,6 +82,7 @@ class QueryRunner:
     async def explain_query(self, query: PlannedQuery) -> QueryResult:
         request, schema = query.request, query.schema
         view = await self._acquire_view(query)
+        set_deadline(time.monotonic() + max(get_timeout_s(request, 0), MIN_MODEL_TIMEOUT_S))
         lines = [f"Mode {request.mode}, watermark {format_watermark(view.tick)}, {len(view.shard_ids)} shards"]
         for aggregation in query.plan.aggregations:
             if request.mode == "exact":
@@ -83,7 +91,8 @@ class QueryRunner:
             widening = self._engines.auditor.get_widening(schema, aggregation)
             lines.append(f"Query class {classify_query(schema, aggregation)}, widened by the auditor {widening:g}x")
             confidence = query.plan.adjust_confidence(request.confidence)
-            lines += await asyncio.to_thread(view.get_model_set(schema).explain_aggregation, aggregation, confidence)
+            explain = partial(view.get_model_set(schema).explain_aggregation, aggregation, confidence)
+            lines += await run_array_work(explain, 0)
             if request.mode == "auto":
                 lines.append(f"Refine from rows the groups that miss max_error {request.max_error:g}, if time allows")
         if not query.plan.aggregations and schema is not NO_TABLE:
@@ -107,15 +116,7 @@ class QueryRunner:
         await self._loop_slicer.wait_for_slice()
         model_set = None if schema is NO_TABLE else view.get_model_set(schema)
         options = (request.mode, request.confidence, request.max_error, request.timeout_ms, request.time_zone)
-        cache_key = (
-            request.sql,
-            options,
-            request.now,
-            request.include_group_ids,
-            request.group_ids,
-            view.status,
-            model_set,
-        )
+        cache_key = (request.sql, options, request.now, request.include_group_ids, view.status, model_set)
         if result := self._result_cache.get_result(view.tick, cache_key):
             self._metrics.cache_hits.inc()
             return result
@@ -123,20 +124,16 @@ class QueryRunner:
         start_time = time.monotonic() if request.min_watermark and not request.timeout_ms else query.arrival_time
         timeout_s = get_timeout_s(request, DEFAULT_TIMEOUT_S if query.plan.aggregations else DEFAULT_EXACT_TIMEOUT_S)
         job = ScanJob(start_time + timeout_s, is_background=timeout_s > DEFAULT_TIMEOUT_S, start_time=start_time)
+        set_deadline(max(job.deadline, time.monotonic() + MIN_MODEL_TIMEOUT_S))
         scope = RowScope.from_view(view, schema)
         confidence = query.plan.adjust_confidence(request.confidence)
         max_error = request.max_error if request.mode == "auto" else None
         source = ModelSource(self._engines, scope, job, view, confidence, max_error, query.backlog_entry)
         if query.plan.aggregations or schema is NO_TABLE:
-            result = await _execute_plan(query, source, view.status)
-            if max_error and job.is_background and not result.max_error_met and time.monotonic() < job.deadline:
-                # A ratio or a difference can miss max_error although each aggregate in it meets it.
-                retried = await _execute_plan(query, dataclasses.replace(source, max_error=0.0), view.status)
-                result = retried if retried.max_error_met else dataclasses.replace(result, rows_scanned=job.row_count)
+            result = await _answer_aggregates(query, source)
         else:
             query.backlog_entry.release()
-            async with self._exact_slots.hold_slot(job.deadline):
-                result = await _execute_plan(query, source, view.status)
+            result = await _execute_plan(query, source, view.status)
         if model_set is not None:
             self._result_cache.put_result(view.tick, cache_key, result, len(request.sql), query.plan.reads_clock)
         return result
@@ -145,13 +142,13 @@ class QueryRunner:
         request = query.request
         query.backlog_entry.release()
         job = ScanJob(query.arrival_time + get_timeout_s(request, DEFAULT_EXACT_TIMEOUT_S))
+        set_deadline(job.deadline)
         min_tick = 0 if request.min_watermark is None else parse_watermark(request.min_watermark)
         if request.as_of is None:
             scope, status = await self._choose_current_scope(query.schema, min_tick, job.deadline)
         else:
             scope, status = await self._choose_past_scope(query.schema, request, min_tick, job.deadline)
-        async with self._exact_slots.hold_slot(job.deadline):
-            return await _execute_plan(query, ExactSource(self._engines, scope, job), status)
+        return await _execute_plan(query, ExactSource(self._engines, scope, job), status)
 
     async def _choose_current_scope(
         self, schema: TableSchema, min_tick: int, deadline: float
@@ -191,6 +188,23 @@ class QueryRunner:
         return scope, "partial" if lagging_shards else "complete" if self._view_cache.is_fresh(tick) else "stale"
 
 
+async def _answer_aggregates(query: PlannedQuery, source: ModelSource) -> QueryResult:
+    job, view = source.job, source.view
+    try:
+        result = await _execute_plan(query, source, view.status)
+    except DraftmarkError as refusal:
+        if query.request.mode != "auto" or refusal.code not in (ErrorCode.NEEDS_EXACT, ErrorCode.LIMIT_EXCEEDED):
+            raise
+        if job.is_background:
+            query.backlog_entry.release()
+        return await _execute_plan(query, FallbackSource(source.engines, source.scope, job, view, refusal), view.status)
+    if source.max_error and source.is_fully_refined and not result.max_error_met and time.monotonic() < job.deadline:
+        # An outer query's arithmetic or selection can miss max_error although each of its inputs meets it.
+        retried = await _execute_plan(query, dataclasses.replace(source, max_error=0.0), view.status)
+        return retried if retried.max_error_met else dataclasses.replace(result, rows_scanned=job.row_count)
+    return result
+
+
 async def _execute_plan(query: PlannedQuery, source: ExactSource, status: AnswerStatus) -> QueryResult:
     selected = await run_select(query.plan, source)
     scope = source.scope
@@ -206,6 +220,7 @@ async def _execute_plan(query: PlannedQuery, source: ExactSource, status: Answer
         bound_indices=tuple(query.plan.bound_indices),
         max_error=query.request.max_error,
         now=query.now,
+        group_ids=selected.group_ids,
     )
 
 

@@ -1,4 +1,4 @@
-"""Refinement: in auto mode, recompute from rows the served groups whose intervals miss max_error.
+"""Refinement: in auto mode, recompute from rows the groups that keep an answer from meeting max_error.
 
 A refined group is exact, so refinement can turn a missed cell into a covered one but never the reverse. It is
 optional work: whatever fails or runs late leaves the model's answer in place.
@@ -7,17 +7,21 @@ optional work: whatever fails or runs late leaves the model's answer in place.
 import asyncio
 import math
 import time
+from contextlib import suppress
 from dataclasses import dataclass, replace
+from functools import partial
 
-from draftmark.errors import DraftmarkError
+import numpy as np
+
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import QueryAdmission
-from draftmark.gateway.estimates import find_wide_groups, replace_groups
+from draftmark.gateway.estimates import replace_groups
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner, list_placement_keys
 from draftmark.gateway.scanner import ScanJob
-from draftmark.gateway.select_driver import MAX_INLINE_GROUP_COUNT
+from draftmark.gateway.select_driver import run_array_work
 from draftmark.sql.aggregation import GroupEstimates
-from draftmark.sql.executor import GroupSelector
+from draftmark.sql.projection import GroupSelector
 
 MAX_UTILIZATION = 0.9
 MAX_LIGHT_UTILIZATION = 0.4
@@ -59,52 +63,81 @@ class Refiner:
 
     async def refine_groups(
         self, query: ModelQuery, estimates: GroupEstimates, select_groups: GroupSelector, max_error: float, job: ScanJob
-    ) -> GroupEstimates:
-        """Return `estimates` with exact values for the wide, selected groups, as far as `job.deadline` allows.
+    ) -> tuple[GroupEstimates, bool]:
+        """Return `estimates` with exact values for wide groups and contenders, and whether none of those is left.
 
         A background `job` is one whose timeout the user raised. It is not rationed, and settles for some of the groups.
         """
         allowance = _UNRATIONED if job.is_background else self._grant_allowance()
         if allowance is None or estimates.group_count > allowance.max_group_count:
-            return estimates
+            return estimates, False
         placement_keys = list_placement_keys(query.scope.schema, query.aggregation.predicate)
         is_broad = placement_keys is None
         is_contended = allowance in (_CONTENDED, _LIGHT)
         if is_broad and is_contended and self._planner.predict_full_cost_s(query) > allowance.max_broad_cost_s:
-            return estimates
-        now = time.monotonic()
-        deadline = min(now + (job.deadline - now) * (1 - _RESPONSE_SHARE), job.start_time + allowance.timeout_s)
+            return estimates, False
+        deadline = min(_compute_scan_deadline(job), job.start_time + allowance.timeout_s)
         # Exact values can reorder a top-N and bring in new wide groups, hence the rounds.
         for _ in range(_MAX_ROUND_COUNT):
-            if estimates.group_count > MAX_INLINE_GROUP_COUNT:
-                indices = await asyncio.to_thread(find_wide_groups, estimates, select_groups, max_error)
-            else:
-                indices = find_wide_groups(estimates, select_groups, max_error)
-            if not len(indices):
-                break
+            find_groups = partial(select_groups.find_imprecise_groups, estimates, max_error)
+            listed, contenders = await run_array_work(find_groups, estimates.group_count)
+            if not len(listed) and not len(contenders):
+                return estimates, True
             try:
                 shard_count = len(await self._planner.find_shards(query.scope, placement_keys, deadline))
             except DraftmarkError:
                 break
             parallelism = max(1, min(shard_count, allowance.parallelism))
-            max_cost_s = (deadline - time.monotonic()) * _PLANNED_SHARE * parallelism
-            if not job.is_background:
-                max_cost_s = min(max_cost_s, _MAX_BUDGET_SHARE * self._budget_s)
+            max_cost_s = self._compute_max_cost_s(job, deadline, parallelism)
             if is_broad:
                 max_cost_s = min(max_cost_s, allowance.max_broad_cost_s)
-            plan = self._planner.plan_scan(query, estimates, indices, max_cost_s, job.is_background)
+            plan = None
+            if len(listed) and len(contenders):
+                plan = self._planner.plan_scan(query, estimates, np.concatenate([listed, contenders]), max_cost_s)
+            # Exact values of the listed groups alone often rule out most contenders.
+            indices = listed if len(listed) else contenders
+            plan = plan or self._planner.plan_scan(query, estimates, indices, max_cost_s, job.is_background)
             if plan is None:
                 self._metrics.refinements.labels("too_costly").inc()
                 break
-            exact = await self._scan_groups(query, plan, job, deadline, plan.cost_s / parallelism)
-            if exact is None:
+            try:
+                exact = await self._scan_groups(query, plan, job, deadline, plan.cost_s / parallelism)
+            except DraftmarkError:
                 break
             if plan.keys is None:
-                return exact
+                return exact, True
             estimates = replace_groups(estimates, plan.key_index, plan.keys, exact)
             if plan.cost_s > max_cost_s / 2:
                 break
-        return estimates
+        return estimates, False
+
+    async def scan_aggregation(self, query: ModelQuery, job: ScanJob, refusal: DraftmarkError) -> GroupEstimates:
+        """Answer from rows what the models refused. If the timeout or the budget does not suffice, raise `refusal`."""
+        allowance, deadline = _UNRATIONED if job.is_background else self._grant_allowance(), _compute_scan_deadline(job)
+        shard_count = len(query.scope.shard_ids)
+        placement_keys = list_placement_keys(query.scope.schema, query.aggregation.predicate)
+        with suppress(DraftmarkError):
+            shard_count = max(1, len(await self._planner.find_shards(query.scope, placement_keys, deadline)))
+        parallelism = shard_count if job.is_background else min(shard_count, _IDLE.parallelism)
+        max_cost_s = self._compute_max_cost_s(job, deadline, parallelism) if allowance else 0.0
+        plan = self._planner.plan_whole_scan(query)
+        duration_s, qualifier, start_time = plan.cost_s / shard_count, "about", time.monotonic()
+        if plan.cost_s <= max_cost_s:
+            try:
+                return await self._scan_groups(query, plan, job, deadline, plan.cost_s / parallelism)
+            except DraftmarkError as error:
+                if error.code is not ErrorCode.TIMEOUT:
+                    raise
+                duration_s, qualifier = time.monotonic() - start_time, "over"
+        raise DraftmarkError(
+            refusal.code,
+            f"{refusal.message}. Mode 'exact' would take {qualifier} {_format_duration(duration_s)}, and mode 'auto' "
+            "cannot fit that scan in timeout_ms and the gateway's scan budget; raise timeout_ms to allow it",
+        )
+
+    def _compute_max_cost_s(self, job: ScanJob, deadline: float, parallelism: int) -> float:
+        max_cost_s = (deadline - time.monotonic()) * _PLANNED_SHARE * parallelism
+        return max_cost_s if job.is_background else min(max_cost_s, _MAX_BUDGET_SHARE * self._budget_s)
 
     def _grant_allowance(self) -> _Allowance | None:
         now = time.monotonic()
@@ -118,10 +151,11 @@ class Refiner:
 
     async def _scan_groups(
         self, query: ModelQuery, plan: ScanPlan, job: ScanJob, deadline: float, duration_s: float
-    ) -> GroupEstimates | None:
+    ) -> GroupEstimates:
         timeout_s = deadline - time.monotonic()
+        timeout_error = DraftmarkError(ErrorCode.TIMEOUT, "the scan did not end within timeout_ms")
         if timeout_s <= 0:
-            return None
+            raise timeout_error
         is_rationed = not job.is_background
         if is_rationed:
             job.hedge_after_s = min(_MIN_HEDGE_AFTER_S + 2 * duration_s, max(timeout_s / 2, 1.5 * duration_s))
@@ -130,11 +164,20 @@ class Refiner:
         try:
             async with asyncio.timeout(timeout_s):
                 exact = await self._planner.execute_plan(query.scope, plan, job)
-        except (DraftmarkError, TimeoutError):
+        except (DraftmarkError, TimeoutError) as error:
             self._planner.record_cost(query.scope, plan, 3 * plan.cost_s)
             self._metrics.refinements.labels("late").inc()
-            return None
+            raise (error if isinstance(error, DraftmarkError) else timeout_error) from None
         finally:
             self._active_count -= is_rationed
         self._metrics.refinements.labels("refined").inc()
         return exact
+
+
+def _compute_scan_deadline(job: ScanJob) -> float:
+    now = time.monotonic()
+    return now + (job.deadline - now) * (1 - _RESPONSE_SHARE)
+
+
+def _format_duration(duration_s: float) -> str:
+    return f"{duration_s:,.0f} s" if duration_s >= 10 else f"{max(duration_s, 0.001):.2g} s"

@@ -1,9 +1,10 @@
-"""The two row sources with which the SQL executor runs a query: exact scans, and models with refinement."""
+"""The row sources with which the SQL executor runs a query: exact scans, models with refinement, and their fallback."""
 
 from dataclasses import dataclass
 
 import pyarrow as pa
 
+from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import Reservation
 from draftmark.gateway.auditor import Auditor, ServedAnswer
 from draftmark.gateway.model_executor import ModelExecutor
@@ -13,7 +14,7 @@ from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.gateway.served_view import ServedView
 from draftmark.node.scan_service import Preview
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Predicate
-from draftmark.sql.executor import GroupSelector
+from draftmark.sql.projection import GroupSelector
 
 
 @dataclass(frozen=True)
@@ -47,6 +48,7 @@ class ModelSource(ExactSource):
     confidence: float  # Of each aggregate; above the request's if the query combines several in one cell.
     max_error: float | None  # None disables refinement.
     backlog_entry: Reservation
+    is_fully_refined: bool = True  # Each aggregation so far is known to meet `max_error` by itself.
 
     async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
         engines, schema = self.engines, self.scope.schema
@@ -59,7 +61,22 @@ class ModelSource(ExactSource):
             self.backlog_entry.release()  # Its refinement may take long, and that is not CPU of the gateway.
         query = ModelQuery(aggregation, model_set, self.scope)
         if self.max_error is not None:
-            estimates = await engines.refiner.refine_groups(query, estimates, select_groups, self.max_error, self.job)
+            estimates, is_refined = await engines.refiner.refine_groups(
+                query, estimates, select_groups, self.max_error, self.job
+            )
+            self.is_fully_refined &= is_refined
         if not self.job.row_count:
             engines.auditor.offer_answer(ServedAnswer(query, estimates, select_groups, self.confidence, widening))
         return estimates
+
+
+@dataclass
+class FallbackSource(ExactSource):
+    """Scans a query that the models refused, within the limits of refinement."""
+
+    view: ServedView
+    refusal: DraftmarkError
+
+    async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
+        query = ModelQuery(aggregation, self.view.get_model_set(self.scope.schema), self.scope)
+        return await self.engines.refiner.scan_aggregation(query, self.job, self.refusal)

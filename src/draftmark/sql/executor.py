@@ -1,14 +1,14 @@
 """Execution of a plan over the aggregations that a source answers at one watermark."""
 
-import math
-from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Protocol
 
 import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.query_budget import check_budget
 from draftmark.sql.aggregation import (
     MAX_GROUP_COUNT,
     Aggregation,
@@ -42,19 +42,16 @@ from draftmark.sql.frames import (
     conform_interval,
     convert_to_result,
     fill_mask,
-    is_exact_interval,
     unify_integer_widths,
 )
 from draftmark.sql.grouping import KeyCase
 from draftmark.sql.operators import build_and
 from draftmark.sql.plan import AggregateScan, PreviewScan, Regroup, SelectPlan, Stage, TableRows
 from draftmark.sql.predicate_algebra import NO_ROWS
+from draftmark.sql.projection import GroupSelector, Projection, project_rows
 from draftmark.sql.regroup import regroup_frame
-from draftmark.sql.selection import select_rows
 from draftmark.sql.time_zones import DAY_US
 from draftmark.sql.tokens import check_limit
-
-GroupSelector = Callable[[GroupEstimates], np.ndarray]
 
 MAX_JOINED_ROW_COUNT = 50_000
 
@@ -64,23 +61,18 @@ _COUNT_ROWS = Measure("count")
 class RowSource(Protocol):
     """One table at one watermark."""
 
-    async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
-        """`select_groups` returns the indices of the groups that the query would keep."""
-        ...
+    async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates: ...
 
     async def preview_rows(self, columns: tuple[str, ...], predicate: Predicate, limit: int) -> pa.Table: ...
 
 
 @dataclass(frozen=True)
 class SelectResult:
-    """`max_relative_error` is the largest half-width of an interval in `table`, relative to its estimate."""
+    """`max_relative_error` is the largest relative error of a cell in `table`, or of a selection in any stage."""
 
     table: pa.Table
     max_relative_error: float
-
-
-def _select_all_groups(estimates: GroupEstimates) -> np.ndarray:
-    return np.arange(estimates.group_count)
+    group_ids: list[str] | None
 
 
 def _build_empty_estimates(aggregation: Aggregation) -> GroupEstimates:
@@ -119,24 +111,29 @@ def _build_frame(
 class _Executor:
     def __init__(self, source: RowSource) -> None:
         self._source = source
+        self.max_selection_error = 0.0
 
-    async def run_stage(self, stage: Stage, keeps_possible_rows: bool, is_empty: bool = False) -> Frame:
+    async def run_stage(self, stage: Stage, keeps_possible_rows: bool, is_empty: bool = False) -> Projection:
         """With `is_empty`, no row of the result is needed, so the table is not read."""
         source, is_empty = stage.source, is_empty or stage.limit == 0
         if isinstance(source, AggregateScan):
-            frame = await self._run_aggregate_scan(source, stage, keeps_possible_rows, is_empty)
-        elif isinstance(source, PreviewScan):
-            frame = await self._run_preview_scan(source, is_empty)
-        elif isinstance(source, Regroup):
-            frame = regroup_frame(source, await self.run_stage(source.source, True, is_empty))
+            projection = await self._run_aggregate_scan(source, stage, keeps_possible_rows, is_empty)
         else:
-            frame = Frame([], 1) if source is None else await self.run_stage(source, keeps_possible_rows, is_empty)
-        frame, indices = select_rows(stage, frame, keeps_possible_rows)
-        if indices is not None:
-            frame = frame.take_rows(indices, stage.output_slot_indices)
-        check_cell_count(frame.row_count, len(stage.outputs))
-        columns = [evaluate_expression(output, frame) for output in stage.outputs]
-        return Frame(columns, frame.row_count, *frame.masks)
+            projection = project_rows(
+                stage, await self._load_frame(source, keeps_possible_rows, is_empty), keeps_possible_rows
+            )
+        if projection.selection_errors is not None:
+            self.max_selection_error = projection.selection_errors.max(initial=self.max_selection_error)
+        return projection
+
+    async def _load_frame(
+        self, source: PreviewScan | Regroup | Stage | None, keeps_possible_rows: bool, is_empty: bool
+    ) -> Frame:
+        if isinstance(source, PreviewScan):
+            return await self._run_preview_scan(source, is_empty)
+        if isinstance(source, Regroup):
+            return regroup_frame(source, (await self.run_stage(source.source, True, is_empty)).frame)
+        return Frame([], 1) if source is None else (await self.run_stage(source, keeps_possible_rows, is_empty)).frame
 
     async def _aggregate(
         self, aggregation: Aggregation, select_groups: GroupSelector, is_empty: bool
@@ -152,7 +149,8 @@ class _Executor:
         condition = build_and(*(conjunct for conjunct in conjuncts if not find_calls(conjunct, "field")))
         predicate = FilterCompiler(prerequisites).compile_condition(condition)
         aggregation = Aggregation(predicate, (TimeBucketKey(column, "day"),), (_COUNT_ROWS,))
-        days = (await self._aggregate(aggregation, lambda estimates: np.arange(0), False)).keys[0].drop_null()
+        selector = GroupSelector(Stage(None, (), limit=0), lambda estimates: Frame([], estimates.group_count), False)
+        days = (await self._aggregate(aggregation, selector, False)).keys[0].drop_null()
         starts = convert_to_numpy(conform_array(days, SqlType.TIMESTAMP))
         return (int(starts.min()), int(starts.max()) + DAY_US) if len(starts) else (0, 0)
 
@@ -162,7 +160,7 @@ class _Executor:
             return None
         prerequisites = Prerequisites()
         for index, stage in rows.subqueries:
-            frame = await self.run_stage(stage, keeps_possible_rows=stage.limit is None)
+            frame = (await self.run_stage(stage, keeps_possible_rows=stage.limit is None)).frame
             if stage.limit is None and frame.is_certain is not None and not frame.is_certain.all():
                 message = "the estimates do not decide which rows the joined subquery has; use mode 'exact'"
                 raise DraftmarkError(ErrorCode.NEEDS_EXACT, message)
@@ -175,24 +173,24 @@ class _Executor:
 
     async def _run_aggregate_scan(
         self, scan: AggregateScan, stage: Stage, keeps_possible_rows: bool, is_empty: bool
-    ) -> Frame:
+    ) -> Projection:
         prerequisites = None if is_empty else await self._load_prerequisites(scan.rows, scan.list_conditions())
         aggregations = scan.static_aggregations if prerequisites is None else scan.compile_aggregations(prerequisites)
-
-        def select_groups(estimates: GroupEstimates) -> np.ndarray:
-            indices = select_rows(stage, _build_frame(scan, *aggregations[0], estimates), keeps_possible_rows)[1]
-            return _select_all_groups(estimates) if indices is None else indices
-
+        if len(aggregations) == 1:
+            selector = GroupSelector(stage, partial(_build_frame, scan, *aggregations[0]), keeps_possible_rows)
+            return selector.project_groups(await self._aggregate(aggregations[0][1], selector, is_empty))
+        # Which groups of one aggregation are listed depends on the other aggregations.
+        measure_slots = tuple(Slot(*item) for item in enumerate(scan.measure_types, len(scan.key_cases)))
         frames, group_count = [], 0
         for cases, aggregation in aggregations:
-            selector = select_groups if len(aggregations) == 1 else _select_all_groups
-            frames.append(
-                _build_frame(scan, cases, aggregation, await self._aggregate(aggregation, selector, is_empty))
-            )
+            check_budget()
+            build_frame = partial(_build_frame, scan, cases, aggregation)
+            selector = GroupSelector(Stage(scan, measure_slots), build_frame, keeps_possible_rows)
+            frames.append(build_frame(await self._aggregate(aggregation, selector, is_empty)))
             group_count += frames[-1].row_count
             check_limit("the number of groups", group_count, MAX_GROUP_COUNT)
             check_cell_count(group_count, len(aggregation.measures))
-        return concatenate_frames(frames)
+        return project_rows(stage, concatenate_frames(frames), keeps_possible_rows)
 
     async def _run_preview_scan(self, scan: PreviewScan, is_empty: bool) -> Frame:
         predicate: Predicate = NO_ROWS
@@ -209,35 +207,19 @@ class _Executor:
         return Frame(list(map(build_exact_interval, columns)), table.num_rows)
 
 
-def _compute_max_relative_error(interval: Interval, sql_type: SqlType) -> float:
-    if is_exact_interval(interval) or len(interval.estimate) == 0:
-        return 0.0
-    if sql_type in (SqlType.TEXT, SqlType.BOOLEAN):
-        return 0.0 if interval.low.equals(interval.high) else math.inf
-    parts = [interval.estimate, interval.low, interval.high]
-    if any(null_counts := [part.null_count for part in parts]):
-        if len(set(null_counts)) > 1:
-            return math.inf
-        parts = [part.drop_null() for part in parts]
-    if sql_type is SqlType.WIDE_INTEGER:
-        parts = [part.cast(pa.float64()) if pa.types.is_decimal(part.type) else part for part in parts]
-    estimates, low, high = map(convert_to_numpy, parts)
-    with np.errstate(all="ignore"):  # An exact zero gives NaN, which fmax skips.
-        return float(np.fmax.reduce(np.abs((high - low) / estimates), initial=0.0)) / 2
-
-
 async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
-    frame = await _Executor(source).run_stage(plan.stage, keeps_possible_rows=False)
+    executor = _Executor(source)
+    projection = await executor.run_stage(plan.stage, keeps_possible_rows=False)
+    frame = projection.frame
     arrays: list[pa.Array] = []
-    is_existence_certain = frame.is_certain is None or any(plan.has_bounds) or frame.is_certain.all()
-    max_relative_error = 0.0 if is_existence_certain else math.inf
     for column, output, has_bounds in zip(frame.columns, plan.stage.outputs, plan.has_bounds, strict=True):
         parts = unify_integer_widths([column.estimate, column.low, column.high]) if has_bounds else [column.estimate]
         arrays += [convert_to_result(part, output.type) for part in parts]
-        max_relative_error = max(max_relative_error, _compute_max_relative_error(column, output.type))
     if plan.stage.is_grouped:
         arrays.append(pa.array(~fill_mask(frame.has_rows, frame.row_count)))
     schema = plan.result_schema
     if any(output.type is SqlType.WIDE_INTEGER for output in plan.stage.outputs):
         schema = pa.schema([field.with_type(values.type) for field, values in zip(schema, arrays, strict=True)])
-    return SelectResult(pa.Table.from_arrays(arrays, schema=schema), max_relative_error)
+    max_relative_error = float(projection.row_errors.max(initial=executor.max_selection_error))
+    group_ids = None if frame.group_ids is None else frame.group_ids.tolist()
+    return SelectResult(pa.Table.from_arrays(arrays, schema=schema), max_relative_error, group_ids)

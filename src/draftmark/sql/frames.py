@@ -1,6 +1,6 @@
 """Intermediate results, and the Arrow types of their columns and of final results."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.sql.aggregation import Interval
-from draftmark.sql.arrays import WIDE_INTEGER_TYPE
+from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy
 from draftmark.sql.expressions import FLOAT_TYPES, INTEGER_TYPES, TIME_TYPES, SqlType
 
 # A WIDE_INTEGER column is decimal128 instead if one of its values needs it.
@@ -39,10 +39,15 @@ class Frame:
     is_likely: np.ndarray | None = None
     is_certain: np.ndarray | None = None
     has_rows: np.ndarray | None = None
+    group_ids: np.ndarray | None = None  # Only if the request asks for them.
 
     @property
     def masks(self) -> tuple[np.ndarray | None, ...]:
         return self.is_likely, self.is_certain, self.has_rows
+
+    @property
+    def is_exact(self) -> bool:
+        return all(map(is_exact_interval, self.columns)) and (self.has_rows is None or bool(self.has_rows.all()))
 
     def take_rows(self, indices: np.ndarray, column_indices: frozenset[int]) -> "Frame":
         """Select rows. Only the columns in `column_indices` are valid in the result."""
@@ -51,7 +56,8 @@ class Frame:
             take_interval(column, arrow_indices) if index in column_indices else column
             for index, column in enumerate(self.columns)
         ]
-        return Frame(columns, len(indices), *[None if mask is None else mask[indices] for mask in self.masks])
+        arrays = [None if array is None else array[indices] for array in (*self.masks, self.group_ids)]
+        return Frame(columns, len(indices), *arrays)
 
 
 def build_exact_interval(values: pa.Array) -> Interval:
@@ -59,13 +65,18 @@ def build_exact_interval(values: pa.Array) -> Interval:
 
 
 def is_exact_interval(interval: Interval) -> bool:
-    return interval.low is interval.estimate and interval.high is interval.estimate
+    return interval.low is interval.estimate and interval.high is interval.estimate and interval.may_be_null is None
 
 
 def take_interval(interval: Interval, indices: pa.Array) -> Interval:
     parts = [interval.estimate] if is_exact_interval(interval) else [interval.estimate, interval.low, interval.high]
     parts = [pc.call_function("array_take", [part, indices]) for part in parts]
-    return build_exact_interval(parts[0]) if len(parts) == 1 else Interval(*parts)
+    may_be_null = interval.may_be_null
+    if may_be_null is not None:
+        may_be_null = np.append(may_be_null, False)[
+            convert_to_numpy(indices.fill_null(-1) if indices.null_count else indices)
+        ]
+    return build_exact_interval(parts[0]) if len(parts) == 1 else Interval(parts[0], parts[1], parts[2], may_be_null)
 
 
 def conform_array(values: pa.Array, sql_type: SqlType, rounding: str = "round") -> pa.Array:
@@ -92,7 +103,10 @@ def conform_interval(interval: Interval, sql_type: SqlType) -> Interval:
     if is_exact_interval(interval):
         return build_exact_interval(estimate)
     return Interval(
-        estimate, conform_array(interval.low, sql_type, "floor"), conform_array(interval.high, sql_type, "ceil")
+        estimate,
+        conform_array(interval.low, sql_type, "floor"),
+        conform_array(interval.high, sql_type, "ceil"),
+        interval.may_be_null,
     )
 
 
@@ -102,14 +116,21 @@ def unify_integer_widths(arrays: list[pa.Array]) -> list[pa.Array]:
     return [values.cast(WIDE_INTEGER_TYPE) for values in arrays]
 
 
+def concatenate_intervals(
+    intervals: Sequence[Interval], unify_types: Callable[[list[pa.Array]], list[pa.Array]] = unify_integer_widths
+) -> Interval:
+    parts = zip(*((interval.estimate, interval.low, interval.high) for interval in intervals), strict=True)
+    estimate, low, high = (pa.concat_arrays(unify_types(list(part))) for part in parts)
+    if all(map(is_exact_interval, intervals)):
+        return build_exact_interval(estimate)
+    masks, row_counts = [item.may_be_null for item in intervals], [len(item.estimate) for item in intervals]
+    return Interval(estimate, low, high, concatenate_masks(masks, row_counts, False))
+
+
 def concatenate_frames(frames: list[Frame]) -> Frame:
     if len(frames) == 1:
         return frames[0]
-    columns = []
-    for intervals in zip(*(frame.columns for frame in frames), strict=True):
-        parts = zip(*((interval.estimate, interval.low, interval.high) for interval in intervals), strict=True)
-        arrays = [pa.concat_arrays(unify_integer_widths(list(part))) for part in parts]
-        columns.append(build_exact_interval(arrays[0]) if all(map(is_exact_interval, intervals)) else Interval(*arrays))
+    columns = list(map(concatenate_intervals, zip(*(frame.columns for frame in frames), strict=True)))
     row_counts = [frame.row_count for frame in frames]
     masks = zip(*(frame.masks for frame in frames), strict=True)
     return Frame(columns, sum(row_counts), *[concatenate_masks(parts, row_counts, True) for parts in masks])

@@ -1,5 +1,6 @@
 """The operators of a query plan."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import product
@@ -9,7 +10,7 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from draftmark.sql.aggregation import Aggregation, Measure, TopGroups
-from draftmark.sql.expressions import TRUE, Call, Expression, Slot, SqlType, walk_expression
+from draftmark.sql.expressions import INTEGER_TYPES, TIME_TYPES, TRUE, Call, Expression, Slot, SqlType, walk_expression
 from draftmark.sql.filters import FilterCompiler, Prerequisites
 from draftmark.sql.grouping import KeyCase
 from draftmark.sql.measures import MeasureRequest
@@ -110,12 +111,36 @@ class Stage:
     limit: int | None = None
     offset: int = 0
     is_grouped: bool = False  # Its rows come from GROUP BY or DISTINCT, here or in a subquery.
+    assigns_group_ids: bool = False
+    group_ids: tuple[str, ...] | None = None  # With `assigns_group_ids`, the only groups of the source to keep.
 
     @cached_property
     def output_slot_indices(self) -> frozenset[int]:
+        return collect_slot_indices(self.outputs)
+
+    @cached_property
+    def hidden_sort_keys(self) -> list[SortKey]:
+        """The sort keys that are estimates, but not outputs."""
+        keys = [key for key in self.sort_keys if key.expression not in self.outputs]
+        return [key for key in keys if self._collect_measures(key.expression)]
+
+    @cached_property
+    def _discrete_extremes(self) -> frozenset[int]:
+        """The slot indices of the measures that are the MIN or MAX of times or integers."""
+        source = self.source.source if isinstance(self.source, Regroup) else self.source
+        if not isinstance(source, AggregateScan):
+            return source._discrete_extremes if isinstance(source, Stage) else frozenset()
+        measures = enumerate(zip(source.measures, source.measure_types, strict=True), len(source.key_cases))
         return frozenset(
-            node.index for output in self.outputs for node in walk_expression(output) if type(node) is Slot
+            index
+            for index, (measure, sql_type) in measures
+            if measure.function in ("min", "max") and sql_type in INTEGER_TYPES + TIME_TYPES
         )
+
+    def has_relative_error(self, expression: Expression) -> bool:
+        """Return whether a percentage of `expression` has a meaning. For a group key, a time or an id it has none."""
+        measures = self._collect_measures(expression)
+        return bool(measures) and expression.type not in TIME_TYPES and measures.isdisjoint(self._discrete_extremes)
 
     @cached_property
     def output_measures(self) -> list[frozenset[int]]:
@@ -135,6 +160,10 @@ class Stage:
         if isinstance(source, Regroup) and index >= source.key_count:
             return source.source.output_measures[index] or frozenset([_GROUP_EXISTENCE])
         return (source if isinstance(source, Stage) else source.source).output_measures[index]
+
+
+def collect_slot_indices(expressions: Iterable[Expression]) -> frozenset[int]:
+    return frozenset(node.index for item in expressions for node in walk_expression(item) if type(node) is Slot)
 
 
 def has_unique_rows(stage: Stage, expressions: list[Expression]) -> bool:

@@ -1,9 +1,12 @@
 """Aggregation of a subquery's result, in which both the values and the existence of rows may be uncertain."""
 
+from dataclasses import replace
+
 import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.query_budget import check_budget
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import encode_groups
 from draftmark.sql.evaluator import Vector, evaluate_vector, store_vector
@@ -55,6 +58,8 @@ class _Groups:
         codes, first_indices = np.unique(self.codes[candidates], return_index=True)
         row_indices = np.full(self.group_count, -1)
         row_indices[codes] = candidates[first_indices]
+        if is_uncertain.any():
+            column = replace(column, may_be_null=~self.is_certain | vector.can_be_null)
         return take_interval(column, pa.array(row_indices, mask=row_indices < 0))
 
 
@@ -63,6 +68,7 @@ def regroup_frame(regroup: Regroup, frame: Frame) -> Frame:
     columns = [take_interval(column, pa.array(groups.row_indices)) for column in frame.columns[: regroup.key_count]]
     aggregates = zip(regroup.functions, regroup.result_types, strict=True)
     for index, (function, result_type) in enumerate(aggregates, regroup.key_count):
+        check_budget()
         vector = evaluate_vector(Slot(index, regroup.source.outputs[index].type), frame)
         if function in ("min", "max"):
             columns.append(groups.find_extremes(function, vector, frame.columns[index]))

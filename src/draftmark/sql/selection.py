@@ -1,6 +1,7 @@
 """Selection of a frame's rows by HAVING, ORDER BY, LIMIT and OFFSET. All of them act on the estimates."""
 
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -8,14 +9,21 @@ import pyarrow.compute as pc
 
 from draftmark.sql.arrays import convert_to_numpy
 from draftmark.sql.evaluator import evaluate_condition, evaluate_expression
-from draftmark.sql.expressions import TRUE, Slot, walk_expression
+from draftmark.sql.expressions import TRUE
 from draftmark.sql.frames import Frame, fill_mask
-from draftmark.sql.plan import SortKey, Stage
+from draftmark.sql.plan import SortKey, Stage, collect_slot_indices
 
 _NUMBER_TYPES = (pa.int64(), pa.float64())
 
 # Each sort column, with whether it is descending.
 _SortColumns = list[tuple[pa.Array, bool]]
+
+
+class Selection(NamedTuple):
+    frame: Frame  # With the condition applied to its existence masks.
+    indices: np.ndarray | None  # The selected rows in order, or None for all rows.
+    skipped_indices: np.ndarray = np.arange(0)  # The rows that OFFSET skips, in order.
+    can_pass: np.ndarray | None = None  # The mask of the rows that may pass the condition, if there is one.
 
 
 def _evaluate_sort_columns(sort_keys: tuple[SortKey, ...], frame: Frame) -> _SortColumns:
@@ -63,6 +71,7 @@ def _sort_rows(columns: _SortColumns, indices: np.ndarray, row_count: int) -> np
 
 
 def _choose_rows(stage: Stage, frame: Frame) -> np.ndarray:
+    """Return the rows that OFFSET skips, then those that LIMIT keeps."""
     end = frame.row_count if stage.limit is None else stage.offset + stage.limit
     columns = _evaluate_sort_columns(stage.sort_keys, frame)
     indices = np.arange(frame.row_count)
@@ -71,24 +80,24 @@ def _choose_rows(stage: Stage, frame: Frame) -> np.ndarray:
         indices = np.flatnonzero(frame.is_likely)
         if len(indices) < end:
             indices = np.union1d(indices, _sort_rows(columns, np.flatnonzero(~frame.is_likely), end - len(indices)))
-    return _sort_rows(columns, indices, end)[stage.offset :]
+    return _sort_rows(columns, indices, end)
 
 
-def select_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> tuple[Frame, np.ndarray | None]:
-    """Return `frame` with the condition applied to its existence masks, and the selected rows in order (None for all).
-
-    With `keeps_possible_rows`, a row stays unless the condition is certainly false, so that counting rows gives bounds.
-    """
+def select_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> Selection:
+    """With `keeps_possible_rows`, a row stays unless the condition is certainly false, so that a count has bounds."""
     if stage.offset and frame.is_certain is not None and not frame.is_certain.all():
         frame = replace(frame, is_certain=np.zeros(frame.row_count, dtype=np.bool_))
     is_ordered = bool(stage.sort_keys) or stage.limit is not None or stage.offset > 0
     if stage.condition == TRUE:
-        return frame, _choose_rows(stage, frame) if is_ordered else None
-    is_true, is_always_true, can_be_true = evaluate_condition(stage.condition, frame)
-    is_likely, is_certain = (fill_mask(mask, frame.row_count) for mask in (frame.is_likely, frame.is_certain))
-    frame = replace(frame, is_likely=is_likely & is_true, is_certain=is_certain & is_always_true)
-    indices = np.flatnonzero(can_be_true if keeps_possible_rows else is_true)
-    if not is_ordered:
-        return frame, indices
-    slots = (node for key in stage.sort_keys for node in walk_expression(key.expression) if type(node) is Slot)
-    return frame, indices[_choose_rows(stage, frame.take_rows(indices, frozenset(slot.index for slot in slots)))]
+        if not is_ordered:
+            return Selection(frame, None)
+        indices, can_pass = _choose_rows(stage, frame), None
+    else:
+        is_true, is_always_true, can_pass = evaluate_condition(stage.condition, frame)
+        is_likely, is_certain = (fill_mask(mask, frame.row_count) for mask in (frame.is_likely, frame.is_certain))
+        frame = replace(frame, is_likely=is_likely & is_true, is_certain=is_certain & is_always_true)
+        indices = np.flatnonzero(can_pass if keeps_possible_rows else is_true)
+        if is_ordered:
+            slot_indices = collect_slot_indices(key.expression for key in stage.sort_keys)
+            indices = indices[_choose_rows(stage, frame.take_rows(indices, slot_indices))]
+    return Selection(frame, indices[stage.offset :], indices[: stage.offset], can_pass)

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 
 from draftmark.gateway.api import QueryResult
@@ -12,7 +13,9 @@ from draftmark.protocols.postgres.backend import encode_report
 from draftmark.protocols.postgres.data_rows import describe_field
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.types import Oid, ResultColumn
+from draftmark.sql.aggregation import Interval
 from draftmark.sql.plan import find_may_be_empty_index
+from draftmark.sql.precision import compute_half_widths, convert_to_floats
 
 _ANSWER_COLUMNS = [
     ResultColumn("confidence", Oid.FLOAT8),
@@ -21,6 +24,7 @@ _ANSWER_COLUMNS = [
     ResultColumn("max_error_met", Oid.BOOL),
 ]
 _MAX_NOTICE_ROW_COUNT = 20
+_MAX_HIDDEN_ERROR = 0.1  # Relative to the largest magnitude in the column, which sets the scale of a chart.
 
 
 @dataclass
@@ -62,9 +66,30 @@ def convert_answer(answer: QueryResult, has_answer_columns: bool) -> Result:
             f"the answer is {answer.status} at watermark {answer.watermark}, and draftmark.answer_columns is off; "
             "retry later, or turn it on to receive the answer with its status",
         )
+    _check_widths(answer)
     values = table.select(_list_output_indices(table.schema, answer.bound_indices))
     notice = _encode_notice(answer, _describe_intervals(answer))
     return Result("SELECT", describe_answer(values.schema, (), False), values, notices=[notice])
+
+
+def _check_widths(answer: QueryResult) -> None:
+    """Refuse estimates that would mislead without their bounds. A value that is not a number must be exact."""
+    if answer.max_error_met:
+        return
+    for index in answer.bound_indices[::2]:
+        estimate, low, high = (answer.table.column(index + offset).combine_chunks() for offset in (-1, 0, 1))
+        half_widths = compute_half_widths(Interval(estimate, low, high))
+        magnitudes = np.nan_to_num(np.abs(convert_to_floats(estimate)))
+        limits = np.maximum(answer.max_error * magnitudes, _MAX_HIDDEN_ERROR * magnitudes.max(initial=0.0))
+        if (is_wide := half_widths > limits).any():
+            row_index = int(is_wide.argmax())
+            raise PostgresError(
+                SqlState.NOT_IN_PREREQUISITE_STATE,
+                f'the estimate {estimate[row_index]} in column "{answer.table.column_names[index - 1]}" has the '
+                f"interval [{low[row_index]}, {high[row_index]}], which is too wide to hide; raise "
+                "draftmark.timeout_ms or draftmark.max_error, set draftmark.mode = 'exact', or set "
+                "draftmark.answer_columns = on",
+            )
 
 
 def _encode_notice(answer: QueryResult, detail: str = "") -> bytes:
@@ -81,7 +106,9 @@ def _encode_notice(answer: QueryResult, detail: str = "") -> bytes:
 
 
 def _describe_intervals(answer: QueryResult) -> str:
-    bounds = answer.table.slice(0, _MAX_NOTICE_ROW_COUNT).select(answer.bound_indices)
+    output_indices = _list_output_indices(answer.table.schema, answer.bound_indices)
+    hidden_indices = sorted(set(range(answer.table.num_columns)).difference(output_indices))
+    bounds = answer.table.slice(0, _MAX_NOTICE_ROW_COUNT).select(hidden_indices)
     lines = [f"{name}: {column.to_pylist()}" for name, column in zip(bounds.column_names, bounds.columns, strict=True)]
     if lines and answer.table.num_rows > _MAX_NOTICE_ROW_COUNT:
         lines.append(f"These are the bounds of the first {_MAX_NOTICE_ROW_COUNT} of {answer.table.num_rows} rows.")

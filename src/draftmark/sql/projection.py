@@ -1,0 +1,85 @@
+"""Application of one stage to the rows of its source, and the errors of the result."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+
+from draftmark.sql.aggregation import GroupEstimates
+from draftmark.sql.cell_limit import check_cell_count
+from draftmark.sql.contenders import compute_selection_errors
+from draftmark.sql.evaluator import evaluate_expression
+from draftmark.sql.frames import Frame, is_exact_interval
+from draftmark.sql.group_ids import assign_group_ids
+from draftmark.sql.plan import Stage
+from draftmark.sql.precision import compute_relative_errors
+from draftmark.sql.selection import select_rows
+
+
+@dataclass(frozen=True)
+class Projection:
+    """`frame` has the outputs of the source's rows at `indices`. `selection_errors` has a value for each source row."""
+
+    stage: Stage
+    frame: Frame
+    indices: np.ndarray
+    selection_errors: np.ndarray | None
+
+    @cached_property
+    def row_errors(self) -> np.ndarray:
+        """The largest relative error in each row of `frame`. It is infinite for a group that may be empty."""
+        frame = self.frame
+        errors = np.zeros(frame.row_count) if frame.has_rows is None else np.where(frame.has_rows, 0.0, np.inf)
+        for column, output in zip(frame.columns, self.stage.outputs, strict=True):
+            if not is_exact_interval(column):
+                np.maximum(
+                    errors, compute_relative_errors(column, not self.stage.has_relative_error(output)), out=errors
+                )
+        return errors
+
+
+def project_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> Projection:
+    if stage.assigns_group_ids:
+        frame = assign_group_ids(stage, frame)
+    selection = select_rows(stage, frame, keeps_possible_rows)
+    frame, indices = selection.frame, selection.indices
+    if indices is None:
+        indices = np.arange(frame.row_count)
+    else:
+        frame = frame.take_rows(indices, stage.output_slot_indices)
+    check_cell_count(frame.row_count, len(stage.outputs))
+    frame = replace(frame, columns=[evaluate_expression(output, frame) for output in stage.outputs])
+    return Projection(stage, frame, indices, compute_selection_errors(stage, selection, keeps_possible_rows))
+
+
+class GroupSelector:
+    """Tells a source how the query uses the groups of one aggregation."""
+
+    def __init__(self, stage: Stage, build_frame: Callable[[GroupEstimates], Frame], keeps_possible_rows: bool) -> None:
+        self._stage = stage
+        self._build_frame = build_frame
+        self._keeps_possible_rows = keeps_possible_rows
+        self._last: tuple[GroupEstimates, Projection] | None = None
+
+    def __call__(self, estimates: GroupEstimates) -> np.ndarray:
+        """Return the indices of the groups that the query lists."""
+        indices = select_rows(self._stage, self._build_frame(estimates), self._keeps_possible_rows).indices
+        return np.arange(estimates.group_count) if indices is None else indices
+
+    def project_groups(self, estimates: GroupEstimates) -> Projection:
+        """The last result is kept, since the executor usually gets the estimates that the source has just checked."""
+        if self._last is None or self._last[0] is not estimates:
+            self._last = estimates, project_rows(self._stage, self._build_frame(estimates), self._keeps_possible_rows)
+        return self._last[1]
+
+    def find_imprecise_groups(self, estimates: GroupEstimates, max_error: float) -> tuple[np.ndarray, np.ndarray]:
+        """Return the listed groups and the unlisted groups that keep the result from meeting `max_error`."""
+        projection = self.project_groups(estimates)
+        listed, is_wide = projection.indices, projection.row_errors > max_error
+        if projection.selection_errors is None:
+            return listed[is_wide], listed[:0]
+        is_contender = projection.selection_errors > max_error
+        is_wide |= is_contender[listed]
+        is_contender[listed] = False
+        return listed[is_wide], np.flatnonzero(is_contender)
