@@ -1,7 +1,6 @@
 """`draftmark sql`: runs one statement."""
 
-import csv
-import io
+import re
 import sys
 from dataclasses import fields
 from datetime import date
@@ -11,9 +10,14 @@ import click
 import msgspec
 
 from draftmark.cli.connection import pass_client
+from draftmark.cli.terminal import escape_unprintable
 from draftmark.client import Answer, Client
 
-_FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r")
+# Spreadsheets also accept the fullwidth forms of =, +, - and @, and may trim white space first.
+_FORMULA = re.compile(r"(?:\s*[=+\-@\uff1d\uff0b\uff0d\uff20]|[\t\r]).", re.DOTALL)
+_CSV_SEPARATOR = re.compile(r'[",;]')
+# Control, line break and text direction characters that JSON does not require to be escaped.
+_JSON_CONTROL = re.compile(r"[\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 
 
 @click.command()
@@ -35,10 +39,10 @@ def sql(client: Client, output_format: str, statement: str, **options: object) -
     elif not answer.columns:
         click.echo(answer.command)
     elif output_format == "csv":
-        output = io.StringIO()
-        writer = csv.writer(output, lineterminator="\n")
-        writer.writerows([_format_csv_value(value) for value in row] for row in [answer.columns, *answer.rows])
-        click.echo(output.getvalue().encode(), nl=False)
+        is_terminal = sys.stdout.isatty()
+        rows = ([_format_csv_field(value, is_terminal) for value in row] for row in [answer.columns, *answer.rows])
+        # A row of one NULL is quoted, since readers skip a blank line.
+        click.echo("".join((",".join(row) or '""') + "\n" for row in rows).encode(), nl=False)
         click.echo(_describe_answer(answer), err=True)
     else:
         click.echo(_format_table(answer))
@@ -49,22 +53,33 @@ def _encode_json(answer: Answer) -> bytes:
     """Return the same document as POST /v1/query."""
     values = {field.name: getattr(answer, field.name) for field in fields(answer) if field.name != "table"}
     document = {"columns": answer.columns, "rows": answer.rows} | values
-    return msgspec.json.Encoder(decimal_format="number").encode(
+    encoded = msgspec.json.Encoder(decimal_format="number").encode(
         {name: value for name, value in document.items() if value is not None}
     )
+    return _JSON_CONTROL.sub(lambda match: f"\\u{ord(match[0]):04x}", encoded.decode()).encode()
 
 
-def _format_csv_value(value: object) -> object:
-    if isinstance(value, str) and len(value) > 1 and value.startswith(_FORMULA_PREFIXES):
-        return "'" + value  # A spreadsheet would otherwise evaluate it.
-    return value.isoformat() if isinstance(value, date) else value
+def _format_value(value: object) -> str:
+    if isinstance(value, bool):
+        return "true" if value else "false"
+    return f"{value:f}" if isinstance(value, Decimal) else str(value)
+
+
+def _format_csv_field(value: object, is_terminal: bool) -> str:
+    """Unlike the csv module, this quotes every kind of line break, and tells empty text from NULL."""
+    if not isinstance(value, str):
+        return "" if value is None else value.isoformat() if isinstance(value, date) else _format_value(value)
+    text = "'" + value if _FORMULA.match(value) else value
+    text = escape_unprintable(text) if is_terminal else text
+    if text and text.isprintable() and not _CSV_SEPARATOR.search(text):
+        return text
+    return '"' + text.replace('"', '""') + '"'
 
 
 def _format_cell(value: object) -> str:
     if isinstance(value, float):
         return f"{value:.2f}".removesuffix(".00") if 1e4 <= abs(value) < 1e15 else f"{value:.6g}"
-    text = "NULL" if value is None else str(value)
-    return text if text.isprintable() else repr(text)[1:-1]  # Stored text must not control the terminal.
+    return "NULL" if value is None else escape_unprintable(_format_value(value))
 
 
 def _format_table(answer: Answer) -> str:
