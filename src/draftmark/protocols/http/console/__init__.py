@@ -8,6 +8,7 @@ _FILES = {
     "/console": ("index.html", "text/html"),
     "/console/style.css": ("style.css", "text/css"),
     "/console/main.js": ("main.js", "text/javascript"),
+    "/console/cells.js": ("cells.js", "text/javascript"),
     "/console/chart.js": ("chart.js", "text/javascript"),
     "/console/elements.js": ("elements.js", "text/javascript"),
 }

@@ -1,4 +1,5 @@
-// Charts of points {key, estimate, low, high, exact}: a line with a band for ordered keys, else bars with whiskers.
+// Charts of points {key, estimate, low, high, exact, mayBeEmpty}: a line with a band for ordered keys, else bars with
+// whiskers. A group that may be empty is drawn hollow.
 
 import { createSvgElement, formatValue } from "./elements.js";
 
@@ -47,16 +48,18 @@ function createLine(points, xs, scaleY) {
   return [
     createSvgElement("polygon", { class: "band", points: [...listCoordinates("high"), ...listCoordinates("low").reverse()].join(" ") }),
     createSvgElement("polyline", { class: "line", points: listCoordinates("estimate").join(" ") }),
+    ...points.flatMap(({ estimate, mayBeEmpty }, index) =>
+      (mayBeEmpty ? createSvgElement("circle", { class: "may-be-empty", cx: xs[index], cy: scaleY(estimate), r: 3.5 }) : [])),
   ];
 }
 
 function createBars(points, xs, scaleY) {
   const width = Math.min(60, (0.7 * (RIGHT - LEFT)) / points.length);
-  return points.flatMap(({ key, estimate, low, high }, index) => {
+  return points.flatMap(({ key, estimate, low, high, mayBeEmpty }, index) => {
     const x = xs[index], [y, bottom] = [scaleY(estimate), scaleY(0)].sort((a, b) => a - b);
     const title = createSvgElement("title", {}, `${formatValue(key)}: ${formatValue(estimate)} (${formatValue(low)} to ${formatValue(high)})`);
     return [
-      createSvgElement("rect", { class: "bar", x: x - width / 2, y, width, height: bottom - y }, title),
+      createSvgElement("rect", { class: mayBeEmpty ? "bar may-be-empty" : "bar", x: x - width / 2, y, width, height: bottom - y }, title),
       createSvgElement("path", { class: "whisker", d: `M${x - 3} ${scaleY(low)}h6m-3 0V${scaleY(high)}m-3 0h6` }),
     ];
   });

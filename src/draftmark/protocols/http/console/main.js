@@ -1,11 +1,13 @@
+import { createGroupNotes, createMeasureCell, describeCheck, isNumber, mayBeEmpty } from "./cells.js";
 import { createChart } from "./chart.js";
 import { createElement, createTable, formatValue } from "./elements.js";
 
 const MAX_DISPLAYED_ROW_COUNT = 500;
+const MAX_GROUP_ID_LENGTH_PER_REQUEST = 300_000; // At six bytes a character, this fits the limit on a query body.
 const HEALTH_REFRESH_INTERVAL_MS = 5000;
 const getElement = (id) => document.getElementById(id);
 
-// The last request, its answer, and the rows of its exact check by group key.
+// The last request, its answer, and the result of its exact check.
 let current = null;
 
 async function callGateway(path, body) {
@@ -52,30 +54,46 @@ async function runQuery() {
   current = null;
   renderAnswer();
   const startTime = performance.now();
-  const answer = await callGateway("/v1/query", request);
+  const answer = await callGateway("/v1/query", { ...request, include_group_ids: true });
   const bounds = new Set(answer.bound_indices);
-  const valueIndices = [...answer.columns.keys()].filter((index) => !bounds.has(index));
+  const valueIndices = [...answer.columns.keys()].filter((index) => !bounds.has(index) && index !== answer.may_be_empty_index);
   const measureIndices = valueIndices.filter((index) => bounds.has(index + 1));
-  const keyIndices = valueIndices.filter((index) => !bounds.has(index + 1) && index !== answer.may_be_empty_index);
-  current = { request, answer, valueIndices, measureIndices, keyIndices, exactRows: null, elapsedMs: performance.now() - startTime };
+  const keyIndices = valueIndices.filter((index) => !bounds.has(index + 1));
+  current = { request, answer, valueIndices, measureIndices, keyIndices, check: null, elapsedMs: performance.now() - startTime };
   getElement("measure").replaceChildren(...measureIndices.map((index) => createElement("option", { value: index }, answer.columns[index])));
   renderAnswer();
   if (!answer.columns.length) await renderTables();
 }
 
-const getGroupKey = (row) => JSON.stringify(current.keyIndices.map((index) => (row[index] === null ? null : String(row[index]))));
-const getExactValue = (row, index) => current.exactRows?.get(getGroupKey(row))?.[index] ?? undefined;
-
-async function checkExactly() {
-  const { request, answer } = current;
-  const exact = await callGateway("/v1/query", { sql: request.sql, mode: "exact", as_of: answer.watermark, lagging_shards: answer.lagging_shards });
-  current.exactRows = new Map(exact.rows.map((row) => [getGroupKey(row), row]));
-  renderAnswer();
+function splitGroupIds(groupIds) {
+  const batches = [];
+  let batchLength = Infinity;
+  for (const groupId of groupIds) {
+    batchLength += groupId.length + 1;
+    if (batchLength > MAX_GROUP_ID_LENGTH_PER_REQUEST) {
+      batches.push([]);
+      batchLength = groupId.length + 1;
+    }
+    batches.at(-1).push(groupId);
+  }
+  return batches;
 }
 
-function isCovered(row, index) {
-  const exact = Number(getExactValue(row, index)), tolerance = 1e-9 * Math.abs(exact);
-  return Number(row[index + 1]) - tolerance <= exact && exact <= Number(row[index + 2]) + tolerance;
+// Runs the query on the same rows and clock. Listed groups that its HAVING or LIMIT leaves out are then fetched by id.
+async function checkExactly() {
+  const { request, answer } = current, rowsById = new Map();
+  async function fetchExactRows(fields) {
+    const exact = await callGateway("/v1/query",
+      { sql: request.sql, mode: "exact", as_of: answer.watermark, lagging_shards: answer.lagging_shards, now: answer.now, ...fields });
+    if (exact.retained_since !== answer.retained_since) throw new Error("Rows have expired since this answer. Run the query again.");
+    exact.rows.forEach((row, index) => rowsById.set(exact.group_ids[index], row));
+  }
+  await fetchExactRows({ include_group_ids: true });
+  const excludedIds = new Set(answer.group_ids.filter((groupId) => !rowsById.has(groupId)));
+  const addedCount = rowsById.size - (answer.rows.length - excludedIds.size);
+  for (const groupIds of splitGroupIds(excludedIds)) await fetchExactRows({ group_ids: groupIds });
+  current.check = { exactRows: answer.group_ids.map((groupId) => rowsById.get(groupId) ?? null), excludedIds, addedCount };
+  renderAnswer();
 }
 
 function describeIncompleteAnswer({ status, watermark, lagging_shards }) {
@@ -89,43 +107,37 @@ function renderAnswer() {
   getElement("result").replaceChildren();
   renderChart();
   if (!current) return;
-  const { answer, valueIndices, measureIndices, exactRows, elapsedMs } = current;
+  const { answer, valueIndices, measureIndices, check, elapsedMs } = current;
   if (!answer.columns.length) return showText("summary", `${answer.command} succeeded.`);
   showText("warning", describeIncompleteAnswer(answer));
   showText("summary", [
     `${formatValue(answer.rows.length)} rows` + (answer.rows.length > MAX_DISPLAYED_ROW_COUNT ? ` (first ${MAX_DISPLAYED_ROW_COUNT} shown)` : ""),
     `${elapsedMs.toFixed(0)} ms`, answer.status, `watermark ${answer.watermark}`, `${formatValue(100 * answer.confidence)}% confidence`,
-    `${formatValue(answer.rows_scanned)} rows scanned`, answer.max_error_met ? "within 2%" : "some intervals are wider than 2%",
+    `${formatValue(answer.rows_scanned)} rows scanned`, answer.max_error_met ? "within 2%" : "values or the choice of rows may be off by over 2%",
     ...(answer.retained_since ? [`retained since ${answer.retained_since}`] : []),
   ].join(" · "));
-  if (exactRows) {
-    const checks = answer.rows.flatMap((row) => measureIndices.filter((index) => getExactValue(row, index) !== undefined).map((index) => isCovered(row, index)));
-    const absentCount = answer.rows.filter((row) => !exactRows.has(getGroupKey(row))).length;
-    showText("verdict", `${formatValue(checks.filter(Boolean).length)} of ${formatValue(checks.length)} intervals hold the exact value at this watermark.`
-      + (absentCount ? ` ${formatValue(absentCount)} listed groups are not in the exact result.` : ""));
-  }
+  if (check) showText("verdict", describeCheck(answer, measureIndices, check));
   const rows = answer.rows.slice(0, MAX_DISPLAYED_ROW_COUNT);
+  const notes = rows.map((row, rowIndex) => createGroupNotes(answer, row, check?.exactRows[rowIndex], check?.excludedIds.has(answer.group_ids[rowIndex])));
+  const hasNotes = notes.some((nodes) => nodes.length);
   getElement("result").append(createTable(
-    valueIndices.map((index) => answer.columns[index]),
-    rows.map((row) => valueIndices.map((index) => (measureIndices.includes(index) ? createMeasureCell(row, index) : row[index]))),
-    valueIndices.map((index) => rows.some((row) => ["number", "bigint"].includes(typeof row[index])))));
-}
-
-function createMeasureCell(row, index) {
-  const [estimate, low, high] = row.slice(index, index + 3), exact = getExactValue(row, index);
-  const nodes = [formatValue(estimate)];
-  if (low !== high) nodes.push(createElement("div", { class: "muted" }, `${formatValue(low)} to ${formatValue(high)}`));
-  if (exact !== undefined) nodes.push(createElement("div", { class: isCovered(row, index) ? "covered" : "missed" }, `exact ${formatValue(exact)}`));
-  return nodes;
+    [...valueIndices.map((index) => answer.columns[index]), ...(hasNotes ? [""] : [])],
+    rows.map((row, rowIndex) => [
+      ...valueIndices.map((index) => (measureIndices.includes(index) ? createMeasureCell(row, index, check?.exactRows[rowIndex]) : row[index])),
+      ...(hasNotes ? [notes[rowIndex]] : []),
+    ]),
+    valueIndices.map((index) => rows.some((row) => isNumber(row[index])))));
 }
 
 function renderChart() {
   const index = Number(getElement("measure").value);
   const rows = current?.keyIndices.length && current.measureIndices.length ? current.answer.rows : [];
-  const points = rows.filter((row) => row.slice(index, index + 3).every((value) => ["number", "bigint"].includes(typeof value))).map((row) => {
-    const keys = current.keyIndices.map((keyIndex) => row[keyIndex]), exact = getExactValue(row, index);
+  const points = rows.flatMap((row, rowIndex) => {
+    if (!row.slice(index, index + 3).every(isNumber)) return [];
+    const keys = current.keyIndices.map((keyIndex) => row[keyIndex]), exact = current.check?.exactRows[rowIndex]?.[index];
     const [estimate, low, high] = row.slice(index, index + 3).map(Number);
-    return { key: keys.length === 1 ? keys[0] : keys.map(formatValue).join(" / "), estimate, low, high, exact: exact === undefined ? exact : Number(exact) };
+    const key = keys.length === 1 ? keys[0] : keys.map(formatValue).join(" / ");
+    return { key, estimate, low, high, exact: isNumber(exact) ? Number(exact) : undefined, mayBeEmpty: mayBeEmpty(current.answer, row) };
   });
   getElement("measure-label").hidden = points.length < 2;
   getElement("chart").replaceChildren(...(points.length < 2 ? [] : [createChart(points)]));

@@ -1,0 +1,67 @@
+// The cells of an answer, and their comparison with exact values. `index` is that of an estimate; its bounds follow it.
+// `exactRow` is undefined before the exact check, and null for a group that the check found empty.
+
+import { createElement, formatValue } from "./elements.js";
+
+// Models and scans add floats in different orders.
+const ROUNDING_TOLERANCE = 1e-9;
+
+export const isNumber = (value) => typeof value === "number" || typeof value === "bigint";
+export const mayBeEmpty = (answer, row) => row[answer.may_be_empty_index] === true;
+
+const isCertainlyNull = (row, index) => row.slice(index, index + 3).every((value) => value === null);
+const createNote = (className, text) => createElement("div", { class: className }, text);
+
+// Returns undefined if an estimate turns out NULL: its interval describes the value if there is one.
+function isCovered(row, index, exact) {
+  if (isCertainlyNull(row, index)) return exact === null;
+  if (exact === null) return undefined;
+  const [low, high] = [row[index + 1], row[index + 2]];
+  const isClose = (bound) => [bound, exact].some((value) => typeof value === "number" && !Number.isSafeInteger(value))
+    && Math.abs(Number(bound) - Number(exact)) <= ROUNDING_TOLERANCE * Math.abs(Number(exact));
+  return (low === null || low <= exact || isClose(low)) && (high === null || exact <= high || isClose(high));
+}
+
+// A null bound beside an estimate is an unbounded end.
+function describeInterval(row, index) {
+  const [estimate, low, high] = row.slice(index, index + 3);
+  if (low === estimate && high === estimate) return "";
+  if (low === null) return high === null ? "unbounded" : `at most ${formatValue(high)}`;
+  return high === null ? `at least ${formatValue(low)}` : `${formatValue(low)} to ${formatValue(high)}`;
+}
+
+export function createMeasureCell(row, index, exactRow) {
+  const nodes = [formatValue(row[index])], interval = describeInterval(row, index);
+  if (interval) nodes.push(createNote("muted", interval));
+  if (exactRow) {
+    const className = { true: "covered", false: "missed", undefined: "muted" }[isCovered(row, index, exactRow[index])];
+    nodes.push(createNote(className, `exact ${formatValue(exactRow[index])}`));
+  }
+  return nodes;
+}
+
+export function createGroupNotes(answer, row, exactRow, isExcluded) {
+  const nodes = mayBeEmpty(answer, row) ? [createNote("muted", "may be empty")] : [];
+  if (exactRow === null) nodes.push(createNote(mayBeEmpty(answer, row) ? "covered" : "missed", "has no rows"));
+  else if (isExcluded) nodes.push(createNote("missed", "not in the exact result"));
+  return nodes;
+}
+
+export function describeCheck(answer, measureIndices, { exactRows, excludedIds, addedCount }) {
+  const outcomes = answer.rows
+    .flatMap((row, rowIndex) => (exactRows[rowIndex] ? measureIndices.map((index) => isCovered(row, index, exactRows[rowIndex][index])) : []));
+  const countOutcomes = (expected) => outcomes.filter((outcome) => outcome === expected).length;
+  const checkedCount = outcomes.length - countOutcomes(undefined);
+  const emptyRows = answer.rows.filter((_, rowIndex) => exactRows[rowIndex] === null);
+  const counts = [
+    ["Estimates whose exact value is NULL", countOutcomes(undefined)],
+    ["Listed groups without rows", emptyRows.length],
+    ["Of those, not marked as possibly empty", emptyRows.filter((row) => !mayBeEmpty(answer, row)).length],
+    ["Listed groups that the exact result leaves out", excludedIds.size - emptyRows.length],
+    ["Groups that only the exact result lists", addedCount],
+  ];
+  return [
+    checkedCount ? `${formatValue(countOutcomes(true))} of ${formatValue(checkedCount)} intervals hold the exact value at this watermark.` : "There is no value to check.",
+    ...counts.filter(([, count]) => count).map(([label, count]) => `${label}: ${formatValue(count)}.`),
+  ].join(" ");
+}
