@@ -52,6 +52,47 @@ def test_time_series_has_a_band_and_is_checked_exactly(page, shipments_table):
     expect(page.locator("#verdict")).to_contain_text("of 50 intervals hold the exact value")
 
 
+def check_exactly(page, expected_verdict):
+    page.click("#check")
+    expect(page.locator("#verdict")).to_contain_text(expected_verdict)
+
+
+def test_every_group_of_a_wrong_top_n_is_checked(page, shipments_table):
+    sql = f"SELECT lane, AVG(cost) FROM {shipments_table} WHERE weight BETWEEN 90 AND 310"
+    run_query(page, sql + " GROUP BY 1 ORDER BY 2 DESC LIMIT 20")
+    check_exactly(page, "of 20 intervals hold")
+    expect(page.locator("#verdict")).to_contain_text("Groups that only the exact result lists")
+    expect(page.locator("#result")).to_contain_text("not in the exact result")
+
+
+def test_rows_are_matched_without_their_group_column(page, shipments_table):
+    run_query(page, f"SELECT COUNT(*) FROM {shipments_table} GROUP BY lane ORDER BY 1 DESC")
+    check_exactly(page, "300 of 300 intervals hold")
+
+
+def test_check_uses_the_clock_of_the_answer(page, shipments_table):
+    run_query(page, f"SELECT now(), COUNT(*) + extract(second FROM now()) * 1000 FROM {shipments_table}")
+    expect(page.locator("#summary")).to_be_visible()
+    page.wait_for_timeout(1100)
+    check_exactly(page, "1 of 1 intervals hold")
+
+
+def test_unbounded_ratio_is_labelled_and_holds(page, shipments_table):
+    ratio = "SUM(cost) / (SUM(weight) FILTER (WHERE cost > 500) - SUM(weight) FILTER (WHERE cost > 500.1))"
+    run_query(page, f"SELECT {ratio} AS ratio FROM {shipments_table}")
+    expect(page.locator("#result")).to_contain_text("unbounded")
+    check_exactly(page, "1 of 1 intervals hold")
+
+
+def test_groups_that_may_be_empty_are_marked(page, shipments_table):
+    sql = f"SELECT date_trunc('hour', t) AS hour, AVG(cost) FROM {shipments_table}"
+    run_query(page, sql + " WHERE lane = 'lane-9' AND weight > 2000 GROUP BY 1 ORDER BY 1")
+    expect(page.locator("#result")).to_contain_text("may be empty")
+    expect(page.locator("#chart .may-be-empty").first).to_be_visible()
+    check_exactly(page, "Listed groups without rows")
+    expect(page.locator("#verdict")).not_to_contain_text("not marked")
+
+
 def test_partial_answer_has_a_banner(page, shipments_table):
     def label_as_partial(route):
         route.fulfill(json=route.fetch().json() | {"status": "partial", "lagging_shards": {"shard-1": None}})

@@ -5,8 +5,8 @@ import pyarrow as pa
 import pytest
 
 from draftmark.gateway.coverage import ClassCoverage
-from draftmark.gateway.estimates import count_covered_cells, find_wide_groups, replace_groups
-from draftmark.sql.aggregation import GroupEstimates, Interval
+from draftmark.gateway.estimates import count_covered_cells, is_pruning_valid, replace_groups
+from draftmark.sql.aggregation import GroupEstimates, Interval, TopGroups
 
 
 def create_estimates(keys, estimate, low=None, high=None):
@@ -14,9 +14,11 @@ def create_estimates(keys, estimate, low=None, high=None):
     return GroupEstimates((pa.array(keys, pa.string()),), (interval,), len(keys))
 
 
-def test_wide_groups_are_found_among_the_selected():
-    estimates = create_estimates(list("abcde"), [100, 100, 0, 0, 100], [99, 90, 0, 0, 0], [101, 110, 0, 3, 200])
-    assert find_wide_groups(estimates, lambda _: np.arange(4), 0.02).tolist() == [1, 3]
+@pytest.mark.parametrize(("exact_value", "expected"), [(95, True), (70, False)])
+def test_exact_value_below_its_lower_bound_invalidates_pruning(exact_value, expected):
+    pruned = create_estimates(list("abc"), [200, 100, 85], [190, 90, 75], [210, 110, 95])
+    refined = replace_groups(pruned, 0, pa.array(["b"]), create_estimates(["b"], [exact_value]))
+    assert is_pruning_valid(TopGroups(0, 2), pruned, refined) == expected
 
 
 def test_exact_groups_replace_their_keys_and_empty_ones_vanish():

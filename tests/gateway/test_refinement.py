@@ -1,6 +1,7 @@
 import asyncio
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -8,6 +9,7 @@ from draftmark.gateway import refinement, scan_planner
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.api import QueryRequest, User
 from draftmark.gateway.scanner import ShardScanner
+from tests.gateway.session import assert_error
 
 ADMIN = User("draftmark", "admin")
 FILTER = "weight BETWEEN 90 AND 310 AND t >= TIMESTAMP '2027-01-05 07:13'"
@@ -34,11 +36,56 @@ def test_long_timeout_tightens_any_answer_and_a_short_one_keeps_the_model(sessio
     assert session.run_query(sql, max_error=1e-6)["max_error_met"]
 
 
-def test_only_the_wide_groups_are_replaced(open_gateway, shipments_table, monkeypatch):
-    # With these costs, a scan of the whole table does not fit in the timeout, but scans of the small lanes do.
+@pytest.fixture
+def costly_rows(monkeypatch):
+    """With these costs, a scan of the whole table does not fit in 200 s, but scans of the small lanes do."""
     monkeypatch.setattr(scan_planner, "_ROW_COST_S", 1e-3)
     monkeypatch.setattr(scan_planner, "_KEY_READ_SHARE", 0)
     monkeypatch.setattr(scan_planner.ScanPlanner, "record_cost", lambda *arguments: None)
+
+
+@pytest.mark.parametrize("clauses", ["ORDER BY 2 DESC, 1 LIMIT 3", "HAVING AVG(cost) > 1550 ORDER BY 1"])
+def test_contenders_are_refined_by_key(open_gateway, shipments_table, costly_rows, clauses):
+    sql = f"SELECT lane, AVG(cost) FROM {shipments_table} WHERE {FILTER} GROUP BY lane {clauses}"
+
+    async def run():
+        async with open_gateway() as gateway:
+            requests = [QueryRequest(sql, mode, 0.999, timeout_ms=200_000) for mode in ("model", "auto", "exact")]
+            return [await gateway.execute_statement(request, ADMIN) for request in requests]
+
+    modelled, refined, exact = asyncio.run(run())
+    assert refined.max_error_met and not modelled.max_error_met
+    assert refined.table["lane"].to_pylist() == exact.table["lane"].to_pylist() != []
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT lane, COUNT(*) FROM {} AND lane > 'lane-5' AND cost > 4000 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
+        "SELECT * FROM (SELECT lane, AVG(cost) AS a FROM {} GROUP BY 1) s ORDER BY a DESC LIMIT 2 OFFSET 1",
+        "SELECT date_trunc('hour', t), AVG(cost) FROM {} AND lane = 'lane-90' GROUP BY 1 ORDER BY 1",
+        "SELECT MAX(t) FROM {} AND lane = 'lane-9'",
+    ],
+)
+def test_refined_answer_lists_the_exact_groups_and_times(session, shipments_table, template):
+    sql = template.format(f"{shipments_table} WHERE {FILTER}")
+    modelled, refined, exact = (session.run_query(sql, mode=mode) for mode in ("model", "auto", "exact"))
+    assert refined["max_error_met"] and not modelled["max_error_met"]
+    assert [row[0] for row in refined["rows"]] == [row[0] for row in exact["rows"]]
+
+
+def test_auto_scans_what_the_models_refuse(session):
+    table = session.create_table("note TEXT")
+    session.insert_columns(table, note=(np.arange(400_000) % 1000).astype(str))
+    session.run_query(f"OPTIMIZE TABLE {table}")
+    for sql, expected in (("COUNT(*) FROM {} WHERE note = '777'", 400), ("MAX(note) FROM {}", "999")):
+        assert session.run_query("SELECT " + sql.format(table))["rows"] == [[expected] * 3]
+    sql = f"SELECT MAX(note) FROM {table}"
+    assert_error(session.post_query(sql, mode="model"), 400, "needs_exact")
+    assert_error(session.post_query(sql, timeout_ms=0.01), 400, "needs_exact", "'exact' would take about 0.")
+
+
+def test_only_the_wide_groups_are_replaced(open_gateway, shipments_table, costly_rows):
     sql = f"SELECT lane, COUNT(*) AS n FROM {shipments_table} WHERE {FILTER} GROUP BY lane ORDER BY lane"
 
     async def run():

@@ -77,7 +77,7 @@ def test_top_groups_hint_is_given_only_when_valid(clauses, expected):
     assert plan.aggregations[0].top_groups == expected
 
 
-def test_relative_error_covers_only_the_returned_cells():
+def test_relative_error_omits_the_cells_of_groups_that_certainly_lose():
     def get_error(sql):
         return run_query(sql, create_source()).max_relative_error
 

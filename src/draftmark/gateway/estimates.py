@@ -6,8 +6,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.sql.aggregation import GroupEstimates
-from draftmark.sql.frames import concatenate_intervals, concatenate_masks, take_interval
+from draftmark.sql.aggregation import GroupEstimates, TopGroups
+from draftmark.sql.frames import concatenate_intervals, concatenate_masks, is_exact_interval, take_interval
 from draftmark.sql.precision import convert_to_floats
 
 # A model and a scan add floats in different orders, so even a zero-width interval differs by rounding.
@@ -33,6 +33,15 @@ def replace_groups(estimates: GroupEstimates, key_index: int, keys: pa.Array, ex
         kept.group_count + exact.group_count,
         concatenate_masks([kept.may_be_empty, None], [kept.group_count, exact.group_count], False),
     )
+
+
+def is_pruning_valid(top_groups: TopGroups, pruned: GroupEstimates, refined: GroupEstimates) -> bool:
+    """Return whether enough groups still reach the lower bound below which the models dropped groups."""
+    before, after = (estimates.measures[top_groups.measure_index] for estimates in (pruned, refined))
+    if is_exact_interval(after) or pruned.group_count < top_groups.group_count:  # All groups were scanned or kept.
+        return True
+    threshold = np.sort(np.fmax(convert_to_floats(before.low), -np.inf))[-top_groups.group_count]
+    return int(np.sum(np.fmax(convert_to_floats(after.low), -np.inf) >= threshold)) >= top_groups.group_count
 
 
 def count_covered_cells(served: GroupEstimates, exact: GroupEstimates, functions: list[str]) -> tuple[int, int]:

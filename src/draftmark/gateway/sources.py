@@ -3,10 +3,12 @@
 from dataclasses import dataclass
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import Reservation
 from draftmark.gateway.auditor import Auditor, ServedAnswer
+from draftmark.gateway.estimates import is_pruning_valid
 from draftmark.gateway.model_executor import ModelExecutor
 from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlanner, list_placement_keys
@@ -61,9 +63,16 @@ class ModelSource(ExactSource):
             self.backlog_entry.release()  # Its refinement may take long, and that is not CPU of the gateway.
         query = ModelQuery(aggregation, model_set, self.scope)
         if self.max_error is not None:
-            estimates, is_refined = await engines.refiner.refine_groups(
+            refined, is_refined = await engines.refiner.refine_groups(
                 query, estimates, select_groups, self.max_error, self.job
             )
+            if (
+                aggregation.top_groups
+                and refined is not estimates
+                and not is_pruning_valid(aggregation.top_groups, estimates, refined)
+            ):
+                return await self.aggregate(replace(aggregation, top_groups=None), select_groups)
+            estimates = refined
             self.is_fully_refined &= is_refined
         if not self.job.row_count:
             engines.auditor.offer_answer(ServedAnswer(query, estimates, select_groups, self.confidence, widening))

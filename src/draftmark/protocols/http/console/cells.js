@@ -9,13 +9,11 @@ const ROUNDING_TOLERANCE = 1e-9;
 export const isNumber = (value) => typeof value === "number" || typeof value === "bigint";
 export const mayBeEmpty = (answer, row) => row[answer.may_be_empty_index] === true;
 
-const isCertainlyNull = (row, index) => row.slice(index, index + 3).every((value) => value === null);
 const createNote = (className, text) => createElement("div", { class: className }, text);
 
-// Returns undefined if an estimate turns out NULL: its interval describes the value if there is one.
+// Returns undefined if the exact value is NULL but a bound or the estimate is not: an interval describes a value.
 function isCovered(row, index, exact) {
-  if (isCertainlyNull(row, index)) return exact === null;
-  if (exact === null) return undefined;
+  if (exact === null) return row.slice(index, index + 3).every((value) => value === null) || undefined;
   const [low, high] = [row[index + 1], row[index + 2]];
   const isClose = (bound) => [bound, exact].some((value) => typeof value === "number" && !Number.isSafeInteger(value))
     && Math.abs(Number(bound) - Number(exact)) <= ROUNDING_TOLERANCE * Math.abs(Number(exact));
