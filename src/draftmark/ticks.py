@@ -22,4 +22,8 @@ def parse_watermark(text: str) -> int:
         timestamp = datetime.fromisoformat(text)
     except ValueError:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"watermark {text!r} is not an ISO 8601 timestamp") from None
-    return (timestamp.replace(tzinfo=timestamp.tzinfo or UTC) - _EPOCH) // timedelta(microseconds=1)
+    return convert_to_microseconds(timestamp.replace(tzinfo=timestamp.tzinfo or UTC))
+
+
+def convert_to_microseconds(timestamp: datetime) -> int:
+    return (timestamp - _EPOCH) // timedelta(microseconds=1)

@@ -78,7 +78,7 @@ def test_sql_output_keeps_stored_text_inert(run_command, cluster, tmp_path):
     run_command("load", "--create", "SQL_Formats", path)
     sql = "SELECT lane, SUM(x) AS x FROM sql_formats GROUP BY lane ORDER BY 2"
     result = run_command("sql", "--format", "csv", sql)
-    assert result.stdout.splitlines()[:2] == ["lane,x,x_low,x_high,may_be_empty", "'=1+1,-5,-5,-5,False"]
+    assert result.stdout.splitlines()[:2] == ["lane,x,x_low,x_high,may_be_empty", "'=1+1,-5,-5,-5,false"]
     assert "status complete" in result.stderr
     table = run_command("sql", sql).stdout
     assert "\\x1b[2J   7      7       7" in table and "watermark" in table

@@ -55,6 +55,9 @@ class FakeGateway:
                 return user, self.credentials
         raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "unknown user")
 
+    async def refresh_user(self, user):
+        return user
+
     async def list_tables(self):
         return [SHIPMENTS, TableSchema("Mixed Case", (Column("seen at", ColumnType.TIMESTAMP, True),), "2")]
 

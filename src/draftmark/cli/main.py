@@ -5,6 +5,7 @@ from typing import Any
 
 import click
 
+from draftmark.cli.terminal import escape_unprintable
 from draftmark.errors import DraftmarkError
 
 COMMANDS = {
@@ -29,7 +30,7 @@ class LazyGroup(click.Group):
         try:
             return super().invoke(ctx)
         except DraftmarkError as error:
-            raise click.ClickException(error.message) from None
+            raise click.ClickException("\n".join(map(escape_unprintable, error.message.split("\n")))) from None
 
 
 @click.group(cls=LazyGroup)

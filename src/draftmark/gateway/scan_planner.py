@@ -80,6 +80,17 @@ class ScanPlanner:
         schema = query.scope.schema
         aggregation = replace(query.aggregation, top_groups=None)
         key_column = schema.group_columns[0] if schema.group_columns else None
+        if (plan := self.plan_whole_scan(query, max_cost_s)).cost_s <= max_cost_s:
+            return plan
+        if key_column is None or ColumnKey(key_column) not in aggregation.group_keys:
+            return None
+        key_index = aggregation.group_keys.index(ColumnKey(key_column))
+        keys = pc.unique(estimates.keys[key_index].take(indices))
+        return self._plan_key_scan(query, aggregation, key_index, keys, max_cost_s, 1 if may_omit_groups else len(keys))
+
+    def plan_whole_scan(self, query: ModelQuery, max_cost_s: float | None = None) -> ScanPlan:
+        """Return a scan of all groups. With `max_cost_s`, its cost is only precise enough to be compared with that."""
+        schema, aggregation = query.scope.schema, replace(query.aggregation, top_groups=None)
         placement_keys = list_placement_keys(schema, aggregation.predicate)
 
         def create_plan(row_count: float, segment_share: float = 1.0) -> ScanPlan:
@@ -87,20 +98,21 @@ class ScanPlanner:
             correction = self._get_correction(schema.table_id, placement_keys is not None)
             return ScanPlan(aggregation, prior_cost_s, prior_cost_s * correction, placement_keys)
 
-        if placement_keys is None and (plan := create_plan(query.scope.row_count)).cost_s <= max_cost_s:
-            return plan
-        # Counting the rows to read takes model queries, which are skipped if even the best pruning would not do.
-        min_row_count = _MIN_READ_SHARE * query.scope.row_count if placement_keys is None else 0
-        if create_plan(min_row_count, _EXTRA_SEGMENT_SHARE).cost_s <= max_cost_s:
+        unpruned_plan = create_plan(query.scope.row_count)
+        if max_cost_s is not None:
+            if placement_keys is None and unpruned_plan.cost_s <= max_cost_s:
+                return unpruned_plan
+            # Counting the rows to read takes model queries, which are skipped if even the best pruning would not do.
+            min_row_count = _MIN_READ_SHARE * query.scope.row_count if placement_keys is None else 0
+            if create_plan(min_row_count, _EXTRA_SEGMENT_SHARE).cost_s > max_cost_s:
+                return unpruned_plan
+        try:
             row_count = _estimate_read_rows(query, And(), ())[1].sum()
-            plan = create_plan(row_count, _estimate_segment_share(query) if placement_keys else 1.0)
-            if plan.cost_s <= max_cost_s:
-                return plan
-        if key_column is None or ColumnKey(key_column) not in aggregation.group_keys:
-            return None
-        key_index = aggregation.group_keys.index(ColumnKey(key_column))
-        keys = pc.unique(estimates.keys[key_index].take(indices))
-        return self._plan_key_scan(query, aggregation, key_index, keys, max_cost_s, 1 if may_omit_groups else len(keys))
+            return create_plan(row_count, _estimate_segment_share(query) if placement_keys else 1.0)
+        except DraftmarkError as error:
+            if error.code not in (ErrorCode.NEEDS_EXACT, ErrorCode.LIMIT_EXCEEDED):
+                raise
+            return unpruned_plan
 
     async def execute_plan(self, scope: RowScope, plan: ScanPlan, job: ScanJob) -> GroupEstimates:
         previous_duration_s = job.duration_s

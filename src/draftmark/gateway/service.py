@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from datetime import UTC, datetime
 from typing import Any
 
 import pyarrow as pa
@@ -32,7 +33,7 @@ from draftmark.gateway.scanner import ShardScanner
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import SharedReads
 from draftmark.gateway.sources import Engines
-from draftmark.gateway.users import require_role
+from draftmark.gateway.users import require_role, update_user
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
 from draftmark.gateway.warmup import warm_up_models
 from draftmark.ingest.writer import BatchWriter
@@ -42,7 +43,7 @@ from draftmark.schema import TableSchema
 from draftmark.sql.parser import parse_statement
 from draftmark.sql.planner import SelectPlan, plan_select
 from draftmark.sql.statements import Explain, OptimizeTable, Select, Statement
-from draftmark.ticks import format_watermark
+from draftmark.ticks import convert_to_microseconds, format_watermark
 
 DEFAULT_DDL_TIMEOUT_S = 600.0
 MAX_STATEMENT_COUNT = 4096  # In progress, including those that wait for a watermark or a scan.
@@ -101,6 +102,9 @@ class GatewayService:
             raise DraftmarkError(ErrorCode.UNAUTHENTICATED, f'password authentication failed for user "{user_name}"')
         return record.to_user(), record.credentials
 
+    async def refresh_user(self, user: User) -> User:
+        return update_user(user, await self._catalog.find_user_by_name(user.name, MIN_COORDINATOR_TIMEOUT_S))
+
     async def list_tables(self) -> list[TableSchema]:
         await self._catalog.refresh(_CATALOG_TIMEOUT_S)
         return list(self._catalog.tables.values())
@@ -111,7 +115,7 @@ class GatewayService:
     async def describe_statement(self, sql: str, time_zone: str) -> tuple[pa.Schema, tuple[int, ...]]:
         statement = await _parse_statement(sql)
         if isinstance(statement, Select):
-            _, plan = await self._plan_select(statement, sql, time_zone, _CATALOG_TIMEOUT_S)
+            _, plan = await self._plan_select(statement, sql, datetime.now(UTC), time_zone, _CATALOG_TIMEOUT_S)
             return plan.result_schema, tuple(plan.bound_indices)
         return EXPLAIN_SCHEMA if isinstance(statement, Explain) else pa.schema([]), ()
 
@@ -132,8 +136,9 @@ class GatewayService:
             timeout_s = max(timeout_s, MIN_COORDINATOR_TIMEOUT_S)
             await self._authorize_user(user, "reader", timeout_s)
             select = statement.select if isinstance(statement, Explain) else statement
-            schema, plan = await self._plan_select(select, request.sql, request.time_zone, timeout_s)
-            query = PlannedQuery(request, schema, plan, arrival_time, backlog_entry)
+            now = request.now or datetime.now(UTC)
+            schema, plan = await self._plan_select(select, request.sql, now, request.time_zone, timeout_s)
+            query = PlannedQuery(request, schema, plan, arrival_time, backlog_entry, now if plan.reads_clock else None)
             if isinstance(statement, Explain):
                 return await self._query_runner.explain_query(query)
             return await self._query_runner.run_query(query)
@@ -200,16 +205,13 @@ class GatewayService:
     async def _authorize_user(self, user: User, role: Role, timeout_s: float) -> None:
         """Check the user's current role, since a connection can outlive ALTER USER and DROP USER."""
         await self._catalog.ensure_lease(timeout_s)
-        record = self._catalog.users.get(user.name)
-        if record is None:
-            raise DraftmarkError(ErrorCode.UNAUTHENTICATED, f'user "{user.name}" no longer exists')
-        require_role(record, role)
+        require_role(update_user(user, self._catalog.users.get(user.name)), role)
 
     async def _plan_select(
-        self, select: Select, sql: str, time_zone: str, timeout_s: float
+        self, select: Select, sql: str, now: datetime, time_zone: str, timeout_s: float
     ) -> tuple[TableSchema, SelectPlan]:
         schema = None if select.table_name is None else await self._catalog.get_table(select.table_name, timeout_s)
-        arguments = (select, schema, time.time_ns() // 1000, time_zone)
+        arguments = (select, schema, convert_to_microseconds(now), time_zone)
         if len(sql) > _MAX_INLINE_SQL_LENGTH:
             return schema or NO_TABLE, await asyncio.to_thread(plan_select, *arguments)
         return schema or NO_TABLE, plan_select(*arguments)

@@ -73,7 +73,8 @@ def _load_interval(interval: Interval) -> Vector:
     is_always_null = is_null & lacks_low & lacks_high
     if ((lacks_low | lacks_high) & ~is_always_null).any() and low.dtype.kind in "if":
         low, high = np.where(lacks_low, -np.inf, low), np.where(lacks_high, np.inf, high)
-    return Vector(values, is_null, low, high, is_null, is_always_null)
+    can_be_null = is_null if interval.may_be_null is None else is_null | interval.may_be_null
+    return Vector(values, is_null, low, high, can_be_null, is_always_null)
 
 
 def _load_constant(constant: Constant, row_count: int) -> Vector:
@@ -103,9 +104,8 @@ def store_vector(vector: Vector, sql_type: SqlType) -> Interval:
     estimate = _store_array(vector.values, vector.is_null, sql_type)
     if vector.is_exact:
         return build_exact_interval(estimate)
-    return Interval(
-        estimate, *(_store_array(bound, vector.is_always_null, sql_type) for bound in (vector.low, vector.high))
-    )
+    low, high = (_store_array(bound, vector.is_always_null, sql_type) for bound in (vector.low, vector.high))
+    return Interval(estimate, low, high, vector.can_be_null & ~vector.is_always_null)
 
 
 def _get_magnitude(values: np.ndarray) -> int:
@@ -218,6 +218,12 @@ def _evaluate_connector(call: Call, operands: list[Vector]) -> Vector:
     return Vector(is_true, ~is_true & ~is_false, ~can_be_false, can_be_true, can_be_null, ~can_be_true & ~can_be_false)
 
 
+def _is_null_guard(condition: Expression, value: Expression) -> bool:
+    """Return whether `condition` is `value IS NOT NULL`, as in COALESCE."""
+    test = condition.arguments[0] if type(condition) is Call and condition.name == "not" else None
+    return type(test) is Call and test.name == "is_null" and test.arguments[0] == value
+
+
 def _evaluate_case(call: Call, frame: Frame, is_active: np.ndarray) -> Vector:
     """The bounds are the hull of every branch that may apply."""
     result = _load_constant(Constant(None, call.type), frame.row_count)
@@ -229,6 +235,8 @@ def _evaluate_case(call: Call, frame: Frame, is_active: np.ndarray) -> Vector:
         test = _evaluate_vector(condition, frame, is_active & is_always_open)
         is_true, is_always_true, can_be_true = _test_truth(test)
         branch = _evaluate_vector(value, frame, is_active & is_always_open & is_always_true)
+        if _is_null_guard(condition, value):
+            branch = branch._replace(can_be_null=branch.is_always_null)
         is_chosen, can_apply = is_open & is_true, can_be_open & can_be_true
         has_bounds = can_apply & ~branch.is_always_null
         result = Vector(

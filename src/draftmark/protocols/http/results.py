@@ -41,9 +41,9 @@ def _collect_answer_fields(result: QueryResult) -> dict[str, Any]:
         "rows_scanned": result.rows_scanned,
         "command": result.command,
         "bound_indices": result.bound_indices,
+        "may_be_empty_index": find_may_be_empty_index(result.table.schema),
+        "retained_since": result.retained_since,
+        "now": result.now and result.now.isoformat(),
+        "group_ids": result.group_ids,
     }
-    if (index := find_may_be_empty_index(result.table.schema)) is not None:
-        fields["may_be_empty_index"] = index
-    if result.retained_since is not None:
-        fields["retained_since"] = result.retained_since
-    return fields
+    return {name: value for name, value in fields.items() if value is not None}

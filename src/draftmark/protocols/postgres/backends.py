@@ -68,4 +68,8 @@ class BackendRegistry:
 
     def list_backends(self, user: User) -> list[Backend]:
         """Return the sessions that `user` may see and stop: its own, or all for an admin."""
-        return [item for item in self._backends.values() if user.role == "admin" or item.user.name == user.name]
+        return [
+            item
+            for item in self._backends.values()
+            if user.role == "admin" or (item.user.name, item.user.user_id) == (user.name, user.user_id)
+        ]

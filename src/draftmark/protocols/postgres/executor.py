@@ -52,6 +52,9 @@ class Executor:
         self._result_holder = ResultHolder(RESULT_LIMIT, backend.user.name, connection.abort)
         connection.on_flush = self._result_holder.record_progress
 
+    async def refresh_user(self) -> None:
+        self._backend.user = await self._gateway.refresh_user(self._backend.user)
+
     async def execute_statement(self, statement: Statement, literals: Sequence[str], oids: Sequence[int]) -> Result:
         sql = statement.bind_parameters(literals)
         if await self._is_catalog_query(statement):

@@ -111,6 +111,7 @@ class Session:
                 self._bind_portal(request)
             case frontend.Describe(is_portal, name):
                 async with self._backend.run_cancelable(self._settings.statement_timeout_s):
+                    await self._executor.refresh_user()
                     await (self._describe_portal(name) if is_portal else self._describe_statement(name))
             case frontend.Execute(name, max_row_count):
                 await self._execute_portal(self._get_portal(name), max_row_count, is_simple=False)
@@ -215,6 +216,7 @@ class Session:
             self._connection.write(messages.EMPTY_QUERY_RESPONSE)
             return
         async with self._backend.run_cancelable(self._settings.statement_timeout_s):
+            await self._executor.refresh_user()
             if portal.result is None:
                 portal.result = await self._run_statement(portal.prepared.statement, portal)
                 described = portal.prepared.described_columns
