@@ -1,0 +1,1 @@
+"""A candidate for the next model format: a mixture, calibrated on exact marginals that hosts sum in place."""

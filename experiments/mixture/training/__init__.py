@@ -1,0 +1,1 @@
+"""Training without I/O: summaries, the plan, reports and their merger."""
