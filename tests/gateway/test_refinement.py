@@ -9,6 +9,7 @@ from draftmark.gateway import refinement, scan_planner
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.api import QueryRequest, User
 from draftmark.gateway.scanner import ShardScanner
+from draftmark.gateway.served_view import ServedView
 from tests.gateway.session import assert_error
 
 ADMIN = User("draftmark", "admin")
@@ -83,6 +84,19 @@ def test_auto_scans_what_the_models_refuse(session):
     sql = f"SELECT MAX(note) FROM {table}"
     assert_error(session.post_query(sql, mode="model"), 400, "needs_exact")
     assert_error(session.post_query(sql, timeout_ms=0.01), 400, "needs_exact", "'exact' would take about 0.")
+
+
+def test_auto_scans_a_table_whose_models_are_being_rebuilt(open_gateway, shipments_table, monkeypatch):
+    sql = f"SELECT COUNT(*) FROM {shipments_table}"
+
+    async def run():
+        async with open_gateway() as gateway:
+            monkeypatch.setattr(ServedView, "lacks_models", lambda *arguments: True)
+            with pytest.raises(DraftmarkError, match="being rebuilt"):
+                await gateway.execute_statement(QueryRequest(sql, "model"), ADMIN)
+            return await gateway.execute_statement(QueryRequest(sql, timeout_ms=120_000), ADMIN)
+
+    assert asyncio.run(run()).table["count"].to_pylist() == [600_000]
 
 
 def test_only_the_wide_groups_are_replaced(open_gateway, shipments_table, costly_rows):

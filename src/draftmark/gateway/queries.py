@@ -108,13 +108,13 @@ class QueryRunner:
         else:
             # A tiny timeout_ms rules out refinement, but not the one coordinator read that every answer needs.
             timeout_s = max(timeout_s, DEFAULT_TIMEOUT_S)
-        return await self._view_cache.acquire_view(min_tick, timeout_s)
+        return await self._view_cache.acquire_view(min_tick, timeout_s, query.schema.table_id)
 
     async def _run_on_models(self, query: PlannedQuery) -> QueryResult:
         request, schema = query.request, query.schema
         view = await self._acquire_view(query)
         await self._loop_slicer.wait_for_slice()
-        model_set = None if schema is NO_TABLE else view.get_model_set(schema)
+        model_set = view.get_model_set(schema) if schema is not NO_TABLE and view.has_models(schema) else None
         options = (request.mode, request.confidence, request.max_error, request.timeout_ms, request.time_zone)
         cache_key = (request.sql, options, request.now, request.include_group_ids, view.status, model_set)
         if result := self._result_cache.get_result(view.tick, cache_key):
@@ -193,7 +193,10 @@ async def _answer_aggregates(query: PlannedQuery, source: ModelSource) -> QueryR
     try:
         result = await _execute_plan(query, source, view.status)
     except DraftmarkError as refusal:
-        if query.request.mode != "auto" or refusal.code not in (ErrorCode.NEEDS_EXACT, ErrorCode.LIMIT_EXCEEDED):
+        may_scan = refusal.code in (ErrorCode.NEEDS_EXACT, ErrorCode.LIMIT_EXCEEDED) or not view.has_models(
+            query.schema
+        )
+        if query.request.mode != "auto" or not may_scan:
             raise
         if job.is_background:
             query.backlog_entry.release()

@@ -88,7 +88,9 @@ class Refiner:
             except DraftmarkError:
                 break
             parallelism = max(1, min(shard_count, allowance.parallelism))
-            max_cost_s = self._compute_max_cost_s(job, deadline, parallelism)
+            max_cost_s = (deadline - time.monotonic()) * _PLANNED_SHARE * parallelism
+            if not job.is_background:
+                max_cost_s = min(max_cost_s, _MAX_BUDGET_SHARE * self._budget_s)
             if is_broad:
                 max_cost_s = min(max_cost_s, allowance.max_broad_cost_s)
             plan = None
@@ -118,13 +120,13 @@ class Refiner:
         placement_keys = list_placement_keys(query.scope.schema, query.aggregation.predicate)
         with suppress(DraftmarkError):
             shard_count = max(1, len(await self._planner.find_shards(query.scope, placement_keys, deadline)))
-        parallelism = shard_count if job.is_background else min(shard_count, _IDLE.parallelism)
-        max_cost_s = self._compute_max_cost_s(job, deadline, parallelism) if allowance else 0.0
-        plan = self._planner.plan_whole_scan(query)
+        # Without models, nothing predicts which rows storage prunes.
+        plan = self._planner.plan_whole_scan(query, None if query.model_set.models else 0.0)
         duration_s, qualifier, start_time = plan.cost_s / shard_count, "about", time.monotonic()
-        if plan.cost_s <= max_cost_s:
+        # The alternative is a refusal, so this scan may take all of the time and of the budget.
+        if allowance and start_time + duration_s <= deadline and (job.is_background or plan.cost_s <= self._budget_s):
             try:
-                return await self._scan_groups(query, plan, job, deadline, plan.cost_s / parallelism)
+                return await self._scan_groups(query, plan, job, deadline, duration_s)
             except DraftmarkError as error:
                 if error.code is not ErrorCode.TIMEOUT:
                     raise
@@ -134,10 +136,6 @@ class Refiner:
             f"{refusal.message}. Mode 'exact' would take {qualifier} {_format_duration(duration_s)}, and mode 'auto' "
             "cannot fit that scan in timeout_ms and the gateway's scan budget; raise timeout_ms to allow it",
         )
-
-    def _compute_max_cost_s(self, job: ScanJob, deadline: float, parallelism: int) -> float:
-        max_cost_s = (deadline - time.monotonic()) * _PLANNED_SHARE * parallelism
-        return max_cost_s if job.is_background else min(max_cost_s, _MAX_BUDGET_SHARE * self._budget_s)
 
     def _grant_allowance(self) -> _Allowance | None:
         now = time.monotonic()

@@ -14,6 +14,7 @@ from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlanner, list_placement_keys
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.gateway.served_view import ServedView
+from draftmark.model.model_set import ModelSet
 from draftmark.node.scan_service import Preview
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Predicate
 from draftmark.sql.projection import GroupSelector
@@ -87,5 +88,7 @@ class FallbackSource(ExactSource):
     refusal: DraftmarkError
 
     async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
-        query = ModelQuery(aggregation, self.view.get_model_set(self.scope.schema), self.scope)
+        schema = self.scope.schema
+        model_set = self.view.get_model_set(schema) if self.view.has_models(schema) else ModelSet(schema, ())
+        query = ModelQuery(aggregation, model_set, self.scope)
         return await self.engines.refiner.scan_aggregation(query, self.job, self.refusal)

@@ -9,11 +9,12 @@ from functools import reduce
 
 import numpy as np
 
+from draftmark.sql.arrays import convert_to_numpy
 from draftmark.sql.evaluator import Vector, evaluate_vector, store_vector
-from draftmark.sql.expressions import TRUE, Call, Expression
-from draftmark.sql.frames import Frame
+from draftmark.sql.expressions import TRUE, Call, Expression, Slot
+from draftmark.sql.frames import Frame, fill_mask
 from draftmark.sql.plan import SortKey, Stage, collect_slot_indices
-from draftmark.sql.precision import compute_relative_errors
+from draftmark.sql.precision import NATIVE_NUMBER_TYPES, compute_relative_errors
 from draftmark.sql.selection import Selection
 
 _COMPARISONS = ("<", "<=", ">", ">=")
@@ -32,16 +33,20 @@ def compute_selection_errors(stage: Stage, selection: Selection, keeps_possible_
     leading = np.concatenate([selection.skipped_indices, listed])
     is_omitted = np.ones(frame.row_count, np.bool_) if selection.can_pass is None else selection.can_pass.copy()
     is_omitted[leading] = False
-    omitted, is_full = np.flatnonzero(is_omitted), len(listed) == stage.limit
+    is_full = len(listed) == stage.limit
     with np.errstate(all="ignore"):
-        if stage.condition != TRUE and (is_cut or not keeps_possible_rows):
-            errors[leading] = _compute_margins(stage, stage.condition, frame, False)[leading]
-            if not is_full:
-                errors[omitted] = _compute_margins(stage, stage.condition, frame, True)[omitted]
+        if selection.can_pass is not None and (is_cut or not keeps_possible_rows):
+            is_undecided = selection.can_pass & ~fill_mask(selection.frame.is_certain, frame.row_count)
+            # A row that LIMIT has no room for matters only by its rank.
+            for outcome in (False,) if is_full else (False, True):
+                if len(indices := np.flatnonzero(is_undecided & (is_omitted == outcome))):
+                    undecided = frame.take_rows(indices, collect_slot_indices([stage.condition]))
+                    errors[indices] = _compute_margins(stage, stage.condition, undecided, outcome)
         if is_full:
-            _record_rank_errors(stage, frame, leading, omitted, errors)
+            _record_rank_errors(stage, frame, leading, is_omitted, errors)
         if stage.offset:
-            _record_rank_errors(stage, frame, selection.skipped_indices, np.concatenate([listed, omitted]), errors)
+            is_omitted[listed] = True
+            _record_rank_errors(stage, frame, selection.skipped_indices, is_omitted, errors)
     for key in stage.hidden_sort_keys:
         errors[listed] = np.maximum(errors[listed], _compute_order_errors(stage, key, frame, listed))
     if is_cut and exists is not None:  # If such a row is absent, every later row moves up.
@@ -89,8 +94,13 @@ def _compute_order_errors(stage: Stage, key: SortKey, frame: Frame, listed: np.n
     return np.where(is_open, errors, 0.0)
 
 
-def _record_rank_errors(stage: Stage, frame: Frame, ahead: np.ndarray, behind: np.ndarray, errors: np.ndarray) -> None:
-    """Raise `errors` on both sides, where one of the rows `behind` could sort before one of the sorted rows `ahead`."""
+def _record_rank_errors(
+    stage: Stage, frame: Frame, ahead: np.ndarray, is_behind: np.ndarray, errors: np.ndarray
+) -> None:
+    """Raise `errors` on both sides, where a row in `is_behind` could sort before one of the sorted rows `ahead`."""
+    if not stage.sort_keys or not len(ahead):
+        return
+    behind = np.flatnonzero(is_behind & _find_overlaps(stage.sort_keys[0], frame, ahead))
     for key in stage.sort_keys:
         if not len(ahead) or not len(behind):
             return
@@ -102,6 +112,18 @@ def _record_rank_errors(stage: Stage, frame: Frame, ahead: np.ndarray, behind: n
         last = ahead_count - 1
         is_tied = vector.is_null if vector.is_null[last] else ~vector.is_null & (vector.values == vector.values[last])
         ahead, behind = ahead[is_tied[:ahead_count]], behind[is_tied[ahead_count:]]
+
+
+def _find_overlaps(key: SortKey, frame: Frame, ahead: np.ndarray) -> np.ndarray | bool:
+    """Rule out most rows cheaply if `key` is a plain aggregate: return the mask of those that reach a row `ahead`."""
+    if type(key.expression) is not Slot:
+        return True
+    column = frame.columns[key.expression.index]
+    parts = (column.estimate, column.low, column.high)
+    if column.may_be_null is not None or any(part.null_count or part.type not in NATIVE_NUMBER_TYPES for part in parts):
+        return True
+    low, high = convert_to_numpy(column.low), convert_to_numpy(column.high)
+    return high >= low[ahead].min() if key.is_descending else low <= high[ahead].max()
 
 
 def _compute_key_errors(key: SortKey, vector: Vector, ahead_count: int, is_relative: bool) -> np.ndarray:

@@ -216,7 +216,8 @@ async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
         parts = unify_integer_widths([column.estimate, column.low, column.high]) if has_bounds else [column.estimate]
         arrays += [convert_to_result(part, output.type) for part in parts]
     if plan.stage.is_grouped:
-        arrays.append(pa.array(~fill_mask(frame.has_rows, frame.row_count)))
+        bits = np.packbits(~fill_mask(frame.has_rows, frame.row_count), bitorder="little")
+        arrays.append(pa.Array.from_buffers(pa.bool_(), frame.row_count, [None, pa.py_buffer(bits)]))
     schema = plan.result_schema
     if any(output.type is SqlType.WIDE_INTEGER for output in plan.stage.outputs):
         schema = pa.schema([field.with_type(values.type) for field, values in zip(schema, arrays, strict=True)])

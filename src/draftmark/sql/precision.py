@@ -8,7 +8,7 @@ from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import convert_to_numpy, get_null_mask
 from draftmark.sql.frames import is_exact_interval
 
-_NATIVE_TYPES = (pa.float64(), pa.int64())
+NATIVE_NUMBER_TYPES = (pa.float64(), pa.int64())
 
 
 def is_number_type(data_type: pa.DataType) -> bool:
@@ -17,7 +17,7 @@ def is_number_type(data_type: pa.DataType) -> bool:
 
 def convert_to_floats(values: pa.Array) -> np.ndarray:
     """Return numbers or timestamps as float64, with NaN for NULL. Values of another type are all NaN."""
-    if values.type not in _NATIVE_TYPES and not pa.types.is_timestamp(values.type):
+    if values.type not in NATIVE_NUMBER_TYPES and not pa.types.is_timestamp(values.type):
         if not is_number_type(values.type):
             return np.full(len(values), np.nan)
         values = values.cast(pa.float64())

@@ -12,8 +12,7 @@ from draftmark.sql.evaluator import evaluate_condition, evaluate_expression
 from draftmark.sql.expressions import TRUE
 from draftmark.sql.frames import Frame, fill_mask
 from draftmark.sql.plan import SortKey, Stage, collect_slot_indices
-
-_NUMBER_TYPES = (pa.int64(), pa.float64())
+from draftmark.sql.precision import NATIVE_NUMBER_TYPES
 
 # Each sort column, with whether it is descending.
 _SortColumns = list[tuple[pa.Array, bool]]
@@ -39,7 +38,7 @@ def _evaluate_sort_columns(sort_keys: tuple[SortKey, ...], frame: Frame) -> _Sor
 def _presort_rows(columns: _SortColumns, indices: np.ndarray, row_count: int) -> tuple[np.ndarray, bool]:
     """Sort by a numeric first column, keeping a superset of the first `row_count` rows. Also say if that is final."""
     values, is_descending = columns[0]
-    if values.null_count or values.type not in _NUMBER_TYPES:
+    if values.null_count or values.type not in NATIVE_NUMBER_TYPES:
         return indices, False
     numbers = convert_to_numpy(values)
     numbers = numbers if len(indices) == len(numbers) else numbers[indices]
