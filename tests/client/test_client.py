@@ -5,6 +5,8 @@ import subprocess
 import sys
 import threading
 from contextlib import contextmanager
+from datetime import date
+from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import httpx
@@ -14,7 +16,7 @@ import pyarrow as pa
 import pytest
 
 import draftmark
-from draftmark.client import connection
+from draftmark.client import batching, connection
 
 
 @pytest.fixture
@@ -82,14 +84,54 @@ def test_ddl_is_not_repeated_when_its_response_is_lost(cluster):
     assert statuses == [200]
 
 
-def test_large_insert_is_split_and_validated_whole(client, monkeypatch):
-    monkeypatch.setattr(connection, "MAX_REQUEST_BYTES", 8_000)
+@pytest.fixture
+def small_parts(monkeypatch):
+    for module in (batching, connection):
+        monkeypatch.setattr(module, "MAX_PART_BYTES", 8_000)
+
+
+def test_large_insert_is_split_and_validated_whole(client, small_parts):
     client.query("CREATE TABLE client_splits (x DOUBLE PRECISION)")
     with pytest.raises(draftmark.DraftmarkError, match='row 10000, column "x"'):
         client.insert("client_splits", pa.table({"x": [1.0] * 9_999 + [np.inf]}))
     for _ in range(2):
         assert client.insert("client_splits", pa.table({"x": [1.0] * 10_000}), "one key").row_count == 10_000
     assert client.query("SELECT COUNT(*) FROM client_splits", mode="exact").rows[0][0] == 10_000
+
+
+def count_rows(client, table_name):
+    return client.query(f"SELECT COUNT(*) FROM {table_name}", mode="exact").rows[0][0]
+
+
+def test_retry_in_another_encoding_or_split_stores_no_row_twice(client, small_parts):
+    client.query("CREATE TABLE client_encodings (x BIGINT, lane TEXT)")
+    rows = pa.table({"x": [None, *range(2_999)], "lane": ["CHI-DAL", "A" * 40, None] * 1_000})
+    first = client.insert("client_encodings", rows, "key")
+    client.query("ALTER TABLE client_encodings ADD COLUMN cost DOUBLE PRECISION")
+    for lane_type in (pa.large_string(), pa.string_view(), pa.dictionary(pa.int8(), pa.string())):
+        encoded = rows.cast(pa.schema({"x": pa.int16(), "lane": lane_type}))
+        assert client.insert("client_encodings", encoded, "key") == first
+    assert client.insert_batches("client_encodings", [rows[:7], rows[7:7], rows[7:]], "key") == first
+    assert count_rows(client, "client_encodings") == 3_000
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_single_request_and_parts_under_one_key_conflict(client, small_parts, order):
+    table_name = f"client_conflicts_{order + 1}"
+    client.query(f"CREATE TABLE {table_name} (lane TEXT)")
+    lanes = pa.array(["A" * 400] * 100)
+    first, retry = [lanes, lanes.dictionary_encode()][::order]
+    client.insert(table_name, {"lane": first}, "key")
+    with pytest.raises(draftmark.DraftmarkError) as error:
+        client.insert(table_name, {"lane": retry}, "key")
+    assert (error.value.code, count_rows(client, table_name)) == ("idempotency_conflict", 100)
+
+
+def test_parts_hold_the_same_values_as_a_single_request(client):
+    client.query("CREATE TABLE client_types (cost NUMERIC(8, 2), day DATE, is_paid BOOLEAN, x REAL, tags TEXT)")
+    columns = {"cost": [Decimal("-12.34")], "day": [date(2027, 1, 5)], "is_paid": [True], "x": [1.1]}
+    first = client.insert("client_types", columns | {"tags": ['["a"]']}, "key")
+    assert client.insert("client_types", pd.DataFrame(columns | {"tags": [["a"]]}), "key") == first
 
 
 def test_refusals_are_raised_with_their_codes(cluster, client):

@@ -4,7 +4,7 @@ import os
 import re
 import threading
 import uuid
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from typing import Any, Self
 from urllib.parse import quote
@@ -14,15 +14,15 @@ import pyarrow as pa
 
 from draftmark.arrow_streams import encode_stream
 from draftmark.client.answer import Answer, decode_answer
+from draftmark.client.batching import MAX_PART_BYTES, MAX_PART_ROW_COUNT, VALUE_BYTES, cut_parts, derive_part_key
 from draftmark.client.transport import Transport
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import InsertResult
-from draftmark.ingest.decoding.columnar import drop_pandas_index
+from draftmark.ingest.decoding.columnar import drop_pandas_index, is_nested_type
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.sequence import convert_blocks
 from draftmark.schema import TableSchema
 
-MAX_REQUEST_BYTES = 16 << 20
 DEFAULT_PARALLELISM = 4
 
 _ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
@@ -100,31 +100,43 @@ class Client:
         """
         table = _convert_to_arrow(rows)
         idempotency_key = idempotency_key or uuid.uuid4().hex
-        if table.nbytes <= MAX_REQUEST_BYTES or table.num_rows == 0:
-            return self._insert_batch(table_name, table, idempotency_key)
-        return self.insert_batches(table_name, _split_rows(self.get_table(table_name), table), idempotency_key)
+        if _is_single_request(table):
+            return self._send_rows(table_name, "", table, idempotency_key)
+        return self.insert_batches(table_name, [table], idempotency_key)
 
     def insert_batches(
         self, table_name: str, batches: Iterable[pa.Table], idempotency_key: str, parallelism: int = DEFAULT_PARALLELISM
     ) -> InsertResult:
-        """Store one or more batches with `parallelism` requests in flight. Batch i has the key `idempotency_key`-i."""
-        results: list[InsertResult] = []
-        pending: set[Future[InsertResult]] = set()
-        executor = ThreadPoolExecutor(parallelism, "insert")
-        try:
-            for index, batch in enumerate(batches):
-                if len(pending) >= parallelism:
-                    finished, pending = wait(pending, return_when=FIRST_COMPLETED)
-                    results += (future.result() for future in finished)
-                pending.add(executor.submit(self._insert_batch, table_name, batch, f"{idempotency_key}-{index}"))
-            results += (future.result() for future in pending)
-        finally:
-            executor.shutdown(wait=False)
+        """Store the rows of `batches`, each of which is validated whole. A retry may divide the rows differently."""
+        schema = self.get_table(table_name)
+        tables = (table for batch in batches for table in _convert_rows(schema, batch))
+        results = list(self.insert_parts(schema, tables, idempotency_key, parallelism))
         return InsertResult(
             row_count=sum(result.row_count for result in results),
             first_watermark=min(result.first_watermark for result in results),
             watermark=max(result.watermark for result in results),
         )
+
+    def insert_parts(
+        self, schema: TableSchema, tables: Iterable[pa.Table], idempotency_key: str, parallelism: int
+    ) -> Iterator[InsertResult]:
+        """Store canonical rows in the table with `schema.table_id`, and yield the result of each request."""
+
+        def send_part(index: int, rows: pa.Table) -> InsertResult:
+            return self._send_rows(schema.name, schema.table_id, rows, derive_part_key(idempotency_key, index))
+
+        pending: set[Future[InsertResult]] = set()
+        executor = ThreadPoolExecutor(parallelism, "insert")
+        try:
+            for index, rows in enumerate(cut_parts(schema, tables)):
+                # Part 0 is sent alone, so that nothing is stored if it conflicts with an earlier use of the key.
+                if len(pending) >= parallelism or index == 1:
+                    finished, pending = wait(pending, return_when=FIRST_COMPLETED)
+                    yield from (future.result() for future in finished)
+                pending.add(executor.submit(send_part, index, rows))
+            yield from (future.result() for future in pending)
+        finally:
+            executor.shutdown(wait=False)
 
     def get_table(self, table_name: str) -> TableSchema:
         return msgspec.json.decode(self._get_resource(f"/v1/tables/{quote(table_name, safe='')}"), type=TableSchema)
@@ -137,12 +149,12 @@ class Client:
             "GET", path, response_timeout_s=_RESPONSE_TIMEOUT_S, retry_timeout_s=self._query_retry_s
         )
 
-    def _insert_batch(self, table_name: str, batch: pa.Table, idempotency_key: str) -> InsertResult:
+    def _send_rows(self, table_name: str, table_id: str, rows: pa.Table, idempotency_key: str) -> InsertResult:
         try:
             body = self._transport.send_request(
                 "POST",
-                f"/v1/tables/{quote(table_name, safe='')}/rows",
-                encode_stream(batch).to_pybytes(),
+                f"/v1/tables/{quote(table_name, safe='')}/rows" + (f"?table_id={quote(table_id)}" if table_id else ""),
+                encode_stream(rows).to_pybytes(),
                 {"Content-Type": _ARROW_CONTENT_TYPE, "Idempotency-Key": idempotency_key},
                 response_timeout_s=_INSERT_RESPONSE_TIMEOUT_S,
                 retry_timeout_s=self._insert_retry_s,
@@ -168,9 +180,16 @@ def _convert_to_arrow(rows: Any) -> pa.Table:
         raise DraftmarkError(ErrorCode.INVALID_ROW, f"the rows cannot be converted to Arrow: {error}") from error
 
 
-def _split_rows(schema: TableSchema, table: pa.Table) -> list[pa.Table]:
-    """Validate every part before any is sent, so that a bad row late in `table` stores nothing."""
-    step = max(1, table.num_rows * MAX_REQUEST_BYTES // max(table.nbytes, table.num_rows * schema.raw_row_bytes))
+def _is_single_request(table: pa.Table) -> bool:
+    """Return whether the gateway can take `table` as it is, which saves the request for the table's definition."""
+    size_bytes = max(table.nbytes, table.num_rows * table.num_columns * VALUE_BYTES)
+    is_small = size_bytes <= MAX_PART_BYTES and table.num_rows <= MAX_PART_ROW_COUNT
+    return is_small and not any(map(is_nested_type, table.schema.types))
+
+
+def _convert_rows(schema: TableSchema, table: pa.Table) -> list[pa.Table]:
+    """Convert every row before any is sent, so that a bad row late in `table` stores nothing."""
+    step = max(1, table.num_rows * MAX_PART_BYTES // max(1, table.nbytes, table.num_rows * schema.raw_row_bytes))
     starts = range(0, table.num_rows, step)
     blocks = [(table.slice(start, step), range(start + 1, start + step + 1)) for start in starts]
     return convert_blocks(schema, lambda: iter(blocks), Notation(decimal="point"), list)

@@ -1,0 +1,79 @@
+"""Cuts the rows of one insert into requests. The cuts depend only on the values, so every retry makes the same ones.
+
+The limits and the keys are part of the stored format: a file that is loaded again must be cut as it was before.
+"""
+
+import hashlib
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from draftmark.column_types import ColumnType
+from draftmark.ingest.decoding.texts import convert_texts
+from draftmark.schema import TableSchema
+
+MAX_PART_BYTES = 16 << 20
+MAX_PART_ROW_COUNT = 200_000  # With the most columns that a table can have, this is within a gateway's limit.
+VALUE_BYTES = 8
+_MAX_SHARED_DICTIONARY_BYTES = 1 << 20
+
+
+def derive_part_key(idempotency_key: str, part_index: int) -> str:
+    """Part 0 has the key itself, so it conflicts with a single request that stored all the rows under that key."""
+    if part_index == 0:
+        return idempotency_key
+    digest = hashlib.blake2b(idempotency_key.encode(), digest_size=16).hexdigest()
+    return f"{idempotency_key[:64]}/{digest}/{part_index}"
+
+
+def cut_parts(schema: TableSchema, tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
+    """Yield one or more requests' rows. `tables` have the type `schema.to_arrow()` and one chunk."""
+    slices: list[pa.Table] = []
+    row_count = size_bytes = 0
+    for table in tables:
+        end_offsets = np.cumsum(_measure_rows(table))
+        start = 0
+        while start < table.num_rows:
+            if size_bytes >= MAX_PART_BYTES or row_count >= MAX_PART_ROW_COUNT:
+                yield _build_part(schema, slices)
+                slices, row_count, size_bytes = [], 0, 0
+            part_offset = (end_offsets[start - 1] if start else 0) - size_bytes
+            last = int(np.searchsorted(end_offsets, part_offset + MAX_PART_BYTES))
+            stop = min(last + 1, start + MAX_PART_ROW_COUNT - row_count, table.num_rows)
+            slices.append(_slice_rows(schema, table, start, stop))
+            row_count, size_bytes, start = row_count + stop - start, end_offsets[stop - 1] - part_offset, stop
+    yield _build_part(schema, slices or [schema.to_arrow().empty_table()])
+
+
+def _measure_rows(table: pa.Table) -> np.ndarray:
+    """Return the bytes of each row. NULL has none, so ADD COLUMN does not move a cut."""
+    sizes = np.zeros(table.num_rows, np.int32)
+    for values in (column.chunk(0) for column in table.columns if column.null_count < table.num_rows):
+        if pa.types.is_dictionary(values.type):
+            sizes += pc.binary_length(values.dictionary).take(values.indices).fill_null(0).to_numpy()
+        elif values.null_count:
+            sizes += np.int32(VALUE_BYTES) * values.is_valid().to_numpy(zero_copy_only=False)
+        else:
+            sizes += VALUE_BYTES
+    return sizes
+
+
+def _slice_rows(schema: TableSchema, table: pa.Table, start: int, stop: int) -> pa.Table:
+    """Remove the unused entries of large dictionaries, which every part would otherwise carry."""
+    rows = table.slice(start, stop - start)
+    for index, column in enumerate(schema.columns if rows.num_rows < table.num_rows else ()):
+        values = rows[index].chunk(0)
+        if column.type is ColumnType.TEXT and values.dictionary.nbytes > _MAX_SHARED_DICTIONARY_BYTES:
+            rows = rows.set_column(index, column.name, convert_texts(values, column))
+    return rows
+
+
+def _build_part(schema: TableSchema, slices: list[pa.Table]) -> pa.Table:
+    rows = pa.concat_tables(slices).combine_chunks()
+    for index, column in enumerate(schema.columns):
+        if column.type is ColumnType.NUMERIC:  # The gateway would take a scaled integer for the value.
+            decimals = rows[index].combine_chunks().cast(pa.decimal128(19)).view(column.arrow_type)
+            rows = rows.set_column(index, column.name, decimals)
+    return rows
