@@ -1,5 +1,6 @@
 """`draftmark load`, `draftmark sql` and `draftmark demo`."""
 
+import gzip
 import json
 import os
 import subprocess
@@ -12,18 +13,17 @@ import pytest
 from click.testing import CliRunner
 
 from draftmark.cli.main import main
-from draftmark.client import Client
+from draftmark.client import Client, batching
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.decoding import delimited
 from tests.loading.samples import CLEAN_CSV, EXPECTED_ROWS
 from tests.loading.test_text_formats import CLEAN_NDJSON
 
 
 @pytest.fixture
 def run_command(cluster):
-    def run(command, *arguments, exit_code=0):
+    def run(command, *arguments, exit_code=0, standard_input=None):
         arguments = [command, "--directory", str(cluster.directory), *map(str, arguments)]
-        result = CliRunner().invoke(main, arguments, catch_exceptions=False)
+        result = CliRunner().invoke(main, arguments, standard_input, catch_exceptions=False)
         assert result.exit_code == exit_code, result.output
         return result
 
@@ -41,12 +41,13 @@ def test_load_creates_a_table_and_returns_once_the_rows_are_visible(run_command,
     pyarrow.parquet.write_table(pa.Table.from_pylist(EXPECTED_ROWS), paths[3])
     assert "--create" in run_command("load", "load_formats", *paths, exit_code=1).stderr
     output = run_command("load", "--create", "load_formats", *paths).stdout
-    assert "time_column = 'event_time'" in output and "Loaded 8 rows" in output
-    assert read_value(run_command, "SELECT SUM(weight_kg) FROM load_formats") == 4 * 1234.25
+    assert "time_column = 'event_time'" in output and "Loaded 6 rows" in output
+    assert "copy.csv: skipped, because it has the same contents" in output
+    assert read_value(run_command, "SELECT SUM(weight_kg) FROM load_formats") == 3 * 1234.25
 
 
 def test_rerun_after_a_bad_row_or_an_interruption_stores_each_row_once(run_command, tmp_path, monkeypatch):
-    monkeypatch.setattr(delimited, "BLOCK_BYTES", 1_000)
+    monkeypatch.setattr(batching, "MAX_PART_ROW_COUNT", 500)
     run_command("sql", "CREATE TABLE load_reruns (x BIGINT)")
     path = tmp_path / "rows.csv"
     path.write_text("x\n" + "1\n" * 4_999 + "one\n")
@@ -54,22 +55,67 @@ def test_rerun_after_a_bad_row_or_an_interruption_stores_each_row_once(run_comma
     assert read_value(run_command, "SELECT COUNT(*) FROM load_reruns", "--mode", "exact") == 0
 
     path.write_text("x\n" + "1\n" * 5_000)
-    insert_batch = Client._insert_batch
+    send_rows = Client._send_rows
 
-    def fail_after_fourth_batch(client, table_name, batch, idempotency_key):
-        result = insert_batch(client, table_name, batch, idempotency_key)
-        if idempotency_key.endswith("-3"):
+    def fail_after_fourth_batch(client, table_name, table_id, rows, idempotency_key):
+        result = send_rows(client, table_name, table_id, rows, idempotency_key)
+        if idempotency_key.endswith("/3"):
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "interrupted")
         return result
 
     with monkeypatch.context() as patch:
-        patch.setattr(Client, "_insert_batch", fail_after_fourth_batch)
+        patch.setattr(Client, "_send_rows", fail_after_fourth_batch)
         assert "resume" in run_command("load", "--parallelism", 1, "load_reruns", path, exit_code=1).stderr
     assert read_value(run_command, "SELECT COUNT(*) FROM load_reruns", "--mode", "exact") == 2_000
     run_command("load", "load_reruns", path)
     assert read_value(run_command, "SELECT COUNT(*) FROM load_reruns") == 5_000
     run_command("load", "--load-id", "again", "load_reruns", path)
     assert read_value(run_command, "SELECT COUNT(*) FROM load_reruns", "--mode", "exact") == 10_000
+
+
+def test_file_is_known_by_its_contents(run_command, tmp_path):
+    text = "Shipments\n\n" + CLEAN_CSV
+    assert "skipping the title" in run_command("load", "--create", "load_moves", "-", standard_input=text).stdout
+    (tmp_path / "moved.csv.gz").write_bytes(gzip.compress(text.encode()))
+    output = run_command("load", "load_moves", tmp_path / "*.gz").stdout
+    assert "skipped 2 of 2 rows" in output and "Loaded 0 rows" in output
+    error = run_command("load", "--exclude-column", "lane", "load_moves", tmp_path, exit_code=1).stderr
+    assert "loaded with other options" in error
+    assert read_value(run_command, "SELECT COUNT(*) FROM load_moves", "--mode", "exact") == 2
+
+
+@pytest.mark.parametrize("part_row_count", [1, 2])
+def test_load_fails_if_its_table_is_replaced(run_command, monkeypatch, part_row_count):
+    monkeypatch.setattr(batching, "MAX_PART_ROW_COUNT", part_row_count)
+    table_name, send_rows = f"load_replaced_{part_row_count}", Client._send_rows
+
+    def replace_table_after_request(client, *arguments):
+        result = send_rows(client, *arguments)
+        client.query(f"DROP TABLE {table_name}")
+        client.query(f"CREATE TABLE {table_name} (x BIGINT)")
+        return result
+
+    monkeypatch.setattr(Client, "_send_rows", replace_table_after_request)
+    error = run_command("load", "--create", table_name, "-", standard_input="x\n1\n2\n", exit_code=1).stderr
+    assert "dropped and created again" in error
+    assert read_value(run_command, f"SELECT COUNT(*) FROM {table_name}", "--mode", "exact") == 0
+
+
+def test_directory_is_loaded_with_its_partitions(run_command, tmp_path):
+    for region in ("east", "far%2Fwest", "__HIVE_DEFAULT_PARTITION__"):
+        directory = tmp_path / f"region={region}" / "year=2027"
+        directory.mkdir(parents=True)
+        rows = pa.table({"ts": [1_000], "x": [float("nan")], "secret": ["a"]})
+        pyarrow.parquet.write_table(rows, directory / "part-0.parquet")
+        (directory / ".part-0.parquet.crc").write_bytes(b"crc\0")
+    (tmp_path / "_SUCCESS").touch()
+    options = ["--create", "--null", "NaN", "--epoch-unit", "ms", "--column-type", "ts=timestamp", "load_partitions"]
+    assert "no file has" in run_command("load", *options, "--exclude-column", "secert", tmp_path, exit_code=1).stderr
+    output = run_command("load", *options, "--exclude-column", "secret", tmp_path).stdout
+    assert "_SUCCESS" in output and "secret" not in output
+    sql = "SELECT region, year, x FROM load_partitions WHERE ts = '1970-01-01 00:00:01' LIMIT 9"
+    rows = json.loads(run_command("sql", "--format", "json", "--mode", "exact", sql).stdout)["rows"]
+    assert sorted(rows, key=str) == [["east", 2027, None], ["far/west", 2027, None], [None, 2027, None]]
 
 
 def test_sql_output_keeps_stored_text_inert(run_command, cluster, tmp_path):

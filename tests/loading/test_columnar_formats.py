@@ -185,3 +185,34 @@ def test_damaged_body_is_refused_or_valid(content_type):
             rows = decode_rows(SCHEMA, bytes(body), content_type)
             rows.validate(full=True)
             assert rows.schema == SCHEMA.to_arrow()
+
+
+def test_every_concatenated_arrow_stream_is_read():
+    body = encode_arrow(pa.Table.from_pylist(EXPECTED_ROWS, SCHEMA.to_arrow()))
+    other_body = encode_arrow(pa.Table.from_pylist(EXPECTED_ROWS[1:], SCHEMA.to_arrow()), "zstd")
+    assert decode_rows(SCHEMA, body + other_body, ARROW).to_pylist() == EXPECTED_ROWS + EXPECTED_ROWS[1:]
+    for suffix in (b"x", CLEAN_CSV.encode(), other_body[:-20], encode_arrow(pa.table({"lane": ["A"]}))):
+        with pytest.raises(DraftmarkError, match="not valid Arrow"):
+            decode_rows(SCHEMA, body + suffix, ARROW)
+    with pytest.raises(DraftmarkError, match="not valid Arrow"):
+        decode_rows(SCHEMA, body[:-8] + other_body, ARROW)  # The end-of-stream marker is optional.
+
+
+@pytest.mark.parametrize("repeat_counts", [(1, 1), (1, 50), (50, 1), (1, 0)])
+def test_concatenated_parquet_files_are_refused(repeat_counts):
+    tables = [pa.Table.from_pylist(EXPECTED_ROWS * count, SCHEMA.to_arrow()) for count in repeat_counts]
+    with pytest.raises(DraftmarkError, match="Parquet"):
+        decode_rows(SCHEMA, b"".join(map(encode_parquet, tables)), PARQUET)
+
+
+def test_parquet_page_with_a_wrong_checksum_is_refused():
+    body = encode_parquet(pa.Table.from_pylist(EXPECTED_ROWS), write_page_checksum=True, compression="none")
+    with pytest.raises(DraftmarkError, match="CRC"):
+        decode_rows(SCHEMA, body.replace(b"CHI-DAL", b"CHI-DAX", 1), PARQUET)
+
+
+def test_nested_column_is_refused_in_a_body():
+    table = pa.table({"lane": [[1]]})
+    for body, content_type in ((encode_arrow(table), ARROW), (encode_parquet(table), PARQUET)):
+        with pytest.raises(DraftmarkError, match="'lane' is nested; send it as JSON text"):
+            decode_rows(SCHEMA, body, content_type)

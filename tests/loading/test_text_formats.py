@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from draftmark.errors import DraftmarkError
-from draftmark.ingest.decoding import decode_rows, delimited
+from draftmark.ingest.decoding import decode_rows, delimited, ndjson, quoting
 from tests.loading.samples import CLEAN_CSV, EXPECTED_ROWS, HEADER, NDJSON, SCHEMA
 
 CLEAN_NDJSON = "".join(json.dumps(row, default=str) + "\n" for row in EXPECTED_ROWS)
@@ -64,6 +64,8 @@ def test_csv_variant_gives_the_clean_rows(name):
     "text",
     [
         CLEAN_NDJSON,
+        json.dumps(EXPECTED_ROWS, default=str),
+        json.dumps(EXPECTED_ROWS, default=str, indent=2, ensure_ascii=False) + "\n",
         "\ufeff" + CLEAN_NDJSON.replace("\n", "\r\n\r\n"),
         CLEAN_NDJSON.replace("lane", "Lane").replace('"piece_count": null, ', ""),
         CLEAN_NDJSON.replace("1200", "1200.0").replace("1234.5", '"1234.5"').rstrip(),
@@ -97,6 +99,8 @@ def test_ndjson_variant_gives_the_clean_rows(text):
         ("2027-01-05,A,1,1,5", "row 3 has 5 fields but the header has 4"),
         ('2027-01-05,A,1,"1\n', "row 3 has an unbalanced quote"),
         ('2027-01-05,"A,1,1\n2027-01-05,"B",1,1', "row 3 has an unbalanced quote"),
+        ('2027-01-05,"best" lane,1,1', "row 3 has an unbalanced quote.*--quoting"),
+        ('2027-01-05,"a \\"b\\" c",1,1', "row 3 has an unbalanced quote"),
         ("Total,,1200,1234.25", 'row 3, column "event_time"'),
     ],
 )
@@ -114,6 +118,8 @@ def test_bad_csv_row_is_named(row, message):
         (CLEAN_CSV.replace("weight_kg", "LANE"), '"lane" appears more than once'),
         ("lane\nA\n", '"event_time": the time column is missing'),
         ("2027-01-05,A,1,1\n" + CLEAN_CSV, "line 1, .* is above the header"),
+        ("2027-01-05,,,\n" + CLEAN_CSV, "line 1, .* is above the header"),
+        (",A,,\n" * 2 + "A,B,,\n" + CLEAN_CSV, "line ., .* is above the header"),
         (SEMICOLON_HEADER + "2027-01-05;A;1;1.234\n", "'1.234' is ambiguous.*--decimal"),
         (HEADER + '2027-01-05,A,1,"1,234"\n', "'1,234' is ambiguous"),
         (HEADER + "2027-01-05,A,1.200,1\n", "'1.200' is ambiguous"),
@@ -132,7 +138,7 @@ def test_bad_csv_file_is_refused(text, message):
         ('{"event_time": "2027-01-05", "piece_count": true}', 'row 3, column "piece_count"'),
         ('{"event_time": "2027-01-05", "lane": "\\ud800"}', 'row 3, column "lane": .*UTF-8'),
         ('{"event_time": "2027-01-05", "lane": "\udcff"}', 'row 3, column "lane": .*UTF-8'),
-        ('{"event_time": "2027-01-05", "lane": ["A"]}', 'row 3, column "lane": arrays'),
+        ('{"event_time": "2027-01-05", "weight_kg": [1]}', 'row 3, column "weight_kg": .*not a number'),
         ('{"event_time": "2027-01-05", "lane": "A", "lane": "B"}', 'row 3: column "lane" appears more than once'),
         ('{"event_time": "2027-01-05", "route": "A"}', "row 3: column 'route' does not exist"),
         ('{"event_time": "2027-01-05"', "row 3 is not valid JSON"),
@@ -193,3 +199,22 @@ def test_gzip_body_is_decompressed_whole():
     assert decode_rows(SCHEMA, body, "text/csv", "gzip").to_pylist() == EXPECTED_ROWS
     with pytest.raises(DraftmarkError, match="not valid CSV"):
         decode_rows(SCHEMA, body[:-10], "text/csv", "gzip")
+
+
+@pytest.mark.parametrize("text", ["[{}, 1]", "[{},]", "[{} {}]", "[{}", "[{}] [{}]", "[{}]\n{}", "[[{}]]", '[{"a"'])
+def test_json_array_is_refused_unless_it_is_the_whole_input(text):
+    with pytest.raises(DraftmarkError, match=r"row \d is not"):
+        decode_text(text, NDJSON)
+
+
+def test_json_array_spans_blocks(monkeypatch):
+    monkeypatch.setattr(ndjson, "BLOCK_BYTES", 512)
+    assert decode_text(json.dumps(EXPECTED_ROWS * 50, default=str, indent=1), NDJSON) == EXPECTED_ROWS * 50
+    assert decode_text(" [\n]\n", NDJSON) == []
+
+
+@pytest.mark.parametrize("chunk_bytes", range(1, 8))
+def test_stray_quote_is_found_across_chunks(monkeypatch, chunk_bytes):
+    monkeypatch.setattr(quoting, "_CHUNK_BYTES", chunk_bytes)
+    with pytest.raises(DraftmarkError, match="unbalanced quote"):
+        decode_text(HEADER + '2027-01-05,"A",,\n2027-01-05,"A"B,,\n')

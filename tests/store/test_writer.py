@@ -10,6 +10,7 @@ from draftmark.ingest import admission, dispatcher, outbox, pacing
 from draftmark.ingest import writer as writer_module
 from draftmark.ingest.admission import IngestAdmission
 from draftmark.ingest.pacing import RoundPacer
+from draftmark.storage import shard_state
 from draftmark.storage.commands import AppendRows, decode_entry
 from draftmark.storage.shard_state import LEASE_US
 from tests.store.helpers import SCHEMA, generate_rows, normalize_rows, open_cluster, wait_until
@@ -131,6 +132,21 @@ def test_each_row_is_stored_once_under_lost_repeated_and_late_messages(run_with_
             row_ids = set(rows["row_id"].to_pylist())
             assert row_ids.isdisjoint(cluster.read_rows(first_tick - 1)["row_id"].to_pylist())
             assert row_ids.issubset(cluster.read_rows(last_tick)["row_id"].to_pylist())
+
+    run_with_cluster(scenario)
+
+
+def test_permanent_key_outlives_the_deduplication_window(run_with_cluster, monkeypatch):
+    monkeypatch.setattr(shard_state, "BATCH_RETENTION_US", 1)
+
+    async def scenario(cluster, writer):
+        for _ in range(2):
+            await writer.write_batch(SCHEMA, generate_rows(0, 1), "permanent:key")
+            await writer.write_batch(SCHEMA, generate_rows(1, 1), "key")
+            await wait_until(lambda: not any(store._state.open_records for store in cluster.stores.values()))
+            cluster.close_tick()
+            await cluster.restart_stores()
+        assert cluster.read_rows()["row_id"].to_pylist() == [0, 1, 1]
 
     run_with_cluster(scenario)
 

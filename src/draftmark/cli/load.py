@@ -3,95 +3,112 @@
 import codecs
 import os
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
-from pathlib import Path
+from contextlib import ExitStack
 from typing import Any
 
 import click
-import pyarrow as pa
+import msgspec
 import xxhash
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
 from draftmark.cli.connection import pass_client
+from draftmark.cli.load_inputs import ValidatedFile, infer_schema, name_file_in_errors, open_files, validate_files
 from draftmark.client import Client
+from draftmark.client.answer import Answer
 from draftmark.client.connection import DEFAULT_PARALLELISM
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.decoding.files import InputFile
-from draftmark.ingest.decoding.inference import infer_schema
-from draftmark.ingest.decoding.notation import Notation
-from draftmark.schema import TableSchema
+from draftmark.ingest.decoding.inference import SchemaInference
+from draftmark.ingest.decoding.names import spell_name
+from draftmark.ingest.decoding.notation import DELIMITERS, Notation
+from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
+from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
+from draftmark.schema import Column, TableSchema
 
-# Part of every idempotency key. Increase it whenever a file is cut into different batches than before.
-_BATCHING_VERSION = 1
 _VISIBILITY_TIMEOUT_S = 300
+_COUNT_TIMEOUT_MS = 30_000
 
 
-@dataclass(frozen=True)
-class _ValidatedFile:
-    file: InputFile
-    row_count: int
-    idempotency_key: str
-    file_version: tuple[int, int]
+def _parse_column_type(text: str) -> Column:
+    # The SQL package takes long to import, and most loads do not need it.
+    from draftmark.sql.parser import parse_statement
+    from draftmark.sql.statements import AddColumn
+
+    name, _, type_name = text.rpartition("=")
+    if not name:
+        raise click.BadParameter(f"expected NAME=TYPE, got {text!r}")
+    try:
+        statement = parse_statement(f"ALTER TABLE t ADD COLUMN c {type_name}")
+    except DraftmarkError as error:
+        raise click.BadParameter(f"{text!r}: {error}") from None
+    assert isinstance(statement, AddColumn)
+    return msgspec.structs.replace(statement.column, name=name)
 
 
 @click.command()
 @pass_client
 @click.option("--create", is_flag=True, help="Infer and create the table if it does not exist.")
+@click.option(
+    "--column-type",
+    "declared_columns",
+    type=_parse_column_type,
+    multiple=True,
+    metavar="NAME=TYPE",
+    help="The type of a column that --create would infer.",
+)
+@click.option("--exclude-column", "excluded_names", multiple=True, metavar="NAME", help="A column not to load.")
+@click.option("--no-partitions", is_flag=True, help="Do not read NAME=VALUE directories as columns.")
 @click.option("--decimal", type=click.Choice(["point", "comma"]), help="The decimal mark, if the file is ambiguous.")
 @click.option("--date-order", type=click.Choice(["dmy", "mdy"]), help="The order in dates such as 01/02/2027.")
-@click.option("--null", help="A CSV field that means NULL, such as NA. An empty field always does.")
+@click.option("--epoch-unit", type=click.Choice(list(UNIT_EXPONENTS)), help="Read numbers as times since 1970.")
+@click.option("--null", help="A value that means NULL, such as NA or NaN. An empty CSV field always does.")
 @click.option("--empty-rows", type=click.Choice(["skip", "keep"]), help="For a table without a time column.")
+@click.option("--delimiter", type=click.Choice(list(DELIMITERS)), help="The delimiter, if the file is ambiguous.")
+@click.option("--quoting", type=click.Choice(["csv", "none"]), help="Whether double quotes enclose values.")
+@click.option("--header-line", type=click.IntRange(1), help="The header's line number. Earlier lines are skipped.")
 @click.option("--encoding", default="utf-8", show_default=True)
 @click.option("--load-id", default="", help="Any new value stores a file again that was already loaded.")
 @click.option("--parallelism", type=click.IntRange(1, 64), default=DEFAULT_PARALLELISM, show_default=True)
 @click.argument("table_name", metavar="TABLE")
-@click.argument(
-    "paths", metavar="FILE...", nargs=-1, required=True, type=click.Path(True, dir_okay=False, path_type=Path)
-)
+@click.argument("paths", metavar="PATH...", nargs=-1, required=True)
 def load(
     client: Client,
     create: bool,
+    declared_columns: tuple[Column, ...],
+    excluded_names: tuple[str, ...],
+    no_partitions: bool,
     load_id: str,
     parallelism: int,
     table_name: str,
-    paths: tuple[Path, ...],
-    **notation: Any,
+    paths: tuple[str, ...],
+    **notation_options: Any,
 ) -> None:
-    """Load Parquet, CSV or NDJSON files into TABLE, and wait until their rows are visible.
+    """Load Parquet, CSV or JSON files into TABLE, and wait until their rows are visible.
 
-    Nothing is stored unless every row is valid. Running the same command again within 24 hours resumes it, and stores
-    no row twice.
+    A PATH is a file, a directory, a glob, or - for standard input. Nothing is stored unless every row is valid. A file
+    is known by its contents, so running the command again resumes it and stores no row twice.
     """
+    notation = Notation(**notation_options, excluded_names=frozenset(map(spell_name, excluded_names)))
     try:
-        notation["encoding"] = codecs.lookup(notation["encoding"]).name
+        notation.encoding = codecs.lookup(notation.encoding).name
     except LookupError as error:
         raise click.BadParameter(str(error), param_hint="--encoding") from None
-    files = []
-    for path in {path.resolve(): path for path in paths}.values():
-        with _name_file_in_errors(path):
-            if not path.is_file():
-                raise DraftmarkError(ErrorCode.INVALID_REQUEST, "not a regular file; it must be readable twice")
-            files.append(InputFile(path, Notation(**notation)))
+    if declared_columns and not create:
+        raise click.UsageError("--column-type needs --create")
     started_s = time.monotonic()
-    with _create_progress_bar() as progress:
-        schema = _find_table(client, table_name, create) or infer_schema(table_name.lower(), _read_all_blocks(files))
-        validated_files = [_validate_file(file, schema, load_id, progress) for file in files]
+    with ExitStack() as stack:
+        files = open_files(paths, notation, not no_partitions, stack)
+        progress = stack.enter_context(_create_progress_bar())
+        inference = SchemaInference(declared_columns, notation.epoch_unit)
+        schema = _find_table(client, table_name, create) or infer_schema(table_name.lower(), files, inference)
+        validated_files = validate_files(files, schema, progress)
         if not schema.table_id:
-            statement = _format_create_table(schema)
-            client.query(statement)
-            click.echo(statement)
-        row_count = sum(item.row_count for item in validated_files)
-        progress.add_task("Loading", total=row_count)
-        for item in validated_files:
-            if item.row_count:
-                with _name_file_in_errors(item.file.path):
-                    batches = _read_batches(item, schema, progress)
-                    client.insert_batches(schema.name, batches, item.idempotency_key, parallelism)
+            schema = _create_table(client, schema)
+        row_count = _store_files(client, schema, validated_files, load_id, parallelism, progress)
         progress.update(progress.task_ids[-1], description="Waiting until the rows are visible")
         watermark = _wait_until_visible(client, schema)
+        if client.get_table(schema.name).table_id != schema.table_id:
+            raise _make_replaced_error(schema)
     elapsed_s = time.monotonic() - started_s
     click.echo(f"Loaded {row_count:,} rows into {schema.name} in {elapsed_s:.1f} s; visible at watermark {watermark}")
 
@@ -105,17 +122,6 @@ def _create_progress_bar() -> Progress:
         TimeElapsedColumn(),
     )
     return Progress(*columns, console=console, transient=True, disable=not console.is_terminal)
-
-
-@contextmanager
-def _name_file_in_errors(path: Path) -> Iterator[None]:
-    try:
-        yield
-    except DraftmarkError as error:
-        advice = "; run the same command again to resume" if error.retryable else ""
-        raise DraftmarkError(error.code, f"{path}: {error}{advice}") from None
-    except OSError as error:
-        raise click.FileError(str(path), error.strerror) from None
 
 
 def _find_table(client: Client, table_name: str, may_be_absent: bool) -> TableSchema | None:
@@ -132,53 +138,61 @@ def _find_table(client: Client, table_name: str, may_be_absent: bool) -> TableSc
         return None
 
 
-def _read_all_blocks(files: list[InputFile]) -> Iterator[tuple[pa.Table, bool]]:
-    for file in files:
-        with _name_file_in_errors(file.path):
-            for rows, _ in file.read_blocks(None):
-                yield rows, file.format_name == "Parquet"
-
-
 def _quote_identifier(name: str) -> str:
     return '"' + name.replace('"', '""') + '"'
 
 
 def _format_create_table(schema: TableSchema) -> str:
-    columns = ",\n".join(f"  {_quote_identifier(column.name)} {column.type.upper()}" for column in schema.columns)
+    columns = ",\n".join(f"  {_quote_identifier(column.name)} {column.type_name}" for column in schema.columns)
     # Inferred column names hold only letters, digits and underscores.
     options = {"time_column": schema.time_column, "group_columns": ",".join(schema.group_columns)}
     clause = ", ".join(f"{name} = '{value}'" for name, value in options.items() if value)
     return f"CREATE TABLE {_quote_identifier(schema.name)} (\n{columns}\n)" + (f" WITH ({clause})" if clause else "")
 
 
-def _get_file_version(path: Path) -> tuple[int, int]:
-    status = path.stat()
-    return status.st_size, status.st_mtime_ns
+def _create_table(client: Client, schema: TableSchema) -> TableSchema:
+    """Return the definition with its table id."""
+    statement = _format_create_table(schema)
+    client.query(statement)
+    click.echo(statement)
+    created = client.get_table(schema.name)
+    if created.columns[: len(schema.columns)] != schema.columns:
+        raise _make_replaced_error(schema)
+    return created
 
 
-def _validate_file(file: InputFile, schema: TableSchema, load_id: str, progress: Progress) -> _ValidatedFile:
-    task = progress.add_task(f"Validating {file.path.name}", total=None)
-    with _name_file_in_errors(file.path):
-        file_version = _get_file_version(file.path)
-        row_count = file.validate_rows(schema, lambda count: progress.update(task, completed=count))
-        # The path is part of the key, because two files with equal contents are two sets of rows.
-        digest = xxhash.xxh3_128(os.fsencode(f"{file.path.resolve()}\0{load_id}\0"))
-        with file.path.open("rb") as stream:
-            while block := stream.read(1 << 20):
-                digest.update(block)
-    progress.remove_task(task)
-    return _ValidatedFile(file, row_count, f"load-{_BATCHING_VERSION}-{digest.hexdigest()}", file_version)
+def _make_replaced_error(schema: TableSchema) -> DraftmarkError:
+    message = f'table "{schema.name}" was dropped and created again during the load'
+    return DraftmarkError(ErrorCode.UNKNOWN_TABLE, message)
 
 
-def _read_batches(item: _ValidatedFile, schema: TableSchema, progress: Progress) -> Iterator[pa.Table]:
-    for rows in item.file.read_rows(schema):
-        if _get_file_version(item.file.path) != item.file_version:
-            raise DraftmarkError(
-                ErrorCode.INVALID_REQUEST, "the file changed after it was validated; some of its rows may be stored"
+def _store_files(
+    client: Client, schema: TableSchema, files: list[ValidatedFile], load_id: str, parallelism: int, progress: Progress
+) -> int:
+    """Return the number of rows that were not visible before. A repeated part gets the watermark of the original."""
+    answer = _count_rows(client, schema)
+    earlier_watermark = min(item or "" for item in (answer.watermark, *answer.lagging_shards.values()))
+    task = progress.add_task("Loading", total=sum(file.row_count for file in files))
+    new_row_count = 0
+    for file in files:
+        idempotency_key = PERMANENT_KEY_PREFIX + xxhash.xxh3_128_hexdigest(file.digest + os.fsencode(load_id))
+        repeated_row_count = 0
+        with name_file_in_errors(file.name):
+            for result in client.insert_parts(schema, file.read_rows(schema), idempotency_key, parallelism):
+                progress.advance(task, result.row_count)
+                repeated_row_count += result.row_count if result.watermark <= earlier_watermark else 0
+        if repeated_row_count:
+            click.echo(
+                f"{file.name}: skipped {repeated_row_count:,} of {file.row_count:,} rows, which were already loaded; "
+                "a new --load-id stores the file again"
             )
-        if rows.num_rows:
-            yield rows
-            progress.advance(progress.task_ids[-1], rows.num_rows)
+        new_row_count += file.row_count - repeated_row_count
+    return new_row_count
+
+
+def _count_rows(client: Client, schema: TableSchema) -> Answer:
+    sql = f"SELECT COUNT(*) FROM {_quote_identifier(schema.name)}"
+    return client.query(sql, mode="model", timeout_ms=_COUNT_TIMEOUT_MS)
 
 
 def _wait_until_visible(client: Client, schema: TableSchema) -> str:
@@ -186,7 +200,7 @@ def _wait_until_visible(client: Client, schema: TableSchema) -> str:
     deadline_s = time.monotonic() + _VISIBILITY_TIMEOUT_S
     while True:
         try:
-            answer = client.query(f"SELECT COUNT(*) FROM {_quote_identifier(schema.name)}", mode="model")
+            answer = _count_rows(client, schema)
             if answer.status != "partial":
                 return answer.watermark
             cause = f"the shards {', '.join(answer.lagging_shards)} are lagging"

@@ -17,6 +17,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.admission import IngestAdmission
 from draftmark.ingest.dispatcher import Dispatcher, PieceTicks
 from draftmark.ingest.hashing import compute_digest, compute_slots
+from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
 from draftmark.ingest.outbox import COMMAND_TIMEOUT_S
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.ingest.shard_directory import ShardDirectory
@@ -151,7 +152,10 @@ class BatchWriter:
 
         stored_ticks = [tick for tick in ticks if tick is not None] or [result.lease_tick]
         is_retained = batch.idempotency_key is not None
-        finish = FinishBatch(batch_key, result.routing.batch_id, min(stored_ticks), max(stored_ticks), is_retained)
+        is_permanent = (batch.idempotency_key or "").startswith(PERMANENT_KEY_PREFIX)
+        finish = FinishBatch(
+            batch_key, result.routing.batch_id, min(stored_ticks), max(stored_ticks), is_retained, is_permanent
+        )
         # The acknowledgement does not wait for this: until it commits, a duplicate gets its ticks from the pieces.
         finished = self._dispatcher.get_outbox(home_shard_id).submit_command(finish)
         finished.add_done_callback(partial(self._release_pieces, piece_ticks))

@@ -11,9 +11,10 @@ import msgspec
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.decoding.columnar import drop_pandas_index, read_arrow_stream, read_parquet_body
+from draftmark.ingest.decoding.blocks import NumberedRows
+from draftmark.ingest.decoding.columnar import drop_pandas_index, read_arrow_streams, read_parquet_body
 from draftmark.ingest.decoding.columns import convert_table
-from draftmark.ingest.decoding.delimited import NumberedRows, read_delimited
+from draftmark.ingest.decoding.delimited import read_delimited
 from draftmark.ingest.decoding.limits import check_decoded_size, make_input_error, quote_value
 from draftmark.ingest.decoding.ndjson import read_ndjson
 from draftmark.ingest.decoding.notation import Notation
@@ -38,7 +39,7 @@ def decode_rows(schema: TableSchema, body: bytes, content_type: str, content_enc
     with translate_read_errors(format_name):
         buffer = _decompress_body(pa.py_buffer(body), (content_encoding or "identity").strip().lower())
         if format_name == "Arrow":
-            return convert_table(schema, drop_pandas_index(read_arrow_stream(buffer)), notation)
+            return convert_table(schema, drop_pandas_index(read_arrow_streams(buffer)), notation)
         if format_name == "Parquet":
             return convert_table(schema, read_parquet_body(buffer), notation)
         if format_name == "NDJSON" and buffer.size and buffer[-1] != ord("\n"):
@@ -47,7 +48,7 @@ def decode_rows(schema: TableSchema, body: bytes, content_type: str, content_enc
         def read_blocks() -> Iterator[NumberedRows]:
             if format_name == "CSV":
                 return read_delimited(lambda: pa.BufferReader(buffer), schema, notation)
-            return read_ndjson(lambda: pa.BufferReader(buffer), schema)
+            return read_ndjson(lambda: pa.BufferReader(buffer), schema, notation)
 
         return convert_blocks(schema, read_blocks, notation, lambda tables: _concatenate_tables(schema, tables))
 
@@ -79,16 +80,11 @@ def _parse_content_type(content_type: str) -> tuple[str, Notation]:
 def _parse_notation(header: Message, format_name: str) -> Notation:
     if header.get_content_charset("utf-8") not in ("utf-8", "utf8", "us-ascii"):
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "the charset of Content-Type must be utf-8")
-    defaults = {
-        "decimal": None if format_name == "CSV" else "point",
-        "date-order": None,
-        "empty-rows": "keep",
-        "null": None,
-        "epoch-unit": None,
-    }
+    defaults = dict.fromkeys(("date-order", "null", "epoch-unit", "delimiter", "quoting", "header-line"))
+    defaults |= {"decimal": None if format_name == "CSV" else "point", "empty-rows": "keep"}
     options = {name.replace("-", "_"): header.get_param(name, default) for name, default in defaults.items()}
     try:
-        return msgspec.convert(options, Notation)
+        return msgspec.convert(options, Notation, strict=False)
     except msgspec.ValidationError as error:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"invalid Content-Type parameter: {error}") from None
 

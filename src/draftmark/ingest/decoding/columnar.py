@@ -6,30 +6,35 @@ from collections.abc import Callable, Iterator
 import pyarrow as pa
 import pyarrow.parquet
 
-from draftmark.errors import DraftmarkError
-from draftmark.ingest.decoding.limits import check_decoded_size, check_slow_step, make_input_error
+from draftmark.ingest.decoding.limits import check_decoded_size, check_slow_step, make_input_error, quote_value
 from draftmark.ingest.decoding.parquet_pages import ParquetLayout
 
+PANDAS_INDEX_NAME = "__index_level_0__"
 _PARQUET_BATCH_CELLS = 1 << 20
 _MAX_PARQUET_BATCH_BYTES = 128 << 20
 _MAX_INLINE_MESSAGE_COUNT = 64
 _MAX_INLINE_CELL_COUNT = 1 << 17
 
 
-def read_arrow_stream(body: pa.Buffer) -> pa.Table:
-    """Return a table that refers to `body` without copying it."""
-    size_bytes = 0
-    for index, message in enumerate(pa.ipc.MessageReader.open_stream(body)):
-        if index == _MAX_INLINE_MESSAGE_COUNT:
-            check_slow_step()
-        if message.type in ("record batch", "dictionary"):
-            size_bytes += _measure_decompressed_size(message)
-            check_decoded_size(size_bytes)
-    table = pa.ipc.open_stream(body, options=pa.ipc.IpcReadOptions(use_threads=False)).read_all()
-    check_decoded_size(size_bytes, table.num_rows)
-    for field in table.schema:
-        if is_nested_type(field.type):
-            raise _make_nested_error(field.name)
+def read_arrow_streams(body: pa.Buffer) -> pa.Table:
+    """Return the rows of one or more concatenated streams, as a table that refers to `body` without copying it."""
+    source = pa.BufferReader(body)
+    tables: list[pa.Table] = []
+    size_bytes = message_count = row_count = 0
+    while not tables or source.tell() < body.size:
+        start = source.tell()
+        for message in pa.ipc.MessageReader.open_stream(source):
+            message_count += 1
+            if message_count > _MAX_INLINE_MESSAGE_COUNT:
+                check_slow_step()
+            if message.type in ("record batch", "dictionary"):
+                size_bytes += _measure_decompressed_size(message)
+                check_decoded_size(size_bytes)
+        tables.append(pa.ipc.open_stream(body[start:], options=pa.ipc.IpcReadOptions(use_threads=False)).read_all())
+        row_count += tables[-1].num_rows
+        check_decoded_size(size_bytes, row_count)
+    table = pa.concat_tables(tables) if len(tables) > 1 else tables[0]
+    _refuse_nested_columns(table.schema)
     try:
         table.validate(full=True)  # Offsets and indices come from the client.
     except pa.ArrowException:
@@ -48,11 +53,12 @@ def is_nested_type(data_type: pa.DataType) -> bool:
     return pa.types.is_nested(data_type) or data_type.num_fields > 0
 
 
-def _make_nested_error(name: str) -> DraftmarkError:
+def _refuse_nested_columns(schema: pa.Schema) -> None:
     """The size of a body does not bound the size of its nested values, so clients convert them."""
-    return make_input_error(
-        f'column "{name}" is nested; send it as JSON text, as draftmark load and the Python client do'
-    )
+    for field in schema:
+        if is_nested_type(field.type):
+            advice = "send it as JSON text, as draftmark load and the Python client do"
+            raise make_input_error(f"column {quote_value(field.name)} is nested; {advice}")
 
 
 def _view_as_binary(values: pa.Array) -> pa.Array:
@@ -101,26 +107,31 @@ def _open_parquet(
     source: pa.NativeFile, check_size: Callable[[int], None]
 ) -> tuple[pyarrow.parquet.ParquetFile, ParquetLayout]:
     metadata = pyarrow.parquet.read_metadata(source)
-    columns = list(metadata.schema)
-    for column in columns:
-        if column.max_repetition_level:
-            raise make_input_error(f'column "{column.path}": lists and maps cannot be stored')
     # pyarrow's own column chunk metadata is not used: it aborts the process if it is damaged.
     layout = ParquetLayout(source, check_size)
+    layout.refuse_concatenation(source)
     # Reading text as dictionaries is faster and keeps a long repeated value from expanding. Delta encodings lack that.
     text_paths = [
         column.path
-        for index, column in enumerate(columns)
-        if column.physical_type == "BYTE_ARRAY" and index not in layout.delta_text_indices
+        for index, column in enumerate(metadata.schema)
+        if column.physical_type == "BYTE_ARRAY"
+        and column.path == column.name
+        and index not in layout.delta_text_indices
     ]
     file = pyarrow.parquet.ParquetFile(
-        source, metadata=metadata, read_dictionary=text_paths, coerce_int96_timestamp_unit="us", pre_buffer=False
+        source,
+        metadata=metadata,
+        read_dictionary=text_paths,
+        coerce_int96_timestamp_unit="us",
+        pre_buffer=False,
+        page_checksum_verification=True,
     )
     return file, layout
 
 
 def read_parquet_body(body: pa.Buffer) -> pa.Table:
     file, layout = _open_parquet(pa.BufferReader(body), check_decoded_size)
+    _refuse_nested_columns(file.schema_arrow)
     check_decoded_size(0, file.metadata.num_rows)
     max_page_sizes = layout.check_pages(body)
     # Each delta-encoded value can repeat up to a page of text, and each fixed-length value has its declared length.
@@ -131,7 +142,7 @@ def read_parquet_body(body: pa.Buffer) -> pa.Table:
         check_slow_step()
     batches, size_bytes, row_count = [], 0, 0
     # Encoded values expand beyond the size of their pages, so the limit is applied again while reading.
-    for batch in file.iter_batches(batch_row_count, use_threads=False):
+    for batch in _read_batches(file, batch_row_count):
         size_bytes, row_count = size_bytes + batch.nbytes, row_count + batch.num_rows
         check_decoded_size(size_bytes, row_count)
         batches.append(batch)
@@ -141,9 +152,20 @@ def read_parquet_body(body: pa.Buffer) -> pa.Table:
 def read_parquet_file(source: pa.NativeFile) -> Iterator[pa.Table]:
     file, _ = _open_parquet(source, lambda _: None)
     if file.metadata.num_rows == 0:
-        yield drop_pandas_index(file.schema_arrow.empty_table())
-    for batch in file.iter_batches(_count_batch_rows(file), use_threads=False):
-        yield drop_pandas_index(pa.Table.from_batches([batch]))
+        yield pa.Table.from_batches([], file.schema_arrow)
+    for batch in _read_batches(file, _count_batch_rows(file)):
+        yield pa.Table.from_batches([batch])
+
+
+def _read_batches(file: pyarrow.parquet.ParquetFile, batch_row_count: int) -> Iterator[pa.RecordBatch]:
+    row_count = 0
+    for batch in file.iter_batches(batch_row_count, use_threads=False):
+        row_count += batch.num_rows
+        yield batch
+    if row_count < file.metadata.num_rows:
+        raise make_input_error(
+            f"the Parquet footer declares {file.metadata.num_rows:,} rows, but the pages have {row_count:,}"
+        )
 
 
 def _count_batch_rows(file: pyarrow.parquet.ParquetFile) -> int:
@@ -151,6 +173,6 @@ def _count_batch_rows(file: pyarrow.parquet.ParquetFile) -> int:
 
 
 def drop_pandas_index(table: pa.Table) -> pa.Table:
-    """Drop the column in which pandas saves the unnamed row labels of a filtered DataFrame."""
-    index_names = [name for name in table.column_names if name == "__index_level_0__"]
-    return table.drop_columns(index_names) if index_names else table
+    """Drop the column in which pandas saves the unnamed row numbers of a filtered DataFrame. Other labels are data."""
+    index = table.schema.get_field_index(PANDAS_INDEX_NAME)
+    return table.remove_column(index) if index >= 0 and pa.types.is_integer(table.schema.types[index]) else table

@@ -9,48 +9,19 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.column_types import ColumnType
-from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.errors import ErrorCode
 from draftmark.ingest.decoding.decimals import convert_decimals
-from draftmark.ingest.decoding.limits import AmbiguousInputError, check_decoded_size, make_input_error, quote_value
+from draftmark.ingest.decoding.limits import AmbiguousInputError, InvalidCellError, check_decoded_size
+from draftmark.ingest.decoding.names import match_columns
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.numbers import NON_FINITE_PATTERN, convert_numbers, detect_decimal_mark
 from draftmark.ingest.decoding.texts import STRING_TYPES, convert_booleans, convert_texts, decode_utf8
 from draftmark.ingest.decoding.timestamps import convert_timestamps
 from draftmark.ingest.decoding.values import InvalidValueError, find_first
-from draftmark.schema import MAX_NAME_BYTES, Column, TableSchema
+from draftmark.schema import Column, TableSchema
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
 _VIEW_TYPES = (pa.string_view(), pa.binary_view())
-
-
-def normalize_name(name: str) -> str:
-    """Return the form in which "Weight (kg)" and "weight_kg" are equal, truncated to the limit on column names."""
-    normalized = re.sub(r"[\W_]+", "_", name.casefold()).strip("_")
-    return normalized.encode()[:MAX_NAME_BYTES].decode(errors="ignore").rstrip("_")
-
-
-def match_columns(schema: TableSchema, input_names: Sequence[str]) -> list[str]:
-    """Return the table's column name for each input name: an exact match, or else the only normalized match."""
-    names = {column.name for column in schema.columns}
-    if len(names.intersection(input_names)) == len(input_names):
-        return list(input_names)
-    candidates: dict[str, list[str]] = {}
-    for column in schema.columns:
-        candidates.setdefault(normalize_name(column.name), []).append(column.name)
-    matches: dict[str, None] = {}
-    for name in input_names:
-        similar = candidates.get(normalize_name(name), [])
-        if name not in similar and len(similar) != 1:
-            expected = ", ".join(column.name for column in schema.columns)
-            raise DraftmarkError(
-                ErrorCode.UNKNOWN_COLUMN,
-                f'column {quote_value(name)} does not exist in table "{schema.name}", whose columns are {expected}',
-            )
-        match = name if name in similar else similar[0]
-        if match in matches:
-            raise make_input_error(f'column "{match}" appears more than once in the input')
-        matches[match] = None
-    return list(matches)
 
 
 def convert_table(
@@ -78,7 +49,7 @@ def convert_table(
                 raise InvalidValueError(find_first(values.is_null()) or 0, f"the time column {cause}")
     except InvalidValueError as error:
         row_number = error.index + 1 if row_numbers is None else row_numbers[error.index]
-        error_type = AmbiguousInputError if error.is_ambiguous else DraftmarkError
+        error_type = AmbiguousInputError if error.is_ambiguous else InvalidCellError
         raise error_type(ErrorCode.INVALID_ROW, f'row {row_number}, column "{column.name}": {error.cause}') from None
     return pa.Table.from_arrays(list(arrays.values()), schema=schema.to_arrow())
 
@@ -90,7 +61,7 @@ def _flatten_column(
     if column is None or column.null_count == row_count:
         return pa.nulls(row_count)
     check_decoded_size(sum(map(_measure_views, column.chunks)))
-    chunks = [_simplify_layout(chunk) for chunk in column.chunks if len(chunk)]
+    chunks = [simplify_layout(chunk) for chunk in column.chunks if len(chunk)]
     values = chunks[0] if len(chunks) == 1 else pa.concat_arrays(chunks)
     if pa.types.is_dictionary(values.type):
         if values.type.value_type not in STRING_TYPES:
@@ -117,13 +88,13 @@ def _measure_views(values: pa.Array) -> int:
     return int(np.frombuffer(values.buffers()[1], np.uint32, 4 * len(values), 16 * values.offset)[::4].sum())
 
 
-def _simplify_layout(values: pa.Array) -> pa.Array:
+def simplify_layout(values: pa.Array) -> pa.Array:
     """Replace the types that Arrow's kernels lack: views, half floats and extension types other than UUID."""
     data_type = values.type
     if isinstance(data_type, pa.DictionaryType) and data_type.value_type not in STRING_TYPES:
-        return pa.DictionaryArray.from_arrays(values.indices, _simplify_layout(values.dictionary))
+        return pa.DictionaryArray.from_arrays(values.indices, simplify_layout(values.dictionary))
     if isinstance(data_type, pa.BaseExtensionType) and data_type != pa.uuid():
-        return _simplify_layout(values.storage)
+        return simplify_layout(values.storage)
     if data_type in _VIEW_TYPES:
         return values.cast(pa.string() if data_type == pa.string_view() else pa.binary())
     return values.cast(pa.float32()) if pa.types.is_float16(data_type) else values

@@ -1,15 +1,19 @@
 """Local files, read block by block so that memory does not grow with their size."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
+import msgspec
 import pyarrow as pa
+import xxhash
 
+from draftmark.ingest.decoding.blocks import NumberedRows, TextKind, create_text_field
 from draftmark.ingest.decoding.body import translate_read_errors
-from draftmark.ingest.decoding.columnar import read_parquet_file
+from draftmark.ingest.decoding.columnar import PANDAS_INDEX_NAME, drop_pandas_index, read_parquet_file
 from draftmark.ingest.decoding.columns import convert_table
-from draftmark.ingest.decoding.delimited import NumberedRows, read_delimited
+from draftmark.ingest.decoding.delimited import read_delimited
 from draftmark.ingest.decoding.limits import make_input_error
+from draftmark.ingest.decoding.names import is_excluded, match_columns, spell_name
 from draftmark.ingest.decoding.ndjson import read_ndjson
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.sequence import convert_blocks
@@ -26,9 +30,14 @@ _UNSUPPORTED_SIGNATURES = {
 class InputFile:
     """A Parquet, CSV or NDJSON file. The format and the compression are recognized by content."""
 
-    def __init__(self, path: Path, notation: Notation) -> None:
+    def __init__(self, path: Path, notation: Notation, partitions: Mapping[str, str | None] | None = None) -> None:
+        """`partitions` are the values of further columns, which every row has."""
         self.path = path
         self.notation = notation
+        self._partitions = {
+            name: value for name, value in (partitions or {}).items() if not is_excluded(name, notation)
+        }
+        self._added_partitions: dict[str, str | None] = {}  # Those that the file itself lacks.
         with path.open("rb") as file:
             signature = file.read(8)
         self._compression = next(
@@ -37,15 +46,18 @@ class InputFile:
         for prefix, description in _UNSUPPORTED_SIGNATURES.items():
             if signature.startswith(prefix):
                 raise make_input_error(f"the file is {description}; save it as CSV, NDJSON or Parquet")
+        suffixes = [suffix.lower() for suffix in path.suffixes[-2 if self._compression else -1 :]]
         if signature.startswith(b"PAR1"):
             self.format_name = "Parquet"
         else:
             with translate_read_errors(f"{notation.encoding} text"), self._open_stream() as stream:
                 is_json = stream.read(4096).lstrip(b"\xef\xbb\xbf \t\r\n[").startswith(b"{")
-            is_json = is_json or not {".ndjson", ".jsonl"}.isdisjoint(path.suffixes[-2:])
+            is_json = is_json or not {".ndjson", ".jsonl", ".json"}.isdisjoint(suffixes)
             self.format_name = "NDJSON" if is_json else "CSV"
         if self.format_name != "CSV":
             notation.decimal = "point"
+        elif not {".tsv", ".tab", ".txt"}.isdisjoint(suffixes):
+            notation.single_column_delimiter = "tab"
 
     def _open_stream(self) -> pa.NativeFile:
         stream = pa.input_stream(str(self.path), compression=self._compression)
@@ -54,16 +66,51 @@ class InputFile:
     def read_blocks(self, schema: TableSchema | None) -> Iterator[NumberedRows]:
         """Yield unconverted blocks. `schema` helps to find the header; it is None while a table is inferred."""
         with translate_read_errors(self.format_name):
-            if self.format_name == "CSV":
-                yield from read_delimited(self._open_stream, schema, self.notation)
-            elif self.format_name == "NDJSON":
-                yield from read_ndjson(self._open_stream, schema)
+            if self.format_name == "Parquet":
+                blocks = self._read_parquet()
             else:
-                row_count = 0
-                with pa.OSFile(str(self.path)) as source:
-                    for rows in read_parquet_file(source):
-                        yield rows, range(row_count + 1, row_count + rows.num_rows + 1)
-                        row_count += rows.num_rows
+                read_text = read_delimited if self.format_name == "CSV" else read_ndjson
+                blocks = read_text(self._open_stream, schema, self.notation)
+            for rows, row_numbers in blocks:
+                if len(row_numbers) and not rows.num_columns:
+                    raise make_input_error("every column of the file is excluded")
+                for name, value in self._partitions.items():
+                    rows = self._add_partition(rows, name, value, schema)
+                yield rows, row_numbers
+
+    def _read_parquet(self) -> Iterator[NumberedRows]:
+        row_count = 0
+        with pa.OSFile(str(self.path)) as source:
+            for block in read_parquet_file(source):
+                names = block.column_names
+                included = block.select(
+                    [index for index, name in enumerate(names) if not is_excluded(name, self.notation)]
+                )
+                rows = drop_pandas_index(included)
+                if rows.num_columns < included.num_columns:
+                    self.notation.omissions.add(f"the row labels of pandas in {PANDAS_INDEX_NAME}")
+                yield rows, range(row_count + 1, row_count + block.num_rows + 1)
+                row_count += block.num_rows
+
+    def _add_partition(self, rows: pa.Table, name: str, value: str | None, schema: TableSchema | None) -> pa.Table:
+        values = pa.repeat(pa.scalar(value, pa.string()), rows.num_rows)
+        own_names = [item for item in rows.column_names if spell_name(item) == spell_name(name)][:1]
+        if not own_names or rows[own_names[0]].null_count == rows.num_rows:
+            if rows.num_rows and value is not None:
+                self._added_partitions[spell_name(name)] = value
+            return rows.drop_columns(own_names).append_column(create_text_field(name, TextKind.UNTYPED), values)
+        if schema is not None:
+            column_schema = TableSchema(schema.name, (schema.get_column(match_columns(schema, own_names)[0]),))
+            own_values, expected_values = (
+                set(convert_table(column_schema, pa.table([item], own_names), self.notation)[0].unique().to_pylist())
+                for item in (rows[own_names[0]], values[:1])
+            )
+            if own_values != expected_values:
+                raise make_input_error(
+                    f'column "{name}" has other values than the directory {name}={value}; '
+                    "pass --no-partitions to ignore directory names"
+                )
+        return rows
 
     def validate_rows(self, schema: TableSchema, report_progress: Callable[[int], None]) -> int:
         """Convert the whole file, which also determines its notation, and return its row count."""
@@ -78,6 +125,14 @@ class InputFile:
         return convert_blocks(schema, lambda: self.read_blocks(schema), self.notation, count_rows)
 
     def read_rows(self, schema: TableSchema) -> Iterator[pa.Table]:
-        """Yield canonical rows, after `validate_rows`. The same file always gives the same blocks."""
+        """Yield canonical rows, after `validate_rows`."""
         for rows, row_numbers in self.read_blocks(schema):
             yield convert_table(schema, rows, self.notation, row_numbers)
+
+    def compute_digest(self) -> bytes:
+        """Hash the decompressed contents and the values that directory names add to them, after `validate_rows`."""
+        digest = xxhash.xxh3_128(msgspec.json.encode(self._added_partitions, order="sorted"))
+        with pa.input_stream(str(self.path), compression=self._compression) as stream:
+            while block := stream.read(1 << 20):
+                digest.update(block)
+        return digest.digest()

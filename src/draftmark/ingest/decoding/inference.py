@@ -1,146 +1,223 @@
 """Inference of a table definition from every row of some files."""
 
-import re
-from collections.abc import Iterable
+import dataclasses
+from collections import Counter
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.column_types import ColumnType
-from draftmark.ingest.decoding.columns import normalize_name
-from draftmark.ingest.decoding.limits import make_input_error, quote_value
+from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
+from draftmark.ingest.decoding.blocks import NumberedRows, get_text_kind
+from draftmark.ingest.decoding.columns import replace_null_marker, simplify_layout
+from draftmark.ingest.decoding.limits import make_input_error
+from draftmark.ingest.decoding.names import match_columns, normalize_name, spell_name
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.ingest.decoding.numbers import NUMBER_PATTERNS, detect_decimal_mark
+from draftmark.ingest.decoding.text_evidence import DOUBLE_DIGIT_COUNT, TextEvidence, infer_decimal_mark
 from draftmark.ingest.decoding.texts import STRING_TYPES, decode_utf8
-from draftmark.ingest.decoding.timestamps import match_timestamp
-from draftmark.ingest.decoding.values import InvalidValueError, trim_values
+from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
+from draftmark.ingest.decoding.values import InvalidValueError, try_cast
 from draftmark.schema import Column, TableSchema
+from draftmark.storage_types import StorageType
 
-_SAMPLE_SIZE = 1_000
 _MAX_COUNTED_VALUES = 100_000
 _MIN_GROUP_CARDINALITY = 32
-_NUMBER_PATTERN = "|".join(NUMBER_PATTERNS.values())
-_AMOUNT_PATTERN = r"^[-(]?[$€£¥]? ?-?[\d.,]*\d ?[$€£¥%)]?$"
-_FRACTION_PATTERNS = {"point": "[.eE]", "comma": "[,eE]", None: "[.,eE]"}
-_DOTTED_DATE_PATTERN = r"^\d+\.\d{1,2}\.\d"
-# Versions and IP addresses, unless they are also numbers with digit groups or dates with two-digit years.
-_VERSION_PATTERN = r"^(\d{1,3}\.\d{1,3}\.\d{1,3}|\d+(\.\d+){3,})$"
-_DAY, _MONTH = r"(0?[1-9]|[12]\d|3[01])", r"(0?[1-9]|1[0-2])"
-_SHORT_DATE_PATTERN = rf"^({_DAY}\.{_MONTH}|{_MONTH}\.{_DAY})\.\d\d$"
-_VERSION_WEIGHT = 10  # Most versions in a column can look like dates, as 1.2.10 does.
-_MISSING_PATTERN = r"(?i)^(#?n/?a|null|none|[-+]?nan|[-+]?inf|[-+]?infinity|\\N|-)$"
-# Leading zeros or more digits than BIGINT holds mark an identifier, such as a postal code.
-_IDENTIFIER_PATTERN = r"^ *(0\d+|9[3-9]\d{17}|\d{20,}) *$"
+_MAX_UNUSED_SCALE = 6
+_EPOCH_RANGE_US = (631_152_000_000_000, 4_102_444_800_000_000)  # The years 1990 to 2099.
+_INTEGER_TYPES = {16: ColumnType.SMALLINT, 32: ColumnType.INTEGER, 64: ColumnType.BIGINT}  # By bit count.
+_EXACT_TYPES = {*_INTEGER_TYPES.values(), ColumnType.NUMERIC}
+_NUMBER_TYPES = {*_EXACT_TYPES, ColumnType.REAL, ColumnType.DOUBLE}
 
 
-def _map_arrow_type(data_type: pa.DataType) -> ColumnType | None:
-    if pa.types.is_boolean(data_type):
-        return ColumnType.TEXT
-    if pa.types.is_integer(data_type) or (pa.types.is_decimal(data_type) and data_type.scale <= 0):
-        return ColumnType.BIGINT
-    if pa.types.is_floating(data_type) or pa.types.is_decimal(data_type):
-        return ColumnType.DOUBLE
-    if pa.types.is_timestamp(data_type) or pa.types.is_date(data_type):
-        return ColumnType.TIMESTAMP
-    return None
+@dataclass
+class _DecimalEvidence:
+    """The digits before and after the point that a column's decimal types declare, and that its values use."""
+
+    declared_digit_count: int = 0
+    declared_scale: int = 0
+    max_integer: int = 0
+    used_scale: int = 0
+
+    def add_values(self, values: pa.Array) -> None:
+        self.declared_digit_count = max(self.declared_digit_count, values.type.precision - values.type.scale)
+        self.declared_scale = max(self.declared_scale, values.type.scale)
+        values = values.cast(pa.decimal256(values.type.precision, values.type.scale))
+        self.max_integer = max(self.max_integer, int(pc.max(pc.abs(values)).as_py() or 0))
+        while self.used_scale < values.type.scale and try_cast(values, pa.decimal256(76, self.used_scale)) is None:
+            self.used_scale += 1
+
+    def choose_column(self, name: str, has_integers: bool) -> Column:
+        """Keep the declared type if a column can have it. Otherwise keep every digit that is used."""
+        precision, scale = self.declared_digit_count + self.declared_scale, self.declared_scale
+        if precision > MAX_NUMERIC_PRECISION or has_integers:
+            if scale == 0 and self.max_integer < 2**63:
+                return Column(name, ColumnType.BIGINT)
+            precision = MAX_NUMERIC_PRECISION
+            max_scale = precision - len(str(self.max_integer).lstrip("0"))
+            if self.used_scale > max_scale:
+                return Column(name, ColumnType.TEXT)
+            scale = max(self.used_scale, min(scale, max_scale, _MAX_UNUSED_SCALE))
+        return Column(name, ColumnType.NUMERIC, precision=precision, scale=scale)
 
 
 @dataclass
 class _ColumnEvidence:
-    """Value counts by apparent type. The majority decides, so that one bad value is refused and not made TEXT."""
+    input_name: str
+    value_count: int = 0
+    declared_types: set[ColumnType] = field(default_factory=set)
+    has_time_zone: bool = False
+    decimals: _DecimalEvidence = field(default_factory=_DecimalEvidence)
+    texts: TextEvidence = field(default_factory=TextEvidence)
+    distinct_values: set[bytes] = field(default_factory=set)
 
-    counts: dict[ColumnType, int] = field(default_factory=lambda: dict.fromkeys(ColumnType, 0))
-    has_nulls: bool = False
-    has_identifiers: bool = False
-    distinct_values: set[object] = field(default_factory=set)
+    def count_values(self, values: pa.Array) -> None:
+        self.value_count += len(values) - values.null_count
+        is_dictionary = pa.types.is_dictionary(values.type)
+        value_type = values.type.value_type if is_dictionary else values.type
+        if value_type in STRING_TYPES and len(self.distinct_values) < _MAX_COUNTED_VALUES:
+            distinct = values.dictionary.take(pc.unique(values.indices)) if is_dictionary else pc.unique(values)
+            self.distinct_values.update(distinct.drop_null().cast(pa.large_binary()).to_pylist())
 
-    def add_values(self, name: str, values: pa.Array, is_typed: bool, decimal: str | None) -> None:
-        self.has_nulls |= values.null_count > 0
-        values = values.drop_null()
-        if pa.types.is_dictionary(values.type):
-            values = values.dictionary_decode()
-        if values.type in STRING_TYPES:
-            if len(self.distinct_values) < _MAX_COUNTED_VALUES:
-                self.distinct_values.update(pc.unique(values).cast(pa.binary()).to_pylist())
-            try:
-                self._add_strings(decode_utf8(values), is_typed, decimal)
-            except InvalidValueError:
-                self.counts[ColumnType.TEXT] += len(values)  # Validation refuses it and names the row.
-        elif column_type := _map_arrow_type(values.type):
-            self.counts[column_type] += max(len(values), 1)  # The declared type also decides for a column of NULLs.
-        elif len(values):
-            raise make_input_error(f'column "{name}" has the unsupported type {values.type}')
+    def add_typed_values(self, values: pa.Array) -> None:
+        values = values.dictionary if pa.types.is_dictionary(values.type) else values
+        data_type, column_type = values.type, ColumnType.TEXT
+        if pa.types.is_null(data_type):
+            return
+        if pa.types.is_boolean(data_type):
+            column_type = ColumnType.BOOLEAN
+        elif pa.types.is_integer(data_type) and try_cast(values, pa.int64()) is not None:
+            bit_count = data_type.bit_width * (1 + pa.types.is_unsigned_integer(data_type))
+            column_type = _INTEGER_TYPES[min(max(bit_count, 16), 64)]
+        elif pa.types.is_floating(data_type):
+            column_type = ColumnType.DOUBLE if data_type == pa.float64() else ColumnType.REAL
+        elif pa.types.is_decimal(data_type):
+            column_type = ColumnType.NUMERIC
+            self.decimals.add_values(values)
+        elif pa.types.is_date(data_type):
+            column_type = ColumnType.DATE
+        elif pa.types.is_timestamp(data_type):
+            column_type = ColumnType.TIMESTAMP
+            self.has_time_zone |= data_type.tz is not None
+        if column_type in _NUMBER_TYPES and values.null_count < len(values):
+            self.texts.add_bounds(values)
+        self.declared_types.add(column_type)
 
-    def _add_strings(self, values: pa.Array, is_typed: bool, decimal: str | None) -> None:
-        """A sample decides between the types, and every value between BIGINT, DOUBLE and identifier."""
-        step = max(1, len(values) // _SAMPLE_SIZE)
-        sample = trim_values(values[::step]).drop_null()
-        sample = sample.filter(pc.invert(pc.match_substring_regex(sample, _MISSING_PATTERN)))
-        is_version = pc.and_not(
-            pc.match_substring_regex(sample, _VERSION_PATTERN),
-            pc.match_substring_regex(sample, f"{_NUMBER_PATTERN}|{_SHORT_DATE_PATTERN}"),
+    def choose_column(self, name: str) -> Column:
+        """Return the narrowest type that holds the values of every file."""
+        implied = self.texts.choose_type()
+        types = self.declared_types | ({implied} if implied else set()) or {ColumnType.TEXT}
+        if ColumnType.TIMESTAMP in types and types <= {ColumnType.DATE, ColumnType.TIMESTAMP}:
+            return Column(name, ColumnType.TIMESTAMP, self.has_time_zone or self.texts.has_time_zones)
+        if ColumnType.NUMERIC in types and types <= _EXACT_TYPES:
+            return self.decimals.choose_column(name, has_integers=len(types) > 1)
+        if types <= _EXACT_TYPES:
+            return Column(name, max(types, key=list(_INTEGER_TYPES.values()).index))
+        if types <= _NUMBER_TYPES and types != {ColumnType.REAL}:
+            has_long_decimals = len(str(self.decimals.max_integer)) + self.decimals.used_scale > DOUBLE_DIGIT_COUNT
+            if self.texts.inexact_number or has_long_decimals:
+                raise make_input_error(
+                    f'column "{name}": a double would lose digits of {self.texts.inexact_number or "a decimal"}; '
+                    f"pass --column-type {name}=TYPE with BIGINT, NUMERIC(p, s), TEXT or DOUBLE"
+                )
+            return Column(name, ColumnType.DOUBLE)
+        return Column(name, types.pop() if len(types) == 1 else ColumnType.TEXT)
+
+
+class SchemaInference:
+    def __init__(self, declared_columns: Iterable[Column] = (), epoch_unit: str | None = None) -> None:
+        """`declared_columns` replace the inferred types of the columns that they name."""
+        self._declared_columns = list(declared_columns)
+        self._epoch_unit = epoch_unit
+        self._evidence: dict[str, _ColumnEvidence] = {}  # By spelled name.
+        self._row_count = 0
+
+    def add_file(self, blocks: Iterable[NumberedRows], notation: Notation) -> None:
+        decimal = notation.decimal
+        for rows, _ in blocks:
+            # Validation determines the decimal mark again, from the columns that turn out to be numbers.
+            block_notation = dataclasses.replace(notation, decimal=decimal)
+            self._add_block(rows, block_notation)
+            decimal = block_notation.decimal
+
+    def _add_block(self, rows: pa.Table, notation: Notation) -> None:
+        self._row_count += rows.num_rows
+        texts, kinds = {}, {}
+        for input_field, column in zip(rows.schema, rows.columns, strict=True):
+            name, values = spell_name(input_field.name), simplify_layout(column.combine_chunks())
+            evidence = self._evidence.setdefault(name, _ColumnEvidence(input_field.name))
+            if (kind := get_text_kind(input_field)) is None:
+                evidence.add_typed_values(values)
+            else:
+                with suppress(InvalidValueError):  # Validation refuses invalid UTF-8 and names the row.
+                    values = replace_null_marker(decode_utf8(values), notation.null)
+                    texts[name], kinds[name] = values.drop_null(), kind
+            evidence.count_values(values)
+        if notation.decimal is None:
+            declared_names = {spell_name(column.name) for column in self._declared_columns}
+            infer_decimal_mark({name: texts[name] for name in texts if name not in declared_names}, notation)
+        for name, values in texts.items():
+            if len(values):
+                self._evidence[name].texts.add_values(values, kinds[name], notation)
+
+    def build_schema(self, table_name: str) -> TableSchema:
+        """The time column is the first timestamp column without NULLs, or else the first such date column.
+
+        The two text columns with the most distinct values are the group columns, provided that their values repeat.
+        """
+        if not self._evidence or self._row_count == 0:
+            raise make_input_error("the input has no rows from which to infer a table")
+        evidence = self._name_columns()
+        columns = self._choose_columns(table_name, evidence)
+        time_names = (
+            item.name
+            for time_type in (ColumnType.TIMESTAMP, ColumnType.DATE)
+            for item in columns
+            if item.type is time_type
+            and evidence[item.name].value_count == self._row_count
+            and not evidence[item.name].texts.has_missing_values
         )
-        self.counts[ColumnType.TEXT] += _VERSION_WEIGHT * step * is_version.true_count
-        sample = sample.filter(pc.invert(is_version))
-        is_number = pc.match_substring_regex(sample, f"{_NUMBER_PATTERN}|{_AMOUNT_PATTERN}")
-        is_number = pc.and_not(is_number, pc.match_substring_regex(sample, _DOTTED_DATE_PATTERN))
-        if is_number.true_count and not is_typed:
-            self.has_identifiers |= pc.match_substring_regex(values, _IDENTIFIER_PATTERN).true_count > 0
-            has_fraction = (
-                self.counts[ColumnType.DOUBLE]
-                or pc.match_substring_regex(values, _FRACTION_PATTERNS[decimal]).true_count
-            )
-            self.counts[ColumnType.DOUBLE if has_fraction else ColumnType.BIGINT] += step * is_number.true_count
-            sample = sample.filter(pc.invert(is_number))
-        timestamp_count = sum(1 for text in sample.to_pylist() if not text.isdigit() and match_timestamp(text))
-        self.counts[ColumnType.TIMESTAMP] += step * timestamp_count
-        self.counts[ColumnType.TEXT] += step * (len(sample) - timestamp_count)
+        cardinalities = {
+            item.name: len(evidence[item.name].distinct_values) for item in columns if item.type is ColumnType.TEXT
+        }
+        max_cardinality = min(self._row_count // 2, _MAX_COUNTED_VALUES - 1)
+        group_names = [
+            name for name, count in cardinalities.items() if _MIN_GROUP_CARDINALITY <= count <= max_cardinality
+        ]
+        group_names.sort(key=lambda name: -cardinalities[name])
+        return TableSchema(
+            table_name, columns, time_column=next(time_names, None), group_columns=tuple(group_names[:2])
+        )
 
-    def choose_type(self) -> ColumnType:
-        number_count = self.counts[ColumnType.BIGINT] + self.counts[ColumnType.DOUBLE]
-        if self.counts[ColumnType.TIMESTAMP] > max(number_count, self.counts[ColumnType.TEXT]):
-            return ColumnType.TIMESTAMP
-        if number_count <= self.counts[ColumnType.TEXT] or self.has_identifiers:
-            return ColumnType.TEXT
-        return ColumnType.DOUBLE if self.counts[ColumnType.DOUBLE] else ColumnType.BIGINT
+    def _name_columns(self) -> dict[str, _ColumnEvidence]:
+        """Spell out the symbols of a name only if it would otherwise be empty or that of another column."""
+        names = {name: normalize_name(item.input_name) for name, item in self._evidence.items()}
+        counts = Counter(["", *names.values()])
+        return {names[name] if counts[names[name]] == 1 else name: item for name, item in self._evidence.items()}
 
-
-def infer_schema(table_name: str, blocks: Iterable[tuple[pa.Table, bool]]) -> TableSchema:
-    """Infer a table from (unconverted rows, whether their format has number types) pairs.
-
-    The first timestamp column without NULLs is the time column. The two text columns with the most distinct values
-    are the group columns, provided that their values repeat.
-    """
-    evidence: dict[str, _ColumnEvidence] = {}
-    row_count = 0
-    for rows, is_typed in blocks:
-        row_count += rows.num_rows
-        notation = Notation()
-        if not is_typed:
-            with suppress(InvalidValueError):
-                sample = rows.slice(0, _SAMPLE_SIZE)
-                detect_decimal_mark((decode_utf8(values.combine_chunks()) for values in sample.columns), notation)
-        for input_name, values in zip(rows.column_names, rows.columns, strict=True):
-            if match_timestamp(input_name) or re.fullmatch(r"[-+]?\d*[.,]\d+|\W*|(?!(19|20)\d\d$)-?\d+", input_name):
-                raise make_input_error(f"{quote_value(input_name)} is not a column name; the file needs a header row")
-            name = normalize_name(input_name)
-            evidence.setdefault(name, _ColumnEvidence()).add_values(
-                name, values.combine_chunks(), is_typed, notation.decimal
-            )
-    if not evidence or (row_count == 0):
-        raise make_input_error("the input has no rows from which to infer a table")
-    columns = tuple(Column(name, item.choose_type()) for name, item in evidence.items())
-    time_names = [
-        item.name for item in columns if item.type is ColumnType.TIMESTAMP and not evidence[item.name].has_nulls
-    ]
-    cardinalities = {
-        item.name: len(evidence[item.name].distinct_values) for item in columns if item.type is ColumnType.TEXT
-    }
-    max_cardinality = min(row_count // 2, _MAX_COUNTED_VALUES - 1)
-    group_names = [name for name, count in cardinalities.items() if _MIN_GROUP_CARDINALITY <= count <= max_cardinality]
-    group_names.sort(key=lambda name: -cardinalities[name])
-    return TableSchema(
-        table_name, columns, time_column=next(iter(time_names), None), group_columns=tuple(group_names[:2])
-    )
+    def _choose_columns(self, table_name: str, evidence: Mapping[str, _ColumnEvidence]) -> tuple[Column, ...]:
+        untyped_schema = TableSchema(table_name, tuple(Column(name, ColumnType.TEXT) for name in evidence))
+        names = match_columns(untyped_schema, [column.name for column in self._declared_columns])
+        declared = dict(zip(names, self._declared_columns, strict=True))
+        columns = {
+            name: msgspec.structs.replace(declared[name], name=name) if name in declared else item.choose_column(name)
+            for name, item in evidence.items()
+        }
+        if self._epoch_unit and not any(item.storage_type is StorageType.TIMESTAMP for item in declared.values()):
+            low, high = (bound // 10 ** UNIT_EXPONENTS[self._epoch_unit] for bound in _EPOCH_RANGE_US)
+            names = [
+                name
+                for name, item in evidence.items()
+                if name not in declared
+                and columns[name].type in _NUMBER_TYPES
+                and low <= item.texts.bounds[0] <= item.texts.bounds[1] < high
+            ]
+            if len(names) != 1:
+                raise make_input_error(
+                    f"{len(names)} columns have only times from 1990 to 2099 with --epoch-unit {self._epoch_unit}; "
+                    "pass --column-type NAME=TIMESTAMPTZ for each column of times"
+                )
+            columns[names[0]] = Column(names[0], ColumnType.TIMESTAMP, has_time_zone=True)
+        return tuple(columns.values())

@@ -26,7 +26,11 @@ class BudgetExceededError(Exception):
 _budget: ContextVar[DecodingBudget | None] = ContextVar("decoding_budget", default=None)
 
 
-class AmbiguousInputError(DraftmarkError):
+class InvalidCellError(DraftmarkError):
+    """A value cannot be stored in its column."""
+
+
+class AmbiguousInputError(InvalidCellError):
     """A value has two readings. A later part of the same file may still determine the notation."""
 
 

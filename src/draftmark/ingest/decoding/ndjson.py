@@ -1,8 +1,10 @@
-"""Newline-delimited JSON: Arrow's parser for uniform rows, and a line-by-line parser for the rest and for errors."""
+"""JSON objects, one on each line or in an array: Arrow parses uniform rows, and Python the rest and the errors."""
 
 import codecs
 import json
+import re
 from collections.abc import Iterator
+from itertools import starmap
 from typing import Any
 
 import pyarrow as pa
@@ -10,8 +12,8 @@ import pyarrow.json
 
 from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError
-from draftmark.ingest.decoding.columns import match_columns, normalize_name
-from draftmark.ingest.decoding.delimited import BLOCK_BYTES, NumberedRows, StreamOpener
+from draftmark.ingest.decoding.blocks import NumberedRows, StreamOpener, TextKind, create_text_field
+from draftmark.ingest.decoding.delimited import BLOCK_BYTES
 from draftmark.ingest.decoding.limits import (
     MAX_INPUT_COLUMNS,
     check_decoded_size,
@@ -19,6 +21,8 @@ from draftmark.ingest.decoding.limits import (
     make_input_error,
     quote_value,
 )
+from draftmark.ingest.decoding.names import is_excluded, match_columns
+from draftmark.ingest.decoding.notation import Notation
 from draftmark.schema import Column, TableSchema
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
@@ -27,31 +31,72 @@ class _Members(list[tuple[str, Any]]):
     """The members of a JSON object, duplicates included."""
 
 
-# Numbers stay as written, so that no digit is lost.
-_DECODER = json.JSONDecoder(object_pairs_hook=_Members, parse_int=str, parse_float=str, parse_constant=str)
+class _Number(str):
+    """A JSON number as written, so that no digit is lost."""
+
+    __slots__ = ()
 
 
-def read_ndjson(open_stream: StreamOpener, schema: TableSchema | None) -> Iterator[NumberedRows]:
+_DECODER = json.JSONDecoder(object_pairs_hook=_Members, parse_int=_Number, parse_float=_Number, parse_constant=_Number)
+_ARRAY_START_PATTERN = re.compile(rb"\s*\[")
+_SEPARATOR_PATTERN = re.compile(r"\s*+([\[,])\s*")
+MAX_ARRAY_BYTES = 128 << 20
+_MAX_DEPTH = 100
+
+
+def read_ndjson(open_stream: StreamOpener, schema: TableSchema | None, notation: Notation) -> Iterator[NumberedRows]:
     row_count = 0
     for block in _split_blocks(open_stream):
-        rows = _parse_uniform_block(block, schema) if schema is not None else None
+        rows = _parse_uniform_block(block, schema) if schema is not None and not notation.excluded_names else None
         if rows is None:
-            rows = _parse_lines(block, schema, row_count)
+            rows = _parse_lines(block, schema, notation, row_count)
         yield rows, range(row_count + 1, row_count + rows.num_rows + 1)
         row_count += rows.num_rows
 
 
 def _split_blocks(open_stream: StreamOpener) -> Iterator[bytes]:
     with open_stream() as stream:
-        pending = stream.read(3).removeprefix(codecs.BOM_UTF8)
-        while data := stream.read(BLOCK_BYTES):
+        pending, data = b"", stream.read(BLOCK_BYTES).removeprefix(codecs.BOM_UTF8)
+        if _ARRAY_START_PATTERN.match(data):
+            stream = pa.BufferReader(_convert_array_to_lines(data, stream))
+            data = stream.read(BLOCK_BYTES)
+        while data:
             block, _, pending = (pending + data).rpartition(b"\n")
             if len(pending) > BLOCK_BYTES:
                 raise make_input_error(f"an NDJSON line exceeds {BLOCK_BYTES >> 20} MiB")
             if block:
                 yield block
+            data = stream.read(BLOCK_BYTES)
         if pending:
             yield pending
+
+
+def _convert_array_to_lines(first_block: bytes, stream: pa.NativeFile) -> bytearray:
+    """Return one line for each item of the JSON array that starts in `first_block` and continues in `stream`."""
+    check_slow_step()
+    data = bytearray(first_block)
+    while block := stream.read(BLOCK_BYTES):
+        data += block
+        if len(data) > MAX_ARRAY_BYTES:
+            raise make_input_error(f"a JSON array exceeds {MAX_ARRAY_BYTES >> 20} MiB; write one object on each line")
+    text, lines = data.decode("latin-1"), bytearray()  # Latin-1 keeps the offsets of the bytes.
+    separator, window = _SEPARATOR_PATTERN.match(text), text[:BLOCK_BYTES]
+    row_count = stop = window_start = 0
+    while separator and separator[1] == ("," if lines else "[") and text.startswith("{", start := separator.end()):
+        row_count += 1
+        if start - window_start > BLOCK_BYTES // 2:  # The window bounds the memory that parsing one item takes.
+            window_start, window = start, text[start : start + BLOCK_BYTES]
+        try:
+            stop = window_start + _DECODER.raw_decode(window, start - window_start)[1]
+        except (ValueError, RecursionError):
+            raise make_input_error(f"row {row_count} is not valid JSON, or exceeds {BLOCK_BYTES >> 21} MiB") from None
+        lines += data[start:stop].translate(None, b"\r\n") + b"\n"
+        separator = _SEPARATOR_PATTERN.match(text, stop)
+    if "".join(text[stop:].split(maxsplit=2)) != ("]" if lines else "[]"):
+        raise make_input_error(
+            f"row {row_count + 1} is not a JSON object; expected one on each line, or one array of them"
+        )
+    return lines
 
 
 def _get_json_type(column: Column) -> pa.DataType:
@@ -80,13 +125,14 @@ def _parse_uniform_block(block: bytes, schema: TableSchema) -> pa.Table | None:
     return rows if rows.num_rows == line_count else None
 
 
-def _parse_lines(block: bytes, schema: TableSchema | None, row_offset: int) -> pa.Table:
+def _parse_lines(block: bytes, schema: TableSchema | None, notation: Notation, row_offset: int) -> pa.Table:
     """Return every value as text, to be converted as CSV values are."""
     check_slow_step()
     lines = [line for line in block.splitlines() if line.strip()]
     columns: dict[str, list[bytes | None]] = {}
     keys: list[str] | None = None
-    names: list[str] = []
+    names: list[str | None] = []
+    string_names: set[str] = set()
     for index, line in enumerate(lines):
         row_name = f"row {row_offset + index + 1}"
         try:
@@ -100,20 +146,46 @@ def _parse_lines(block: bytes, schema: TableSchema | None, row_offset: int) -> p
             raise make_input_error(f"{row_name} is not a JSON object; expected one object on each line")
         if keys != (keys := [key for key, _ in members]):
             try:
-                names = match_columns(schema, keys) if schema is not None else [normalize_name(key) for key in keys]
+                names = _match_keys(keys, schema, notation)
             except DraftmarkError as error:
                 raise DraftmarkError(error.code, f"{row_name}: {error}") from None
         for name, (_, value) in zip(names, members, strict=True):
-            if isinstance(value, list):
-                raise make_input_error(f'{row_name}, column "{name}": arrays and objects cannot be stored')
+            if name is None:
+                continue
             if name not in columns:
                 check_decoded_size(8 * len(lines) * (len(columns) + 1))
                 if len(columns) == MAX_INPUT_COLUMNS:
                     raise make_input_error(f"{row_name}: the input has more than {MAX_INPUT_COLUMNS} columns")
                 columns[name] = [None] * len(lines)
             if value is not None:
-                text = json.dumps(value) if isinstance(value, bool) else value
+                if type(value) not in (_Number, bool) and value != notation.null:
+                    string_names.add(name)
+                text = value if isinstance(value, str) else _format_json(value)
                 columns[name][index] = text.encode(errors="surrogatepass")
     if schema is not None and not columns:
         columns[schema.columns[0].name] = [None] * len(lines)
-    return pa.table({name: pa.array(values, pa.binary()).view(pa.string()) for name, values in columns.items()})
+    kinds = {name: TextKind.JSON_STRING if name in string_names else TextKind.JSON_LITERAL for name in columns}
+    arrays = [pa.array(values, pa.binary()).view(pa.string()) for values in columns.values()]
+    return pa.Table.from_arrays(arrays, schema=pa.schema(starmap(create_text_field, kinds.items())))
+
+
+def _match_keys(keys: list[str], schema: TableSchema | None, notation: Notation) -> list[str | None]:
+    """Return the column name for each key, or None if it is excluded."""
+    included = [key for key in keys if not is_excluded(key, notation)]
+    names = (
+        [key.encode(errors="replace").decode() for key in included]
+        if schema is None
+        else match_columns(schema, included)
+    )
+    return list(map(dict(zip(included, names, strict=True)).get, keys))
+
+
+def _format_json(value: Any, depth: int = 0) -> str:
+    """Return compact JSON text."""
+    if depth > _MAX_DEPTH:
+        raise make_input_error(f"a JSON value is nested more than {_MAX_DEPTH} levels deep")
+    if isinstance(value, _Members):
+        return "{" + ",".join(f"{_format_json(key)}:{_format_json(item, depth + 1)}" for key, item in value) + "}"
+    if isinstance(value, list):
+        return "[" + ",".join(_format_json(item, depth + 1) for item in value) + "]"
+    return value if isinstance(value, _Number) else json.dumps(value, ensure_ascii=False)

@@ -1,25 +1,41 @@
-"""How one file spells its values."""
+"""How one input is laid out and spells its values."""
 
-from dataclasses import dataclass
-from typing import Literal
+from dataclasses import dataclass, field
+from typing import Annotated, Literal
+
+import msgspec
+
+DELIMITERS = {"comma": ",", "semicolon": ";", "tab": "\t", "pipe": "|"}
 
 
 @dataclass
 class Notation:
-    """The conventions of one file. A field that is None is set by the first value that admits only one reading."""
+    """The conventions of one input. Reading it sets a field that is None, once the input admits only one reading."""
 
     decimal: Literal["point", "comma"] | None = None
     date_order: Literal["dmy", "mdy"] | None = None
     empty_rows: Literal["skip", "keep"] | None = None
     null: str | None = None
     epoch_unit: Literal["s", "ms", "us"] | None = None
+    delimiter: Annotated[str, msgspec.Meta(pattern=rf"^({'|'.join(DELIMITERS)})\Z")] | None = None
+    quoting: Literal["csv", "none"] | None = None
+    header_line: Annotated[int, msgspec.Meta(ge=1)] | None = None
     encoding: str = "utf-8"
-    # Semicolon-separated files usually come from locales in which "1.234" means 1234.
-    is_decimal_point_assumed: bool = True
+    excluded_names: frozenset[str] = frozenset()  # As `names.spell_name` returns them.
+    single_column_delimiter: str = "comma"  # Applies if the header has no delimiter.
+    is_quoting_checked: bool = False
+    # Reading adds the excluded names that occur, and a description of every other line or column that it leaves out.
+    found_excluded_names: set[str] = field(default_factory=set, init=False)
+    omissions: set[str] = field(default_factory=set, init=False)
+
+    @property
+    def quote_character(self) -> str | None:
+        return None if self.quoting == "none" else '"'
 
     @property
     def has_decimal_point(self) -> bool:
-        return self.decimal == "point" or (self.decimal is None and self.is_decimal_point_assumed)
+        """Semicolon-separated files usually come from locales in which "1.234" means 1234."""
+        return self.decimal == "point" or (self.decimal is None and self.delimiter != "semicolon")
 
 
 def describe_option(name: str, values: str) -> str:

@@ -130,7 +130,7 @@ def record_decimal_point(values: pa.Array, notation: Notation) -> None:
 
 def _check_number_syntax(values: pa.Array, notation: Notation, is_integer: bool) -> None:
     if notation.decimal is None:
-        marks = "," if notation.is_decimal_point_assumed and not is_integer else ",."
+        marks = "," if notation.has_decimal_point and not is_integer else ",."
         index = find_first(pc.match_substring_regex(values, rf"^[-+\x{{2212}}]?[1-9]\d{{0,2}}[{marks}]\d{{3}}$"))
         if index is not None:
             raise InvalidValueError(

@@ -14,11 +14,14 @@ from draftmark.ingest.decoding.limits import make_input_error
 _TRUE, _FALSE, _BYTE, _I16, _I32, _I64, _DOUBLE, _BINARY, _LIST, _SET, _MAP, _STRUCT = range(1, 13)
 _INTEGER_BITS = {_I16: 16, _I32: 32, _I64: 64}
 _MAX_DEPTH = 16
+_FILE_BOUNDARY = b"PAR1PAR1"
+_SEARCH_BYTES = 1 << 20
 _VALUE_CHARGE_BYTES = 64  # Counts against the size limit, which then also bounds the time spent here.
 
 # A field is identified by its id and type, because Thrift skips a field of an unexpected type.
 _ROW_GROUPS, _COLUMNS, _COLUMN_METADATA = (4, _LIST), (1, _LIST), (3, _STRUCT)
 _CHUNK_VALUE_COUNT, _DATA_PAGE_OFFSET, _DICTIONARY_PAGE_OFFSET = (5, _I64), (9, _I64), (11, _I64)
+_CHUNK_SIZE = (7, _I64)
 _PAGE_TYPE, _UNCOMPRESSED_SIZE, _COMPRESSED_SIZE, _PAGE_VALUE_COUNT = (1, _I32), (2, _I32), (3, _I32), (1, _I32)
 _ENCODINGS, _DELTA_TEXT_ENCODINGS = (2, _LIST), {6, 7}  # DELTA_LENGTH_BYTE_ARRAY and DELTA_BYTE_ARRAY.
 _DATA_HEADERS = {0: (5, _STRUCT), 3: (8, _STRUCT)}  # By page type: DATA_PAGE and DATA_PAGE_V2.
@@ -43,7 +46,8 @@ class ParquetLayout:
         """`source` has a footer that pyarrow has accepted."""
         footer_end = source.size() - 8
         footer_bytes = int.from_bytes(source.read_at(4, footer_end), "little")
-        self._reader = _ThriftReader(source.read_at(footer_bytes, footer_end - footer_bytes), check_size)
+        self._footer_start = footer_end - footer_bytes
+        self._reader = _ThriftReader(source.read_at(footer_bytes, self._footer_start), check_size)
         with _refuse_damage():
             self._chunks = [
                 (column_index, chunk[_COLUMN_METADATA])
@@ -53,6 +57,16 @@ class ParquetLayout:
             self.delta_text_indices = {
                 column_index for column_index, chunk in self._chunks if _DELTA_TEXT_ENCODINGS & set(chunk[_ENCODINGS])
             }
+
+    def refuse_concatenation(self, source: pa.NativeFile) -> None:
+        """The last footer of concatenated files describes one file's rows, at the offsets of the first file."""
+        with _refuse_damage():
+            ends = [_get_chunk_start(chunk) + chunk[_CHUNK_SIZE] for _, chunk in self._chunks]
+        for offset in range(max([0, *ends]), self._footer_start, _SEARCH_BYTES):
+            if _FILE_BOUNDARY in source.read_at(
+                min(_SEARCH_BYTES + len(_FILE_BOUNDARY), self._footer_start - offset), offset
+            ):
+                raise make_input_error("the input is several concatenated Parquet files; pass each one separately")
 
     def check_pages(self, body: pa.Buffer) -> dict[int, int]:
         """Pass the pages' uncompressed sizes to `check_size`, and return the largest of each column."""
@@ -65,8 +79,7 @@ class ParquetLayout:
 
     def _read_page_sizes(self, chunk: _Struct) -> Iterator[int]:
         reader = self._reader
-        data_offset, dictionary_offset = chunk[_DATA_PAGE_OFFSET], chunk.get(_DICTIONARY_PAGE_OFFSET, 0)
-        reader.position = dictionary_offset if 0 < dictionary_offset < data_offset else data_offset
+        reader.position = _get_chunk_start(chunk)
         remaining_value_count = chunk[_CHUNK_VALUE_COUNT]
         while remaining_value_count > 0:
             header = reader.read_struct()
@@ -79,6 +92,11 @@ class ParquetLayout:
             reader.position += header[_COMPRESSED_SIZE]
             remaining_value_count -= value_count
             yield max(sizes)
+
+
+def _get_chunk_start(chunk: _Struct) -> int:
+    data_offset, dictionary_offset = chunk[_DATA_PAGE_OFFSET], chunk.get(_DICTIONARY_PAGE_OFFSET, 0)
+    return dictionary_offset if 0 < dictionary_offset < data_offset else data_offset
 
 
 @contextmanager

@@ -6,8 +6,8 @@ from typing import TypeVar
 
 import pyarrow as pa
 
+from draftmark.ingest.decoding.blocks import NumberedRows
 from draftmark.ingest.decoding.columns import convert_table
-from draftmark.ingest.decoding.delimited import NumberedRows
 from draftmark.ingest.decoding.limits import AmbiguousInputError
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.schema import TableSchema

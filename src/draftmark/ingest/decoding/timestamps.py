@@ -36,7 +36,7 @@ _WEEKDAY = r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,?\s+)?"
 _TIME = (
     r"(?:(?:t|,?\s+(?:at\s+)?)(?P<hour>\d{1,2})(?P<colon>:?)(?P<minute>\d\d)"
     r"(?:(?P=colon)(?P<second>\d\d)(?:[.,](?P<fraction>\d+))?)?\s*(?P<meridiem>[ap]m)?"
-    r"\s*(?:z|utc|gmt)?\s*(?:(?P<sign>[-+])(?P<offset_hour>[01]\d|2[0-3])(?::?(?P<offset_minute>[0-5]\d))?)?)?"
+    r"\s*(?P<zone>z|utc|gmt)?\s*(?:(?P<sign>[-+])(?P<offset_hour>[01]\d|2[0-3])(?::?(?P<offset_minute>[0-5]\d))?)?)?"
 )
 _UNORDERED_DATE = r"(?P<first>\d{1,2})(?P<separator>[-/.]) ?(?P<next>\d{1,2})(?P=separator) ?(?P<year>\d{4}|\d\d)"
 _PATTERNS = [

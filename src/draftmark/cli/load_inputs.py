@@ -1,0 +1,131 @@
+"""The files of `draftmark load`: finding them, inferring their table, and validating them."""
+
+import dataclasses
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import click
+import pyarrow as pa
+from rich.progress import Progress
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.decoding.files import InputFile
+from draftmark.ingest.decoding.inference import SchemaInference
+from draftmark.ingest.decoding.limits import InvalidCellError
+from draftmark.ingest.decoding.notation import Notation
+from draftmark.ingest.decoding.paths import list_files, parse_partitions
+from draftmark.schema import TableSchema
+
+_MAX_LISTED_PATH_COUNT = 5
+_ADVICE = {
+    ErrorCode.UNKNOWN_COLUMN: "; add it to the table, or pass --exclude-column",
+    ErrorCode.IDEMPOTENCY_CONFLICT: "; the file was loaded with other options, so repeat them or pass a new --load-id",
+}
+
+
+@dataclass(frozen=True)
+class ValidatedFile:
+    name: str
+    file: InputFile
+    row_count: int
+    digest: bytes
+    file_version: tuple[int, int]
+
+    def read_rows(self, schema: TableSchema) -> Iterator[pa.Table]:
+        for rows in self.file.read_rows(schema):
+            self._check_version()
+            yield rows
+        self._check_version()
+
+    def _check_version(self) -> None:
+        if _get_file_version(self.file.path) != self.file_version:
+            message = "the file changed after it was validated; some of its rows may be stored"
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+
+
+@contextmanager
+def name_file_in_errors(name: str) -> Iterator[None]:
+    try:
+        yield
+    except DraftmarkError as error:
+        advice = "; run the same command again to resume" if error.retryable else _ADVICE.get(error.code, "")
+        raise DraftmarkError(error.code, f"{name}: {error}{advice}") from None
+    except OSError as error:
+        raise click.FileError(name, error.strerror or str(error)) from None
+
+
+def open_files(
+    patterns: Iterable[str], notation: Notation, has_partitions: bool, stack: ExitStack
+) -> dict[str, InputFile]:
+    """Return the files by their names in messages. Standard input is copied to a file that lasts as long as `stack`."""
+    paths: dict[str, Path] = {}
+    ignored_paths: list[Path] = []
+    for pattern in dict.fromkeys(patterns):
+        with name_file_in_errors(pattern):
+            if pattern == "-":
+                copy = stack.enter_context(tempfile.NamedTemporaryFile(prefix="draftmark-"))  # noqa: SIM115
+                shutil.copyfileobj(click.open_file("-", "rb"), copy)
+                copy.flush()
+                paths[pattern] = Path(copy.name)
+            else:
+                data_paths, other_paths = list_files(pattern)
+                paths |= {str(path): path for path in data_paths}
+                ignored_paths += other_paths
+    if ignored_paths:
+        examples = ", ".join(map(str, ignored_paths[:_MAX_LISTED_PATH_COUNT]))
+        click.echo(f"Skipping hidden, empty and marker files ({len(ignored_paths):,} in all): {examples}")
+    if not paths:
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, "the paths have no data file")
+    files = {}
+    for name, path in paths.items():
+        with name_file_in_errors(name):
+            if not path.is_file():
+                raise DraftmarkError(ErrorCode.INVALID_REQUEST, "not a regular file; pass - to read standard input")
+            partitions = parse_partitions(path) if has_partitions and name != "-" else {}
+            files[name] = InputFile(path, dataclasses.replace(notation), partitions)
+    return files
+
+
+def infer_schema(table_name: str, files: dict[str, InputFile], inference: SchemaInference) -> TableSchema:
+    for name, file in files.items():
+        with name_file_in_errors(name):
+            inference.add_file(file.read_blocks(None), file.notation)
+    return inference.build_schema(table_name)
+
+
+def validate_files(files: dict[str, InputFile], schema: TableSchema, progress: Progress) -> list[ValidatedFile]:
+    """Return the distinct files that have rows, and print what will not be stored."""
+    distinct_files: dict[bytes, ValidatedFile] = {}
+    for name, file in files.items():
+        validated = _validate_file(name, file, schema, progress)
+        for omission in sorted(file.notation.omissions):
+            click.echo(f"{name}: skipping {omission}")
+        if validated.row_count and (first := distinct_files.setdefault(validated.digest, validated)) is not validated:
+            click.echo(f"{name}: skipped, because it has the same contents as {first.name}")
+    notations = [file.notation for file in files.values()]
+    for name in notations[0].excluded_names.difference(*(item.found_excluded_names for item in notations)):
+        raise DraftmarkError(ErrorCode.UNKNOWN_COLUMN, f'--exclude-column: no file has a column "{name}"')
+    return list(distinct_files.values())
+
+
+def _validate_file(name: str, file: InputFile, schema: TableSchema, progress: Progress) -> ValidatedFile:
+    task = progress.add_task(f"Validating {Path(name).name}", total=None)
+    with name_file_in_errors(name):
+        file_version = _get_file_version(file.path)
+        try:
+            row_count = file.validate_rows(schema, lambda count: progress.update(task, completed=count))
+        except InvalidCellError as error:
+            advice = "" if schema.table_id else "; if the inferred type is wrong, pass --column-type NAME=TYPE"
+            raise DraftmarkError(error.code, f"{error}{advice}") from None
+        digest = file.compute_digest()
+    progress.remove_task(task)
+    return ValidatedFile(name, file, row_count, digest, file_version)
+
+
+def _get_file_version(path: Path) -> tuple[int, int]:
+    status = path.stat()
+    return status.st_size, status.st_mtime_ns

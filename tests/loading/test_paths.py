@@ -1,0 +1,61 @@
+"""Directories, globs and partition columns."""
+
+from pathlib import Path
+
+import pytest
+
+from draftmark.errors import DraftmarkError
+from draftmark.ingest.decoding.files import InputFile
+from draftmark.ingest.decoding.notation import Notation
+from draftmark.ingest.decoding.paths import list_files, parse_partitions
+from tests.loading.samples import SCHEMA
+
+DATA_PATHS = [Path("_data/_id=1/b.csv"), Path("_data/a[1].csv")]
+
+
+@pytest.fixture(autouse=True)
+def working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def write_file(name, text="x"):
+    Path(name).parent.mkdir(parents=True, exist_ok=True)
+    Path(name).write_text(text)
+    return Path(name)
+
+
+@pytest.mark.parametrize("pattern", ["_data", "_data/", "_data/*", "_data/**/*.csv"])
+def test_only_data_files_are_listed(pattern):
+    for name in (*DATA_PATHS, "_data/_SUCCESS", "_data/_temporary/c.csv", "_data/.a.crc"):
+        write_file(name)
+    write_file("_data/empty.csv", "")
+    assert list_files(pattern)[0] == DATA_PATHS
+    assert list_files(str(DATA_PATHS[1])) == (DATA_PATHS[1:], [])
+    assert list_files("_data/_SUCCESS")[0] == []
+
+
+def test_missing_path_and_table_with_a_log_are_refused():
+    write_file("table/_delta_log/0.json")
+    for pattern, message in (("*.csv", "no such file"), ("table", "deleted rows")):
+        with pytest.raises(DraftmarkError, match=message):
+            list_files(pattern)
+
+
+def read_lanes(name, text):
+    file = InputFile(write_file(name, text), Notation(), parse_partitions(Path(name)))
+    file.validate_rows(SCHEMA, lambda _: None)
+    return [lane for rows in file.read_rows(SCHEMA) for lane in rows["lane"].to_pylist()], file.compute_digest()
+
+
+@pytest.mark.parametrize("text", ["event_time\n2027-01-05\n", '{"event_time": "2027-01-05"}'])
+def test_partition_value_is_part_of_the_contents(text):
+    (east_lanes, east_digest), (west_lanes, west_digest) = (read_lanes(f"lane={lane}/a", text) for lane in "EW")
+    assert (east_lanes, west_lanes) == (["E"], ["W"])
+    assert east_digest != west_digest
+
+
+def test_column_in_both_the_file_and_its_directory_must_agree():
+    text = "event_time,Lane\n2027-01-05,E\n"
+    assert read_lanes("lane=E/a", text) == read_lanes("moved/a", text)
+    with pytest.raises(DraftmarkError, match="--no-partitions"):
+        read_lanes("lane=W/a", text)
