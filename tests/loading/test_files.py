@@ -155,6 +155,7 @@ def test_json_value_keeps_its_type(tmp_path, values, type_name, expected):
         ("9007199254740993 9223372036854775807", "BIGINT"),
         ("536365 536366 C536379", "TEXT"),
         ("1001 1002 12E3", "TEXT"),
+        ("192.168.100.200 172.217.160.110", "TEXT"),
         ("+4915112345678", "TEXT"),
         ("1.2 1.10 1.2.3", "TEXT"),
         ("20-11-45 10-11-12 40-47-84", "TEXT"),
@@ -212,6 +213,7 @@ QUERIES = ['"best pizza', "weather", 'tv 55"']
     [
         ("query\tn\n" + "".join(f"{query}\t1\n" for query in QUERIES), "quoting", "none", QUERIES),
         ("\n".join(["query", *QUERIES]), "quoting", "none", QUERIES),
+        ("\n".join(["query", '"a""b"', *QUERIES]), "quoting", "none", ['"a""b"', *QUERIES]),
         ('title|n\n"Heroes"|1\n', "quoting", "csv", ["Heroes"]),
         ('title,n\n"Weird" Al,1\n', "quoting", "none", ['"Weird" Al']),
         ("name\nSmith, Ann\nDoe, Jo\n", "header_line", 1, ["Smith, Ann", "Doe, Jo"]),
@@ -253,6 +255,11 @@ def test_long_header_is_truncated_to_a_valid_column_name(tmp_path):
         ('{"x": 0.1234567890123456789}', "lose digits"),
         ("day\n2027-02-27\n2027-02-28\n2027-02-30\n", 'row 3, column "day"'),
         ("x\n1.5\n2.5\n0.25-\n", 'row 3, column "x"'),
+        pytest.param(
+            encode_parquet(pa.table({"x": pa.array([[0], [2**62]], pa.list_(pa.timestamp("ms")))})),
+            "row 2.*as JSON",
+            id="nested overflow",
+        ),
         ("PK\x03\x04", "Excel workbook"),
     ],
 )

@@ -89,12 +89,14 @@ def _measure_views(values: pa.Array) -> int:
 
 
 def simplify_layout(values: pa.Array) -> pa.Array:
-    """Replace the types that Arrow's kernels lack: views, half floats and extension types other than UUID."""
+    """Replace the types that Arrow's kernels lack: views, narrow floats and decimals, and most extension types."""
     data_type = values.type
     if isinstance(data_type, pa.DictionaryType) and data_type.value_type not in STRING_TYPES:
         return pa.DictionaryArray.from_arrays(values.indices, simplify_layout(values.dictionary))
     if isinstance(data_type, pa.BaseExtensionType) and data_type != pa.uuid():
-        return simplify_layout(values.storage)
+        return values.storage.cast(pa.bool_()) if data_type == pa.bool8() else simplify_layout(values.storage)
+    if pa.types.is_decimal(data_type) and data_type.bit_width < 128:
+        return values.cast(pa.decimal128(data_type.precision, data_type.scale))
     if data_type in _VIEW_TYPES:
         return values.cast(pa.string() if data_type == pa.string_view() else pa.binary())
     return values.cast(pa.float32()) if pa.types.is_float16(data_type) else values

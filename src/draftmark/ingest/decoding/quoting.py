@@ -13,7 +13,7 @@ from draftmark.ingest.decoding.notation import describe_option
 # Many programs write these delimiters without any quoting.
 UNQUOTED_DELIMITERS = "\t|"
 _CHUNK_BYTES = 256 << 10
-_ESCAPED_FIELD_PATTERN = re.compile(r'"[^"]*+(""[^"]*+)++"')
+_ENCLOSED_FIELD_PATTERN = re.compile(r'"[^"]*+(""[^"]*+)*+"')
 
 
 def scan_quotes(stream: pa.NativeFile, header: Header) -> tuple[bool, bool]:
@@ -40,14 +40,21 @@ def scan_quotes(stream: pa.NativeFile, header: Header) -> tuple[bool, bool]:
 def refuse_ambiguous_quotes(stream: pa.NativeFile, header: Header) -> None:
     """Refuse rows in which a field starts with a quote, unless some row shows that its writer quotes values."""
     check_slow_step()
-    example = None
+    opened_example = enclosed_example = None
+    has_escapes = False
     for line in io.TextIOWrapper(stream, encoding="utf-8", errors="replace"):
-        if '"' in line:
-            fields = line.rstrip("\n").split(header.delimiter)
-            if len(fields) != len(header.names) or any(map(_ESCAPED_FIELD_PATTERN.fullmatch, fields)):
-                return
-            example = example or next((field for field in fields if field.startswith('"') and field != '""'), None)
-    if example:
+        if '"' not in line:
+            continue
+        fields = line.rstrip("\n").split(header.delimiter)
+        if len(fields) != len(header.names):
+            return
+        for field in fields:
+            if _ENCLOSED_FIELD_PATTERN.fullmatch(field):
+                has_escapes |= '"' in field[1:-1]
+                enclosed_example = enclosed_example or (field if field != '""' else None)
+            elif field.startswith('"'):
+                opened_example = opened_example or field
+    if example := opened_example or (None if has_escapes else enclosed_example):
         raise make_input_error(
             f"the quote in {quote_value(example)} may enclose a value or be part of it; "
             f"{describe_option('quoting', 'csv|none')}"

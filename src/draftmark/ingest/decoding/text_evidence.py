@@ -23,6 +23,7 @@ _ANY_NUMBER_PATTERN = "|".join(NUMBER_PATTERNS.values())
 _AMOUNT_PATTERN = r"^[-(]?([$€£¥] ?-?[\d.,]*\d\)?|[\d.,]*\d ?[$€£¥%)-])$"
 _MISSING_PATTERN = r"(?i)^(#?n/?a|null|none|[-+]?nan|[-+]?inf|[-+]?infinity|\\N|-|0000-00-00.*)$"
 _IDENTIFIER_PATTERN = r"^(0\d|\+\d{7,}$)"  # Postal codes and telephone numbers, which are also numbers.
+_ADDRESS_PATTERN = r"^\d{1,3}(\.(1\d\d|2[0-4]\d|25[0-5])){3}$"  # IP addresses that are also grouped numbers.
 _CODE_PATTERN = r"^[\w/.#-]*\d[\w/.#-]*$"
 _DATE_NOTATIONS = (Notation(date_order="dmy"), Notation(date_order="mdy"))
 
@@ -107,6 +108,7 @@ class TextEvidence:
             self.boolean_spellings.update(take_matches("^((?i:true|false)|t|f)$", ColumnType.BOOLEAN).to_pylist())
             matches = take_matches(NUMBER_PATTERNS.get(notation.decimal or "", _ANY_NUMBER_PATTERN), ColumnType.DOUBLE)
             if len(matches):
+                self.has_number_codes |= not pc.match_substring_regex(matches, _ADDRESS_PATTERN).false_count
                 normalized = remove_grouping(matches, notation) if notation.decimal else matches
                 self._add_numbers(matches, normalized, try_cast(normalized, pa.float64()))
             take_matches(_AMOUNT_PATTERN, ColumnType.DOUBLE)  # Validation refuses them, and names the sign.

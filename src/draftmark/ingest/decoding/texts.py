@@ -29,6 +29,7 @@ _TRUE_SPELLINGS = pa.array(["t", "tr", "tru", "true", "y", "ye", "yes", "on", "1
 _FALSE_SPELLINGS = pa.array(["f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0"])
 _BOOLEAN_SPELLINGS = pa.concat_arrays([_TRUE_SPELLINGS, _FALSE_SPELLINGS])
 _FRACTION_DIGIT_COUNTS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
+_JSON_ENCODER = msgspec.json.Encoder(decimal_format="number")
 # Bytes that start as hexadecimal text does are written in hexadecimal too, so that no two values get one text.
 _NON_TEXT_PATTERN = re.compile(r"^\\x|[\x00-\x08\udc80-\udcff]")
 
@@ -112,7 +113,12 @@ def _format_values(values: pa.Array, column: Column) -> pa.Array:
         counts = values.view(pa.int32() if data_type.bit_width == 32 else pa.int64())
         return map_distinct_values(counts, lambda count: _format_time(count, data_type.unit), pa.string())
     if pa.types.is_nested(data_type):
-        texts = (None if value is None else _JSON_ENCODER.encode(_prepare_json(value)) for value in values.to_pylist())
+        try:
+            items = values.to_pylist()
+        except (ValueError, OverflowError) as error:
+            index = find_first_failure(values, lambda part: part.to_pylist())
+            raise InvalidValueError(index, f"the nested value cannot be written as JSON: {error}") from None
+        texts = (None if item is None else _JSON_ENCODER.encode(_prepare_json(item)) for item in items)
         return pa.array(texts, pa.large_string())
     raise make_type_error(values, column)
 
@@ -146,6 +152,3 @@ def _prepare_json(value: Any) -> Any:
     if isinstance(value, float) and not np.isfinite(value):
         return str(value)
     return value.isoformat() if hasattr(value, "isoformat") else value
-
-
-_JSON_ENCODER = msgspec.json.Encoder(decimal_format="number")

@@ -38,7 +38,7 @@ def find_first_failure(values: pa.Array, convert: Callable[[pa.Array], object]) 
         try:
             convert(values.slice(low, middle - low))
             low = middle
-        except pa.ArrowInvalid:
+        except (ValueError, OverflowError):  # ArrowInvalid is a ValueError.
             high = middle
     return low
 
