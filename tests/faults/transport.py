@@ -148,9 +148,9 @@ async def _run_statement(
     fields = _NOTICE_PATTERN.match(notices[0]).groupdict() if notices else {}
     labels = {name: value for name, value in fields.items() if value is not None}
     if rows:
-        ((labels["confidence"], labels["watermark"], labels["status"]),) = {row[-3:] for row in rows}
+        ((labels["confidence"], labels["watermark"], labels["status"]),) = {row[-4:-1] for row in rows}
     return 200, labels | {
-        "rows": [[int(cell) if isinstance(cell, Decimal) else cell for cell in row[:-3]] for row in rows],
+        "rows": [[int(cell) if isinstance(cell, Decimal) else cell for cell in row[:-4]] for row in rows],
         "confidence": float(labels["confidence"]),
         "lagging_shards": json.loads(labels.get("lagging_shards", "{}")),
     }

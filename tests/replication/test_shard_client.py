@@ -79,3 +79,30 @@ async def test_call_replica_reports_a_timeout_or_a_bad_request(cluster, monkeypa
         with pytest.raises(DraftmarkError) as failure:
             await cluster.client.call_replica(0, GET_NAME, Empty(), 0.2)
         assert failure.value.code == expected_code
+
+
+@with_cluster
+async def test_call_replica_retries_unavailable_replicas_only_while_another_is_pending(cluster, monkeypatch):
+    async def fail_at_first() -> None:
+        if called.count("c") < 3:
+            await fail_with(ErrorCode.UNAVAILABLE)()
+
+    called = await mock_replicas(cluster, monkeypatch, a=hang, b=fail_with(ErrorCode.UNAVAILABLE), c=fail_at_first)
+    assert await cluster.client.call_replica(0, GET_NAME, Empty(), 60, hedge_after_s=0.01) == "c"
+    called = await mock_replicas(cluster, monkeypatch, **dict.fromkeys("abc", fail_with(ErrorCode.UNAVAILABLE)))
+    with pytest.raises(DraftmarkError, match="injected"):
+        await cluster.client.call_replica(0, GET_NAME, Empty(), 60, preferred_node_id="c")
+    assert called == ["c", "a", "b"]
+
+
+@with_cluster
+async def test_call_replica_hedges_a_silent_replica_but_not_a_busy_one(cluster):
+    await cluster.create_shard("abc")
+    servers = {node_id: host._node.context.rpc_server for node_id, host in cluster.hosts.items()}
+    for node_id, server in servers.items():
+        server.register(GET_NAME, lambda _, node_id=node_id: asyncio.sleep(1.5 * (node_id == "a"), node_id))
+    assert await cluster.client.call_replica(0, GET_NAME, Empty(), 60, preferred_node_id="a") == "a"
+    for connection in servers["a"]._connections:
+        connection._transport.pause_reading()
+    assert await cluster.client.call_replica(0, GET_NAME, Empty(), 60, preferred_node_id="a") != "a"
+    assert not cluster.context.rpc_client.detours.relays  # The hedge did not wait for the detour.

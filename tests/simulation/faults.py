@@ -27,6 +27,7 @@ class FaultInjector:
             self._drop_appends,
             self._block_link,
             self._stall_disk,
+            self._slow_down_disk,
             self._stall_store,
             self._stop_coordinator,
             self._cut_off_coordinator,
@@ -88,7 +89,8 @@ class FaultInjector:
         self._block_links(self._random.choice((outgoing, incoming, outgoing | incoming)), duration_s)
 
     def _block_link(self, node: Node, duration_s: float) -> None:
-        self._block_links({(node.node_id, self._choose_node().node_id)}, duration_s)
+        link = (node.node_id, self._choose_node().node_id)
+        self._block_links(self._random.choice(({link}, {link, link[::-1]})), duration_s)
 
     def _block_links(self, links: set[tuple[str, str]], duration_s: float) -> None:
         self._cluster.blocked_links |= links
@@ -105,6 +107,9 @@ class FaultInjector:
 
     def _stall_disk(self, node: Node, duration_s: float) -> None:
         node.disk_stalled_until_s = self._cluster.scheduler.now_s + duration_s
+
+    def _slow_down_disk(self, node: Node, duration_s: float) -> None:
+        node.disk_slow_until_s = self._cluster.scheduler.now_s + 2 * duration_s
 
     def _stall_store(self, node: Node, duration_s: float) -> None:
         node.store_stalled_until_s = self._cluster.scheduler.now_s + duration_s

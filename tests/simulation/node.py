@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from draftmark.coordinator.records import EpochRecord
 from draftmark.errors import DraftmarkError
 from draftmark.replication import settings
+from draftmark.replication.disk_monitor import DiskMonitor
 from draftmark.replication.log import ReplicaLog
 from draftmark.replication.messages import Entry, Message, Position
 from draftmark.replication.primary import Primary
@@ -27,6 +28,7 @@ class Node:
         self.is_running = False
         self.paused_until_s = 0.0
         self.disk_stalled_until_s = 0.0
+        self.disk_slow_until_s = 0.0
         self.store_stalled_until_s = 0.0
         self.reaches_coordinator = True
         self._cluster = cluster
@@ -38,6 +40,7 @@ class Node:
         self._process_number += 1
         self.replica = None
         self._unsynced_writes: list[tuple[Position, Entry]] = []
+        self._disk_monitor = DiskMonitor()
         self._running_tasks: set[str] = set()
         self._proposals: dict[int, Callable[[Result], None]] = {}
         self._known_primary: Primary | None = None
@@ -46,7 +49,7 @@ class Node:
 
     @property
     def is_trusted(self) -> bool:
-        return self.replica is not None and self.replica.state.is_trusted
+        return self.replica is not None and self.replica.state.is_trusted and self.disk.is_intact
 
     def start(self) -> None:
         if not self.is_running:
@@ -105,7 +108,11 @@ class Node:
             self._start_task("snapshot", self._random.uniform(0.01, 1.5), self._begin_installation, *arguments)
 
     def mark_intact(self) -> None:
-        self.disk.is_intact = True
+        def finish_marking() -> None:
+            self.disk.is_intact = True
+            self.replica.handle_intact_mark()
+
+        self._start_task("marker", self._draw_sync_duration_s(), finish_marking)
 
     def _schedule(self, delay_s: float, handler: Callable[..., object], *arguments: object) -> None:
         self._cluster.scheduler.call_later(delay_s, self._run_event, self._process_number, handler, arguments)
@@ -148,13 +155,20 @@ class Node:
             if (handle_result := self._proposals.pop(entry[0].log_index, None)) is not None:
                 handle_result(result)
 
+    def _draw_sync_duration_s(self) -> float:
+        now_s = self._cluster.scheduler.now_s
+        duration_s = self._random.expovariate(1 / self._cluster.conditions.mean_sync_s)
+        if now_s < self.disk_slow_until_s:  # At 20 IOPS, and sometimes behind a checkpoint.
+            duration_s += 0.45 if self._random.random() < 0.95 else 4.0
+        return duration_s + max(self.disk_stalled_until_s - now_s, 0.0)
+
     def _start_sync(self) -> None:
         if "sync" not in self._running_tasks:
-            stall_s = max(self.disk_stalled_until_s - self._cluster.scheduler.now_s, 0.0)
-            duration_s = stall_s + self._random.expovariate(1 / self._cluster.conditions.mean_sync_s)
-            self._start_task("sync", duration_s, self._finish_sync, len(self._unsynced_writes))
+            duration_s = self._draw_sync_duration_s()
+            self._start_task("sync", duration_s, self._finish_sync, len(self._unsynced_writes), duration_s)
 
-    def _finish_sync(self, write_count: int) -> None:
+    def _finish_sync(self, write_count: int, duration_s: float) -> None:
+        self._disk_monitor.record_sync(duration_s, 0)
         self.disk.wal += self._unsynced_writes[:write_count]
         del self._unsynced_writes[:write_count]
         self.replica.handle_sync(write_count)
@@ -175,7 +189,8 @@ class Node:
             self._unassigned_for_s = 0.0
         else:
             self._unassigned_for_s = 0.0 if is_assigned else self._unassigned_for_s + settings.TIMER_INTERVAL_S
-            self.replica.handle_timer()
+            self._disk_monitor.handle_timer("sync" in self._running_tasks)
+            self.replica.handle_timer(self._disk_monitor.is_slow)
             self._maintain_storage()
         self._schedule(settings.TIMER_INTERVAL_S, self._handle_timer)
 

@@ -1,5 +1,7 @@
 """When a primary is replaced, when it is not, and how long writes stop. Times are simulated."""
 
+from itertools import permutations
+
 import pytest
 
 from draftmark.replication import settings
@@ -101,6 +103,28 @@ def test_primary_with_a_stalled_store_hands_over_until_it_recovers():
     scenario.nodes["a"].store_stalled_until_s = scenario.scheduler.now_s + 30
     assert scenario.measure_write_outage_s() < 4
     assert measure_longest_outage_s(scenario, 20) < 0.2
+    scenario.heal_and_verify()
+
+
+@pytest.mark.parametrize("link", list(permutations("abc", 2)), ids="".join)
+@pytest.mark.parametrize("is_one_way", [False, True])
+def test_single_cut_link_delays_no_write_and_causes_no_election(link, is_one_way):
+    scenario = Scenario()
+    epoch = scenario.record.epoch
+    scenario.blocked_links |= {link} if is_one_way else {link, link[::-1]}
+    assert measure_longest_outage_s(scenario, 10) < 0.1
+    scenario.heal_and_verify()
+    assert scenario.record.epoch == epoch
+
+
+@pytest.mark.parametrize(("slow_node_id", "expected_primary"), [("a", "b"), ("b", "a"), ("c", "a")])
+@pytest.mark.parametrize("seed", range(2))
+def test_slow_disk_causes_at_most_one_handover(slow_node_id, expected_primary, seed):
+    scenario = Scenario(seed=seed)
+    epoch = scenario.record.epoch
+    scenario.nodes[slow_node_id].disk_slow_until_s = scenario.scheduler.now_s + 120
+    assert measure_longest_outage_s(scenario, 120) < 0.2
+    assert (scenario.record.primary, scenario.record.epoch) == (expected_primary, epoch + (expected_primary != "a"))
     scenario.heal_and_verify()
 
 

@@ -21,6 +21,7 @@ from draftmark.storage.commands import (
     decode_entry,
     encode_entry,
 )
+from draftmark.storage.manifest import MANIFEST_NAME, read_manifest
 from draftmark.storage.shard_state import HOUR_US, LEASE_US, MAX_AGE_STEP_US, ShardState
 from draftmark.storage.shard_store import ShardStore
 from tests.store.helpers import SCHEMA, START_TICK, apply_command, close_tick
@@ -123,3 +124,21 @@ def test_malformed_entries_raise_only_draftmark_errors():
                 decode_entry(entry[:offset] + bytes([byte]) + entry[offset + 1 :])
             except DraftmarkError as error:
                 assert "log entry" in error.message
+
+
+def test_permanent_records_outlive_the_expiring_ones_of_their_archives(tmp_path, monkeypatch):
+    monkeypatch.setattr(shard_state, "BATCH_RETENTION_US", MAX_AGE_STEP_US)
+    store = ShardStore(tmp_path, 0, START_TICK)
+    keys = [number.to_bytes(16) for number in range(100)]
+    for start in range(0, len(keys), 5):
+        for key in keys[start : start + 5]:
+            apply_command(store, OpenBatch(key, DIGEST, ROUTING))
+            apply_command(store, FinishBatch(key, ROUTING.batch_id, 1, 2, is_permanent=key == keys[start]))
+        asyncio.run(store.checkpoint())
+        close_tick(store, MAX_AGE_STEP_US)
+    asyncio.run(store.checkpoint())
+    archives = read_manifest(tmp_path / MANIFEST_NAME, 0).archives
+    assert sum(archive.record_count for archive in archives) == 20 and len(archives) < 8
+    store = ShardStore(tmp_path, 0, START_TICK)
+    results = [apply_command(store, OpenBatch(key, DIGEST, ROUTING)) for key in keys]
+    assert [isinstance(result, BatchFinished) for result in results] == [True, False, False, False, False] * 20

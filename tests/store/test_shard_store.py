@@ -132,7 +132,7 @@ def test_snapshot_survives_compaction_and_replaces_another_replica(tmp_path):
     for index in range(3):
         write_segment(source, generate_rows(index * 100, 100))
     expected = read_all_rows(source)
-    index, paths = source.export_snapshot()
+    index, paths = asyncio.run(source.export_snapshot())
     write_segment(source, generate_rows(300, 100))
     (tmp_path / "staging").mkdir()
     for path in paths:
@@ -149,7 +149,7 @@ def test_snapshot_survives_compaction_and_replaces_another_replica(tmp_path):
 def test_damaged_snapshot_is_not_installed(tmp_path):
     source, target = open_store(tmp_path / "source"), open_store(tmp_path / "target")
     write_segment(source, generate_rows(0, 1000))
-    source.export_snapshot()
+    asyncio.run(source.export_snapshot())
     (path,) = (tmp_path / "source").glob("*.parquet")
     path.write_bytes(path.read_bytes()[:50] + b"damage" + path.read_bytes()[56:])
     with pytest.raises(DraftmarkError, match="checksum"):
@@ -202,7 +202,7 @@ def test_checkpoints_find_damage_that_no_query_reads(tmp_path, is_exported):
     (path,) = tmp_path.glob("*.parquet")
     path.write_bytes(path.read_bytes()[:50] + b"damage" + path.read_bytes()[56:])
     if is_exported:
-        store.export_snapshot()
+        asyncio.run(store.export_snapshot())
     else:
         for _ in range(30):
             close_tick(store)

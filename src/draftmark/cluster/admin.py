@@ -8,6 +8,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 import msgspec
 
 from draftmark.config import ProcessConfig
+from draftmark.controller.health import count_dependent_files
 from draftmark.controller.replica_placement import REPLICA_COUNT
 from draftmark.coordinator.context import ProcessContext, open_context, ping_node
 from draftmark.coordinator.records import SETTINGS_KEY, ClusterSettings, NodeRecord, encode_record, get_node_key
@@ -82,7 +83,7 @@ async def set_draining(context: ProcessContext, node_id: str, is_draining: bool)
 
 
 async def drain_node(context: ProcessContext, node_id: str, report_progress: Callable[[int], object]) -> None:
-    """Return once `node_id` holds no replica. `report_progress` gets the number that remain."""
+    """Return once `node_id` holds no replica or needed model file. `report_progress` gets the replica count."""
     await set_draining(context, node_id, True)
     # A move to this node that the controller planned just before the flag was set commits within one round.
     empty_poll_count = 0
@@ -91,8 +92,17 @@ async def drain_node(context: ProcessContext, node_id: str, report_progress: Cal
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"the drain of {node_id} was cancelled")
         replica_count = count_replicas(context.topology)[node_id]
         report_progress(replica_count)
-        empty_poll_count = 0 if replica_count else empty_poll_count + 1
+        empty_poll_count = 0 if replica_count or await _has_dependent_files(context, node_id) else empty_poll_count + 1
         await asyncio.sleep(0.25)
+
+
+async def _has_dependent_files(context: ProcessContext, node_id: str) -> bool:
+    try:
+        return await count_dependent_files(context, node_id) > 0
+    except DraftmarkError as error:
+        if not error.retryable:
+            raise
+        return True
 
 
 async def unregister_node(context: ProcessContext, node_id: str) -> None:

@@ -33,6 +33,11 @@ class Snapshot(dict[str, Entry]):
         return snapshot
 
 
+class MemberHealth(NamedTuple):
+    unreachable_members: tuple[str, ...] = ()  # Their endpoints.
+    alarms: tuple[str, ...] = ()  # Such as NOSPACE. The coordinator refuses writes until an operator disarms them.
+
+
 class Coordinator(Protocol):
     """Every call has a bounded duration, and raises DraftmarkError(UNAVAILABLE) when its outcome is unknown."""
 
@@ -42,6 +47,14 @@ class Coordinator(Protocol):
 
     async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
         """Read all keys under `prefix` linearizably, transferring only the changes since `previous`."""
+        ...
+
+    async def list_keys(self, prefix: str) -> list[str]:
+        """Read the keys under `prefix` linearizably, without their values."""
+        ...
+
+    async def check_members(self) -> MemberHealth:
+        """Ask every member for its state. It does not raise."""
         ...
 
     async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:

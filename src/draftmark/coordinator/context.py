@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
@@ -31,6 +32,12 @@ class ProcessContext:
     rpc_client: RpcClient
     rpc_server: RpcServer
     address: str = ""  # Where `rpc_server` listens; empty on a gateway.
+
+    @property
+    def process_name(self) -> str:
+        if isinstance(self.config, NodeConfig):
+            return self.config.node_id
+        return self.config.gateway_id if isinstance(self.config, GatewayConfig) else self.config.host_id
 
     @property
     def node_config(self) -> NodeConfig:
@@ -65,7 +72,29 @@ async def open_context(config: ProcessConfig, coordinator: Coordinator | None = 
         if isinstance(config, NodeConfig):
             port = await rpc_server.start(config.listen_host, config.port)
             context.address = format_address(config.advertise_host, port)
+        _enable_detours(context)
         yield context
+
+
+def _enable_detours(context: ProcessContext) -> None:
+    topology, detours = context.topology, context.rpc_client.detours
+    salt = random.getrandbits(64)
+
+    def list_relays(address: str) -> list[str]:
+        """Prefer third hosts. Two relays are the same in every search, which reuses their connections."""
+        if (peer := topology.find_node(address)) is None or address == context.address:
+            return []
+        ranked = sorted(
+            (node.host_id in (peer.host_id, context.config.host_id), hash((salt, node.address)), node.address)
+            for node in topology.nodes.values()
+            if node.address not in (address, context.address) and node.address not in detours.relays
+        )
+        return [relay for *_, relay in ranked[:2] + random.sample(ranked[2:], len(ranked) > 2)]
+
+    context.rpc_client.own_address = context.address
+    detours.process_name, detours.list_relays = context.process_name, list_relays
+    if context.address:
+        detours.serve_forwarding(context.rpc_server, lambda address: topology.find_node(address) is not None)
 
 
 async def register_node(context: ProcessContext) -> None:

@@ -7,7 +7,14 @@ from collections.abc import AsyncIterator, Mapping
 import msgspec
 
 from draftmark.config import CoordinatorConfig
-from draftmark.coordinator.base import Entry, Snapshot, require_revision, throttle_watch, validate_transaction
+from draftmark.coordinator.base import (
+    Entry,
+    MemberHealth,
+    Snapshot,
+    require_revision,
+    throttle_watch,
+    validate_transaction,
+)
 from draftmark.coordinator.memory import Changes
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Method, RpcClient
@@ -54,6 +61,16 @@ class EmbeddedCoordinator:
     async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
         previous = Snapshot() if previous is None else previous
         return (await self._call(READ_CHANGES, ReadChangesRequest(prefix, previous.revision, 0))).apply_to(previous)
+
+    async def list_keys(self, prefix: str) -> list[str]:
+        return list(await self.read_prefix(prefix))
+
+    async def check_members(self) -> MemberHealth:
+        try:
+            await self.read_entry("")
+        except DraftmarkError:
+            return MemberHealth(unreachable_members=(self._address,))
+        return MemberHealth()
 
     async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
         return [require_revision(key, await self.read_entry(key), min_revision)]

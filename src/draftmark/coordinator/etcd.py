@@ -1,8 +1,9 @@
-"""The coordinator on etcd 3.4 to 3.6, through its JSON gateway: range, txn, watch and member list."""
+"""The coordinator on etcd 3.4 to 3.6, through its JSON gateway: range, txn, watch, member list and status."""
 
 import asyncio
 import logging
 import random
+import re
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping
 from contextlib import aclosing
@@ -13,7 +14,14 @@ import aiohttp
 import msgspec
 
 from draftmark.config import CoordinatorConfig
-from draftmark.coordinator.base import Entry, Snapshot, require_revision, throttle_watch, validate_transaction
+from draftmark.coordinator.base import (
+    Entry,
+    MemberHealth,
+    Snapshot,
+    require_revision,
+    throttle_watch,
+    validate_transaction,
+)
 from draftmark.coordinator.etcd_members import Member, MemberPool
 from draftmark.errors import DraftmarkError, ErrorCode
 
@@ -68,6 +76,10 @@ class _MemberListResponse(msgspec.Struct):
     members: list[_MemberInfo]
 
 
+class _StatusResponse(msgspec.Struct):
+    errors: list[str] = []  # An alarm has the form "memberID:1234 alarm:NOSPACE".
+
+
 class _Event(msgspec.Struct):
     kv: _KeyValue
     type: str = "PUT"
@@ -102,6 +114,23 @@ class EtcdCoordinator:
         snapshot = previous.apply_changes(changes, response.header.revision)
         has_deleted_keys = len(snapshot) > response.count
         return await self.read_prefix(prefix) if has_deleted_keys and previous.revision else snapshot
+
+    async def list_keys(self, prefix: str) -> list[str]:
+        _, response = await self._read_range({**_encode_range(prefix), "keys_only": True})
+        return [_decode_key(kv.key) for kv in response.kvs]
+
+    async def check_members(self) -> MemberHealth:
+        unreachable_members, alarms = [], set()
+
+        async def check_member(member: Member) -> None:
+            try:
+                content = await self._pool.post_request(member, "/v3/maintenance/status", b"{}", needs_leader=False)
+                alarms.update(re.findall(r"alarm:(\w+)", " ".join(_decode_response(content, _StatusResponse).errors)))
+            except DraftmarkError:
+                unreachable_members.append(str(member.url))
+
+        await asyncio.gather(*map(check_member, self._pool.members))
+        return MemberHealth(tuple(sorted(unreachable_members)), tuple(sorted(alarms)))
 
     async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
         if not self._is_member_count_verified:

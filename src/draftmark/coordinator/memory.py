@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Mapping
 
 import msgspec
 
-from draftmark.coordinator.base import Entry, Snapshot, require_revision, validate_transaction
+from draftmark.coordinator.base import Entry, MemberHealth, Snapshot, require_revision, validate_transaction
 
 _HISTORY_LENGTH = 20_000
 
@@ -33,6 +33,12 @@ class MemoryCoordinator:
 
     async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
         return self.get_changes(prefix, 0).apply_to(Snapshot())
+
+    async def list_keys(self, prefix: str) -> list[str]:
+        return [key for key in self._entries if key.startswith(prefix)]
+
+    async def check_members(self) -> MemberHealth:
+        return MemberHealth()
 
     async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
         return [require_revision(key, self._entries.get(key), min_revision)]

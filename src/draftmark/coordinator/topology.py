@@ -37,6 +37,7 @@ class Topology:
         self.controller: ControllerRecord | None = None
         self.settings = ClusterSettings()
         self._coordinator = coordinator
+        self._nodes_by_address: dict[str, NodeRecord] | None = None
         self._watch_relay = watch_relay
         self._snapshot = Snapshot()
         self._listeners: list[Callable[[], object]] = []
@@ -119,6 +120,11 @@ class Topology:
     def remove_listener(self, callback: Callable[[], object]) -> None:
         self._listeners.remove(callback)
 
+    def find_node(self, address: str) -> NodeRecord | None:
+        if self._nodes_by_address is None:
+            self._nodes_by_address = {node.address: node for node in self.nodes.values()}
+        return self._nodes_by_address.get(address)
+
     def get_revision(self, key: str) -> int:
         """Return the revision of the cached record at `key` (0 if absent), for a compare-and-swap."""
         entry = self._snapshot.get(key)
@@ -165,6 +171,8 @@ class Topology:
             self.controller = records.decode_record(entry.value, ControllerRecord) if entry else None
         elif key == records.SETTINGS_KEY:
             self.settings = records.decode_record(entry.value, ClusterSettings) if entry else ClusterSettings()
+        elif key.startswith(records.NODES_PREFIX):
+            self._nodes_by_address = None
         for prefix, collection, parse_id, record_type in self._collections:
             if key.startswith(prefix):
                 record_id = parse_id(key.removeprefix(prefix))

@@ -150,6 +150,7 @@ class GatewayService:
             await self._authorize_user(user, "writer", _CATALOG_TIMEOUT_S)
             if (await self.get_table(schema.name)).table_id != schema.table_id:
                 raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{schema.name}" was dropped during the upload')
+            self._view_cache.latest_view.check_backlog(schema)
             first_tick, last_tick = await self._writer.write_batch(schema, rows, idempotency_key)
         self._view_cache.notify_write(last_tick)
         self.metrics.inserted_rows.inc(rows.num_rows)

@@ -9,13 +9,13 @@ import numpy as np
 
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.records import decode_record, encode_record
+from draftmark.coordinator.table_records import ROUTING_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.hashing import SLOT_COUNT
 from draftmark.ingest.routing import Router, RoutingMap, add_slot_counts, balance_map
 
 logger = logging.getLogger(__name__)
 
-ROUTING_PREFIX = "routing/"
 MIN_SAMPLE_ROWS_PER_SHARD = 200  # Sampling noise is then 7% of a shard's load.
 MAX_ROWS_BETWEEN_BALANCING = 8_000_000
 TRAFFIC_WINDOW_ROW_COUNT = 32_000_000

@@ -4,10 +4,11 @@ import asyncio
 import logging
 import random
 import secrets
+import threading
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, cast
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import EpochRecord, encode_record, get_epoch_key, get_shard_key
@@ -22,6 +23,7 @@ from draftmark.replication.primary import Primary
 from draftmark.replication.replica import Replica
 from draftmark.replication.state import ReplicaState
 from draftmark.replication.state_machine import StateMachine
+from draftmark.storage.files import run_disk_io
 from draftmark.storage.wal import WriteAheadLog
 from draftmark.storage.wal_segment import WalRecord
 
@@ -78,6 +80,8 @@ class HostedReplica:
         self._proposals: dict[int, asyncio.Future[bytes]] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._store_lock = asyncio.Lock()
+        self._marker_lock = threading.Lock()
+        self._generation = record.generation
         self._is_apply_scheduled = False
         self._failed_transfer_count = 0
         self._checkpoint_scale = random.uniform(1.0, 1.3)  # So that the replicas of a shard do not flush together.
@@ -106,7 +110,7 @@ class HostedReplica:
         return await future
 
     def handle_timer(self) -> None:
-        self.replica.handle_timer()
+        self.replica.handle_timer(self._node.wal.disk_monitor.is_slow)
         node, primary = self._node, self.replica.primary
         if primary is not None and not primary.has_quorum:
             self._fail_proposals(ErrorCode.UNAVAILABLE, "lost its write quorum")
@@ -123,7 +127,8 @@ class HostedReplica:
             await asyncio.wait([self._tasks["checkpoint"]])
 
     def adopt_override(self, record: EpochRecord) -> None:
-        self.directory.write_marker(ReplicaMarker(record.generation, is_intact=True))
+        self._generation = record.generation
+        self._write_intact_marker()
         self.state.is_intact = True
         self.replica.observe_record(record)
 
@@ -133,7 +138,7 @@ class HostedReplica:
             shard_id=self.shard_id,
             epoch=state.epoch,
             is_primary=primary is not None,
-            is_trusted=state.is_trusted and self.store.damage is None,
+            is_trusted=state.is_trusted and state.is_intact and self.store.damage is None,
             is_intact=state.is_intact,
             is_fully_replicated=primary is not None and primary.is_fully_replicated,
             last_entry_epoch=state.log.last.epoch,
@@ -171,7 +176,15 @@ class HostedReplica:
         self._start_task("snapshot", lambda: self._transfer_snapshot(peer))
 
     def mark_intact(self) -> None:
-        self.directory.write_marker(ReplicaMarker(self.state.record.generation, is_intact=True))
+        async def write_marker() -> None:
+            await run_disk_io(self._write_intact_marker)
+            self.dispatch(self.replica.handle_intact_mark)
+
+        self._start_task("marker", write_marker)
+
+    def _write_intact_marker(self) -> None:
+        with self._marker_lock:  # A write that waited for a thread must not undo that of an override.
+            self.directory.write_marker(ReplicaMarker(self._generation, is_intact=True))
 
     def _handle_sync(self, write_count: int) -> None:
         self.dispatch(self.replica.handle_sync, write_count)
@@ -201,7 +214,7 @@ class HostedReplica:
         if self.state.applied_index == self.state.commit_index or self._is_apply_scheduled:
             return
         applied_bytes = 0
-        while self.store.unflushed_bytes < MAX_UNFLUSHED_BYTES and (entry := self.replica.take_committed_entry()):
+        while self._prepare_next_entry() and (entry := self.replica.take_committed_entry()):
             position, payload = entry
             result = self.store.apply(position.pack(), payload)
             future = self._proposals.pop(position.log_index, None)
@@ -213,6 +226,34 @@ class HostedReplica:
                 asyncio.get_running_loop().call_soon(self.dispatch, self._resume_applying)
                 break
         self._checkpoint_if_due()
+
+    def _prepare_next_entry(self) -> bool:
+        """Return whether an entry can be applied now. If it has left memory, start reading it in a thread."""
+        state = self.state
+        if state.applied_index == state.commit_index or self.store.unflushed_bytes >= MAX_UNFLUSHED_BYTES:
+            return False
+        if self._get_wal_record(state.applied_index + 1).payload is None:
+            self._start_task("load", self._load_entries)
+            return False
+        return True
+
+    async def _load_entries(self) -> None:
+        state, records = self.state, []
+        for index in range(state.applied_index + 1, state.commit_index + 1):
+            records.append(self._get_wal_record(index))
+            if state.log.count_bytes(state.applied_index, index) >= _MAX_APPLY_BYTES_PER_ITERATION:
+                break
+        try:
+            payloads = await run_disk_io(lambda: [record.read() for record in records])
+        except FileNotFoundError:
+            if state.log.base.log_index > records[0].previous.log_index:
+                return  # A snapshot has replaced the entries, so their segments were deleted.
+            raise
+        for record, payload in zip(records, payloads, strict=True):
+            record.payload = payload
+
+    def _get_wal_record(self, index: int) -> WalRecord:
+        return cast(WalRecord, self.state.log.get_payload(index))
 
     def _resume_applying(self) -> None:
         self._is_apply_scheduled = False
@@ -278,7 +319,7 @@ class HostedReplica:
             self.replica.abort_installation()
             logger.warning("shard %d: the snapshot transfer from %s failed: %s", self.shard_id, peer, error)
             await asyncio.sleep(_SNAPSHOT_RETRY_DELAY_S)
-        await asyncio.to_thread(self.directory.delete_staging)
+        await run_disk_io(self.directory.delete_staging)
 
     def _start_task(self, name: str, run: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """Start `run` unless a task of that name is running."""
@@ -287,6 +328,8 @@ class HostedReplica:
             del self._tasks[name]
             if not task.cancelled() and (error := task.exception()) is not None:
                 self._handle_failure(error)
+            elif name == "load":
+                self.dispatch(self._resume_applying)
 
         if name not in self._tasks:
             self._tasks[name] = asyncio.create_task(run())

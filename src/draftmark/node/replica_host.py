@@ -21,6 +21,7 @@ from draftmark.replication.override import is_override_source
 from draftmark.replication.state import ReplicaState
 from draftmark.rpc import Empty
 from draftmark.storage.commands import CloseTick, encode_entry
+from draftmark.storage.files import run_disk_io
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal import WriteAheadLog
 from draftmark.storage.wal_segment import WalRecord, recover_segments
@@ -45,6 +46,10 @@ class ReplicaHost:
         self._unassigned_since_s: dict[int, float] = {}
         self._topology_changed = asyncio.Event()
         self._snapshots = SnapshotServer(self._prepare_snapshot_source)
+
+    @property
+    def is_disk_slow(self) -> bool:
+        return self._node.wal.disk_monitor.is_slow
 
     def get_store(self, shard_id: int) -> ShardStore:
         """Return the local store of `shard_id`; raise UNAVAILABLE if this node holds no replica of it."""
@@ -152,7 +157,7 @@ class ReplicaHost:
     async def _open_replica(self, shard_id: int, wal_records: list[WalRecord]) -> None:
         shard, record = self._topology.shards[shard_id], self._get_record(shard_id)
         directory = self._directory.get_replica_directory(shard_id)
-        storage = await asyncio.to_thread(
+        storage = await run_disk_io(
             open_replica_storage,
             directory,
             wal_records,
@@ -200,7 +205,7 @@ class ReplicaHost:
         del self.stores[shard_id]
         self._unassigned_since_s.pop(shard_id, None)
         await hosted.stop()
-        await asyncio.to_thread(remove_data)
+        await run_disk_io(remove_data)
         # A later incarnation must start from an epoch at least as high as any that this one promised.
         while self._get_record(shard_id).epoch < hosted.state.epoch:
             await asyncio.sleep(settings.TIMER_INTERVAL_S)
@@ -208,6 +213,7 @@ class ReplicaHost:
     async def _run_timer(self) -> None:
         while True:
             await asyncio.sleep(settings.TIMER_INTERVAL_S)
+            self._node.wal.disk_monitor.handle_timer(self._node.wal.is_syncing)
             for hosted in self._replicas.values():
                 hosted.dispatch(hosted.handle_timer)
 
@@ -245,13 +251,11 @@ async def open_replica_host(context: ProcessContext, directory: DataDirectory) -
     That order makes the epochs in the topology at least as high as any that an earlier process promised.
     """
     cluster_id = await read_cluster_id(context.coordinator)
-    await asyncio.to_thread(directory.check_identity, cluster_id, context.node_config.node_id)
-    await asyncio.to_thread(directory.create_layout)
-    segments, wal_records = await asyncio.to_thread(
-        recover_segments, directory.wal_path, directory.mark_replicas_damaged
-    )
+    await run_disk_io(directory.check_identity, cluster_id, context.node_config.node_id)
+    await run_disk_io(directory.create_layout)
+    segments, wal_records = await run_disk_io(recover_segments, directory.wal_path, directory.mark_replicas_damaged)
     async with contextlib.AsyncExitStack() as stack:
-        wal = await asyncio.to_thread(WriteAheadLog, directory.wal_path, segments)
+        wal = await run_disk_io(WriteAheadLog, directory.wal_path, segments)
         stack.callback(wal.close)
         max_wal_bytes = min(MAX_WAL_BYTES, shutil.disk_usage(directory.path).total // 10)
         node = NodeResources(context, wal, max_wal_bytes, asyncio.get_running_loop().create_future())

@@ -24,7 +24,7 @@ from draftmark.replication.methods import (
 from draftmark.replication.state import ReplicaState
 from draftmark.replication.state_machine import StateMachine
 from draftmark.rpc import Empty, RpcClient
-from draftmark.storage.files import create_directory, sync_directory
+from draftmark.storage.files import create_directory, run_disk_io, sync_directory
 
 CHUNK_BYTES = 4 << 20
 MAX_SEND_BYTES_PER_S = 128 << 20  # For all transfers from one node together.
@@ -52,8 +52,8 @@ class SnapshotServer:
 
     async def open_snapshot(self, request: SnapshotRequest) -> SnapshotManifest:
         store, state = await self._prepare_source(request.shard_id)
-        position, paths = store.export_snapshot()
-        files = {_describe_file(path): path for path in paths}
+        position, paths = await store.export_snapshot()
+        files = await run_disk_io(lambda: {_describe_file(path): path for path in paths})
         self._close_session(request)
         self._sessions[request] = _Session(store, paths, files, time.monotonic())
         return SnapshotManifest(state.record.generation, state.epoch, position, list(files))
@@ -67,7 +67,7 @@ class SnapshotServer:
         send_at_s = max(self._next_send_at_s, now_s)
         self._next_send_at_s = send_at_s + size_bytes / MAX_SEND_BYTES_PER_S
         await asyncio.sleep(send_at_s - now_s)
-        return await asyncio.to_thread(_read_chunk, session.files[request.file], request.offset)
+        return await run_disk_io(_read_chunk, session.files[request.file], request.offset)
 
     async def close_snapshot(self, request: SnapshotRequest) -> Empty:
         self._close_session(request)
@@ -91,15 +91,15 @@ async def download_snapshot(
     The source may drop its log past that checkpoint during a long transfer. So further rounds fetch only the files
     that newer checkpoints added, until a round is short.
     """
-    await asyncio.to_thread(shutil.rmtree, staging_directory, ignore_errors=True)
-    await asyncio.to_thread(create_directory, staging_directory)
+    await run_disk_io(shutil.rmtree, staging_directory, ignore_errors=True)
+    await run_disk_io(create_directory, staging_directory)
     staged: set[SnapshotFile] = set()
     try:
         for _ in range(_MAX_ROUND_COUNT):
             started_at_s = time.monotonic()
             manifest = await rpc_client.call(address, OPEN_SNAPSHOT, request, _CALL_TIMEOUT_S)
             for file in staged.difference(manifest.files):
-                await asyncio.to_thread((staging_directory / file.name).unlink)
+                await run_disk_io((staging_directory / file.name).unlink)
             for file in manifest.files:
                 if file not in staged:
                     await _download_file(rpc_client, address, request, file, staging_directory)
@@ -108,7 +108,7 @@ async def download_snapshot(
                 break
     finally:
         rpc_client.send(address, CLOSE_SNAPSHOT, request)
-    await asyncio.to_thread(sync_directory, staging_directory)
+    await run_disk_io(sync_directory, staging_directory)
     return manifest
 
 
@@ -117,15 +117,15 @@ async def _download_file(
 ) -> None:
     if Path(file.name).name != file.name:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"snapshot file name {file.name!r} is not a base name")
-    with (staging_directory / file.name).open("wb") as output:
+    with await run_disk_io(lambda: (staging_directory / file.name).open("wb")) as output:
         for offset in range(0, file.size_bytes, CHUNK_BYTES):
             chunk = await rpc_client.call(address, READ_CHUNK, ChunkRequest(request, file, offset), _CALL_TIMEOUT_S)
             is_complete = len(chunk.data) == min(CHUNK_BYTES, file.size_bytes - offset)
             if not is_complete or compute_checksum(chunk.data) != chunk.checksum:
                 raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"snapshot file {file.name} is damaged at offset {offset}")
-            await asyncio.to_thread(output.write, chunk.data)
-        output.flush()
-        await asyncio.to_thread(os.fsync, output.fileno())
+            await run_disk_io(output.write, chunk.data)
+        await run_disk_io(output.flush)
+        await run_disk_io(os.fsync, output.fileno())
 
 
 def _describe_file(path: Path) -> SnapshotFile:

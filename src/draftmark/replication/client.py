@@ -80,12 +80,13 @@ class ShardClient:
         """Call one replica, and the next when it fails retryably, ignores pings or has taken `hedge_after_s`.
 
         `preferred_node_id` is tried first, and then the primary unless it failed or was slow recently. A replica is
-        tried again only if it was unavailable and the call to another one is still pending.
+        tried again only if it was unavailable and another one has not failed yet.
         """
         deadline_s = time.monotonic() + timeout_s
         ranked = sorted(self._rank_replicas(shard_id), key=lambda node_id: node_id != preferred_node_id)
         waiting = deque((node_id, 0.0) for node_id in ranked)
         calls: dict[asyncio.Task[ResponseT], str] = {}
+        failed_node_ids = set()
         failure = DraftmarkError(ErrorCode.UNAVAILABLE, f"shard {shard_id} has no replica that answers")
 
         async def call_after(node_id: str, delay_s: float) -> ResponseT:
@@ -111,11 +112,12 @@ class ShardClient:
                             raise
                         failure = error
                         self._suspect_node(node_id)
+                        failed_node_ids.add(node_id)
                         if error.code == ErrorCode.UNAVAILABLE:
                             waiting.append((node_id, _REPLICA_RETRY_DELAY_S))
                 if not done:
                     self._suspect_node(node_id)
-                if time.monotonic() >= deadline_s or (not calls and all(delay_s for _, delay_s in waiting)):
+                if time.monotonic() >= deadline_s or len(failed_node_ids) == len(ranked):
                     waiting.clear()
             raise failure
         finally:
@@ -183,7 +185,13 @@ class ShardClient:
         else:
             node_ids = list(shard.replicas) if shard else []
         now_s = time.monotonic()
-        return sorted(node_ids, key=lambda node_id: self._suspected_until_s.get(node_id, 0.0) > now_s)
+        return sorted(
+            node_ids, key=lambda node_id: self._suspected_until_s.get(node_id, 0.0) > now_s or self._has_detour(node_id)
+        )
+
+    def _has_detour(self, node_id: str) -> bool:
+        node = self._topology.nodes.get(node_id)
+        return node is not None and node.address in self._context.rpc_client.detours.relays
 
     def _suspect_node(self, node_id: str) -> None:
         self._suspected_until_s[node_id] = time.monotonic() + _SUSPICION_S

@@ -35,5 +35,5 @@ class Environment(Protocol):
         ...
 
     def mark_intact(self) -> None:
-        """Record durably, before returning, that this replica's disk lacks nothing that it has acknowledged."""
+        """Record durably that the disk lacks nothing that was acknowledged, then call `Replica.handle_intact_mark`."""
         ...

@@ -72,7 +72,13 @@ class Follower:
             state.become_trusted()
         is_store_stalled = state.store_stall_s > settings.MAX_LAG_S
         acknowledgement = Acknowledgement(
-            state.epoch, state.incarnation, state.is_trusted, is_store_stalled, self.received_index, durable_index
+            state.epoch,
+            state.incarnation,
+            state.is_trusted and state.is_intact,
+            is_store_stalled,
+            state.has_slow_disk,
+            self.received_index,
+            durable_index,
         )
         state.environment.send_message(self.primary_id, acknowledgement)
 

@@ -55,7 +55,7 @@ class Chunk(msgspec.Struct, frozen=True):
     checksum: int
 
 
-DELIVER_MESSAGE = Method("replication.deliver_message.v1", Envelope, Empty, "replication")
+DELIVER_MESSAGE = Method("replication.deliver_message.v2", Envelope, Empty, "replication")
 # Messages of one method stay in order. With a method of their own, entries do not delay heartbeats.
 DELIVER_ENTRIES = Method("replication.deliver_entries.v1", Envelope, Empty, "replication")
 LIST_REPLICAS = Method("replication.list_replicas.v1", Empty, list[ReplicaStatus])

@@ -134,18 +134,20 @@ class Primary:
         successors = self._list_successors()
         if not successors or state.now_s < self._next_handover_at_s:
             return
+        successor = self._followers[successors[0]]
         is_preferred_ready = (
-            successors[0] == state.target[0]
-            and self._followers[successors[0]].caught_up_for_s >= settings.REBALANCE_DELAY_S
+            successors[0] == state.target[0] and successor.caught_up_for_s >= settings.REBALANCE_DELAY_S
         )
+        is_successor_better = (is_preferred_ready or state.has_slow_disk) and not successor.has_slow_disk
         is_disk_stalled = max(self._own_lag.lag_s, state.store_stall_s) >= settings.DISK_STALL_TIMEOUT_S
-        if is_preferred_ready or is_disk_stalled or state.node_id not in state.target:
+        if is_successor_better or is_disk_stalled or state.node_id not in state.target:
             self.hand_over()
 
     def _list_successors(self) -> list[str]:
         state = self._state
         peers = [peer for peer in state.target if peer != state.node_id and peer in state.electorate]
-        return [peer for peer in peers if self._followers[peer].is_caught_up]
+        caught_up = [peer for peer in peers if self._followers[peer].is_caught_up]
+        return sorted(caught_up, key=lambda peer: self._followers[peer].has_slow_disk)
 
     def _change_voters(self) -> None:
         if self._voter_change is None:
@@ -157,7 +159,8 @@ class Primary:
 
     def _list_caught_up(self) -> list[str]:
         caught_up = [peer for peer, progress in self._followers.items() if progress.is_caught_up]
-        return [*caught_up, self._state.node_id] if self._own_lag.lag_s <= settings.MAX_LAG_S else caught_up
+        is_caught_up = self._state.is_intact and self._own_lag.lag_s <= settings.MAX_LAG_S
+        return [*caught_up, self._state.node_id] if is_caught_up else caught_up
 
     def _measure_quorum_silence_s(self) -> float:
         state = self._state

@@ -66,10 +66,11 @@ class Replica:
         if not self._is_installing:
             self.state.log.compact(index)
 
-    def handle_timer(self) -> None:
+    def handle_timer(self, has_slow_disk: bool) -> None:
         """Call every TIMER_INTERVAL_S."""
         state = self.state
         state.now_s += settings.TIMER_INTERVAL_S
+        state.has_slow_disk = has_slow_disk
         is_store_behind = state.applied_index < state.commit_index
         state.store_stall_s = state.store_stall_s + settings.TIMER_INTERVAL_S if is_store_behind else 0.0
         if isinstance(self.role, Primary):
@@ -88,6 +89,11 @@ class Replica:
         if isinstance(self.role, Primary):
             self.role.handle_sync()
         elif isinstance(self.role, Follower):
+            self.role.send_acknowledgement()
+
+    def handle_intact_mark(self) -> None:
+        self.state.is_intact = True
+        if isinstance(self.role, Follower):
             self.role.send_acknowledgement()
 
     def observe_target(self, target: tuple[str, ...]) -> None:

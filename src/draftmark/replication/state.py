@@ -16,7 +16,7 @@ class ReplicaState:
     log: ReplicaLog
     record: EpochRecord  # The newest seen. The first is read linearizably after the restart.
     target: tuple[str, ...]  # The replicas that the controller asks for; the first is the preferred primary.
-    is_intact: bool  # False after a known loss (an empty or corrupt disk), until the replica is trusted.
+    is_intact: bool  # False after a known loss (an empty or corrupt disk), until it is durably marked as intact.
     commit_index: int
     applied_index: int
     epoch: int  # Earlier epochs are refused. It is not persisted: the coordinator's record is at least as high.
@@ -24,6 +24,7 @@ class ReplicaState:
     replicated_index: int = 0
     now_s: float = 0.0
     store_stall_s: float = 0.0  # For how long the store has taken none of the waiting committed entries.
+    has_slow_disk: bool = False
 
     @property
     def electorate(self) -> tuple[str, ...]:
@@ -45,4 +46,4 @@ class ReplicaState:
     def become_trusted(self) -> None:
         if not self.is_intact:
             self.environment.mark_intact()
-        self.is_trusted = self.is_intact = True
+        self.is_trusted = True

@@ -48,7 +48,7 @@ class StateMachine(Protocol):
         """
         ...
 
-    def export_snapshot(self) -> tuple[int, list[Path]]:
+    async def export_snapshot(self) -> tuple[int, list[Path]]:
         """Return `durable_index` and the immutable files that hold the state at it. Their base names are distinct.
 
         The files stay readable until `release_snapshot` is called with the same list.

@@ -5,12 +5,14 @@ import hmac
 import itertools
 import ssl
 import time
+from collections.abc import Callable
 
 import msgspec
 
 from draftmark.config import TlsConfig
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.rpc.connection import MAX_QUEUED_BYTES, Connection, ErrorBody, encode_body
+from draftmark.rpc.connection import MAX_QUEUED_BYTES, CallerKind, Connection, ErrorBody, encode_body
+from draftmark.rpc.detours import FORWARD_METHODS, Detours, EncodedCall
 from draftmark.rpc.frames import FrameKind, Message, ProtocolError
 from draftmark.rpc.method import Method, RequestT, ResponseT, parse_address
 from draftmark.tls import create_client_context
@@ -21,22 +23,29 @@ MAX_CONNECTING_COUNT = 8
 _CONNECT_SLOT_TIMEOUT_S = 0.05  # An attempt to reach a silent peer releases its slot after this long.
 # Liveness thresholds, in check intervals.
 _CONNECT_CHECK_COUNT = 4
-_PING_CHECK_COUNT = 4
+_PING_CHECK_COUNT = 2
 _FAILURE_CHECK_COUNT = 12
 _IDLE_CHECK_COUNT = 60
 PROBE_INTERVAL_S = 0.25
 _SILENT_PROBE_COUNT = 4
+_ERROR_DECODER = msgspec.msgpack.Decoder(ErrorBody)
 
 
 class _ClientConnection(Connection):
     def __init__(
-        self, secret: str, address: str, ssl_context: ssl.SSLContext | None, connect_slots: asyncio.Semaphore
+        self,
+        secret: str,
+        address: str,
+        ssl_context: ssl.SSLContext | None,
+        connect_slots: asyncio.Semaphore,
+        caller_kind: CallerKind,
     ) -> None:
         super().__init__(secret)
         self.pending_calls: dict[int, asyncio.Future[Message]] = {}
         self.liveness_probe_ids: set[int] = set()  # The pending calls whose own timeout judges a silent peer.
         self.idle_check_count = 0
         self._address = address
+        self._caller_kind = caller_kind
         self._probe_count = 0  # Since the last byte from the peer; a local pause adds only one.
         self._probed_at_s = 0.0
         self._server_nonce: bytes | None = None
@@ -63,7 +72,8 @@ class _ClientConnection(Connection):
     def handle_handshake(self, body: bytes) -> None:
         if self._server_nonce is None:
             self._server_nonce = body
-            self.write_control(FrameKind.HANDSHAKE, self._nonce + self.compute_proof(b"client", body, self._nonce))
+            proof = self.compute_proof(b"client", body, self._nonce)
+            self.write_control(FrameKind.HANDSHAKE, self._nonce + proof + bytes([self._caller_kind]))
         elif hmac.compare_digest(body, self.compute_proof(b"server", self._server_nonce, self._nonce)):
             self.complete_handshake()
         else:
@@ -115,9 +125,15 @@ class _ClientConnection(Connection):
 
 
 class RpcClient:
-    """Calls peers by address. A paused peer or a half-open connection is detected in 13 check intervals."""
+    """Calls peers by address. A paused peer or a half-open connection is detected in 13 check intervals.
+
+    A cut link is detected in 3. Its pending calls then fail with UNAVAILABLE, and later ones take a detour.
+    """
 
     def __init__(self, secret: str, tls: TlsConfig | None = None, check_interval_s: float = 1.0) -> None:
+        self.own_address = ""  # Where this process serves calls, if it is a node.
+        self.detours = Detours(self, check_interval_s)
+        self._called_addresses: set[str] = set()  # Excludes peers that were only probed or forwarded to.
         self._secret = secret
         self._ssl_context = create_client_context(tls)
         self._check_interval_s = check_interval_s
@@ -138,16 +154,39 @@ class RpcClient:
 
         While a call with `is_liveness_probe` is pending, the connection stays open however long the peer is silent.
         """
+        relay = self._select_relay(address)
+        return await self.call_through(relay, address, method, request, timeout_s, is_liveness_probe)
+
+    async def call_through(
+        self,
+        relay: str | None,
+        address: str,
+        method: Method[RequestT, ResponseT],
+        request: RequestT,
+        timeout_s: float,
+        is_liveness_probe: bool = False,
+    ) -> ResponseT:
+        """Like `call`, but through the node at the address `relay`, or directly if that is None."""
+        body = await self.call_encoded(_encode_call(relay, address, method, request, timeout_s, is_liveness_probe))
+        if relay is not None:
+            body = _decode_response(FORWARD_METHODS[method.purpose].response_decoder, body, method.name)
+        return _decode_response(method.response_decoder, body, method.name)
+
+    async def call_encoded(self, call: EncodedCall) -> memoryview:
+        """Call `call.address` directly, and return the encoded response."""
+        address, method_name, timeout_s = call.address, call.method_name, call.timeout_s
+        assert timeout_s is not None
         connection = self._get_connection(address)
         if connection.queue.size_bytes > MAX_QUEUED_BYTES:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"peer {address}: over {MAX_QUEUED_BYTES} bytes are queued")
         message_id = next(self._message_ids)
-        connection.write_message(Message(FrameKind.REQUEST, method.method_id, message_id, encode_body(request)))
+        connection.write_message(Message(FrameKind.REQUEST, call.method_id, message_id, call.body))
         loop = asyncio.get_running_loop()
         future = connection.pending_calls[message_id] = loop.create_future()
-        timer = loop.call_later(timeout_s, _expire_call, future, address, method.name, timeout_s)
-        if is_liveness_probe:
+        timer = loop.call_later(timeout_s, _expire_call, future, address, method_name, timeout_s)
+        if call.is_liveness_probe:
             connection.liveness_probe_ids.add(message_id)
+        del call  # Frees the encoded request once it is sent.
         try:
             response = await future
         except BaseException:
@@ -157,54 +196,96 @@ class RpcClient:
             timer.cancel()
             del connection.pending_calls[message_id]
             connection.liveness_probe_ids.discard(message_id)
-        try:
-            if response.kind == FrameKind.RESPONSE:
-                return method.response_decoder.decode(response.body)
-            error = msgspec.msgpack.decode(response.body, type=ErrorBody)
-        except ValueError as cause:
-            raise DraftmarkError(ErrorCode.INTERNAL, f"malformed {method.name} response: {cause}") from None
+        if response.kind == FrameKind.RESPONSE:
+            return response.body
+        error = _decode_response(_ERROR_DECODER, response.body, method_name)
         raise DraftmarkError(error.code, error.message)
 
     def send(self, address: str, method: Method[RequestT, ResponseT], request: RequestT) -> None:
-        """Send without a response. Messages of one method arrive in order, or are dropped at a full queue."""
-        connection = self._get_connection(address)
+        """Send without a response. A full queue drops it. Messages of one method and route arrive in order."""
+        self.send_encoded(_encode_call(self._select_relay(address), address, method, request, None, False))
+
+    def send_encoded(self, call: EncodedCall) -> None:
+        connection = self._get_connection(call.address)
         if connection.queue.size_bytes <= MAX_ONE_WAY_QUEUED_BYTES:
-            message_id = next(self._message_ids)
-            connection.write_message(Message(FrameKind.ONE_WAY, method.method_id, message_id, encode_body(request)))
+            connection.write_message(Message(FrameKind.ONE_WAY, call.method_id, next(self._message_ids), call.body))
 
     def probe_silence(self, address: str) -> bool:
         """Ping the peer, and return whether it has ignored that for 0.75 s. Call it every PROBE_INTERVAL_S."""
-        connection = self._connections.get(address)
+        connection = self._connections.get(self.detours.relays.get(address, address))
         return connection is not None and connection.probe_silence()
+
+    def close_connection(self, address: str, reason: str) -> None:
+        if (connection := self._connections.get(address)) is not None:
+            connection.close(reason)
 
     async def close(self) -> None:
         if self._check_timer is not None:
             self._check_timer.cancel()
             self._check_timer = None
+        await self.detours.close()
         for connection in self._connections.values():
             connection.close("the client was closed")
         self._connections.clear()
         await asyncio.sleep(0)  # Transports release their sockets in the next loop iteration.
 
+    def _select_relay(self, address: str) -> str | None:
+        self._called_addresses.add(address)
+        return self.detours.relays.get(address)
+
     def _get_connection(self, address: str) -> _ClientConnection:
         connection = self._connections.get(address)
         if connection is None or connection.is_closed:
-            connection = _ClientConnection(self._secret, address, self._ssl_context, self._connect_slots)
+            kind = {"": CallerKind.OTHER, address: CallerKind.SAME_PROCESS}.get(self.own_address, CallerKind.NODE)
+            connection = _ClientConnection(self._secret, address, self._ssl_context, self._connect_slots, kind)
             self._connections[address] = connection
             if self._check_timer is None:
-                self._schedule_check()
+                self._schedule_check(self._report_silent_peers)
         connection.idle_check_count = 0
         return connection
 
-    def _schedule_check(self) -> None:
-        self._check_timer = asyncio.get_running_loop().call_later(self._check_interval_s, self._check_connections)
+    def _schedule_check(self, run_check: Callable[[], None]) -> None:
+        self._check_timer = asyncio.get_running_loop().call_later(self._check_interval_s / 2, run_check)
 
     def _check_connections(self) -> None:
-        for address, connection in list(self._connections.items()):
+        for connection in self._connections.values():
             connection.check_liveness()
+        self._schedule_check(self._report_silent_peers)
+
+    def _report_silent_peers(self) -> None:
+        """Runs between two liveness checks, when a healthy peer has answered the ping of the first."""
+        for address, connection in list(self._connections.items()):
+            was_refused = connection.is_closed and not connection.is_authenticated
+            if was_refused or connection.silent_check_count >= _PING_CHECK_COUNT:
+                if address in self._called_addresses:
+                    self.detours.record_silence(address)
+            elif connection.is_authenticated:
+                self.detours.record_contact(address)
             if connection.is_closed:
                 del self._connections[address]
-        self._schedule_check()
+                self._called_addresses.discard(address)
+        self._schedule_check(self._check_connections)
+
+
+def _encode_call(
+    relay: str | None,
+    address: str,
+    method: Method[RequestT, ResponseT],
+    request: RequestT,
+    timeout_s: float | None,
+    is_liveness_probe: bool,
+) -> EncodedCall:
+    call = EncodedCall(address, method.method_id, method.name, encode_body(request), timeout_s, is_liveness_probe)
+    if relay is None:
+        return call
+    return _encode_call(None, relay, FORWARD_METHODS[method.purpose], call, timeout_s, is_liveness_probe)
+
+
+def _decode_response(decoder: msgspec.msgpack.Decoder[ResponseT], body: memoryview, method_name: str) -> ResponseT:
+    try:
+        return decoder.decode(body)
+    except ValueError as cause:
+        raise DraftmarkError(ErrorCode.INTERNAL, f"malformed {method_name} response: {cause}") from None
 
 
 def _expire_call(future: asyncio.Future[Message], address: str, method_name: str, timeout_s: float) -> None:

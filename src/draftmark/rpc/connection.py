@@ -4,6 +4,7 @@ import asyncio
 import hmac
 import secrets
 import socket
+from enum import IntEnum
 from typing import cast
 
 import msgspec
@@ -23,6 +24,14 @@ NONCE_BYTES = 32
 MAX_QUEUED_BYTES = 512 << 20
 _MAX_BYTES_PER_ITERATION = 4 * FRAGMENT_BYTES
 _ENCODER = msgspec.msgpack.Encoder()
+
+
+class CallerKind(IntEnum):
+    """The last byte of a client's handshake. It only affects the server's count of bytes."""
+
+    OTHER = 0
+    NODE = 1
+    SAME_PROCESS = 2
 
 
 class ErrorBody(msgspec.Struct, frozen=True):

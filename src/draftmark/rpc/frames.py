@@ -12,11 +12,11 @@ from dataclasses import dataclass
 from enum import IntEnum
 from itertools import islice
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 HEADER = struct.Struct("<BBIQII")
 FRAGMENT_BYTES = 256 << 10
 MAX_MESSAGE_BYTES = (1 << 30) + (1 << 20)
-MAX_HANDSHAKE_BYTES = 64
+MAX_HANDSHAKE_BYTES = 65
 MAX_INTERLEAVED_MESSAGES = 8
 _READ_BUFFER_BYTES = 16 << 10
 

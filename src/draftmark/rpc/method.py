@@ -1,7 +1,7 @@
 """Typed method descriptors and peer addresses."""
 
 import zlib
-from typing import Generic, Literal, TypeVar
+from typing import Generic, Literal, TypeVar, get_args
 
 import msgspec
 
@@ -12,6 +12,7 @@ ResponseT = TypeVar("ResponseT")
 
 # What the bytes of a call count toward in `sent_bytes`. Between two nodes, "models" counts as "training".
 Purpose = Literal["ingest", "replication", "training", "models", "scans", "control"]
+PURPOSES: tuple[Purpose, ...] = get_args(Purpose)
 
 
 class Empty(msgspec.Struct, frozen=True):

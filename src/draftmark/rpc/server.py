@@ -9,9 +9,9 @@ from typing import Any
 
 from draftmark.config import TlsConfig
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.rpc.connection import MAX_QUEUED_BYTES, NONCE_BYTES, Connection, ErrorBody, encode_body
-from draftmark.rpc.frames import FrameKind, Message, ProtocolError
-from draftmark.rpc.method import Method, RequestT, ResponseT
+from draftmark.rpc.connection import MAX_QUEUED_BYTES, NONCE_BYTES, CallerKind, Connection, ErrorBody, encode_body
+from draftmark.rpc.frames import HEADER, FrameKind, Message, ProtocolError
+from draftmark.rpc.method import PURPOSES, Method, RequestT, ResponseT
 from draftmark.tls import create_server_context
 
 logger = logging.getLogger(__name__)
@@ -25,9 +25,10 @@ _SILENCE_CHECK_COUNT = 24  # A live client pings or closes its connection long b
 
 class _ServerConnection(Connection):
     def __init__(
-        self, secret: str, connections: set[Connection], start_request: Callable[[Connection, Message], None]
+        self, secret: str, connections: set[Connection], start_request: Callable[["_ServerConnection", Message], None]
     ) -> None:
         super().__init__(secret)
+        self.caller_kind: int = CallerKind.OTHER
         self._connections = connections
         self._start_request = start_request
 
@@ -39,9 +40,10 @@ class _ServerConnection(Connection):
         self.write_control(FrameKind.HANDSHAKE, self._nonce)
 
     def handle_handshake(self, body: bytes) -> None:
-        client_nonce, proof = body[:NONCE_BYTES], body[NONCE_BYTES:]
+        client_nonce, proof = body[:NONCE_BYTES], body[NONCE_BYTES:-1]
         if hmac.compare_digest(proof, self.compute_proof(b"client", self._nonce, client_nonce)):
             self.write_control(FrameKind.HANDSHAKE, self.compute_proof(b"server", self._nonce, client_nonce))
+            self.caller_kind = body[-1]
             self.complete_handshake()
         elif self._transport is not None:
             # An empty proof lets the client report the cause; close() flushes it, unlike abort().
@@ -67,6 +69,8 @@ class RpcServer:
     """Handlers start in arrival order, and run to completion even if the caller disconnects or times out."""
 
     def __init__(self, secret: str, tls: TlsConfig | None = None) -> None:
+        # The requests that other processes sent to this one, and its responses. So each message counts once.
+        self.exchanged_bytes: dict[str, int] = dict.fromkeys(PURPOSES, 0)
         self._secret = secret
         self._ssl_context = create_server_context(tls, require_client_certificate=True)
         self._handlers: dict[int, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
@@ -113,7 +117,7 @@ class RpcServer:
         self._tasks.add(asyncio.create_task(self._close_silent_connections()))
         return self._listener.sockets[0].getsockname()[1]
 
-    def _start_request(self, connection: Connection, request: Message) -> None:
+    def _start_request(self, connection: _ServerConnection, request: Message) -> None:
         if len(self._tasks) > MAX_ACTIVE_REQUEST_COUNT:
             reason = f"more than {MAX_ACTIVE_REQUEST_COUNT} RPC requests are active"
             _write_error(connection, request, ErrorCode.OVERLOADED, reason)
@@ -122,18 +126,20 @@ class RpcServer:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    async def _run_request(self, connection: Connection, request: Message) -> None:
+    async def _run_request(self, connection: _ServerConnection, request: Message) -> None:
         if request.method_id not in self._handlers:
             reason = f"the peer has no handler for method id {request.method_id}; it may be starting"
             _write_error(connection, request, ErrorCode.UNAVAILABLE, reason)
             return
         method, handler = self._handlers[request.method_id]
+        self._count_bytes(connection, method, request.body)
         try:
             response = await handler(_decode_request(method, request))
             if request.kind == FrameKind.REQUEST:
                 if connection.queue.size_bytes > MAX_QUEUED_BYTES:
                     raise DraftmarkError(ErrorCode.UNAVAILABLE, f"over {MAX_QUEUED_BYTES} response bytes are queued")
-                connection.write_message(Message(FrameKind.RESPONSE, 0, request.message_id, encode_body(response)))
+                self._count_bytes(connection, method, body := encode_body(response))
+                connection.write_message(Message(FrameKind.RESPONSE, 0, request.message_id, body))
         except DraftmarkError as error:
             _write_error(connection, request, error.code, error.message)
         except TimeoutError:
@@ -144,6 +150,11 @@ class RpcServer:
         except Exception as error:
             logger.exception("handler of %s failed", method.name)
             _write_error(connection, request, ErrorCode.INTERNAL, f"{method.name} failed: {error!r}")
+
+    def _count_bytes(self, connection: _ServerConnection, method: Method[Any, Any], body: memoryview) -> None:
+        if connection.caller_kind != CallerKind.SAME_PROCESS:
+            is_model_copy = method.purpose == "models" and connection.caller_kind == CallerKind.NODE
+            self.exchanged_bytes["training" if is_model_copy else method.purpose] += HEADER.size + len(body)
 
     async def _close_silent_connections(self) -> None:
         while True:

@@ -14,7 +14,7 @@ import numpy as np
 import xxhash
 
 from draftmark.storage.data_files import DataFile, FileInfo, write_data_file
-from draftmark.storage.shard_state import FinishedRecord
+from draftmark.storage.shard_state import MAX_TICK, FinishedRecord
 
 _RECORD = struct.Struct("<16s16sqqq")
 _RECORD_TYPE = np.dtype([("key_prefix", ">u4"), ("middle", "V44"), ("expiry_age_us", "<i8")])
@@ -24,7 +24,8 @@ _RECORDS_PER_BUCKET = 64
 class ArchiveInfo(msgspec.Struct, frozen=True, array_like=True):
     file: FileInfo
     record_count: int
-    expiry_age_us: int  # When its last record expires.
+    expiry_age_us: int  # When its last expiring record expires, or MAX_TICK if all are permanent.
+    has_permanent_records: bool = False
 
 
 class BatchArchive:
@@ -67,4 +68,6 @@ def _write_records(directory: Path, records: np.ndarray) -> BatchArchive:
         struct.pack("<QQ", stop, xxhash.xxh3_64_intdigest(body[start:stop])) for start, stop in pairwise([0, *stops])
     )
     file = write_data_file(directory, ".batches", body, footer)
-    return BatchArchive(file, ArchiveInfo(file.info, len(records), int(records["expiry_age_us"].max())))
+    expiry_ages_us = records["expiry_age_us"][records["expiry_age_us"] < MAX_TICK]
+    expiry_age_us = int(expiry_ages_us.max()) if len(expiry_ages_us) else MAX_TICK
+    return BatchArchive(file, ArchiveInfo(file.info, len(records), expiry_age_us, len(expiry_ages_us) < len(records)))

@@ -113,7 +113,7 @@ def write_checkpoint(
 ) -> Checkpoint:
     """Add `new_rows` and the finished records of `state` to `previous`, compact, and replace the manifest."""
     schemas = previous.schemas | {table_id: schema for table_id, (schema, _) in new_rows.items()}
-    intermediate_files = []
+    intermediate_files: list[DataFile] = []
     segments = {}
     for table_id, schema in schemas.items():
         dropped_tick = state.dropped_ticks.get(table_id, 0)
@@ -128,17 +128,7 @@ def write_checkpoint(
         if retained:
             segments[table_id] = retained
 
-    archives = [archive for archive in previous.archives if archive.info.expiry_age_us > state.age_us]
-    if records := {
-        key: record for key, record in state.finished_records.items() if record.expiry_age_us > state.age_us
-    }:
-        archives.append(write_archive(directory, records))
-    while merged_archives := _select_merge(
-        archives, lambda archive: archive.info.record_count, FULL_ARCHIVE_RECORD_COUNT
-    ):
-        archives[-len(merged_archives) :] = [merge_archives(directory, merged_archives, state.age_us)]
-        intermediate_files += [archive.file for archive in merged_archives]
-
+    archives = _update_archives(directory, previous.archives, state, intermediate_files)
     checkpoint = Checkpoint(
         shard_id=previous.shard_id,
         index=index,
@@ -162,6 +152,29 @@ def split_blocks(blocks: Sequence[RowBlock]) -> Iterator[Sequence[RowBlock]]:
         if row_count >= MAX_CHUNK_ROW_COUNT or size_bytes >= MAX_CHUNK_BYTES or stop == len(blocks):
             yield blocks[start:stop]
             start, row_count, size_bytes = stop, 0, 0
+
+
+def _update_archives(
+    directory: Path, previous: Sequence[BatchArchive], state: ShardState, intermediate_files: list[DataFile]
+) -> list[BatchArchive]:
+    """Drop the expired records and add the finished ones of `state`. Merged files are added to `intermediate_files`."""
+    archives: list[BatchArchive] = []
+
+    def add_and_merge(archive: BatchArchive) -> None:
+        archives.append(archive)
+        while merged := _select_merge(archives, lambda archive: archive.info.record_count, FULL_ARCHIVE_RECORD_COUNT):
+            archives[-len(merged) :] = [merge_archives(directory, merged, state.age_us)]
+            intermediate_files.extend(archive.file for archive in merged)
+
+    for archive in previous:
+        if archive.info.expiry_age_us > state.age_us:
+            archives.append(archive)
+        elif archive.info.has_permanent_records:
+            add_and_merge(merge_archives(directory, [archive], state.age_us))
+    records = {key: record for key, record in state.finished_records.items() if record.expiry_age_us > state.age_us}
+    if records:
+        add_and_merge(write_archive(directory, records))
+    return archives
 
 
 def _load_files(manifest: Manifest, open_file: Callable[[FileInfo], DataFile]) -> Checkpoint:

@@ -11,6 +11,7 @@ import msgspec
 import xxhash
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.storage.files import delete_file
 
 
 class FileInfo(msgspec.Struct, frozen=True, array_like=True):
@@ -31,7 +32,7 @@ class DataFile:
         self.info = info
 
     def mark_obsolete(self) -> None:
-        weakref.finalize(self, self.path.unlink, missing_ok=True).atexit = False
+        weakref.finalize(self, delete_file, self.path).atexit = False
 
     def _create_error(self, cause: object) -> DraftmarkError:
         return DraftmarkError(ErrorCode.CORRUPT_DATA, f"file {self.path} is damaged: {cause}")

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter, deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -21,6 +21,7 @@ from draftmark.storage.checkpoints import (
 )
 from draftmark.storage.commands import AppendRows, CloseTick, DropRows, decode_entry, encode_results
 from draftmark.storage.data_files import create_file_name
+from draftmark.storage.files import delete_file, run_disk_io
 from draftmark.storage.manifest import encode_manifest
 from draftmark.storage.row_blocks import decode_blocks
 from draftmark.storage.scrubber import Scrubber
@@ -181,7 +182,7 @@ class ShardStore:
             return write_checkpoint(self._directory, previous, index, state, new_rows)
 
         try:
-            self._checkpoint = await _run_to_completion(verify_and_write)
+            self._checkpoint = await run_disk_io(verify_and_write)
         except DraftmarkError as error:
             self._record_damage(error)
             raise
@@ -195,21 +196,19 @@ class ShardStore:
                 buffer.flushed.extend(blocks)
                 buffer.evict_blocks(self.closed_tick - RECENT_ROWS_US)
 
-    def export_snapshot(self) -> tuple[int, list[Path]]:
-        manifest_path = self._directory / create_file_name(SNAPSHOT_MANIFEST_SUFFIX)
-        manifest_path.write_bytes(encode_manifest(self._checkpoint.to_manifest()))
-        self._exported[manifest_path] = self._checkpoint
-        self._scrubber.prioritize_files(self._checkpoint.list_files())
-        return self.durable_index, [manifest_path, *(file.path for file in self._checkpoint.list_files())]
+    async def export_snapshot(self) -> tuple[int, list[Path]]:
+        checkpoint, manifest_path = self._checkpoint, self._directory / create_file_name(SNAPSHOT_MANIFEST_SUFFIX)
+        await run_disk_io(manifest_path.write_bytes, encode_manifest(checkpoint.to_manifest()))
+        self._exported[manifest_path] = checkpoint
+        self._scrubber.prioritize_files(checkpoint.list_files())
+        return checkpoint.index, [manifest_path, *(file.path for file in checkpoint.list_files())]
 
     def release_snapshot(self, paths: list[Path]) -> None:
         self._exported.pop(paths[0], None)
-        paths[0].unlink(missing_ok=True)
+        delete_file(paths[0])
 
     async def install_snapshot(self, staging_directory: Path) -> None:
-        checkpoint = await _run_to_completion(
-            lambda: install_checkpoint(self._directory, staging_directory, self.shard_id)
-        )
+        checkpoint = await run_disk_io(install_checkpoint, self._directory, staging_directory, self.shard_id)
         for file in self._checkpoint.list_files():
             file.mark_obsolete()
         self._reset_state(checkpoint)
@@ -268,13 +267,3 @@ class ShardStore:
     def _notify_tick_waiters(self) -> None:
         self._tick_closed.set()
         self._tick_closed.clear()
-
-
-async def _run_to_completion(function: Callable[[], Checkpoint]) -> Checkpoint:
-    """Run `function` in a thread. Cancellation waits for it, so that it cannot write into a successor's directory."""
-    future = asyncio.get_running_loop().run_in_executor(None, function)
-    try:
-        return await asyncio.shield(future)
-    except asyncio.CancelledError:
-        await asyncio.wait([future])
-        raise

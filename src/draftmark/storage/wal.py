@@ -7,6 +7,8 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from draftmark.replication.disk_monitor import DiskMonitor
+from draftmark.storage.files import run_disk_io
 from draftmark.storage.wal_segment import Segment, SegmentWriter, WalRecord
 
 MAX_SEGMENT_BYTES = 64 << 20
@@ -31,6 +33,8 @@ class WriteAheadLog:
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="wal")
         self._open_segment()
         self.appended_bytes = 0
+        self.is_syncing = False
+        self.disk_monitor = DiskMonitor()
 
     @property
     def size_bytes(self) -> int:
@@ -49,15 +53,19 @@ class WriteAheadLog:
             await self._has_work.wait()
             self._has_work.clear()
             batch, self._queue = self._queue, []
-            await loop.run_in_executor(self._executor, self._writer.write_batch, [record for record, _ in batch])
+            records = [record for record, _ in batch]
+            self.is_syncing = True
+            duration_s = await loop.run_in_executor(self._executor, self._write_batch, records)
+            self.disk_monitor.record_sync(duration_s, sum(record.size_bytes for record in records))
             segment = self._writer.segment
-            for record, _ in batch:
+            for record in records:
                 self._index_record(record, segment)
             for on_sync, record_count in Counter(on_sync for _, on_sync in batch).items():
                 on_sync(record_count)
             if segment.size_bytes >= MAX_SEGMENT_BYTES or time.monotonic() - self._opened_at_s >= MAX_SEGMENT_AGE_S:
                 await loop.run_in_executor(self._executor, self._roll_segment)
                 self._closed_segments.append(segment)
+            self.is_syncing = False
 
     async def delete_segments(self, base_indices: Mapping[int, int]) -> None:
         """Delete the segments in which no shard of `base_indices` has an entry after its base index.
@@ -66,17 +74,23 @@ class WriteAheadLog:
         """
         for segment in [segment for segment in self._closed_segments if segment.is_covered(base_indices)]:
             self._closed_segments.remove(segment)
-            await asyncio.to_thread(segment.path.unlink)
+            await run_disk_io(segment.path.unlink)
 
     async def drop_page_cache(self, consumed_indices: Mapping[int, int]) -> None:
         """Free the cached pages of segments that nobody will read. Writes to reused pages cost far less CPU."""
         for segment in [segment for segment in self._closed_segments if segment.is_cached]:
             if segment.is_covered(consumed_indices):
-                await asyncio.to_thread(segment.drop_page_cache)
+                await run_disk_io(segment.drop_page_cache)
 
     def close(self) -> None:
         self._executor.shutdown()
         self._writer.close()
+
+    def _write_batch(self, records: list[WalRecord]) -> float:
+        """Return the duration in seconds. Measured in the writing thread, it excludes the lag of the event loop."""
+        start_s = time.monotonic()
+        self._writer.write_batch(records)
+        return time.monotonic() - start_s
 
     def _index_record(self, record: WalRecord, segment: Segment) -> None:
         record.segment = segment
