@@ -30,6 +30,7 @@ _BURST_S = 2.0
 _MIN_HEDGE_AFTER_S = 0.01
 _MAX_CONCURRENT_COUNT = 8
 _MAX_ROUND_COUNT = 3
+_MAX_BACKGROUND_ROUND_COUNT = 12
 _MAX_BUDGET_SHARE = 0.25  # Of the remaining budget, for one scan: as it runs low, only the cheapest scans are made.
 _RESPONSE_SHARE = 0.15  # The part of the timeout that is left for sorting, encoding and the network.
 _PLANNED_SHARE = 0.6  # The part of the remaining time that a scan is planned to take.
@@ -78,7 +79,7 @@ class Refiner:
             return estimates, False
         deadline = min(_compute_scan_deadline(job), job.start_time + allowance.timeout_s)
         # Exact values can reorder a top-N and bring in new wide groups, hence the rounds.
-        for _ in range(_MAX_ROUND_COUNT):
+        for _ in range(_MAX_BACKGROUND_ROUND_COUNT if job.is_background else _MAX_ROUND_COUNT):
             find_groups = partial(select_groups.find_imprecise_groups, estimates, max_error)
             listed, contenders = await run_array_work(find_groups, estimates.group_count)
             if not len(listed) and not len(contenders):
@@ -93,12 +94,7 @@ class Refiner:
                 max_cost_s = min(max_cost_s, _MAX_BUDGET_SHARE * self._budget_s)
             if is_broad:
                 max_cost_s = min(max_cost_s, allowance.max_broad_cost_s)
-            plan = None
-            if len(listed) and len(contenders):
-                plan = self._planner.plan_scan(query, estimates, np.concatenate([listed, contenders]), max_cost_s)
-            # Exact values of the listed groups alone often rule out most contenders.
-            indices = listed if len(listed) else contenders
-            plan = plan or self._planner.plan_scan(query, estimates, indices, max_cost_s, job.is_background)
+            plan = self._plan_round(query, estimates, listed, contenders, max_cost_s, job.is_background)
             if plan is None:
                 self._metrics.refinements.labels("too_costly").inc()
                 break
@@ -109,7 +105,7 @@ class Refiner:
             if plan.keys is None:
                 return exact, True
             estimates = replace_groups(estimates, plan.key_index, plan.keys, exact)
-            if plan.cost_s > max_cost_s / 2:
+            if plan.cost_s > max_cost_s / 2 and not job.is_background:
                 break
         return estimates, False
 
@@ -135,6 +131,25 @@ class Refiner:
             refusal.code,
             f"{refusal.message}. Mode 'exact' would take {qualifier} {_format_duration(duration_s)}, and mode 'auto' "
             "cannot fit that scan in timeout_ms and the gateway's scan budget; raise timeout_ms to allow it",
+        )
+
+    def _plan_round(
+        self,
+        query: ModelQuery,
+        estimates: GroupEstimates,
+        listed: np.ndarray,
+        contenders: np.ndarray,
+        max_cost_s: float,
+        is_background: bool,
+    ) -> ScanPlan | None:
+        """Plan a scan of `listed` with `contenders`, or in the background with the first of them that fit."""
+        while len(listed) and len(contenders):
+            if plan := self._planner.plan_scan(query, estimates, np.concatenate([listed, contenders]), max_cost_s):
+                return plan
+            contenders = contenders[: len(contenders) // 2 if is_background else 0]
+        # Exact values of the listed groups alone often rule out most contenders.
+        return self._planner.plan_scan(
+            query, estimates, listed if len(listed) else contenders, max_cost_s, is_background
         )
 
     def _grant_allowance(self) -> _Allowance | None:

@@ -74,7 +74,7 @@ class GroupSelector:
         return self._last[1]
 
     def find_imprecise_groups(self, estimates: GroupEstimates, max_error: float) -> tuple[np.ndarray, np.ndarray]:
-        """Return the listed groups and the unlisted groups that keep the result from meeting `max_error`."""
+        """Return the groups that keep the result from meeting `max_error`: the listed, and the others, worst first."""
         projection = self.project_groups(estimates)
         listed, is_wide = projection.indices, projection.row_errors > max_error
         if projection.selection_errors is None:
@@ -82,4 +82,5 @@ class GroupSelector:
         is_contender = projection.selection_errors > max_error
         is_wide |= is_contender[listed]
         is_contender[listed] = False
-        return listed[is_wide], np.flatnonzero(is_contender)
+        contenders = np.flatnonzero(is_contender)
+        return listed[is_wide], contenders[np.argsort(-projection.selection_errors[contenders])]
