@@ -11,6 +11,7 @@ import numpy as np
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import decode_record, encode_record
+from draftmark.coordinator.table_records import WIDENINGS_PREFIX
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.coverage import MAX_WIDENING, WIDENING_FACTOR, ClassCoverage, classify_query
 from draftmark.gateway.estimates import count_covered_cells, take_groups
@@ -20,7 +21,6 @@ from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 from draftmark.sql.projection import GroupSelector
 
-WIDENINGS_PREFIX = "widenings/"  # Followed by "TABLE_ID/CLASS"; the value is a factor above 1.
 MIN_INTERVAL_S = 1.0
 MAX_AUDIT_COST_S = 60.0
 
