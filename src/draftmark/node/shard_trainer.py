@@ -56,8 +56,8 @@ def create_training_executor(thread_count: int) -> ThreadPoolExecutor:
 
 
 def create_delta_executors() -> dict[bool, ThreadPoolExecutor]:
-    """Return threads of normal priority, by `BuildModelRequest.is_large`."""
-    return {is_large: ThreadPoolExecutor(_DELTA_THREAD_COUNT, "delta") for is_large in (False, True)}
+    """Return threads of normal priority, by `BuildModelRequest.is_large`. Small deltas mostly hold the GIL."""
+    return {False: ThreadPoolExecutor(1, "delta"), True: ThreadPoolExecutor(_DELTA_THREAD_COUNT, "delta")}
 
 
 def _lower_thread_priority() -> None:

@@ -17,13 +17,14 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.wire.wire_format import CHUNK_BYTES, decode_chunk, encode_chunk
 from draftmark.rpc import Empty, Method
 from draftmark.storage.hedging import run_hedged
-from draftmark.storage.model_files import FileReference, compute_digest
+from draftmark.storage.model_files import Buffer, FileReference, compute_digest
 from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
 TARGET_COPY_COUNT = 3
 MIN_COPY_COUNT = 2
+MAX_PLAIN_FILE_BYTES = 16 << 10  # Such a file travels unencoded: the codec's fixed cost limits the number of tables.
 _PARALLEL_CHUNK_COUNT = 4
 _MAX_CACHED_CHUNK_COUNT = 48
 _CHUNK_CACHE_S = 10.0
@@ -60,6 +61,12 @@ def compute_copy_timeout_s(size_bytes: int) -> float:
     return 4 + size_bytes / _MIN_BYTES_PER_S
 
 
+async def _compute_file_digest(content: Buffer) -> str:
+    if len(content) <= MAX_PLAIN_FILE_BYTES:
+        return compute_digest(content)
+    return await asyncio.to_thread(compute_digest, content)
+
+
 class SuspectNodes:
     """Nodes that recently failed a call from this process."""
 
@@ -88,7 +95,10 @@ class FileDownload:
         while True:
             holder, first_chunk = await self._fetch_first_chunk(holders)
             try:
-                return await self._fetch_remainder(holder, first_chunk)
+                content = await self._fetch_remainder(holder, first_chunk)
+                if await _compute_file_digest(content) != self._reference.digest:
+                    raise DraftmarkError(ErrorCode.CORRUPT_DATA, "the content does not match the digest")
+                return content
             except DraftmarkError as error:
                 logger.warning("fetching model file %s from %s failed: %s", self._reference.digest, holder, error)
                 holders.remove(holder)
@@ -111,6 +121,8 @@ class FileDownload:
         raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no holder serves model file {self._reference.digest}: {failures}")
 
     async def _fetch_remainder(self, holder: str, first_chunk: bytes) -> memoryview:
+        if self._reference.size_bytes <= MAX_PLAIN_FILE_BYTES:
+            return memoryview(first_chunk)
         content = memoryview(mmap.mmap(-1, self._reference.size_bytes, flags=mmap.MAP_PRIVATE))
         offsets = iter(range(0, len(content), CHUNK_BYTES))
 
@@ -120,8 +132,6 @@ class FileDownload:
                 await asyncio.to_thread(decode_chunk, chunk, content)
 
         await gather_or_cancel([fetch_chunks() for _ in range(_PARALLEL_CHUNK_COUNT)])
-        if await asyncio.to_thread(compute_digest, content) != self._reference.digest:
-            raise DraftmarkError(ErrorCode.CORRUPT_DATA, "the content does not match the digest")
         return content.toreadonly()
 
     async def _fetch_chunk(self, holder: str, offset: int, timeout_s: float) -> bytes:
@@ -139,6 +149,8 @@ class ChunkEncoder:
         self._chunks: dict[ChunkRequest, asyncio.Task[bytes]] = {}
 
     async def encode_chunk(self, request: ChunkRequest, content: memoryview) -> bytes:
+        if len(content) <= MAX_PLAIN_FILE_BYTES:
+            return bytes(content)
         if (task := self._chunks.get(request)) is None:
             if request.offset % CHUNK_BYTES or not 0 <= request.offset <= len(content):
                 message = f"offset {request.offset} is not a multiple of {CHUNK_BYTES} within {len(content)} bytes"
@@ -177,7 +189,7 @@ class FileDistributor:
         return next((content for key, content in self._offers.values() if key == digest and content is not None), None)
 
     async def store_file(self, content: bytes) -> FileReference:
-        digest = await asyncio.to_thread(compute_digest, content)
+        digest = await _compute_file_digest(content)
         source = FileReference(digest, len(content), (self._context.node_config.node_id,))
         return await self._create_copies(source, [], memoryview(content))
 
