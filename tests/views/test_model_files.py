@@ -21,6 +21,7 @@ from draftmark.storage.model_files import ModelFileStore, compute_digest
 from draftmark.storage.model_transfer import (
     CHUNK_BYTES,
     COPY_MODEL_FILE,
+    MAX_PLAIN_FILE_BYTES,
     READ_MODEL_CHUNK,
     ChunkEncoder,
     ChunkRequest,
@@ -89,7 +90,7 @@ def test_transfer_avoids_a_paused_node_and_a_corrupt_copy(tmp_path):
 
 
 def test_concurrent_readers_share_one_encoding_of_a_chunk():
-    content, encoder = memoryview(b"content"), ChunkEncoder()
+    content, encoder = memoryview(bytes(MAX_PLAIN_FILE_BYTES + 1)), ChunkEncoder()
 
     async def scenario():
         chunks = await asyncio.gather(*(encoder.encode_chunk(ChunkRequest("a", 0), content) for _ in range(3)))

@@ -23,7 +23,8 @@ from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
-LARGE_DELTA_TIMEOUT_S = 6.0  # How long other tables wait for a large delta. A small one is late only through a fault.
+# How long other tables wait for a large delta. A small one is late only through a fault, which affects them too.
+LARGE_DELTA_TIMEOUT_S = 6.0
 _MAX_MERGER_COUNT = 8  # Each keeps a connection to every primary.
 _MAX_PARALLEL_JOB_COUNT = 24  # Of small deltas, and again of large ones.
 _HEDGE_AFTER_S = 2.0
@@ -50,6 +51,7 @@ class DeltaScheduler:
         self._expedite_tick = expedite_tick
         self._tasks: set[asyncio.Task[ModelRecord | None]] = set()
         self._late_jobs: dict[str, list[DeltaJob]] = {}  # By table id.
+        self._previous_wait_s = 0.0
         self._slots = {is_large: asyncio.Semaphore(_MAX_PARALLEL_JOB_COUNT) for is_large in (False, True)}
 
     async def close(self) -> None:
@@ -66,11 +68,13 @@ class DeltaScheduler:
             job.task = asyncio.create_task(self._run_job(job, node_ids, deadline_s))
             self._tasks.add(job.task)
             job.task.add_done_callback(self._tasks.discard)
+        started_at_s = time.monotonic()
         for job in jobs.values():
             while (
                 not job.task.done() and (wait_s := min(deadline_s, self._get_late_time_s(job)) - time.monotonic()) > 0
             ):
                 await asyncio.wait([job.task], timeout=wait_s)
+        self._previous_wait_s = time.monotonic() - started_at_s
         return jobs
 
     def apply_results(self, table_id: str, table: TableView, new_job: DeltaJob | None) -> TableView:
@@ -98,8 +102,11 @@ class DeltaScheduler:
     def _get_late_time_s(self, job: DeltaJob) -> float:
         if not all(late.task.done() for late in self._late_jobs.get(job.request.schema.table_id, ())):
             return -math.inf
-        delays_others = job.request.is_large and len(self._context.topology.tables) > 1
-        return job.attempted_at_s + LARGE_DELTA_TIMEOUT_S if delays_others else math.inf
+        if not job.request.is_large or len(self._context.topology.tables) == 1:
+            return math.inf
+        # A row waits for up to two ticks, so a quick tick leaves the next one time to get around a fault.
+        spare_s = min(max(0.0, LARGE_DELTA_TIMEOUT_S - self._previous_wait_s), LARGE_DELTA_TIMEOUT_S / 2)
+        return job.attempted_at_s + LARGE_DELTA_TIMEOUT_S + spare_s
 
     def _list_mergers(self) -> list[str]:
         """Return the same few nodes at every tick. The controller is one of them only if no other node is usable."""

@@ -115,5 +115,5 @@ class HandoverMonitor:
         return Fitness(self.find_problem() is None, self._count_direct_peers(reachable_ids))
 
     def _count_direct_peers(self, reachable_ids: set[str]) -> int:
-        nodes = self._context.topology.nodes.values()
-        return sum(node.node_id in reachable_ids for node in nodes)
+        nodes, relays = self._context.topology.nodes.values(), self._context.rpc_client.detours.relays
+        return sum(node.node_id in reachable_ids and node.address not in relays for node in nodes)

@@ -6,9 +6,9 @@ from collections.abc import Callable, Iterable
 
 from draftmark.controller.view import Manifest
 from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.table_records import delete_orphaned_records
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import CLOSE_TICK, DROP_ROWS, CloseTickRequest, DropRowsRequest
-from draftmark.ingest.routing_maps import delete_routing_maps
 from draftmark.replication.client import ShardClient
 from draftmark.rpc import Method
 from draftmark.rpc.method import RequestT, ResponseT
@@ -34,6 +34,7 @@ class RowReclaimer:
             try:
                 await self._delete_expired_rows(manifest)
                 await self._delete_dropped_tables(tick, manifest)
+                await delete_orphaned_records(self._context)
             except DraftmarkError as error:
                 logger.warning("deleting rows will be retried: %s", error)
 
@@ -56,7 +57,6 @@ class RowReclaimer:
         table_ids = set(self._deleted_ticks).union(*(response.row_counts for response in responses if response))
         await self._context.topology.refresh()  # A table is created before its first row, so absent means dropped.
         for table_id in table_ids - {schema.table_id for schema in self._context.topology.tables.values()}:
-            await delete_routing_maps(self._context.coordinator, table_id)
             await self._drop_rows(list(self._context.topology.shards), table_id, None)
             self._deleted_ticks.pop(table_id, None)
 

@@ -35,7 +35,7 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
             register_write_service(context, host)
             register_scan_service(context, host)
             distributor = register_model_service(context, host)
-            handover = HandoverMonitor(context, lambda: False)
+            handover = HandoverMonitor(context, lambda: host.is_disk_slow)
 
             async def run_controller(term: Term) -> None:
                 liveness = LivenessMonitor(context, distributor.suspects)
