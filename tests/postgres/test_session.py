@@ -180,7 +180,8 @@ def test_parameters_are_bound_as_literals(fake_gateway, connection):
     sql = "SELECT count(*) FROM shipments WHERE lane = %s AND piece_count > 1-%s AND lane <> '$1' /* $2 */"
     connection.execute(sql, ["x' OR 'a'='a", -1], prepare=True)
     assert " ".join(fake_gateway.requests[0].sql.split()) == (
-        "SELECT count(*) FROM shipments WHERE lane = 'x'' OR ''a''=''a' AND piece_count > 1- (-1) AND lane <> '$1'"
+        "SELECT count(*) FROM shipments WHERE lane = 'x'' OR ''a''=''a' AND piece_count > 1- '-1'::INT2 "
+        "AND lane <> '$1'"
     )
 
 

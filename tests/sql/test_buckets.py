@@ -6,7 +6,8 @@ import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.aggregation import NumericBucketKey, TimeBucketKey, TimeFieldKey
-from draftmark.sql.buckets import TIME_FIELDS, compute_bucket_edges, compute_bucket_labels
+from draftmark.sql.buckets import compute_bucket_edges, compute_bucket_labels
+from draftmark.sql.time_buckets import TIME_FIELDS
 from draftmark.sql.time_zones import DAY_US, HOUR_US, convert_time_zone, normalize_time_zone
 
 # Sao Paulo skipped midnight, Lord Howe shifts by 30 minutes, and Apia skipped a whole day at the end of 2011.
@@ -75,7 +76,7 @@ def test_numeric_edges_round_as_labels_do(key, low, high):
 def test_too_many_buckets_are_refused():
     with pytest.raises(DraftmarkError) as error:
         compute_bucket_edges(TimeBucketKey("t", "fixed", 1000), 0, DAY_US)
-    assert error.value.code is ErrorCode.LIMIT_EXCEEDED
+    assert error.value.code is ErrorCode.NEEDS_EXACT
 
 
 def test_grouping_by_raw_timestamps_names_the_alternatives():

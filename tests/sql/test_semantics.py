@@ -42,9 +42,9 @@ def test_empty_input_gives_one_row_only_without_group_by():
         assert query_values(f"SELECT count(*) FROM t WHERE {condition} GROUP BY x > 0", "x INT", columns) == []
 
 
-def test_division_is_integral_for_counts_but_not_for_sums():
+def test_division_is_integral_for_counts_but_not_for_sums_of_bigint():
     sql = "SELECT count(*) / 2, sum(x) / 2, -7 / 2, 2.5::int, 2.5::float8::int, 0.1 + 0.2 = 0.3 FROM t"
-    assert query_values(sql, "x INT", [[1, 2, 4]]) == [(1, 3.5, -3, 3, 2, True)]
+    assert query_values(sql, "x BIGINT", [[1, 2, 4]]) == [(1, 3.5, -3, 3, 2, True)]
 
 
 @pytest.mark.parametrize(

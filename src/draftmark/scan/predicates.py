@@ -4,8 +4,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.query_budget import check_budget
 from draftmark.sql.aggregation import And, Or, Predicate, RangeCondition, TextCondition
 from draftmark.sql.arrays import convert_to_numpy, get_null_mask
+from draftmark.sql.letter_case import match_pattern
 
 _MAX_COMPARED_RANGES = 6  # Beyond this, one binary search is faster than a pass per range.
 
@@ -39,8 +41,8 @@ def _match_strings(condition: TextCondition, strings: pa.Array) -> np.ndarray:
     operator, operands = condition.operator, condition.operands
     if operator == "in" and len(operands) != 1:
         results = [pc.is_in(strings, pa.array(operands, strings.type))]
-    elif operator in ("like", "ilike"):
-        results = [pc.match_like(strings, pattern, ignore_case=operator == "ilike") for pattern in operands]
+    elif operator in ("like", "ilike", "upper_like"):
+        results = [match_pattern(operator, strings, pattern) for pattern in operands]
     else:
         function = {"in": "equal", "<": "less", "<=": "less_equal"}[operator]
         results = [pc.call_function(function, [strings, pa.scalar(operand, strings.type)]) for operand in operands]
@@ -72,6 +74,7 @@ def match_rows(predicate: Predicate, rows: pa.Table) -> np.ndarray:
         combine = np.logical_and if isinstance(predicate, And) else np.logical_or
         is_match = np.full(rows.num_rows, isinstance(predicate, And))
         for operand in predicate.operands:
+            check_budget()
             combine(is_match, match_rows(operand, rows), out=is_match)
         return is_match
     matches = [match_values(predicate, chunk) for chunk in rows.column(predicate.column).chunks]

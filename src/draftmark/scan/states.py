@@ -13,6 +13,8 @@ from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy, get_null_m
 # of 2^40 rows.
 _LOW_BIT_COUNT = 40
 _LOW_MASK = (1 << _LOW_BIT_COUNT) - 1
+_MIN_DECIMAL_AVERAGE = 1e9  # From here on, a float64 has fewer than 7 fractional digits.
+_AVERAGE_TYPE = pa.decimal128(38, 19)
 
 
 class Groups(NamedTuple):
@@ -60,15 +62,30 @@ def _find_extremes(function: str, groups: Groups, values: pa.Array) -> pa.Array:
     return pa.array(extremes, mask=is_empty).view(values.type)
 
 
+def _choose_pivots(groups: Groups, values: np.ndarray) -> np.ndarray:
+    """Return any one value of each group. Distances from it keep the digits that the values' magnitude would absorb."""
+    pivots = np.zeros(groups.group_count, dtype=values.dtype)
+    pivots[groups.codes] = values
+    return pivots
+
+
+def _subtract_pivots(values: np.ndarray, pivots: np.ndarray) -> np.ndarray:
+    if values.dtype.kind == "f":
+        return values - pivots
+    high = (values >> _LOW_BIT_COUNT) - (pivots >> _LOW_BIT_COUNT)  # The whole difference could overflow.
+    return high * float(1 << _LOW_BIT_COUNT) + ((values & _LOW_MASK) - (pivots & _LOW_MASK))
+
+
 def build_state(function: str, groups: Groups, counts: np.ndarray, values: pa.Array) -> list[pa.Array]:
     """Return the state of `values`, which have no NULLs; `counts` is their number in each group."""
     if function in ("min", "max"):
         return [_find_extremes(function, groups, values)]
     numbers = convert_to_numpy(values)
     if function == "stddev":
-        numbers = numbers.astype(np.float64, copy=False)
-        means = groups.add_values(numbers) / np.maximum(counts, 1)
-        parts = [means, groups.add_values(np.square(numbers - means[groups.codes]))]
+        pivots = _choose_pivots(groups, numbers)
+        distances = _subtract_pivots(numbers, pivots[groups.codes])
+        means = groups.add_values(distances) / np.maximum(counts, 1)
+        parts = [pivots, means, groups.add_values(np.square(distances - means[groups.codes]))]
     elif numbers.dtype.kind == "f":
         parts = [groups.add_values(numbers)]
     elif numbers.min(initial=0) >= -_LOW_MASK and numbers.max(initial=0) <= _LOW_MASK:
@@ -85,8 +102,11 @@ def merge_states(function: str, groups: Groups, state: list[pa.Array]) -> list[p
     total_counts = groups.add_values(counts)
     if function == "stddev":
         # Chan's formula: add the squared deviations within the parts to those between them.
-        means = groups.add_values(counts * parts[0]) / np.maximum(total_counts, 1)
-        parts = [means, groups.add_values(parts[1] + counts * np.square(parts[0] - means[groups.codes]))]
+        has_rows = counts > 0
+        pivots = _choose_pivots(Groups(groups.codes[has_rows], groups.group_count), parts[0][has_rows])
+        distances = np.where(has_rows, _subtract_pivots(parts[0], pivots[groups.codes]) + parts[1], 0.0)
+        means = groups.add_values(counts * distances) / np.maximum(total_counts, 1)
+        parts = [pivots, means, groups.add_values(parts[2] + counts * np.square(distances - means[groups.codes]))]
     else:
         parts = _add_integers(groups, *parts) if len(parts) == 2 else list(map(groups.add_values, parts))
     return [pa.array(part) for part in (total_counts, *parts)]
@@ -101,18 +121,26 @@ def _combine_integer_parts(high: np.ndarray, low: np.ndarray, is_null: np.ndarra
     return pc.if_else(pa.array(is_null), None, pa.Array.from_buffers(WIDE_INTEGER_TYPE, len(low), [None, words]))
 
 
+def _divide_exactly(totals: pa.Array, counts: np.ndarray) -> pa.Array:
+    divisors = pa.array(np.maximum(counts, 1)).cast(pa.decimal256(19, 0))
+    quotients = pc.divide(totals.cast(pa.decimal256(38, 0)), divisors)
+    return pc.round(quotients, _AVERAGE_TYPE.scale, "half_towards_infinity").cast(_AVERAGE_TYPE)
+
+
 def finish_state(function: str, state: list[pa.Array]) -> pa.Array:
-    """A SUM of BIGINT is int64, or decimal128 if the sum of any group needs it."""
+    """A SUM of BIGINT is int64, or decimal128 if the sum of any group needs it. A large AVG is decimal128 too."""
     if function in ("count", "min", "max"):
         return state[0]
     counts, *parts = map(convert_to_numpy, state)
     if function == "stddev":
-        values = np.sqrt(parts[1] / np.maximum(counts - 1, 1))
+        values = np.sqrt(parts[2] / np.maximum(counts - 1, 1))
     elif len(parts) == 2 and function == "sum":
         return _combine_integer_parts(parts[0], parts[1], counts == 0)
     else:
         totals = parts[0] if len(parts) == 1 else parts[0] * float(1 << _LOW_BIT_COUNT) + parts[1]
         values = totals if function == "sum" else totals / np.maximum(counts, 1)
+        if len(parts) == 2 and np.abs(values).max(initial=0) >= _MIN_DECIMAL_AVERAGE:
+            return _divide_exactly(_combine_integer_parts(parts[0], parts[1], counts == 0), counts)
     if not np.isfinite(values).all():
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{function}() is out of range for type double precision")
     return pa.array(values, mask=counts < (2 if function == "stddev" else 1))

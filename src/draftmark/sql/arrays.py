@@ -32,6 +32,11 @@ def get_null_mask(values: pa.Array) -> np.ndarray:
     return np.unpackbits(~bitmap, bitorder="little")[first_bit : first_bit + len(values)].view(np.bool_)
 
 
+def flip_negative_bits(bits: np.ndarray) -> np.ndarray:
+    """Map float64 bit patterns to int64 ordinals that sort as the floats do. The mapping is its own inverse."""
+    return bits ^ ((bits >> 63) & (2**63 - 1))
+
+
 def _encode_by_hash(values: pa.Array) -> tuple[np.ndarray, int]:
     encoded = pc.dictionary_encode(values, null_encoding="encode")
     return convert_to_numpy(encoded.indices).astype(np.int64), len(encoded.dictionary)

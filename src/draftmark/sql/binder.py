@@ -1,17 +1,34 @@
 """Name resolution: syntax nodes to typed expressions."""
 
 from collections.abc import Sequence
-from fractions import Fraction
+from decimal import Decimal
 from typing import Any, NamedTuple
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.sql.expressions import TRUE, Constant, Expression, SqlType, build_invalid_error, build_unsupported_error
+from draftmark.sql.expressions import (
+    INTEGER_LIMITS,
+    TRUE,
+    Constant,
+    Expression,
+    SqlType,
+    build_invalid_error,
+    build_unsupported_error,
+)
 from draftmark.sql.functions import Clock, build_function
 from draftmark.sql.measures import build_aggregate
 from draftmark.sql.operators import require_type
 from draftmark.sql.syntax import AggregateCall, Literal, Name, Node, Operation, Star
 
-_LITERAL_TYPES: dict[Any, SqlType] = {bool: SqlType.BOOLEAN, int: SqlType.BIGINT, Fraction: SqlType.NUMERIC}
+_LITERAL_TYPES: dict[Any, SqlType] = {bool: SqlType.BOOLEAN, Decimal: SqlType.NUMERIC}
+
+
+def _bind_literal(value: Any) -> Constant:
+    if type(value) is not int:
+        return Constant(value, _LITERAL_TYPES.get(type(value), SqlType.UNKNOWN))
+    for sql_type in (SqlType.INTEGER, SqlType.BIGINT):
+        if -INTEGER_LIMITS[sql_type] <= value < INTEGER_LIMITS[sql_type]:
+            return Constant(value, sql_type)
+    return Constant(value, SqlType.WIDE_INTEGER)
 
 
 class ScopeColumn(NamedTuple):
@@ -72,11 +89,10 @@ class Binder:
         if type(node) is Name:
             return self._bind_name(node)
         if type(node) is Literal:
-            is_wide = type(node.value) is int and node.value >= 2**63
-            return Constant(
-                node.value, SqlType.WIDE_INTEGER if is_wide else _LITERAL_TYPES.get(type(node.value), SqlType.UNKNOWN)
-            )
+            return _bind_literal(node.value)
         if type(node) is Operation:
+            if node.name == "negate" and type(literal := node.arguments[0]) is Literal and type(literal.value) is int:
+                return _bind_literal(-literal.value)
             arguments = [self.bind_node(argument, clause_without_aggregates) for argument in node.arguments]
             return build_function(node.name, arguments, self._clock)
         if type(node) is not AggregateCall:

@@ -1,24 +1,20 @@
 """Conversion of sqlglot expressions to the syntax tree. Every node and every argument must be on an allow-list."""
 
-import re
 from collections.abc import Callable
-from itertools import pairwise
 from typing import Any
 
 import msgspec
 from sqlglot import exp
-from sqlglot.tokens import Token, TokenType
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.ddl import check_schema_name
 from draftmark.sql.expressions import MAX_EXPRESSION_DEPTH, SqlType, build_invalid_error, build_unsupported_error
-from draftmark.sql.functions import FUNCTION_NAMES
-from draftmark.sql.literals import parse_number
+from draftmark.sql.literals import parse_number, split_array_literal
 from draftmark.sql.measures import AGGREGATE_NAMES
 from draftmark.sql.syntax import AggregateCall, Literal, Name, Node, Operation, Star
+from draftmark.sql.token_rewrites import FUNCTION_MARKER, INTERVAL_MARKER, apply_interval_unit
 from draftmark.sql.tokens import DIALECT, check_limit, fold_identifier
 
-_FUNCTION_MARKER = "\0"  # Cannot occur in SQL text.
 _BINARY_OPERATORS = {
     exp.EQ: "=", exp.NEQ: "<>", exp.LT: "<", exp.LTE: "<=", exp.GT: ">", exp.GTE: ">=",
     exp.Add: "+", exp.Sub: "-", exp.Mul: "*", exp.Div: "/", exp.Mod: "%", exp.Pow: "power", exp.DPipe: "||",
@@ -31,11 +27,12 @@ _CLOCK_FUNCTIONS = {
     exp.Localtimestamp: "localtimestamp",
 }
 _CAST_TYPES = {
-    **dict.fromkeys(("BIGINT", "INT", "SMALLINT"), SqlType.BIGINT),
-    **dict.fromkeys(("DOUBLE", "FLOAT"), SqlType.DOUBLE),
+    **{sql_type.name: sql_type for sql_type in (SqlType.SMALLINT, SqlType.BIGINT, SqlType.DOUBLE)},
     **dict.fromkeys(("TEXT", "VARCHAR"), SqlType.TEXT),
     **{sql_type.name: sql_type for sql_type in (SqlType.BOOLEAN, SqlType.DATE, SqlType.INTERVAL)},
     **{sql_type.name: sql_type for sql_type in (SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ)},
+    "INT": SqlType.INTEGER,
+    "FLOAT": SqlType.REAL,
     "DECIMAL": SqlType.NUMERIC,
 }
 _CONSTRUCT_NAMES = {
@@ -49,15 +46,6 @@ _CONSTRUCT_NAMES = {
 }  # fmt: skip
 
 
-def protect_function_names(tokens: list[Token]) -> None:
-    """Make sqlglot parse the supported functions as anonymous calls; its own nodes rewrite or drop arguments."""
-    for token, next_token in pairwise(tokens):
-        if next_token.token_type is TokenType.L_PAREN:
-            name = fold_identifier(token.text, token.token_type is TokenType.IDENTIFIER)
-            if (name in FUNCTION_NAMES or name in AGGREGATE_NAMES) and token.token_type is not TokenType.STRING:
-                token.token_type, token.text = TokenType.VAR, _FUNCTION_MARKER + name
-
-
 def build_node_error(node: Any) -> DraftmarkError:
     """Return the refusal of a sqlglot node, naming its construct."""
     if not isinstance(node, exp.Expr):
@@ -67,7 +55,7 @@ def build_node_error(node: Any) -> DraftmarkError:
         return build_unsupported_error(_CONSTRUCT_NAMES[class_name])
     if isinstance(node, exp.SetOperation):
         return build_unsupported_error(class_name.upper())
-    text = node.sql(dialect=DIALECT, comments=False).replace(_FUNCTION_MARKER, "")
+    text = node.sql(dialect=DIALECT, comments=False).replace(INTERVAL_MARKER, "").replace(FUNCTION_MARKER, "")
     return build_unsupported_error(f"the expression {text[:120]}")
 
 
@@ -80,7 +68,7 @@ def check_arguments(node: exp.Expr, *allowed_names: str) -> None:
 def convert_identifier(node: Any) -> str:
     if type(node) is not exp.Identifier:
         raise build_node_error(node)
-    return fold_identifier(node.this, bool(node.args.get("quoted"))).removeprefix(_FUNCTION_MARKER)
+    return fold_identifier(node.this, bool(node.args.get("quoted"))).removeprefix(FUNCTION_MARKER)
 
 
 def _convert_column(node: exp.Expr, depth: int) -> Node:
@@ -126,19 +114,24 @@ def _convert_unary(node: exp.Expr, depth: int) -> Node:
     return _build_operation(_UNARY_OPERATORS[type(node)], depth, node.this)  # type: ignore[index]
 
 
+def _convert_array(array: Any, depth: int) -> list[Node]:
+    check_limit("the expression's depth", depth, MAX_EXPRESSION_DEPTH)
+    if type(array) is exp.Paren:
+        return _convert_array(array.this, depth + 1)
+    if type(array) is exp.Cast and array.to.is_type("array") and array.to.expressions:
+        return [_build_cast(element, array.to.expressions[0]) for element in _convert_array(array.this, depth + 1)]
+    if type(array) is exp.Array:
+        return [convert_expression(element, depth) for element in array.expressions]
+    if type(array) is exp.Null:
+        return [Literal(None)]
+    if type(array) is not exp.Literal:
+        raise build_unsupported_error("ANY of something other than an array literal")
+    return [Literal(element) for element in split_array_literal(array.this)]
+
+
 def _convert_array_comparison(operand: Any, array: Any, depth: int) -> Node:
     """Convert `operand = ANY(array)`, which drivers send for a list parameter."""
-    while type(array) is exp.Paren or (type(array) is exp.Cast and array.to.is_type("array")):
-        array = array.this
-    if type(array) is exp.Array:
-        return _build_operation("in", depth, operand, *array.expressions)
-    if type(array) is not exp.Literal or not re.fullmatch(r"\{[^{].*\}|\{\}", array.this, re.DOTALL):
-        raise build_unsupported_error("ANY of something other than an array literal")
-    elements = [
-        Literal(None if bare.strip().upper() == "NULL" else bare.strip() or re.sub(r"\\(.)", r"\1", quoted))
-        for quoted, bare in re.findall(r'\s*"((?:[^"\\]|\\.)*)"\s*|([^,]+)', array.this[1:-1], re.DOTALL)
-    ]
-    return Operation("in", (convert_expression(operand, depth), *elements))
+    return Operation("any", (convert_expression(operand, depth), *_convert_array(array, depth)))
 
 
 def _convert_binary(node: exp.Expr, depth: int) -> Node:
@@ -196,16 +189,21 @@ def _convert_case(node: exp.Expr, depth: int) -> Node:
     return _build_operation("simple case", depth, node.this, *arguments)
 
 
-def _convert_cast(node: exp.Expr, depth: int) -> Node:
-    check_arguments(node, "this", "to")
-    data_type = node.args["to"]
+def _build_cast(operand: Node, data_type: exp.Expr) -> Node:
     sql_type = _CAST_TYPES.get(getattr(data_type.this, "name", ""))
     modifiers = [modifier.name for modifier in data_type.expressions]
     is_numeric = sql_type is SqlType.NUMERIC and len(modifiers) <= 2 and all(map(str.isdecimal, modifiers))
     if sql_type is None or (modifiers and not is_numeric):
         raise build_unsupported_error(f"a cast to {data_type.sql(dialect=DIALECT)[:80]}")
-    cast = Operation("cast", (convert_expression(node.this, depth), Literal(sql_type.value)))
-    return Operation("round", (cast, Literal(parse_number([*modifiers, "0"][1])))) if modifiers else cast
+    numbers = [int(parse_number(modifier)) for modifier in [*modifiers, "0"][:2]] if modifiers else []
+    if numbers and not 1 <= numbers[0] <= 1000:
+        raise build_invalid_error(f"NUMERIC precision {numbers[0]} must be between 1 and 1000")
+    return Operation("cast", (operand, Literal(sql_type.value), *map(Literal, numbers)))
+
+
+def _convert_cast(node: exp.Expr, depth: int) -> Node:
+    check_arguments(node, "this", "to")
+    return _build_cast(convert_expression(node.this, depth), node.args["to"])
 
 
 def _convert_interval(node: exp.Expr, depth: int) -> Node:
@@ -213,7 +211,8 @@ def _convert_interval(node: exp.Expr, depth: int) -> Node:
     unit = node.args.get("unit")
     if type(node.this) is not exp.Literal or (unit is not None and type(unit) is not exp.Var):
         raise build_node_error(node)
-    text = f"{node.this.this} {unit.name if unit else ''}"
+    text = node.this.this.removesuffix(INTERVAL_MARKER)
+    text = text if unit is None else apply_interval_unit(text, unit.name)
     return Operation("cast", (Literal(text), Literal(SqlType.INTERVAL.value)))
 
 
@@ -241,7 +240,7 @@ def _convert_qualified_call(node: exp.Expr, depth: int) -> Node:
 
 def _convert_call(node: exp.Expr, depth: int, sorted_argument: Node | None = None) -> Node:
     check_arguments(node, "this", "expressions")
-    name = node.name.removeprefix(_FUNCTION_MARKER)
+    name = node.name.removeprefix(FUNCTION_MARKER)
     if name == node.name:
         raise build_unsupported_error(f"function {name.lower()[:80]}()")
     if node.expressions and type(node.expressions[0]) is exp.Distinct:

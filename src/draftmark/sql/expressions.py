@@ -18,9 +18,12 @@ MAX_EXPRESSION_SIZE = 20_000
 
 class SqlType(StrEnum):
     BOOLEAN = "boolean"
+    SMALLINT = "smallint"
+    INTEGER = "integer"
     BIGINT = "bigint"
     WIDE_INTEGER = "numeric(38, 0)"  # A numeric without a fraction, such as SUM(bigint). Its division is not integral.
-    NUMERIC = "numeric"  # A Fraction in constants and float64 in arrays.
+    NUMERIC = "numeric"  # Exact values are Decimals, and estimates are float64.
+    REAL = "real"  # A float64 that float32 can hold.
     DOUBLE = "double precision"
     TEXT = "text"
     DATE = "date"
@@ -31,10 +34,13 @@ class SqlType(StrEnum):
 
 
 # In the order of implicit promotion.
-NUMBER_TYPES = (SqlType.BIGINT, SqlType.WIDE_INTEGER, SqlType.NUMERIC, SqlType.DOUBLE)
+INTEGER_TYPES = (SqlType.SMALLINT, SqlType.INTEGER, SqlType.BIGINT, SqlType.WIDE_INTEGER)
+FLOAT_TYPES = (SqlType.REAL, SqlType.DOUBLE)
+FRACTIONAL_TYPES = (SqlType.NUMERIC, *FLOAT_TYPES)
+NUMBER_TYPES = INTEGER_TYPES + FRACTIONAL_TYPES
 TIME_TYPES = (SqlType.DATE, SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ)
-INTEGER_TYPES = NUMBER_TYPES[:2]
-FLOAT_TYPES = NUMBER_TYPES[2:]
+# The types with integer division. Each holds the values in [-limit, limit).
+INTEGER_LIMITS = {SqlType.SMALLINT: 2**15, SqlType.INTEGER: 2**31, SqlType.BIGINT: 2**63}
 
 
 class Constant(msgspec.Struct, frozen=True, gc=False):
@@ -43,6 +49,8 @@ class Constant(msgspec.Struct, frozen=True, gc=False):
 
 
 class TableColumn(msgspec.Struct, frozen=True, gc=False):
+    """The stored values of a column. A "decode_boolean" or "unscale" call decodes those of a BOOLEAN or NUMERIC."""
+
     name: str
     type: SqlType
 
@@ -52,6 +60,7 @@ class Slot(msgspec.Struct, frozen=True, gc=False):
 
     index: int
     type: SqlType
+    scale: int | None = None  # Of a subquery's NUMERIC output, if it is fixed.
 
 
 class Call(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
@@ -126,14 +135,34 @@ def replace_nodes(expression: Expression, get_replacement: Callable[[Expression]
     return create_call(expression.name, arguments, expression.type, expression.parameter)
 
 
+def get_scale(expression: Expression) -> int | None:
+    """Return the number of fractional digits of an integer or NUMERIC, or None if it depends on the values."""
+    if expression.type is not SqlType.NUMERIC:
+        return 0 if expression.type in INTEGER_TYPES else None
+    if type(expression) is Constant:
+        return 0 if expression.value is None else -expression.value.as_tuple().exponent
+    if type(expression) is Slot:
+        return expression.scale
+    assert type(expression) is Call
+    name = expression.parameter.name if expression.name == "aggregate" else expression.name
+    if name == "round":
+        return max(expression.parameter, 0)
+    scales: list[Any] = [get_scale(item) for item in expression.arguments if item.type is not SqlType.BOOLEAN]
+    if None in scales:
+        return None
+    if name in ("*", "unscale"):
+        return sum(scales) + (expression.parameter or 0)
+    return max(scales) if name in ("+", "-", "%", "case", "cast", "limit_digits", "sum", "min", "max") else None
+
+
 def describe_expression(expression: Expression) -> str:
     """Name the outermost operator of an expression and its columns, for a refusal."""
     names = ", ".join(f'"{name}"' for name in collect_column_names(expression))
-    if type(expression) is not Call:
+    if type(expression) is not Call or expression.name in ("unscale", "decode_boolean"):
         return f"column {names}"
     if expression.name == "cast":
         return f"a cast to {expression.type} of {describe_expression(expression.arguments[0])}"
-    name = {"bucket": "date_trunc", "field": "extract", "convert_zone": "timezone"}.get(
+    name = {"bucket": "date_trunc", "field": "extract", "convert_zone": "timezone", "limit_digits": "numeric"}.get(
         expression.name, expression.name
     )
     return f"{name}() of {names}" if name.isidentifier() else f"operator {name} on {names}"

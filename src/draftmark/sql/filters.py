@@ -7,7 +7,6 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.sql.aggregation import Predicate, TextCondition, TimeFieldKey
-from draftmark.sql.buckets import compute_bucket_edges
 from draftmark.sql.evaluator import evaluate_condition
 from draftmark.sql.expressions import (
     Call,
@@ -24,6 +23,7 @@ from draftmark.sql.expressions import (
 )
 from draftmark.sql.frames import Frame, build_exact_interval
 from draftmark.sql.grouping import resolve_time_key
+from draftmark.sql.letter_case import convert_case
 from draftmark.sql.operators import build_and, build_comparison, build_in, build_not, build_or, escape_pattern
 from draftmark.sql.predicate_algebra import (
     ALL_ROWS,
@@ -34,6 +34,8 @@ from draftmark.sql.predicate_algebra import (
 )
 from draftmark.sql.preimages import Cut, ValueSet, compute_preimage, is_exact_cast
 from draftmark.sql.rewrites import Branch, split_arguments, split_branches
+from draftmark.sql.time_buckets import compute_time_edges, get_grid
+from draftmark.sql.time_zones import DAY_US
 from draftmark.sql.tokens import check_limit
 
 MAX_CONDITION_COUNT = 20_000
@@ -48,6 +50,10 @@ _BASE_OPERATORS: dict[str, tuple[Any, bool]] = {
     "=": ("in", False), "<>": ("in", True), "<": ("<", False), ">=": ("<", True), "<=": ("<=", False),
     ">": ("<=", True), "in": ("in", False), "like": ("like", False), "ilike": ("ilike", False),
 }  # fmt: skip
+_CASE_OPERATORS = {
+    **{("lower", operator): "ilike" for operator in ("in", "like", "ilike")},
+    **{("upper", operator): "upper_like" for operator in ("in", "like")},
+}
 
 
 @dataclass
@@ -55,17 +61,19 @@ class Prerequisites:
     """Results that some filters need first. Without them, a filter is compiled only to validate it."""
 
     subquery_columns: dict[int, list[list[Any]]] = field(default_factory=dict)
-    time_ranges: dict[str, tuple[int, int]] = field(default_factory=dict)
+    # For each time column, the sorted starts of the UTC days that may hold a row.
+    occupied_days: dict[str, np.ndarray] = field(default_factory=dict)
 
 
 def _compile_text_comparison(
     operand: Expression, operator: Any, values: tuple[str, ...], is_negated: bool
 ) -> TextCondition:
-    if type(operand) is Call and operand.name in ("lower", "upper") and operator in ("in", "like", "ilike"):
-        # A value in the other case can never equal the converted column.
-        values = tuple(value for value in values if operator == "ilike" or getattr(value, operand.name)() == value)
+    if type(operand) is Call and (operand.name, operator) in _CASE_OPERATORS:
+        if operator != "ilike":  # A value in the other case can never equal the converted column.
+            converted = convert_case(operand.name, pa.array(values, pa.string())).to_pylist()
+            values = tuple(value for value, other in zip(values, converted, strict=True) if value == other)
         values = tuple(map(escape_pattern, values)) if operator == "in" else values
-        operand, operator = operand.arguments[0], "ilike"
+        operator, operand = _CASE_OPERATORS[operand.name, operator], operand.arguments[0]
     if type(operand) is not TableColumn:
         raise build_unsupported_error(f"a filter on {describe_expression(operand)}")
     return TextCondition(operand.name, operator, values, is_negated)
@@ -92,6 +100,8 @@ class FilterCompiler:
             return combine_predicates(predicates, (name == "and") == truth_value)
         if name == "not":
             return self.compile_condition(operand, not truth_value)
+        if name == "decode_boolean":
+            return _compile_text_comparison(operand, "in", ("true" if truth_value else "false",), is_negated=False)
         if name == "join_match":
             return self.compile_condition(self._expand_join_match(condition), truth_value)
         if name in ("is_true", "is_null"):
@@ -160,10 +170,10 @@ class FilterCompiler:
         is_negated = is_negated == truth_value
         if operand.type is SqlType.TEXT:
             condition = _compile_text_comparison(operand, operator, values, is_negated)
-            if condition.operator in ("like", "ilike"):
+            if condition.operator in ("like", "ilike", "upper_like"):
                 self._charge_limit("the number of text patterns", len(condition.operands), MAX_PATTERN_COUNT)
             return condition
-        if type(operand) is Call and not (operand.depth == 1 and is_exact_cast(operand)):
+        if type(operand) is Call and not (operand.depth == 1 and (operand.name == "unscale" or is_exact_cast(operand))):
             description = "the number of operators to invert for the bounds of filters"
             self._charge_limit(description, len(values) * operand.depth * 2, MAX_COMPUTED_BOUND_COUNT)
         if operator == "in":
@@ -177,10 +187,14 @@ class FilterCompiler:
         condition = replace_nodes(condition, lambda node: Slot(0, node.type) if node == field_call else None)
         if key is None or collect_column_names(condition):
             raise build_unsupported_error(f"this filter on {describe_expression(field_call)}")
-        if key.column not in self._prerequisites.time_ranges:
+        days = self._prerequisites.occupied_days.get(key.column)
+        if days is None:
             return ALL_ROWS
-        edges, labels = compute_bucket_edges(key, *self._prerequisites.time_ranges[key.column])
-        self._charge_limit("the number of calendar buckets in filters", len(labels), MAX_CALENDAR_BUCKET_COUNT)
+        if len(days) == 0:
+            return NO_ROWS
+        bucket_count = len(days) * DAY_US // get_grid(key)[0]
+        self._charge_limit("the number of calendar buckets in filters", bucket_count, MAX_CALENDAR_BUCKET_COUNT)
+        edges, labels = compute_time_edges(key, days, days + DAY_US)
         is_inside = evaluate_condition(condition, Frame([build_exact_interval(pa.array(labels))], len(labels)))[0]
         toggles = edges[1:-1][np.diff(is_inside)].tolist()
         self._charge_limit("the number of calendar ranges in filters", len(toggles) // 2, MAX_CALENDAR_RANGE_COUNT)

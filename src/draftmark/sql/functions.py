@@ -3,11 +3,12 @@
 import inspect
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from fractions import Fraction
 from functools import partial
 
 from draftmark.sql import operators, time_functions
 from draftmark.sql.expressions import (
+    FLOAT_TYPES,
+    INTEGER_TYPES,
     NUMBER_TYPES,
     TIME_TYPES,
     Constant,
@@ -21,8 +22,8 @@ from draftmark.sql.operators import build_call, build_case, build_cast, build_co
 
 # A builder takes the session's time zone, then the arguments.
 _Builder = Callable[..., Expression]
-_ZERO = Constant(0, SqlType.BIGINT)
-_NULL = Constant(None, SqlType.UNKNOWN)
+_ZERO = Constant(0, SqlType.INTEGER)
+_NUMERIC_TYPES = (SqlType.WIDE_INTEGER, SqlType.NUMERIC)
 
 
 @dataclass
@@ -47,11 +48,10 @@ def _build_arithmetic(name: str, time_zone: str, left: Expression, right: Expres
 
 
 def _build_negation(time_zone: str, operand: Expression) -> Expression:
-    if type(operand) is Constant and operand.type in NUMBER_TYPES and operand.value is not None:
-        is_bigint = operand.type is SqlType.WIDE_INTEGER and operand.value == 2**63
-        if operand.value != -(2**63):
-            return Constant(-operand.value, SqlType.BIGINT if is_bigint else operand.type)
-    return _build_arithmetic("*", time_zone, operand, Constant(-1, SqlType.BIGINT))
+    factor = build_cast(
+        Constant(-1, SqlType.INTEGER), operand.type if operand.type in NUMBER_TYPES else SqlType.INTEGER
+    )
+    return _build_arithmetic("*", time_zone, operand, factor)
 
 
 def _build_abs(time_zone: str, operand: Expression) -> Expression:
@@ -59,51 +59,57 @@ def _build_abs(time_zone: str, operand: Expression) -> Expression:
     return build_case([(build_comparison("<", operand, _ZERO), _build_negation(time_zone, operand))], operand)
 
 
+def _choose_overload(name: str, *operands: Expression) -> SqlType:
+    """Choose between the NUMERIC and the DOUBLE PRECISION version of a function. Integers take the latter."""
+    types = {_require_number(operand, name).type for operand in operands if operand.type is not SqlType.UNKNOWN}
+    return SqlType.NUMERIC if types.isdisjoint(FLOAT_TYPES) and not types.isdisjoint(_NUMERIC_TYPES) else SqlType.DOUBLE
+
+
 def _build_integer_part(name: str, time_zone: str, operand: Expression) -> Expression:
-    operand = _require_number(operand, name)
-    if operand.type is SqlType.BIGINT:
-        return build_cast(operand, SqlType.DOUBLE)
     if operand.type is SqlType.WIDE_INTEGER:
         return operand
-    return build_call(name, (operand,), SqlType.DOUBLE if operand.type is SqlType.DOUBLE else SqlType.WIDE_INTEGER)
+    if _choose_overload(name, operand) is SqlType.NUMERIC:
+        return build_call(name, (operand,), SqlType.WIDE_INTEGER)
+    number = build_cast(operand, SqlType.DOUBLE)
+    return number if operand.type in INTEGER_TYPES else build_call(name, (number,), SqlType.DOUBLE)
 
 
 def _build_round(time_zone: str, operand: Expression, digits: Expression = _ZERO) -> Expression:
-    operand = _require_number(operand, "round")
+    if _choose_overload("round", operand) is SqlType.DOUBLE and digits is _ZERO:
+        return _build_integer_part("round", time_zone, operand)
     digit_count = require_constant(digits, SqlType.BIGINT, "digit count of round()")
     if digit_count is None or abs(digit_count) > 100:
         raise build_invalid_error("the digit count of round() must be between -100 and 100")
-    if operand.type is not SqlType.DOUBLE or digits is not _ZERO:
-        operand = build_cast(operand, SqlType.NUMERIC)
-    return build_call("round", (operand,), operand.type, digit_count)
+    return build_call("round", (build_cast(operand, SqlType.NUMERIC),), SqlType.NUMERIC, digit_count)
+
+
+def _build_float_call(name: str, *operands: Expression) -> Expression:
+    """Build a function that is computed in float64, even if its result is NUMERIC."""
+    result_type = _choose_overload(name, *operands)
+    return build_call(name, tuple(build_cast(operand, SqlType.DOUBLE) for operand in operands), result_type)
 
 
 def _build_float_function(name: str, time_zone: str, operand: Expression) -> Expression:
-    return build_call(name, (build_cast(_require_number(operand, name), SqlType.DOUBLE),), SqlType.DOUBLE)
-
-
-def _build_power(time_zone: str, base: Expression, exponent: Expression) -> Expression:
-    operands = tuple(build_cast(_require_number(operand, "power"), SqlType.DOUBLE) for operand in (base, exponent))
-    return build_call("power", operands, SqlType.DOUBLE)
+    return _build_float_call(name, operand)
 
 
 def _build_width_bucket(
     time_zone: str, operand: Expression, low: Expression, high: Expression, count: Expression
 ) -> Expression:
+    sql_type, build_arithmetic = _choose_overload("width_bucket", operand, low, high), operators.build_arithmetic
+    operand, low, high = (build_cast(argument, sql_type) for argument in (operand, low, high))
     bucket_count = require_constant(count, SqlType.BIGINT, "bucket count of width_bucket()")
-    bounds = [require_constant(bound, SqlType.NUMERIC, "bound of width_bucket()") for bound in (low, high)]
-    if None in (bucket_count, *bounds) or not 0 < bucket_count < 2**31 or bounds[0] >= bounds[1]:
+    bounds = [require_constant(bound, sql_type, "bound of width_bucket()") for bound in (low, high)]
+    if None in (bucket_count, *bounds) or not 0 < bucket_count < 2**31 - 1 or bounds[0] >= bounds[1]:
         raise build_invalid_error("width_bucket() needs a positive bucket count and a low bound below the high bound")
-    operand, build_arithmetic = _require_number(operand, "width_bucket"), operators.build_arithmetic
-    scaled = build_arithmetic("*", operand, Constant(Fraction(bucket_count), SqlType.NUMERIC))
-    distance = build_arithmetic("-", scaled, Constant(bounds[0] * bucket_count, SqlType.NUMERIC))
-    quotient = build_arithmetic("/", distance, Constant(bounds[1] - bounds[0], SqlType.NUMERIC))
-    index = build_cast(_build_integer_part("floor", time_zone, quotient), SqlType.BIGINT)
+    scaled = build_arithmetic("*", build_arithmetic("-", operand, low), Constant(bucket_count, SqlType.INTEGER))
+    quotient = build_arithmetic("/", scaled, build_arithmetic("-", high, low))
+    index = _build_integer_part("floor", time_zone, build_arithmetic("+", quotient, Constant(1, SqlType.INTEGER)))
     branches = [
         (build_comparison("<", operand, low), _ZERO),
-        (build_comparison(">=", operand, high), Constant(bucket_count + 1, SqlType.BIGINT)),
+        (build_comparison(">=", operand, high), Constant(bucket_count + 1, SqlType.INTEGER)),
     ]
-    return build_case(branches, build_arithmetic("+", index, Constant(1, SqlType.BIGINT)))
+    return build_case(branches, build_cast(index, SqlType.INTEGER))
 
 
 def _build_text_function(name: str, time_zone: str, operand: Expression) -> Expression:
@@ -128,8 +134,15 @@ def _build_simple_case(time_zone: str, operand: Expression, *arguments: Expressi
     return build_case(zip(conditions, arguments[1::2], strict=True), arguments[-1], time_zone)
 
 
-def _build_explicit_cast(time_zone: str, operand: Expression, type_name: Constant) -> Expression:
-    return build_cast(operand, SqlType(type_name.value), time_zone)
+def _build_explicit_cast(time_zone: str, operand: Expression, type_name: Constant, *modifiers: Constant) -> Expression:
+    """`modifiers` are the precision and scale of a NUMERIC, if it has them."""
+    value = build_cast(operand, SqlType(type_name.value), time_zone)
+    if not modifiers:
+        return value
+    precision, scale = modifiers
+    return build_call(
+        "limit_digits", (_build_round(time_zone, value, scale),), value.type, precision.value - scale.value
+    )
 
 
 def _build_comparison(name: str, time_zone: str, left: Expression, right: Expression) -> Expression:
@@ -151,6 +164,7 @@ _OPERATORS: dict[str, _Builder] = {
     "is distinct from": lambda zone, *sides: operators.build_not(_OPERATORS["is not distinct from"](zone, *sides)),
     "between": _build_between,
     "in": lambda zone, operand, *members: operators.build_in(operand, members, zone),
+    "any": lambda zone, operand, *members: operators.build_any(operand, members, zone),
     "like": lambda zone, *arguments: operators.build_like("like", *arguments),
     "ilike": lambda zone, *arguments: operators.build_like("ilike", *arguments),
     "case": _build_searched_case,
@@ -167,10 +181,10 @@ _FUNCTIONS: dict[str, _Builder] = {
     "round": _build_round,
     "abs": _build_abs,
     "mod": partial(_build_arithmetic, "%"),
-    "power": _build_power,
+    "power": lambda zone, base, exponent: _build_float_call("power", base, exponent),
     "width_bucket": _build_width_bucket,
     "coalesce": lambda zone, first, *others: operators.build_coalesce((first, *others), zone),
-    "nullif": lambda zone, left, right: build_case([(build_comparison("=", left, right, zone), _NULL)], left),
+    "nullif": lambda zone, left, right: operators.build_null_if(left, right, zone),
     "greatest": lambda zone, first, *others: operators.build_extreme(">=", (first, *others), zone),
     "least": lambda zone, first, *others: operators.build_extreme("<=", (first, *others), zone),
     "date": lambda zone, operand: build_cast(operand, SqlType.DATE, zone),

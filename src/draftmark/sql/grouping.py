@@ -1,19 +1,21 @@
 """Translation of GROUP BY expressions into the group keys that models and scans evaluate.
 
-An expression must be an injective function of one key, so that the groups of the key are the groups of the expression
+An expression becomes an injective function of one key, so that the groups of the key are the groups of the expression
 and no intervals have to be merged. CASE is split into disjoint sets of rows, each with a key or constant of its own.
 """
 
 import math
-from fractions import Fraction
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError
 from draftmark.sql.aggregation import ColumnKey, GroupKey, NumericBucketKey, TimeBucketKey, TimeFieldKey
-from draftmark.sql.buckets import get_grid
+from draftmark.sql.computed_keys import plan_computed_key
 from draftmark.sql.expressions import (
+    FLOAT_TYPES,
+    INTEGER_LIMITS,
+    INTEGER_TYPES,
     TIME_TYPES,
     TRUE,
     Call,
@@ -25,9 +27,12 @@ from draftmark.sql.expressions import (
     build_unsupported_error,
     create_call,
     describe_expression,
+    find_calls,
+    walk_expression,
 )
 from draftmark.sql.operators import build_and, build_call, build_cast, build_is_not_distinct, build_not, build_or
 from draftmark.sql.rewrites import extract_linear_form, is_rounding_cast, split_branches
+from draftmark.sql.time_buckets import get_grid
 
 
 class KeyCase(NamedTuple):
@@ -98,6 +103,11 @@ def _match_float_bucket(quotient: Expression) -> NumericBucketKey | None:
     return NumericBucketKey(quotient.name, parts["/"], parts["-"], scale=parts["*"])
 
 
+def _has_rounded_operands(quotient: Expression) -> bool:
+    has_floats = any(node.type in FLOAT_TYPES for node in walk_expression(quotient))
+    return has_floats or any(division is not quotient for division in find_calls(quotient, "/"))
+
+
 def _resolve_quotient(quotient: Expression, is_truncated: bool) -> tuple[GroupKey, Expression] | None:
     """Return the key of the integer part of `quotient`, and that BIGINT as a function of its label."""
     label = Slot(0, SqlType.BIGINT)
@@ -116,10 +126,8 @@ def _resolve_quotient(quotient: Expression, is_truncated: bool) -> tuple[GroupKe
         distance = build_call("-", (label, Constant(origin_us, SqlType.BIGINT)), SqlType.BIGINT)
         index = build_call("/", (distance, Constant(width_us, SqlType.BIGINT)), SqlType.BIGINT)
         return None if time_key is None else (time_key, index)
-    if type(term) is not TableColumn or quotient.type is SqlType.DOUBLE or term.type in TIME_TYPES:
+    if type(term) is not TableColumn or term.type in TIME_TYPES or _has_rounded_operands(quotient):
         return None
-    if term.type is SqlType.DOUBLE:
-        return NumericBucketKey(term.name, float(1 / slope), float(-form.constant / slope)), label
     width = math.lcm(slope.denominator, form.constant.denominator)
     scale, origin = int(slope * width), int(-form.constant * width)
     if max(width, scale, abs(origin)) >= 2**62:
@@ -136,8 +144,8 @@ def _resolve_bucket_call(call: Call) -> tuple[GroupKey, Expression] | None:
     if call.name == "floor":
         resolved = _resolve_quotient(operand, is_truncated=False)
         return resolved and (resolved[0], build_cast(resolved[1], call.type))
-    if call.name == "/" and call.type is SqlType.BIGINT and type(divisor := call.arguments[1]) is Constant:
-        operands = (build_cast(operand, SqlType.NUMERIC), Constant(Fraction(divisor.value), SqlType.NUMERIC))
+    if call.name == "/" and call.type in INTEGER_LIMITS and type(divisor := call.arguments[1]) is Constant:
+        operands = (build_cast(operand, SqlType.NUMERIC), build_cast(divisor, SqlType.NUMERIC))
         return _resolve_quotient(create_call("/", operands, SqlType.NUMERIC), is_truncated=True)
     return None
 
@@ -147,17 +155,22 @@ def _has_integer_steps(key: GroupKey, value: Expression) -> bool:
     form = extract_linear_form(value)
     (term, slope), *other_terms = form.coefficients.items()
     step = math.gcd(*get_grid(key)) if isinstance(key, TimeBucketKey) and term.type in TIME_TYPES else 1
-    is_integer = term.type is SqlType.BIGINT or not isinstance(key, ColumnKey)
+    is_integer = term.type in INTEGER_TYPES + TIME_TYPES
     return is_integer and not other_terms and (slope * step).denominator == form.constant.denominator == 1
 
 
 def _is_injective(call: Call, key: GroupKey, value: Expression) -> bool:
-    """Return whether `call` keeps the groups apart when `value` is its only argument that is not constant."""
+    """Return whether `call` keeps the groups apart when `value` is its only argument that is not constant.
+
+    This disregards the rare collisions that `_may_collide` identifies.
+    """
     is_calendar = isinstance(key, TimeBucketKey) and key.unit != "fixed"
     is_local = isinstance(key, TimeBucketKey) and (key.is_local_label or key.time_zone == "UTC")
+    has_adjacent_values = isinstance(key, ColumnKey) or bool(find_calls(value, "decode_float"))
+    if has_adjacent_values and (call.type in FLOAT_TYPES or value.type in FLOAT_TYPES):
+        return False
     if call.name == "bucket":
-        is_shifted_label = type(_strip_shifts(value, get_grid(call.parameter))[0]) is Slot
-        return is_calendar and is_local and is_shifted_label and call.parameter == TimeBucketKey("", "day")
+        return is_calendar and call.parameter == TimeBucketKey("", "day")
     if call.name == "convert_zone":
         is_inverse = isinstance(key, TimeBucketKey) and is_local and call.parameter == (key.time_zone, True)
         return is_calendar or (is_inverse and type(value) is Slot)
@@ -166,33 +179,54 @@ def _is_injective(call: Call, key: GroupKey, value: Expression) -> bool:
     if call.name == "*":
         return all(argument.value != 0 for argument in call.arguments if type(argument) is Constant)
     if call.name == "/":
-        return call.type is not SqlType.BIGINT and type(call.arguments[1]) is Constant
-    return call.name in ("+", "-", "||", "cast")
+        return call.type not in INTEGER_LIMITS and type(call.arguments[1]) is Constant
+    return call.name in ("+", "-", "||", "cast", "unscale", "decode_boolean", "limit_digits", "count_days")
+
+
+def _may_collide(node: Expression) -> bool:
+    """Return whether an operator can merge labels, by rounding them or because a time zone skips or repeats them."""
+    if type(node) is not Call:
+        return False
+    is_rounded = node.type in FLOAT_TYPES or (node.name == "/" and node.type is SqlType.NUMERIC)
+    return is_rounded or node.name in ("bucket", "convert_zone")
 
 
 def _resolve_key(expression: Expression) -> tuple[GroupKey, Expression]:
     if type(expression) is TableColumn:
-        return ColumnKey(expression.name), Slot(0, expression.type)
+        is_date = expression.type is SqlType.DATE
+        return TimeBucketKey(expression.name, "day") if is_date else ColumnKey(expression.name), Slot(
+            0, expression.type
+        )
     assert type(expression) is Call
     if resolved := _resolve_bucket_call(expression):
         return resolved
     operands = [argument for argument in expression.arguments if type(argument) is not Constant]
     if len(operands) != 1:
         raise _build_key_error(expression)
-    key, value = _resolve_key(operands[0])
-    is_instant = isinstance(key, TimeBucketKey) and key.unit != "fixed" and not key.is_local_label
-    if is_instant and type(value) is Slot and expression.name == "convert_zone":
-        assert isinstance(key, TimeBucketKey)
-        if expression.parameter == (key.time_zone, False):
-            return replace(key, is_local_label=True), Slot(0, expression.type)
-    if not _is_injective(expression, key, value):
-        raise _build_key_error(expression)
+    try:
+        key, value = _resolve_key(operands[0])
+        if not _is_injective(expression, key, value):
+            raise _build_key_error(expression)
+    except DraftmarkError:
+        if computed := plan_computed_key(expression):
+            return computed
+        raise
     arguments = tuple(argument if type(argument) is Constant else value for argument in expression.arguments)
     return key, create_call(expression.name, arguments, expression.type, expression.parameter)
 
 
+def _plan_key_case(condition: Expression, expression: Expression) -> KeyCase:
+    key, value = _resolve_key(expression)
+    if any(map(_may_collide, walk_expression(value))):
+        label = next(node for node in walk_expression(value) if type(node) is Slot)
+        value = create_call("require_distinct", (value, label), value.type)
+    return KeyCase(condition, key, value)
+
+
 def plan_key_cases(expression: Expression) -> tuple[KeyCase, ...]:
     """Partition the rows so that no value of `expression` occurs in two cases."""
+    if type(expression) is Call and expression.name == "decode_boolean":
+        return (_plan_key_case(TRUE, expression),)
     conditions: dict[Expression, list[Expression]] = {}
     for condition, value in split_branches(expression):
         conditions.setdefault(value, []).append(condition)
@@ -203,7 +237,7 @@ def plan_key_cases(expression: Expression) -> tuple[KeyCase, ...]:
     if not variables:
         return tuple(KeyCase(build_or(*conditions[constant]), None, constant) for constant in constants)
     if not constants:
-        return (KeyCase(TRUE, *_resolve_key(variables[0])),)
+        return (_plan_key_case(TRUE, variables[0]),)
     # A row whose own value equals a constant, such as a lane named 'Others', belongs to that constant's group.
     is_variable = build_or(*conditions[variables[0]])
     collisions = [build_is_not_distinct(variables[0], constant) for constant in constants]
@@ -211,4 +245,4 @@ def plan_key_cases(expression: Expression) -> tuple[KeyCase, ...]:
         KeyCase(build_or(*conditions[constant], build_and(is_variable, collision)), None, constant)
         for constant, collision in zip(constants, collisions, strict=True)
     ]
-    return (KeyCase(build_and(is_variable, *map(build_not, collisions)), *_resolve_key(variables[0])), *constant_cases)
+    return (_plan_key_case(build_and(is_variable, *map(build_not, collisions)), variables[0]), *constant_cases)

@@ -10,8 +10,23 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from draftmark.errors import DraftmarkError
-from draftmark.sql.expressions import SqlType, build_invalid_error, build_unsupported_error
-from draftmark.sql.time_zones import DAY_US, HOUR_US, MINUTE_US, SECOND_US, convert_time_zone, normalize_time_zone
+from draftmark.sql.expressions import (
+    FLOAT_TYPES,
+    INTEGER_LIMITS,
+    TIME_TYPES,
+    SqlType,
+    build_invalid_error,
+    build_unsupported_error,
+)
+from draftmark.sql.numbers import MAX_DIGIT_COUNT, build_range_error, parse_decimal
+from draftmark.sql.time_zones import (
+    DAY_US,
+    HOUR_US,
+    MINUTE_US,
+    SECOND_US,
+    convert_time_zone,
+    resolve_time_zone,
+)
 
 # The years 1 to 9999.
 MIN_TIMESTAMP_US, MAX_TIMESTAMP_US = -62_135_596_800 * SECOND_US, 253_402_300_800 * SECOND_US - 1
@@ -28,6 +43,7 @@ _DURATION_PART = re.compile(
     r"\s*([+-]?) ?(?:(\d{1,9}):(\d\d?)(?::(\d\d?(?:\.\d{1,20})?))?|(\d{1,20}\.?\d{0,20}|\.\d{1,20})\s*([a-z]*))",
     re.ASCII,
 )
+_ARRAY_ELEMENT = re.compile(r'\s*+(?:"((?:[^"\\]++|\\.)*+)"\s*|([^,"{}\\]++))(?:,|$)', re.DOTALL)
 _UNIT_SPELLINGS = {
     "microsecond": "us usec usecs", "millisecond": "ms msec msecs", "second": "s sec secs", "minute": "m min mins",
     "hour": "h hr hrs", "day": "d", "week": "w", "month": "mon mons", "quarter": "qtr", "year": "y yr yrs",
@@ -42,8 +58,8 @@ _FORMAT_CODES = {
     "MS": "%f", "AM": "%p", "PM": "%p", "MON": "%b",
 }  # fmt: skip
 _BOOLEANS = {
-    **dict.fromkeys(("true", "t", "on", "yes", "y", "1"), True),
-    **dict.fromkeys(("false", "f", "off", "no", "n", "0"), False),
+    **dict.fromkeys(("true", "tru", "tr", "t", "on", "yes", "ye", "y", "1"), True),
+    **dict.fromkeys(("false", "fals", "fal", "fa", "f", "off", "of", "no", "n", "0"), False),
 }
 
 
@@ -67,17 +83,29 @@ def normalize_unit(name: str) -> str:
     return _UNITS.get(name.lower(), name.lower())
 
 
-def parse_number(text: str) -> int | Fraction:
+def parse_number(text: str) -> int | Decimal:
     match = _NUMBER.fullmatch(text.strip())
     if match is None:
         raise _build_input_error("numeric", text)
-    return Fraction(Decimal(match[0])) if match[1] or match[2] else int(match[0])
+    return parse_decimal(match[0]) if match[1] or match[2] else int(match[0])
 
 
 def parse_boolean(text: str) -> bool:
     if text.strip().lower() not in _BOOLEANS:
         raise _build_input_error("boolean", text)
     return _BOOLEANS[text.strip().lower()]
+
+
+def split_array_literal(text: str) -> list[str | None]:
+    elements: list[str | None] = []
+    offset, end = 1, len(text) - 1
+    while match := _ARRAY_ELEMENT.match(text, offset, end):
+        element = re.sub(r"(?s)\\(.)", r"\1", match[1]) if match[2] is None else match[2].rstrip()
+        elements.append(None if match[2] is not None and element.upper() == "NULL" else element)
+        offset = match.end()
+    if offset != end or not text.startswith("{") or not text.endswith("}"):
+        raise build_invalid_error(f"malformed array literal: {text[:80]!r}")
+    return elements
 
 
 def build_duration(months: Fraction | int, days: Fraction | int, microseconds: Fraction | int) -> Duration:
@@ -89,28 +117,32 @@ def build_duration(months: Fraction | int, days: Fraction | int, microseconds: F
     return duration
 
 
+def _parse_duration_part(match: re.Match[str], unit: str) -> Duration:
+    if match[2]:
+        return build_duration(0, 0, (int(match[2]) * 3600 + int(match[3]) * 60 + Fraction(match[4] or 0)) * SECOND_US)
+    amount = Fraction(match[5])
+    if unit in FIXED_UNITS_US:
+        return build_duration(0, 0, amount * FIXED_UNITS_US[unit])
+    months, days = (amount * count for count in _CALENDAR_UNITS[unit])
+    return build_duration(round(months) if unit == "year" else months, days, 0)
+
+
 def parse_duration(text: str) -> Duration:
     remainder = text.strip().lower().removeprefix("@")
     is_negated, remainder = remainder.endswith(" ago"), remainder.removesuffix(" ago").strip()
     if not 0 < len(remainder) <= 256:
         raise _build_input_error("interval", text)
-    months = days = microseconds = Fraction(0)
+    totals = [0, 0, 0]
     while remainder:
         match = _DURATION_PART.match(remainder)
         if match is None:
             raise _build_input_error("interval", text)
         sign, remainder = -1 if (match[1] == "-") != is_negated else 1, remainder[match.end() :]
-        if match[2]:
-            microseconds += sign * (int(match[2]) * 3600 + int(match[3]) * 60 + Fraction(match[4] or 0)) * SECOND_US
-            continue
-        amount, unit = sign * Fraction(match[5]), normalize_unit(match[6] or ("" if remainder else "second"))
-        if unit in FIXED_UNITS_US:
-            microseconds += amount * FIXED_UNITS_US[unit]
-        elif unit in _CALENDAR_UNITS:
-            months, days = months + amount * _CALENDAR_UNITS[unit][0], days + amount * _CALENDAR_UNITS[unit][1]
-        else:
+        unit = normalize_unit(match[6] or ("" if remainder and not match[2] else "second"))
+        if remainder.startswith(".") or (unit not in FIXED_UNITS_US and unit not in _CALENDAR_UNITS):
             raise _build_input_error("interval", text)
-    return build_duration(months, days, microseconds)
+        totals = [total + sign * part for total, part in zip(totals, _parse_duration_part(match, unit), strict=True)]
+    return build_duration(*totals)
 
 
 def _count_microseconds(wall_clock: datetime) -> int:
@@ -129,7 +161,13 @@ def parse_timestamp(text: str, sql_type: SqlType, time_zone: str) -> int:
     if match is None:
         raise _build_input_error(sql_type, text)
     hour, minute, second = (int(part or 0) for part in match.group(6, 7, 8))
-    if match[10] and hour <= 12:
+    if (match[10] and hour > 12) or (hour == 24 and float(match[9] or 0)) or int(match[12] or 0) > 15:
+        raise build_invalid_error(f'date/time field value out of range: "{text}"')
+    if match[15]:
+        if match[15].upper() == "BC":
+            raise build_invalid_error(f'the date "{text}" is out of the range of the years 1 to 9999 AD')
+        time_zone = time_zone if match[15].upper() == "AD" else resolve_time_zone(match[15])
+    if match[10]:
         hour = hour % 12 + (12 if match[10].upper() == "PM" else 0)
     is_end_of_day = (hour, minute, second) == (24, 0, 0)
     date_parts = int(match[1]), int(match[2] or match[4]), int(match[3] or match[5])
@@ -143,7 +181,7 @@ def parse_timestamp(text: str, sql_type: SqlType, time_zone: str) -> int:
     if match[11]:
         offset_s = int(match[12]) * 3600 + int(match[13] or 0) * 60 + int(match[14] or 0)
         return local_us - (offset_s if match[11] == "+" else -offset_s) * SECOND_US
-    return convert_wall_clock(local_us, normalize_time_zone(match[15]) if match[15] else time_zone)
+    return convert_wall_clock(local_us, time_zone)
 
 
 def parse_formatted_timestamp(text: str, template: str) -> int:
@@ -163,31 +201,16 @@ def parse_formatted_timestamp(text: str, template: str) -> int:
         raise build_invalid_error(f'the text "{text[:80]}" does not match the format "{template[:80]}"') from None
 
 
-def round_half_away(value: Fraction | int) -> int:
-    magnitude = (2 * abs(value.numerator) + value.denominator) // (2 * value.denominator)
-    return magnitude if value >= 0 else -magnitude
-
-
-def convert_number(value: Any, sql_type: SqlType) -> Any:
-    """Convert a number to the representation of `sql_type`, rounding as PostgreSQL does."""
-    try:
-        if sql_type is SqlType.DOUBLE:
-            return float(value)
-        if sql_type is SqlType.NUMERIC:
-            return Fraction(Decimal(f"{value:.15g}")) if isinstance(value, float) else Fraction(value)
-        return round_half_away(value) if isinstance(value, Fraction) else round(value)
-    except (OverflowError, ValueError):
-        raise build_invalid_error(f"value out of range for type {sql_type}") from None
-
-
 def check_range(value: Any, sql_type: SqlType) -> None:
-    if sql_type is SqlType.BIGINT:
-        is_in_range = -(2**63) <= value < 2**63
-    elif sql_type in (SqlType.DATE, SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ):
+    if sql_type in INTEGER_LIMITS:
+        is_in_range = -INTEGER_LIMITS[sql_type] <= value < INTEGER_LIMITS[sql_type]
+    elif sql_type in TIME_TYPES:
         is_in_range = MIN_TIMESTAMP_US - DAY_US <= value <= MAX_TIMESTAMP_US + DAY_US
-    elif sql_type is SqlType.DOUBLE:
+    elif sql_type in FLOAT_TYPES:
         is_in_range = math.isfinite(value)
+    elif sql_type is SqlType.NUMERIC:
+        is_in_range = value.is_finite() and max(value.adjusted(), 0) - value.as_tuple().exponent < MAX_DIGIT_COUNT
     else:
-        is_in_range = not isinstance(value, int | Fraction) or max(abs(value.numerator), value.denominator) < 1 << 5000
+        is_in_range = sql_type is not SqlType.WIDE_INTEGER or value.bit_length() < 3 * MAX_DIGIT_COUNT
     if not is_in_range:
-        raise build_invalid_error(f"value out of range for type {sql_type}")
+        raise build_range_error(sql_type)

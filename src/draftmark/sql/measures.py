@@ -4,7 +4,9 @@ from fractions import Fraction
 from functools import reduce
 from typing import Any, NamedTuple
 
+from draftmark.column_types import MAX_NUMERIC_PRECISION
 from draftmark.sql.expressions import (
+    FLOAT_TYPES,
     INTEGER_TYPES,
     NUMBER_TYPES,
     TRUE,
@@ -18,18 +20,24 @@ from draftmark.sql.expressions import (
     build_unsupported_error,
     create_call,
     describe_expression,
+    replace_nodes,
 )
-from draftmark.sql.literals import convert_number
+from draftmark.sql.numbers import convert_number, is_terminating
 from draftmark.sql.operators import (
     build_and,
     build_arithmetic,
+    build_call,
     build_cast,
     build_coalesce,
+    build_comparison,
     build_extreme,
     build_is_not_null,
+    build_not,
     build_or,
     require_constant,
+    require_type,
 )
+from draftmark.sql.preimages import find_monotonic_column
 from draftmark.sql.rewrites import Branch, LinearForm, extract_linear_form, split_branches
 from draftmark.sql.tokens import check_limit
 
@@ -40,7 +48,8 @@ _FUNCTIONS = {
     "stddev_samp": "stddev", "variance": "variance", "var_samp": "variance", "median": "percentile",
     "percentile_cont": "percentile", "stddev_pop": "stddev_pop", "var_pop": "var_pop",
 }  # fmt: skip
-AGGREGATE_NAMES = frozenset(_FUNCTIONS)
+_SCALES_BY_FACTOR = {Fraction(1, 10**scale): scale for scale in range(1, MAX_NUMERIC_PRECISION + 1)}
+AGGREGATE_NAMES = frozenset({*_FUNCTIONS, "bool_and", "bool_or"})
 
 
 class AggregateFunction(NamedTuple):
@@ -64,12 +73,19 @@ def get_aggregate_type(function: str, operand_type: SqlType) -> SqlType:
         return operand_type
     if operand_type not in NUMBER_TYPES:
         raise build_invalid_error(f"function {function}({operand_type}) does not exist")
-    if function == "sum" and operand_type in INTEGER_TYPES:
-        return SqlType.WIDE_INTEGER
-    return SqlType.DOUBLE if function == "percentile" or operand_type is SqlType.DOUBLE else SqlType.NUMERIC
+    if function == "sum" and operand_type in (SqlType.SMALLINT, SqlType.INTEGER):
+        return SqlType.BIGINT
+    if function == "sum":
+        return SqlType.WIDE_INTEGER if operand_type in INTEGER_TYPES else operand_type
+    return SqlType.DOUBLE if function == "percentile" or operand_type in FLOAT_TYPES else SqlType.NUMERIC
 
 
-def build_aggregate(name: str, operand: Expression, condition: Expression, fraction: Expression | None) -> Call:
+def build_aggregate(name: str, operand: Expression, condition: Expression, fraction: Expression | None) -> Expression:
+    if name in ("bool_and", "bool_or"):
+        operand = require_type(operand, SqlType.BOOLEAN, f"{name}()")
+        indicator = build_cast(operand if name == "bool_or" else build_not(operand), SqlType.INTEGER)
+        count = build_aggregate("sum", indicator, condition, None)
+        return build_comparison(">" if name == "bool_or" else "<=", count, Constant(0, count.type))
     value = 0.5 if fraction is None else require_constant(fraction, SqlType.DOUBLE, "percentile fraction")
     if value is None or not 0 <= value <= 1:
         raise build_invalid_error(f"the percentile fraction {value} is not between 0 and 1")
@@ -85,14 +101,25 @@ def build_unless_empty(value: Expression, count: Expression) -> Expression:
 
 
 def build_average(total: Expression, count: Expression) -> Expression:
+    total = build_cast(total, get_aggregate_type("avg", total.type))
     return build_arithmetic("/", total, build_unless_empty(count, count))
 
 
+def _build_number(value: Fraction | int, sql_type: SqlType) -> Constant:
+    return Constant(convert_number(value, sql_type), sql_type)
+
+
 def _scale_value(value: Expression, factor: Fraction, result_type: SqlType) -> Expression:
-    value = build_cast(value, result_type)
     if factor == 1:
-        return value
-    return build_arithmetic("*", value, Constant(convert_number(factor, result_type), result_type))
+        return build_cast(value, result_type)
+    if result_type is SqlType.NUMERIC and value.type not in FLOAT_TYPES and factor in _SCALES_BY_FACTOR:
+        return build_call("unscale", (value,), result_type, _SCALES_BY_FACTOR[factor])
+    value = build_cast(value, result_type)
+    is_representable = result_type is SqlType.NUMERIC and is_terminating(factor)
+    if is_representable or factor.denominator.bit_count() == 1 or factor.denominator > 2**63:
+        return build_arithmetic("*", value, _build_number(factor, result_type))
+    value = _scale_value(value, Fraction(factor.numerator), result_type)
+    return build_arithmetic("/", value, _build_number(factor.denominator, result_type))
 
 
 def _add_values(values: list[Expression]) -> Expression:
@@ -113,10 +140,16 @@ class MeasurePlanner:
         if request not in self.slots:
             check_limit("the number of aggregates", len(self.slots) + 1, MAX_MEASURE_COUNT)
             slot_type = get_aggregate_type(function, column.type if column else SqlType.BIGINT)
+            if (function, slot_type) == ("sum", SqlType.REAL):  # Only the final result is rounded to float32.
+                slot_type = SqlType.DOUBLE
             self.slots[request] = Slot(self._first_slot_index + len(self.slots), slot_type)
         return self.slots[request]
 
-    def expand_aggregate(self, call: Call) -> Expression:
+    def expand_aggregate(self, call: Expression) -> Expression:
+        assert type(call) is Call
+        return build_cast(self._expand_call(call), call.type)
+
+    def _expand_call(self, call: Call) -> Expression:
         (operand, condition), (function, fraction) = call.arguments, call.parameter
         if function in ("variance", "var_pop", "stddev_pop"):
             return self._expand_variance(call)
@@ -132,7 +165,7 @@ class MeasurePlanner:
         if not branches:
             return build_unless_empty(Constant(None, call.type), self._count_values(call))
         if function in ("min", "max"):
-            extremes = [self._expand_branch(call, branch) for branch in branches]
+            extremes = [self._expand_extreme(function, branch) for branch in branches]
             return build_extreme("<=" if function == "min" else ">=", extremes)
         has_one_term = len(branches) == 1 and len(self._get_form(function, branches[0].value).coefficients) == 1
         if function != "sum" and has_one_term:
@@ -144,12 +177,13 @@ class MeasurePlanner:
 
     def _expand_variance(self, call: Call) -> Expression:
         deviation = self.expand_aggregate(build_aggregate("stddev", call.arguments[0], call.arguments[1], None))
+        deviation = build_cast(deviation, SqlType.DOUBLE)
         variance = build_arithmetic("*", deviation, deviation)
         if call.parameter.name == "variance":
             return variance
         count = self.expand_aggregate(build_aggregate("count", call.arguments[0], call.arguments[1], None))
         variance = build_coalesce((variance, Constant(0, SqlType.BIGINT)))
-        one = build_cast(Constant(1, SqlType.BIGINT), call.type)
+        one = Constant(1.0, SqlType.DOUBLE)
         variance = build_arithmetic("*", variance, build_arithmetic("-", one, build_average(one, count)))
         return variance if call.parameter.name == "var_pop" else create_call("sqrt", (variance,), call.type)
 
@@ -167,28 +201,31 @@ class MeasurePlanner:
                 raise build_unsupported_error(f"{function}() of {describe_expression(term)}", hint)
         return form
 
-    def _expand_branch(self, call: Call, branch: Branch) -> Expression:
-        """Expand an aggregate other than COUNT and SUM of a constant or of a * column + b."""
-        function, fraction = call.parameter
+    def _expand_extreme(self, function: str, branch: Branch) -> Expression:
+        """The extreme of a monotonic function is that function of an extreme, and so is rounded as each row is."""
         if type(branch.value) is Constant:
             return build_unless_empty(branch.value, self.add_measure("count", None, branch.condition))
-        if type(branch.value) is TableColumn:
-            return self.add_measure(function, branch.value, branch.condition, fraction)
+        if (monotonic := find_monotonic_column(branch.value)) is None:
+            hint = "the argument must be a monotonic function of one column, or a CASE of those"
+            raise build_unsupported_error(f"{function}() of {describe_expression(branch.value)}", hint)
+        column, is_decreasing = monotonic
+        measure = self.add_measure("min" if (function == "min") != is_decreasing else "max", column, branch.condition)
+        return replace_nodes(branch.value, lambda node: measure if node == column else None)
+
+    def _expand_branch(self, call: Call, branch: Branch) -> Expression:
+        """Expand AVG, STDDEV or a percentile of a * column + b."""
+        function, fraction = call.parameter
         form = self._get_form(function, branch.value)
-        (column, slope), *other_terms = form.coefficients.items()
-        if other_terms:
-            raise build_unsupported_error(f"{function}() of an expression that is not linear in one column")
+        ((column, slope),) = form.coefficients.items()
         assert type(column) is TableColumn
-        if slope < 0:
-            function, fraction = {"min": "max", "max": "min"}.get(function, function), 1 - fraction
-        measure = self.add_measure(function, column, branch.condition, fraction)
+        measure = self.add_measure(function, column, branch.condition, 1 - fraction if slope < 0 else fraction)
         value = _scale_value(measure, abs(slope) if function == "stddev" else slope, call.type)
         if function == "stddev" or form.constant == 0:
             return value
-        return build_arithmetic("+", value, Constant(convert_number(form.constant, call.type), call.type))
+        return build_arithmetic("+", value, _build_number(form.constant, call.type))
 
     def _expand_sum(self, call: Call, branches: list[Branch]) -> Expression:
-        result_type = get_aggregate_type("sum", call.arguments[0].type)
+        result_type = SqlType.DOUBLE if call.type in FLOAT_TYPES else get_aggregate_type("sum", call.arguments[0].type)
         terms: list[Expression] = []
         for condition, value in branches:
             form = self._get_form("sum", value)

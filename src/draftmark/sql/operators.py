@@ -4,9 +4,13 @@ import re
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+import numpy as np
+
 from draftmark.sql.aggregation import TimeBucketKey
 from draftmark.sql.expressions import (
     FALSE,
+    FLOAT_TYPES,
+    INTEGER_LIMITS,
     INTEGER_TYPES,
     NUMBER_TYPES,
     TIME_TYPES,
@@ -19,15 +23,15 @@ from draftmark.sql.expressions import (
     build_unsupported_error,
     create_call,
 )
-from draftmark.sql.kernels import apply_to_values
+from draftmark.sql.kernels import apply_to_values, find_overflows
 from draftmark.sql.literals import (
     check_range,
-    convert_number,
     parse_boolean,
     parse_duration,
     parse_number,
     parse_timestamp,
 )
+from draftmark.sql.numbers import build_range_error, convert_number
 
 
 def build_call(name: str, arguments: tuple[Expression, ...], result_type: SqlType, parameter: Any = None) -> Expression:
@@ -40,6 +44,8 @@ def build_call(name: str, arguments: tuple[Expression, ...], result_type: SqlTyp
         return call
     value = apply_to_values(call, values)
     check_range(value, result_type)
+    if name == "limit_digits" and find_overflows(call, np.array([value])).any():
+        raise build_range_error(result_type)
     return Constant(value, result_type)
 
 
@@ -60,10 +66,17 @@ def _parse_constant(text: str, sql_type: SqlType, time_zone: str) -> Any:
     if sql_type is SqlType.TEXT:
         return text
     number = parse_number(text)
-    if sql_type in INTEGER_TYPES and number.denominator != 1:
+    if sql_type in INTEGER_TYPES and not isinstance(number, int):
         raise build_invalid_error(f'invalid input syntax for type {sql_type}: "{text}"')
     check_range(value := convert_number(number, sql_type), sql_type)
     return value
+
+
+def _is_stored_timestamp(expression: Expression) -> bool:
+    """Return whether `expression` is on the clock of a TIMESTAMP column, which is UTC in every session."""
+    if expression.type is not SqlType.TIMESTAMP or type(expression) is Constant:
+        return False
+    return type(expression) is not Call or any(map(_is_stored_timestamp, expression.arguments))
 
 
 def _cast_time(operand: Expression, sql_type: SqlType, time_zone: str) -> Expression:
@@ -72,9 +85,7 @@ def _cast_time(operand: Expression, sql_type: SqlType, time_zone: str) -> Expres
     if sql_type is SqlType.DATE:
         return build_call("bucket", (operand,), SqlType.DATE, TimeBucketKey("", "day"))
     if sql_type is SqlType.TIMESTAMPTZ:
-        # A TIMESTAMP column holds UTC, whatever the session's time zone is.
-        is_stored = operand.type is SqlType.TIMESTAMP and type(operand) is not Constant
-        return build_zone_conversion(operand, "UTC" if is_stored else time_zone, sql_type)
+        return build_zone_conversion(operand, "UTC" if _is_stored_timestamp(operand) else time_zone, sql_type)
     return operand if operand.type is sql_type else build_call("cast", (operand,), sql_type)
 
 
@@ -88,12 +99,15 @@ def build_cast(operand: Expression, sql_type: SqlType, time_zone: str = "UTC") -
         if isinstance(operand.value, str):
             return Constant(_parse_constant(operand.value, sql_type, time_zone), sql_type)
         if source_type in NUMBER_TYPES and sql_type in NUMBER_TYPES:
-            check_range(value := convert_number(operand.value, sql_type), sql_type)
+            check_range(value := convert_number(operand.value, sql_type, source_type), sql_type)
             return Constant(value, sql_type)
     if source_type in TIME_TYPES and sql_type in TIME_TYPES:
         return _cast_time(operand, sql_type, time_zone)
-    if source_type is SqlType.BOOLEAN and sql_type is SqlType.BIGINT:
-        branches = [(operand, Constant(1, sql_type)), (build_not(operand), Constant(0, sql_type))]
+    if source_type is SqlType.BOOLEAN and (sql_type in INTEGER_LIMITS or sql_type is SqlType.TEXT):
+        true, false = (
+            Constant(value, sql_type) for value in (("true", "false") if sql_type is SqlType.TEXT else (1, 0))
+        )
+        branches = [(operand, true), (build_not(operand), false)]
         return build_case(branches, Constant(None, sql_type))
     is_numeric = source_type in NUMBER_TYPES and sql_type in NUMBER_TYPES
     if is_numeric or (source_type in INTEGER_TYPES and sql_type is SqlType.TEXT):
@@ -109,6 +123,14 @@ def unify_types(operands: Sequence[Expression], construct: str, time_zone: str =
         raise build_invalid_error(f"{construct} cannot combine the types {' and '.join(sorted(types))}")
     common_type = max(types, key=promotions.index) if len(types) > 1 else types.pop()
     return [build_cast(operand, common_type, time_zone) for operand in operands]
+
+
+def unify_operands(name: str, left: Expression, right: Expression, time_zone: str = "UTC") -> list[Expression]:
+    """Cast the operands of a binary operator. Unlike in CASE, a REAL and another number are both DOUBLE PRECISION."""
+    types = (left.type, right.type)
+    if SqlType.REAL in types and left.type is not right.type and set(types).issubset(NUMBER_TYPES):
+        return [build_cast(left, SqlType.DOUBLE), build_cast(right, SqlType.DOUBLE)]
+    return unify_types((left, right), f"operator {name}", time_zone)
 
 
 def require_type(operand: Expression, sql_type: SqlType, construct: str) -> Expression:
@@ -194,7 +216,7 @@ def build_coalesce(operands: Sequence[Expression], time_zone: str = "UTC") -> Ex
 
 
 def build_comparison(name: str, left: Expression, right: Expression, time_zone: str = "UTC") -> Expression:
-    left, right = unify_types((left, right), f"operator {name}", time_zone)
+    left, right = unify_operands(name, left, right, time_zone)
     if left.type is SqlType.INTERVAL:
         raise build_unsupported_error("a comparison of intervals")
     return build_call(name, (left, right), SqlType.BOOLEAN)
@@ -217,6 +239,8 @@ def build_extreme(comparison: str, operands: Sequence[Expression], time_zone: st
 def build_in(operand: Expression, members: Sequence[Expression], time_zone: str = "UTC") -> Expression:
     if not members:
         return FALSE
+    if len(members) == 1:
+        return build_comparison("=", operand, members[0], time_zone)
     operand, *members = unify_types((operand, *members), "IN", time_zone)
     values = frozenset(member.value for member in members if type(member) is Constant and member.value is not None)
     other_members = dict.fromkeys(member for member in members if type(member) is not Constant or member.value is None)
@@ -226,6 +250,21 @@ def build_in(operand: Expression, members: Sequence[Expression], time_zone: str 
             *comparisons, *(build_comparison("=", operand, Constant(item, operand.type)) for item in values)
         )
     return build_or(build_call("in", (operand,), SqlType.BOOLEAN, values) if values else FALSE, *comparisons)
+
+
+def build_any(operand: Expression, members: Sequence[Expression], time_zone: str) -> Expression:
+    """Build `operand` = ANY(array). Unlike in IN, the operand has no influence on the type of typed members."""
+    if any(member.type in NUMBER_TYPES for member in members):
+        members = unify_types(members, "ARRAY", time_zone)
+        operand = unify_operands("=", operand, members[0], time_zone)[0]
+    return build_in(operand, members, time_zone)
+
+
+def build_null_if(left: Expression, right: Expression, time_zone: str) -> Expression:
+    """The result has the type in which = takes `left`. That is its own, if = is defined across the two types."""
+    keeps_type = left.type in FLOAT_TYPES + TIME_TYPES or {left.type, right.type}.issubset(INTEGER_LIMITS)
+    value = left if keeps_type else unify_operands("=", left, right, time_zone)[0]
+    return build_case([(build_comparison("=", left, right, time_zone), Constant(None, value.type))], value)
 
 
 def escape_pattern(text: str) -> str:
@@ -254,7 +293,7 @@ def build_like(name: str, operand: Expression, pattern: Expression, escape: Expr
 
 def build_arithmetic(name: str, left: Expression, right: Expression) -> Expression:
     """Build + - * / or % on numbers."""
-    operands = unify_types((left, right), f"operator {name}")
+    operands = unify_operands(name, left, right)
     result_type = operands[0].type
     if result_type not in NUMBER_TYPES:
         raise build_invalid_error(f"operator does not exist: {left.type} {name} {right.type}")

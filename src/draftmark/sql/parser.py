@@ -10,12 +10,12 @@ from sqlglot.tokens import Token, TokenType
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.ddl import parse_definition
-from draftmark.sql.expression_syntax import protect_function_names
 from draftmark.sql.expressions import build_unsupported_error
 from draftmark.sql.query_syntax import QueryConverter
 from draftmark.sql.simple_filters import find_simple_filter
 from draftmark.sql.statements import MAX_TEMPLATE_COUNT, Explain, QueryTemplate, Select, Statement
 from draftmark.sql.syntax import Name
+from draftmark.sql.token_rewrites import rewrite_tokens
 from draftmark.sql.tokens import DIALECT, MAX_SQL_LENGTH, tokenize_statement
 
 __all__ = ["MAX_SQL_LENGTH", "parse_statement", "parse_uncached_statement"]
@@ -35,7 +35,7 @@ _FILTER_MARKER = "\1"  # As a quoted identifier, it replaces the filter in the t
 
 
 def _parse_select(tokens: list[Token], text: str) -> Select:
-    protect_function_names(tokens)
+    tokens = rewrite_tokens(tokens)
     parser = DIALECT.parser(max_nodes=_MAX_NODES_PER_TOKEN * len(tokens) + 64)
     try:
         tree = parser.parse(tokens, text)[0]

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from draftmark.column_types import TYPE_DESCRIPTIONS, ColumnType
+from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError
-from draftmark.schema import TableSchema
+from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation
 from draftmark.sql.binder import Binder, ScopeColumn
 from draftmark.sql.expressions import (
@@ -22,9 +22,10 @@ from draftmark.sql.expressions import (
     TableColumn,
     build_unsupported_error,
     create_call,
+    get_scale,
     walk_expression,
 )
-from draftmark.sql.frames import RESULT_TYPES
+from draftmark.sql.frame_types import get_result_type
 from draftmark.sql.functions import Clock
 from draftmark.sql.operators import build_and, build_case
 from draftmark.sql.plan import AggregateScan, SelectPlan, Stage, TableRows, has_unique_rows
@@ -40,9 +41,6 @@ __all__ = ["SelectPlan", "plan_select"]
 MAX_QUERY_COUNT = 32
 
 _MAX_TEMPLATE_PLAN_SIZE = 128  # Expression nodes. A short statement can expand to thousands.
-_SQL_TYPES = {
-    item: SqlType.__members__.get(item.name) or SqlType(TYPE_DESCRIPTIONS[item].storage_type) for item in ColumnType
-}
 _NUMERIC_METADATA = {b"postgres_type": b"numeric"}
 
 
@@ -53,21 +51,28 @@ class _Relation(NamedTuple):
     source: TableRows | Stage | None
 
 
-def _list_columns(schema: TableSchema | None) -> list[TableColumn]:
-    return [
-        TableColumn(column.name, SqlType.TIMESTAMPTZ if column.has_time_zone else _SQL_TYPES[column.type])
-        for column in (schema.columns if schema else ())
-    ]
+def _get_stored_values(column: Column) -> TableColumn:
+    return TableColumn(column.name, SqlType(column.storage_type.value))
+
+
+def _decode_column(column: Column) -> Expression:
+    if column.type is ColumnType.BOOLEAN:
+        return create_call("decode_boolean", (_get_stored_values(column),), SqlType.BOOLEAN)
+    if column.type is ColumnType.NUMERIC:
+        return create_call("unscale", (_get_stored_values(column),), SqlType.NUMERIC, column.scale)
+    return TableColumn(column.name, SqlType.TIMESTAMPTZ if column.has_time_zone else SqlType(column.type.value))
 
 
 @lru_cache(256)
 def _build_table_scope(schema: TableSchema | None, alias: str) -> tuple[ScopeColumn, ...]:
-    return tuple(ScopeColumn(alias, column.name, column) for column in _list_columns(schema))
+    return tuple(
+        ScopeColumn(alias, column.name, _decode_column(column)) for column in (schema.columns if schema else ())
+    )
 
 
-def _build_stage_scope(stage: Stage, alias: str) -> list[ScopeColumn]:
-    columns = enumerate(zip(stage.names, stage.outputs, strict=True))
-    return [ScopeColumn(alias, name, Slot(index, output.type)) for index, (name, output) in columns]
+def _build_subquery_scope(select: BoundSelect, alias: str) -> list[ScopeColumn]:
+    columns = enumerate(zip(select.names, select.outputs, strict=True))
+    return [ScopeColumn(alias, name, Slot(index, output.type, get_scale(output))) for index, (name, output) in columns]
 
 
 def _match_join_keys(condition: Expression) -> dict[int, Expression]:
@@ -90,10 +95,7 @@ class _Planner:
         self._query_count = 0
         self.aggregations: list[Aggregation] = []
 
-    def plan_query(self, query: Query, is_subquery: bool) -> Stage:
-        return self._build_stage(*self._bind_query(query), is_subquery)
-
-    def _bind_query(self, query: Query) -> tuple[BoundSelect, TableRows | Stage | None]:
+    def bind_query(self, query: Query) -> tuple[BoundSelect, TableRows | Stage | None]:
         self._query_count += 1
         check_limit("the number of subqueries", self._query_count, MAX_QUERY_COUNT)
         relation = self._plan_source(query.source)
@@ -105,11 +107,12 @@ class _Planner:
             source = TableRows(condition, source.subqueries, source.is_ordered or bool(select.sort_keys))
         return select, source
 
-    def _build_stage(self, select: BoundSelect, source: TableRows | Stage | None, is_subquery: bool) -> Stage:
+    def build_stage(self, select: BoundSelect, source: TableRows | Stage | None, is_subquery: bool) -> Stage:
         if not isinstance(source, TableRows):
             return build_plain_stage(select, source) if select.group_by is None else build_regroup_stage(select, source)
         if select.group_by is None:
-            return build_preview_stage(select, source, _list_columns(self._schema)[0])
+            assert self._schema is not None
+            return build_preview_stage(select, source, _get_stored_values(self._schema.columns[0]))
         stage = build_aggregate_stage(select, source, is_subquery)
         assert isinstance(stage.source, AggregateScan)
         self.aggregations += [aggregation for _, aggregation in stage.source.static_aggregations]
@@ -120,12 +123,12 @@ class _Planner:
             return _Relation([], None)
         if source.query is None:
             return _Relation(_build_table_scope(self._schema, source.alias), TableRows())
-        select, rows = self._bind_query(source.query)
+        select, rows = self.bind_query(source.query)
         if isinstance(rows, TableRows) and select.group_by is None and select.limit is None and not select.offset:
             columns = zip(select.names, select.outputs, strict=True)
             return _Relation([ScopeColumn(source.alias, name, output) for name, output in columns], rows)
-        stage = self._build_stage(select, rows, is_subquery=True)
-        return _Relation(_build_stage_scope(stage, source.alias), stage)
+        stage = self.build_stage(select, rows, is_subquery=True)
+        return _Relation(_build_subquery_scope(select, source.alias), stage)
 
     def _plan_join(self, relation: _Relation, join: Join) -> _Relation:
         """A subquery with one row for each key cannot multiply rows, so joining it only tests membership."""
@@ -183,15 +186,16 @@ def _plan_template(template: QueryTemplate, schema: TableSchema | None, time_zon
 
 def _plan_query(query: Query, schema: TableSchema | None, clock: Clock) -> SelectPlan:
     planner = _Planner(schema, clock)
-    stage = planner.plan_query(query, is_subquery=False)
+    select, source = planner.bind_query(query)
+    stage = planner.build_stage(select, source, is_subquery=False)
     has_bounds = tuple(map(bool, stage.output_measures))
     fields: list[pa.Field] = []
     bound_indices: list[int] = []
-    for name, output, is_estimated in zip(stage.names, stage.outputs, has_bounds, strict=True):
+    for name, output, is_estimated in zip(select.names, select.outputs, has_bounds, strict=True):
         metadata = _NUMERIC_METADATA if is_estimated and output.type is SqlType.WIDE_INTEGER else None
         bound_indices += (len(fields) + 1, len(fields) + 2) if is_estimated else ()
         suffixes = ("", "_low", "_high") if is_estimated else ("",)
-        fields += [pa.field(name + suffix, RESULT_TYPES[output.type], metadata=metadata) for suffix in suffixes]
+        fields += [pa.field(name + suffix, get_result_type(output), metadata=metadata) for suffix in suffixes]
     joint_measure_count = max(map(len, stage.output_measures))
     aggregations = tuple(planner.aggregations)
     return SelectPlan(

@@ -4,6 +4,7 @@ from typing import Any
 
 from sqlglot import exp
 
+from draftmark.column_types import TYPE_DESCRIPTIONS
 from draftmark.sql.ddl import check_schema_name
 from draftmark.sql.expression_syntax import build_node_error, check_arguments, convert_expression, convert_identifier
 from draftmark.sql.expressions import build_invalid_error, build_unsupported_error
@@ -23,22 +24,30 @@ from draftmark.sql.syntax import (
 
 _UNNAMED = "?column?"
 _NAMED_OPERATIONS = FUNCTION_NAMES | {"extract", "current_timestamp", "current_date", "localtimestamp"}
+_TYPE_NAMES = {column_type.value: item.postgres_name for column_type, item in TYPE_DESCRIPTIONS.items()}
 _SELECT_CLAUSES = (
     "expressions", "with_", "distinct", "from_", "joins", "where", "group", "having", "order", "limit", "offset"
 )  # fmt: skip
 
 
-def _get_default_name(node: Node, fallback: str = _UNNAMED) -> str:
-    """Name an output column as PostgreSQL does: after its column or function, looking through casts and ELSE."""
+def _find_source_name(node: Node) -> str | None:
+    """Return the name of a column or function, looking through casts and ELSE."""
     if isinstance(node, Name | AggregateCall):
         return node.name
     if not isinstance(node, Operation):
-        return fallback
+        return None
+    if node.name in ("cast", "case", "simple case"):
+        return _find_source_name(node.arguments[0 if node.name == "cast" else -1])
+    return node.name if node.name in _NAMED_OPERATIONS else None
+
+
+def _get_default_name(node: Node) -> str:
+    """Name an output column as PostgreSQL does."""
+    if (name := _find_source_name(node)) or not isinstance(node, Operation):
+        return name or _UNNAMED
     if node.name == "cast" and isinstance(type_name := node.arguments[1], Literal):
-        return _get_default_name(node.arguments[0], str(type_name.value))
-    if node.name in ("case", "simple case"):
-        return _get_default_name(node.arguments[-1], "case")
-    return node.name if node.name in _NAMED_OPERATIONS else fallback
+        return _TYPE_NAMES.get(str(type_name.value), str(type_name.value))
+    return "case" if node.name in ("case", "simple case") else _UNNAMED
 
 
 def _convert_item(node: exp.Expr) -> SelectItem:

@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 from draftmark.sql.expressions import (
     FALSE,
-    FLOAT_TYPES,
+    FRACTIONAL_TYPES,
+    INTEGER_LIMITS,
     INTEGER_TYPES,
     NUMBER_TYPES,
     TIME_TYPES,
@@ -16,6 +17,7 @@ from draftmark.sql.expressions import (
     Constant,
     Expression,
     SqlType,
+    get_scale,
 )
 from draftmark.sql.operators import build_and, build_call, build_is_null, build_is_true, build_not
 from draftmark.sql.tokens import check_limit
@@ -77,7 +79,19 @@ def split_branches(expression: Expression) -> list[Branch]:
 
 
 def is_rounding_cast(call: Call) -> bool:
-    return call.name == "cast" and call.arguments[0].type in FLOAT_TYPES and call.type in INTEGER_TYPES + TIME_TYPES
+    """Return whether `call` is a cast that loses more than the last digits of a float64."""
+    source_type = call.arguments[0].type
+    if call.name != "cast":
+        return False
+    if SqlType.REAL in (source_type, call.type):
+        return call.type is not SqlType.DOUBLE and source_type is not SqlType.SMALLINT
+    return source_type in FRACTIONAL_TYPES and call.type in INTEGER_TYPES + TIME_TYPES
+
+
+def _keeps_value(call: Call) -> bool:
+    if call.name == "round" and (scale := get_scale(call.arguments[0])) is not None:
+        return scale <= call.parameter
+    return call.name == "limit_digits" or (call.name == "cast" and not is_rounding_cast(call))
 
 
 def _scale_form(form: LinearForm, factor: Fraction) -> LinearForm:
@@ -91,11 +105,15 @@ def extract_linear_form(expression: Expression) -> LinearForm:
     term = LinearForm({expression: Fraction(1)}, Fraction(0))
     if type(expression) is not Call or expression.type not in NUMBER_TYPES:
         return term
-    if expression.name == "cast" and not is_rounding_cast(expression):
+    if expression.name == "unscale":
+        return _scale_form(extract_linear_form(expression.arguments[0]), Fraction(1, 10**expression.parameter))
+    if _keeps_value(expression):
         return extract_linear_form(expression.arguments[0])
     if expression.name not in ("+", "-", "*", "/"):
         return term
     left, right = map(extract_linear_form, expression.arguments)
+    if expression.type is SqlType.REAL and (expression.name != "*" or right != LinearForm({}, Fraction(-1))):
+        return term  # Each row's result is rounded to float32.
     if expression.name in "+-":
         right = _scale_form(right, Fraction(-1)) if expression.name == "-" else right
         coefficients = dict(left.coefficients)
@@ -104,6 +122,6 @@ def extract_linear_form(expression: Expression) -> LinearForm:
         return LinearForm(coefficients, left.constant + right.constant)
     if expression.name == "*" and not (left.coefficients and right.coefficients):
         return _scale_form(left, right.constant) if left.coefficients else _scale_form(right, left.constant)
-    if expression.name == "/" and expression.type is not SqlType.BIGINT and not right.coefficients and right.constant:
+    if expression.name == "/" and expression.type not in INTEGER_LIMITS and not right.coefficients and right.constant:
         return _scale_form(left, 1 / right.constant)
     return term

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from sqlglot.tokens import TokenType
 
+from draftmark.column_types import TYPE_DESCRIPTIONS
 from draftmark.sql.expressions import SqlType
 from draftmark.sql.literals import parse_number
 from draftmark.sql.syntax import Literal, Name, Node, Operation
@@ -16,7 +17,8 @@ from draftmark.sql.tokens import DIALECT, fold_identifier
 
 _FLAGS = re.ASCII | re.IGNORECASE
 _STRING = r"'[^'\\\0\ud800-\udfff]*'"
-_LITERAL = rf"-?\d{{1,30}}(?:\.\d{{1,30}})?|(?:(?:TIMESTAMPTZ|TIMESTAMP|DATE) )?{_STRING}"
+_NUMBER = rf"-?\d{{1,30}}(?:\.\d{{1,30}})?|{_STRING}::(?:INT[248]|FLOAT[48]|NUMERIC)"  # The latter is a parameter.
+_LITERAL = rf"{_NUMBER}|(?:(?:TIMESTAMPTZ|TIMESTAMP|DATE) )?{_STRING}"
 _IDENTIFIER = r'[a-z_]\w*|"\w+"'
 _LITERAL_PATTERN = re.compile(_LITERAL, _FLAGS)
 _WHERE_PATTERN = re.compile(r".*\sWHERE\s+", _FLAGS | re.DOTALL)
@@ -29,6 +31,7 @@ _COMPARISON_PATTERN = re.compile(
     _FLAGS,
 )
 _CAST_TYPES = {item.name: Literal(item.value) for item in (SqlType.TIMESTAMPTZ, SqlType.TIMESTAMP, SqlType.DATE)}
+_CAST_TYPES |= {item.postgres_name.upper(): Literal(name.value) for name, item in TYPE_DESCRIPTIONS.items()}
 
 
 class SimpleFilter(NamedTuple):
@@ -79,8 +82,9 @@ def _convert_column(qualifier: str | None, name: str) -> Name | None:
 
 
 def _convert_literal(text: str) -> Node:
-    if text[-1] != "'":
+    if "'" not in text:
         number = Literal(parse_number(text.removeprefix("-")))
         return Operation("negate", (number,)) if text[0] == "-" else number
-    prefix, _, string = text[:-1].partition("'")
-    return Operation("cast", (Literal(string), _CAST_TYPES[prefix[:-1].upper()])) if prefix else Literal(string)
+    prefix, string, suffix = text.split("'")
+    type_name = (prefix[:-1] or suffix[2:]).upper()
+    return Operation("cast", (Literal(string), _CAST_TYPES[type_name])) if type_name else Literal(string)

@@ -1,6 +1,6 @@
 """The untyped syntax tree of a query. It holds only constructs that the planner knows."""
 
-from fractions import Fraction
+from decimal import Decimal
 
 import msgspec
 
@@ -15,9 +15,9 @@ class Star(msgspec.Struct, frozen=True, gc=False):
 
 
 class Literal(msgspec.Struct, frozen=True, gc=False):
-    """A number with a decimal point or an exponent is a Fraction."""
+    """A number with a decimal point or an exponent is a Decimal."""
 
-    value: bool | int | Fraction | str | None
+    value: bool | int | Decimal | str | None
 
 
 class Operation(msgspec.Struct, frozen=True, gc=False):

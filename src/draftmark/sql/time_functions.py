@@ -4,7 +4,6 @@ from fractions import Fraction
 from typing import Any
 
 from draftmark.sql.aggregation import TimeBucketKey
-from draftmark.sql.buckets import TIME_FIELDS
 from draftmark.sql.expressions import (
     INTEGER_TYPES,
     NUMBER_TYPES,
@@ -18,6 +17,7 @@ from draftmark.sql.expressions import (
     create_call,
 )
 from draftmark.sql.literals import FIXED_UNITS_US, Duration, build_duration, normalize_unit, parse_formatted_timestamp
+from draftmark.sql.numbers import convert_number
 from draftmark.sql.operators import (
     build_arithmetic,
     build_call,
@@ -26,7 +26,8 @@ from draftmark.sql.operators import (
     require_constant,
     unify_types,
 )
-from draftmark.sql.time_zones import DAY_US, HOUR_US, MINUTE_US, SECOND_US, normalize_time_zone
+from draftmark.sql.time_buckets import TIME_FIELDS
+from draftmark.sql.time_zones import DAY_US, HOUR_US, MINUTE_US, SECOND_US, resolve_time_zone
 
 _TIME_BUCKET_ORIGIN_US = 946_857_600 * SECOND_US  # 2000-01-03, a Monday, as in TimescaleDB.
 _CALENDAR_UNITS: dict[int, Any] = {1: "month", 3: "quarter", 12: "year"}
@@ -48,7 +49,7 @@ def _require_time(operand: Expression, function_name: str, time_zone: str) -> Ex
 
 
 def _require_time_zone(operand: Expression) -> str:
-    return normalize_time_zone(_require_argument(operand, SqlType.TEXT, "time zone"))
+    return resolve_time_zone(_require_argument(operand, SqlType.TEXT, "time zone"))
 
 
 def _build_fixed_bucket(operand: Expression, width_us: int, origin_us: int = 0, time_zone: str = "UTC") -> Expression:
@@ -77,9 +78,9 @@ def build_date_bin(time_zone: str, width: Expression, operand: Expression, origi
     if duration.months or duration.fixed_us <= 0:
         raise build_invalid_error("the bucket width must be positive and must not contain months or years")
     operand, origin = unify_types((_require_time(operand, "date_bin", time_zone), origin), "date_bin", time_zone)
-    origin_us = _require_argument(origin, origin.type, "bucket origin")
     if operand.type is SqlType.DATE:
-        operand = build_cast(operand, SqlType.TIMESTAMP)
+        operand, origin = (build_cast(date, SqlType.TIMESTAMPTZ, time_zone) for date in (operand, origin))
+    origin_us = _require_argument(origin, origin.type, "bucket origin")
     return _build_fixed_bucket(operand, duration.fixed_us, origin_us)
 
 
@@ -90,6 +91,8 @@ def build_time_bucket(
     operand = _require_time(operand, "time_bucket", time_zone)
     if origin is None and duration.months in _CALENDAR_UNITS and not duration.fixed_us:
         return build_call("bucket", (operand,), operand.type, TimeBucketKey("", _CALENDAR_UNITS[duration.months]))
+    if operand.type is SqlType.DATE:
+        operand = build_cast(operand, SqlType.TIMESTAMP)
     return build_date_bin(time_zone, width, operand, origin or Constant(_TIME_BUCKET_ORIGIN_US, operand.type))
 
 
@@ -114,8 +117,9 @@ def build_extract(time_zone: str, field: Expression, operand: Expression) -> Exp
     field_name = normalize_unit(_require_argument(field, SqlType.TEXT, "extract field"))
     if field_name == "epoch" and operand.type is SqlType.INTERVAL:
         duration = _require_argument(operand, SqlType.INTERVAL, "interval")
-        days = duration.months // 12 * Fraction(1461, 4) + duration.months % 12 * 30
-        return Constant((days * DAY_US + duration.fixed_us) / SECOND_US, SqlType.NUMERIC)
+        years = int(duration.months / 12)
+        months_us = years * 1461 * DAY_US // 4 + (duration.months - 12 * years) * 30 * DAY_US
+        return _convert_to_seconds(Constant(months_us + duration.fixed_us, SqlType.BIGINT))
     operand = _require_time(operand, "extract", time_zone)
     if field_name == "epoch":
         return _convert_to_seconds(operand)
@@ -178,19 +182,25 @@ def _scale_interval(name: str, interval: Expression, factor: Expression) -> Expr
     duration = _require_argument(interval, SqlType.INTERVAL, "interval")
     if type(factor) is not Constant and name == "*":
         return create_call("scale_interval", (factor,), SqlType.INTERVAL, duration)
-    number = _require_argument(factor, SqlType.NUMERIC, "factor of an interval")
+    number = Fraction(_require_argument(factor, SqlType.DOUBLE, "factor of an interval"))
     if name == "/" and number == 0:
         raise build_invalid_error("division by zero")
-    return Constant(
-        build_duration(*(part * (number if name == "*" else 1 / number) for part in duration)), interval.type
+    # As in PostgreSQL, each product is rounded to a float64, and the fraction of a month to a millionth of a day.
+    months, days, microseconds = (
+        Fraction(convert_number(part * number if name == "*" else part / number, SqlType.DOUBLE)) for part in duration
     )
+    month_days = round((months - int(months)) * 30, 6)
+    carry_us = round((days - int(days) + month_days - int(month_days)) * DAY_US)
+    carry_days = int(carry_us / DAY_US)
+    microseconds += carry_us - carry_days * DAY_US
+    return Constant(build_duration(int(months), int(days) + int(month_days) + carry_days, microseconds), interval.type)
 
 
 def _subtract_times(left: Expression, right: Expression, time_zone: str) -> Expression:
     left, right = unify_types((left, right), "operator -", time_zone)
     if left.type is SqlType.DATE:
         difference = build_call("-", (left, right), SqlType.BIGINT)
-        return build_arithmetic("/", difference, Constant(DAY_US, SqlType.BIGINT))
+        return build_call("count_days", (difference,), SqlType.INTEGER)
     end_us, start_us = (_require_argument(side, side.type, "difference of timestamps") for side in (left, right))
     return Constant(build_duration(0, Fraction(end_us - start_us, DAY_US), 0), SqlType.INTERVAL)
 
@@ -206,13 +216,13 @@ def build_time_arithmetic(name: str, left: Expression, right: Expression, time_z
         return _subtract_times(left, right, time_zone)
     sign = -1 if name == "-" else 1
     if name in "+-" and left.type is SqlType.DATE and right.type in INTEGER_TYPES:
-        return build_call("+", (left, build_arithmetic("*", right, Constant(sign * DAY_US, right.type))), left.type)
+        return build_call("+", (left, build_arithmetic("*", right, Constant(sign * DAY_US, SqlType.BIGINT))), left.type)
     if name in "+-" and right.type in (SqlType.INTERVAL, SqlType.UNKNOWN):
         if left.type in TIME_TYPES and name == "+" and type(right) is Call and right.name == "scale_interval":
             return _refine_bucket(left, right, time_zone)
         duration = require_constant(right, SqlType.INTERVAL, "interval")
         if duration is None:
-            return Constant(None, left.type)
+            return Constant(None, SqlType.TIMESTAMP if left.type is SqlType.DATE else left.type)
         duration = Duration(*(sign * part for part in duration))
         if left.type in TIME_TYPES:
             return _add_duration(left, duration, time_zone)

@@ -4,7 +4,8 @@ import re
 from bisect import bisect_left
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from functools import cache, lru_cache
-from zoneinfo import ZoneInfo, available_timezones
+from importlib.resources import files
+from zoneinfo import ZoneInfo
 
 import numpy as np
 
@@ -16,17 +17,23 @@ HOUR_US = 60 * MINUTE_US
 DAY_US = 24 * HOUR_US
 
 _UTC_NAMES = frozenset({"utc", "etc/utc", "gmt", "etc/gmt", "z", "zulu"})
+# Hours east of Greenwich. Some of these also name zones that observe daylight saving time.
+_ABBREVIATION_OFFSETS = {
+    "wet": 0, "cet": 1, "met": 1, "cest": 2, "eet": 2, "eest": 3, "edt": -4, "est": -5, "cdt": -5, "cst": -6,
+    "mdt": -6, "mst": -7, "pdt": -7, "pst": -8, "hst": -10,
+}  # fmt: skip
 # A bare hour count is excluded: PostgreSQL reads its sign one way in SET TIME ZONE and the other in AT TIME ZONE.
 _POSIX_OFFSET = re.compile(r"(?:utc|gmt|<[^>]*>|(?=.*:))([+-]?)(1[0-5]|0?\d)(?::([0-5]\d))?")
 # zoneinfo does not expose transitions, so they are found by probing the offset, in cached blocks of about a year.
 _PROBE_INTERVAL_S = 4 * 86_400
 _BLOCK_S = 92 * _PROBE_INTERVAL_S
-_FIRST_BLOCK, _LAST_BLOCK = -170, 7968  # From before the first transition of any zone to the year 9999.
+_FIRST_BLOCK, _LAST_BLOCK = -170, 7969  # From before the first transition of any zone to the year 9999.
+_LAST_PROBE_S = 253_402_128_000  # 9999-12-30; a later wall clock could overflow a datetime.
 
 
 @cache
 def _get_names_by_lowercase() -> dict[str, str]:
-    return {name.lower(): name for name in available_timezones() if name != "localtime"}
+    return {name.lower(): name for name in files("tzdata").joinpath("zones").read_text().split()}
 
 
 def normalize_time_zone(name: str) -> str:
@@ -41,11 +48,22 @@ def normalize_time_zone(name: str) -> str:
     return _get_names_by_lowercase()[lowercase_name]
 
 
+def resolve_time_zone(name: str) -> str:
+    """Normalize the zone of a literal or a function. Unlike in a session's zone, abbreviations take precedence."""
+    offset_hours = _ABBREVIATION_OFFSETS.get(name.strip().lower())
+    return normalize_time_zone(name) if offset_hours is None else f"utc{-offset_hours:+}"
+
+
+@lru_cache(maxsize=1024)
 def load_time_zone(name: str) -> tzinfo:
+    """Load a normalized zone from the tzdata package. ZoneInfo(name) would prefer the host's own, different data."""
     if match := _POSIX_OFFSET.fullmatch(name):
         offset = timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
         return timezone(offset if match[1] == "-" else -offset)
-    return UTC if name == "UTC" else ZoneInfo(name)
+    if name == "UTC":
+        return UTC
+    with files("tzdata").joinpath(f"zoneinfo/{name}").open("rb") as file:
+        return ZoneInfo.from_file(file, name)
 
 
 @lru_cache(maxsize=32_768)
@@ -54,7 +72,9 @@ def _find_block_transitions(time_zone: str, block_index: int) -> tuple[tuple[int
     zone = load_time_zone(time_zone)
 
     def get_offset(instant_s: int) -> int:
-        return int((datetime.fromtimestamp(instant_s, zone).utcoffset() or timedelta()).total_seconds())
+        return int(
+            (datetime.fromtimestamp(min(instant_s, _LAST_PROBE_S), zone).utcoffset() or timedelta()).total_seconds()
+        )
 
     block_start = block_index * _BLOCK_S
     transitions = [(block_start, get_offset(block_start))]
@@ -67,17 +87,16 @@ def _find_block_transitions(time_zone: str, block_index: int) -> tuple[tuple[int
     return tuple(transitions)
 
 
-def find_offset_periods(time_zone: str, low: int, high: int, is_from_local: bool) -> tuple[np.ndarray, np.ndarray]:
-    """Return (starts, offsets), valid for [low, high]: from starts[i] on, a value is converted by adding offsets[i].
+def find_offset_periods(time_zone: str, values: np.ndarray, is_from_local: bool) -> tuple[np.ndarray, np.ndarray]:
+    """Return (starts, offsets), valid within two days of `values`: from starts[i] on, a conversion adds offsets[i].
 
     As in PostgreSQL, a repeated wall-clock time takes the offset after the transition, and a skipped one the offset
     before it.
     """
-    first_block, last_block = (
-        min(max(bound // SECOND_US // _BLOCK_S, _FIRST_BLOCK), _LAST_BLOCK)
-        for bound in (low - 2 * DAY_US, high + 2 * DAY_US)
-    )
-    blocks = range(first_block, last_block + 1)
+    low, high = int(values.min()), int(values.max())
+    seconds = (np.array([low, high]) if high - low < _BLOCK_S * SECOND_US else values) // SECOND_US
+    indices = np.union1d((seconds - _PROBE_INTERVAL_S) // _BLOCK_S, (seconds + _PROBE_INTERVAL_S) // _BLOCK_S)
+    blocks = sorted({min(max(index, _FIRST_BLOCK), _LAST_BLOCK) for index in indices.tolist()})
     transitions = [transition for block in blocks for transition in _find_block_transitions(time_zone, block)]
     starts, offsets = np.array(transitions, dtype=np.int64).T * SECOND_US
     if is_from_local:
@@ -90,5 +109,5 @@ def convert_time_zone(values: np.ndarray, time_zone: str, is_from_local: bool = 
     """Convert instants to the wall clock of `time_zone`, or back if `is_from_local`."""
     if time_zone == "UTC" or len(values) == 0:
         return values
-    starts, offsets = find_offset_periods(time_zone, int(values.min()), int(values.max()), is_from_local)
+    starts, offsets = find_offset_periods(time_zone, values, is_from_local)
     return values + offsets[np.searchsorted(starts, values, side="right") - 1]

@@ -38,6 +38,9 @@ _compile_kernel: Any = create_kernel_decorator(error_model="numpy", _nrt=False, 
 
 def encode_rows(table: pa.Table) -> list[bytes | memoryview]:
     """Return the pieces of `[1,"a"],[2,"b"]`: the rows without the enclosing brackets."""
+    for index, data_type in enumerate(table.schema.types):
+        if data_type == pa.float32():  # Through text, so that 1.1 does not become 1.100000023841858.
+            table = table.set_column(index, "", table.column(index).cast(pa.string()).cast(pa.float64()))
     if table.num_rows * table.num_columns < _MIN_KERNEL_CELL_COUNT:
         rows = list(zip(*map(_list_values, table.columns), strict=True))
         return [_encoder.encode(rows)[1:-1]]
@@ -63,6 +66,8 @@ def _encode_lines(column: pa.Array) -> bytes | memoryview:
         codes = np.frombuffer(_get_value_bytes(column), np.uint8)
         if not ((codes < ord(" ")) | (codes == ord('"')) | (codes == ord("\\"))).any():
             return _get_value_bytes(pc.binary_join_element_wise(_QUOTE, column, _QUOTE_AND_NEWLINE, _EMPTY))
+    if pa.types.is_decimal(column.type):
+        return _get_value_bytes(pc.binary_join_element_wise(column.cast(pa.string()).fill_null("null"), "\n", _EMPTY))
     if pa.types.is_temporal(column.type):
         distinct = column.dictionary_encode(null_encoding="encode")
         lines = _encoder.encode_lines(_list_values(distinct.dictionary)).splitlines(keepends=True)

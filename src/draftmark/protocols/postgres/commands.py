@@ -4,6 +4,7 @@ import re
 from dataclasses import dataclass
 
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
+from draftmark.schema import MAX_NAME_BYTES
 
 
 @dataclass(frozen=True)
@@ -21,7 +22,13 @@ class Show:
 @dataclass(frozen=True)
 class ControlTransaction:
     tag: str
-    is_open: bool | None  # None leaves the state unchanged, as a savepoint does.
+    is_open: bool
+
+
+@dataclass(frozen=True)
+class ControlSavepoint:
+    tag: str
+    name: str
 
 
 @dataclass(frozen=True)
@@ -34,7 +41,7 @@ class ResetAll:
     tag: str
 
 
-Command = SetValues | Show | ControlTransaction | Deallocate | ResetAll
+Command = SetValues | Show | ControlTransaction | ControlSavepoint | Deallocate | ResetAll
 COMMAND_KEYWORDS = frozenset({"set", "show", "reset", "deallocate", "discard"}).union(
     {"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release"}
 )
@@ -67,8 +74,8 @@ def parse_command(sql: str) -> Command:
         return ControlTransaction(match["tag"].upper(), is_open=True)
     if match := match_text(r"(?:(commit|end)|rollback|abort)(?: work| transaction)?"):
         return ControlTransaction("COMMIT" if match[1] else "ROLLBACK", is_open=False)
-    if match := match_text(rf"(savepoint|release|rollback(?= to ))(?: to)?(?: savepoint)? {_NAME}"):
-        return ControlTransaction(match[1].upper(), is_open=None)
+    if match := match_text(rf"(savepoint|release|rollback(?: work| transaction)? to)(?: savepoint)? ({_NAME})"):
+        return ControlSavepoint(match[1].split()[0].upper(), _fold_name(match[2])[:MAX_NAME_BYTES])
     if match := match_text(rf"set (?P<session>session characteristics as )?transaction{_MODES}"):
         names = ["transaction_isolation", "default_transaction_isolation"][: 2 if match["session"] else 1]
         return SetValues("SET", dict.fromkeys(names if match["level"] else [], match["level"]), not match["session"])
@@ -87,8 +94,12 @@ def parse_command(sql: str) -> Command:
         name = _resolve_name(match[2])
         return Show(name) if match[1].lower() == "show" else SetValues("RESET", {name: None})
     if match := match_text(rf"deallocate (?:prepare )?(?:all|({_NAME}))"):
-        return Deallocate(match[1] and (match[1].strip('"') if match[1].startswith('"') else match[1].lower()))
+        return Deallocate(match[1] and _fold_name(match[1]))
     raise PostgresError(SqlState.SYNTAX_ERROR, f"invalid or unsupported session command: {sql[:200]}")
+
+
+def _fold_name(text: str) -> str:
+    return text.strip('"') if text.startswith('"') else text.lower()
 
 
 def _resolve_name(text: str) -> str:

@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.column_types import TYPE_DESCRIPTIONS
 from draftmark.protocols.postgres.types import NUMBER_FORMATS, Oid, ResultColumn
 from draftmark.protocols.postgres.values import encode_field, encode_value
 
@@ -16,18 +17,13 @@ _MIN_VECTORIZED_ROW_COUNT = 48
 _EMPTY = pa.scalar(b"")
 _JOIN_OPTIONS = pc.JoinOptions(null_handling="replace")
 _ARROW_OIDS = {
-    pa.bool_(): Oid.BOOL,
-    pa.int64(): Oid.INT8,
-    pa.float64(): Oid.FLOAT8,
-    pa.date32(): Oid.DATE,
-    pa.timestamp("us"): Oid.TIMESTAMP,
+    **{item.arrow_type: Oid[item.postgres_name.upper()] for item in TYPE_DESCRIPTIONS.values()},
     pa.timestamp("us", "UTC"): Oid.TIMESTAMPTZ,
-    pa.decimal128(38, 0): Oid.NUMERIC,
 }
 
 
 def describe_field(field: pa.Field) -> ResultColumn:
-    is_numeric = field.metadata is not None and field.metadata.get(b"postgres_type") == b"numeric"
+    is_numeric = pa.types.is_decimal(field.type) or (field.metadata or {}).get(b"postgres_type") == b"numeric"
     return ResultColumn(field.name, Oid.NUMERIC if is_numeric else _ARROW_OIDS.get(field.type, Oid.TEXT))
 
 
@@ -76,7 +72,7 @@ class RowEncoder:
         if is_binary and oid in NUMBER_FORMATS:
             encoded = _wrap_as_binary(values.fill_null(0).to_numpy().astype(NUMBER_FORMATS[oid]))
             return pc.if_else(values.is_valid(), encoded, None) if values.null_count else encoded
-        if not is_binary and values.type == pa.int64():
+        if not is_binary and pa.types.is_integer(values.type):
             return values.cast(pa.string()).view(pa.binary())
         if not is_binary and values.type == pa.float64():
             # Outside this range, Arrow chooses or spells the exponent differently from PostgreSQL.

@@ -1,4 +1,4 @@
-"""Conversion of Bind parameters to SQL literals. A value is a checked number or a quoted string, never raw text."""
+"""Conversion of Bind parameters to SQL literals. A value is a keyword or a quoted string, never raw text."""
 
 import re
 import struct
@@ -7,17 +7,19 @@ from collections.abc import Sequence
 from datetime import timedelta
 from decimal import Decimal
 
+from draftmark.errors import DraftmarkError
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.frontend import FieldReader, decode_text
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, NUMBER_FORMATS, TYPES, Oid
 from draftmark.protocols.postgres.values import POSTGRES_EPOCH
+from draftmark.sql.literals import split_array_literal
 
 _INTEGER = re.compile(r"[-+]?[0-9]+")
 _NUMBER = re.compile(r"[-+]?([0-9]++\.?[0-9]*|\.[0-9]+)([eE][-+]?[0-9]{1,4})?")
 _NON_FINITE = re.compile(r"nan|[-+]?inf(inity)?", re.IGNORECASE)
-_ARRAY_ELEMENT = re.compile(r'\s*+(?:"((?:[^"\\]++|\\.)*+)"\s*|([^,"{}\\]++))(?:,|$)', re.DOTALL)
 _NON_FINITE_NUMERICS = {0xC000: "NaN", 0xD000: "Infinity", 0xF000: "-Infinity"}
 _MAX_NUMERIC_WEIGHT = 100  # In base 10,000: beyond the range of DOUBLE PRECISION.
+_NUMBER_OIDS = (Oid.INT2, Oid.INT4, Oid.INT8, Oid.NUMERIC, Oid.FLOAT4, Oid.FLOAT8)
 _CAST_OIDS = (Oid.DATE, Oid.TIME, Oid.TIMESTAMP, Oid.TIMESTAMPTZ, Oid.INTERVAL)
 UNSPECIFIED_OIDS = (0, 705)
 BOOLEAN_SPELLINGS = dict.fromkeys(["t", "true", "on", "y", "yes", "1"], True) | dict.fromkeys(
@@ -29,9 +31,14 @@ def format_parameters(parameters: Sequence[bytes | None], oids: Sequence[int], f
     return [_format_parameter(data, oid, code == 1) for data, oid, code in zip(parameters, oids, formats, strict=True)]
 
 
+def format_placeholders(oids: Sequence[int]) -> list[str]:
+    """Return literals with which a statement has the result columns that it will have with its parameters."""
+    return [_format_number("1", oid) if oid in _NUMBER_OIDS else "NULL" for oid in oids]
+
+
 def _format_parameter(data: bytes | None, oid: int, is_binary: bool) -> str:
     if data is None:
-        return "NULL"
+        return f"NULL::{Oid(oid).name}" if oid in _NUMBER_OIDS else "NULL"
     if oid in ELEMENT_OIDS:
         elements = _split_binary_array(data) if is_binary else split_text_array(decode_text(data))
         return f"ARRAY[{', '.join(_format_parameter(item, ELEMENT_OIDS[oid], is_binary) for item in elements)}]"
@@ -56,21 +63,20 @@ def _format_literal(text: str, oid: int) -> str:
         if text.strip().lower() in BOOLEAN_SPELLINGS:
             return str(BOOLEAN_SPELLINGS[text.strip().lower()]).upper()
     elif oid in (Oid.FLOAT4, Oid.FLOAT8, Oid.NUMERIC):
-        if _NON_FINITE.fullmatch(text.strip()) or (oid != Oid.NUMERIC and _NUMBER.fullmatch(text.strip())):
-            return f"CAST({_quote_string(text.strip())} AS DOUBLE PRECISION)"
+        if _NON_FINITE.fullmatch(text.strip()):
+            return _format_number(text, Oid.FLOAT8)
         if _NUMBER.fullmatch(text.strip()):
-            return _format_number(text)
+            return _format_number(text, oid)
     elif oid not in NUMBER_FORMATS:
         return _quote_string(text)
     elif _INTEGER.fullmatch(text.strip()):
-        return _format_number(text)
+        return _format_number(text, Oid.INT8 if oid == Oid.OID else oid)
     message = f"invalid input syntax for type {TYPES[oid].sql_name}: {text[:80]!r}"
     raise PostgresError(SqlState.INVALID_TEXT_REPRESENTATION, message)
 
 
-def _format_number(text: str) -> str:
-    text = text.strip().removeprefix("+")
-    return f"({text})" if text.startswith("-") else text
+def _format_number(text: str, oid: int) -> str:
+    return f"'{text.strip()}'::{Oid(oid).name}"
 
 
 def _convert_binary_to_text(data: bytes, oid: int) -> str:
@@ -88,12 +94,12 @@ def _convert_binary_to_text(data: bytes, oid: int) -> str:
             microseconds, days, months = struct.unpack(">qii", data)
             return f"{months} months {days} days {microseconds} microseconds"
         case Oid.NUMERIC:
-            digit_count, weight, sign, _ = struct.unpack_from(">HhHH", data)
-            if abs(weight) > _MAX_NUMERIC_WEIGHT:
+            digit_count, weight, sign, scale = struct.unpack_from(">HhHH", data)
+            if max(abs(weight), scale // 4) > _MAX_NUMERIC_WEIGHT:
                 raise OverflowError
             digits = "".join(f"{digit:04}" for digit in struct.unpack(f">{digit_count}H", data[8:]))
             number = Decimal(f"{'-' if sign else ''}0{digits}e{4 * (weight + 1 - digit_count)}")
-            return _NON_FINITE_NUMERICS.get(sign) or format(number, "f")
+            return _NON_FINITE_NUMERICS.get(sign) or format(number, f".{scale}f")
         case Oid.UUID:
             return str(uuid.UUID(bytes=data))
         case Oid.BYTEA:
@@ -114,12 +120,7 @@ def _split_binary_array(data: bytes) -> list[bytes | None]:
 
 
 def split_text_array(text: str) -> list[bytes | None]:
-    elements: list[bytes | None] = []
-    offset, end = 1, len(text) - 1
-    while match := _ARRAY_ELEMENT.match(text, offset, end):
-        element = re.sub(r"(?s)\\(.)", r"\1", match[1]) if match[2] is None else match[2].rstrip()
-        elements.append(None if match[2] is not None and element.upper() == "NULL" else element.encode())
-        offset = match.end()
-    if offset != end or not text.startswith("{") or not text.endswith("}"):
-        raise PostgresError(SqlState.INVALID_TEXT_REPRESENTATION, f"malformed array literal: {text[:80]!r}")
-    return elements
+    try:
+        return [None if element is None else element.encode() for element in split_array_literal(text)]
+    except DraftmarkError as error:
+        raise PostgresError(SqlState.INVALID_TEXT_REPRESENTATION, error.message) from None

@@ -18,8 +18,10 @@ from draftmark.protocols.postgres.parameters import format_parameters
 from draftmark.protocols.postgres.results import Result
 from draftmark.protocols.postgres.settings import Settings
 from draftmark.protocols.postgres.statements import Statement, split_statements
+from draftmark.protocols.postgres.transactions import Transaction
 from draftmark.protocols.postgres.types import Oid, ResultColumn
 from draftmark.sql.time_zones import load_time_zone
+from draftmark.table_sizes import count_slice_rows
 
 MAX_PREPARED_STATEMENT_COUNT = 2_000
 MAX_PREPARED_BYTES = 16 << 20
@@ -57,8 +59,7 @@ class Session:
         self._settings = settings
         self._prepared_statements: dict[str, _PreparedStatement] = {}
         self._portals: dict[str, _Portal] = {}
-        self._is_in_transaction = False
-        self._has_ddl_in_transaction = False
+        self._transaction = Transaction(settings)
 
     async def run(self) -> None:
         self._connection.write(messages.encode_backend_key(self._backend.process_id, self._backend.secret_key))
@@ -95,6 +96,8 @@ class Session:
         except Exception:
             logger.exception("PostgreSQL request failed")
             failure = PostgresError(SqlState.INTERNAL_ERROR, "internal error; see the gateway log")
+        if not self._transaction.is_in_block:
+            self._transaction.roll_back()
         self._connection.write(messages.encode_report("ERROR", failure.state, failure.message))
         return False
 
@@ -120,16 +123,15 @@ class Session:
                 self._connection.write(messages.CLOSE_COMPLETE)
 
     def _send_ready(self) -> None:
-        if not self._is_in_transaction:
+        if not self._transaction.is_in_block:
             self._end_transaction()
         for name, value in self._settings.take_changes().items():
             self._connection.write(messages.encode_parameter_status(name, value))
-        self._connection.write(messages.encode_ready_for_query(self._is_in_transaction))
+        self._connection.write(messages.encode_ready_for_query(self._transaction.is_in_block))
 
     def _end_transaction(self) -> None:
-        self._is_in_transaction = self._has_ddl_in_transaction = False
         self._portals.clear()
-        self._settings.end_transaction()
+        self._transaction.commit()
 
     def _get_prepared_statement(self, name: str) -> _PreparedStatement:
         if name not in self._prepared_statements:
@@ -241,10 +243,10 @@ class Session:
         first = portal.row_offset
         end = min(len(result.rows), first + max_row_count) if max_row_count > 0 else len(result.rows)
         while portal.row_offset < end:
-            start, portal.row_offset = (
-                portal.row_offset,
-                min(end, portal.row_offset + _CHUNK_CELL_COUNT // len(formats) + 1),
-            )
+            start, row_count = portal.row_offset, _CHUNK_CELL_COUNT // len(formats) + 1
+            if isinstance(result.rows, pa.Table):
+                row_count = count_slice_rows(result.rows, start)
+            portal.row_offset = min(end, start + row_count)
             rows = result.rows[start : portal.row_offset]
             self._connection.write(
                 encoder.encode_table(rows) if isinstance(rows, pa.Table) else encoder.encode_rows(rows)
@@ -262,7 +264,7 @@ class Session:
         if keyword in commands.COMMAND_KEYWORDS:
             return self._run_command(statement.bind_parameters(portal.literals))
         result = await self._executor.execute_statement(statement, portal.literals, portal.prepared.parameter_oids)
-        self._has_ddl_in_transaction |= self._is_in_transaction and keyword in _DDL_KEYWORDS
+        self._transaction.has_ddl |= self._transaction.is_in_block and keyword in _DDL_KEYWORDS
         return result
 
     def _run_command(self, sql: str) -> Result:
@@ -278,14 +280,13 @@ class Session:
                 name, value = self._settings.get_value(name)
                 return Result("SHOW", [ResultColumn(name, Oid.TEXT)], [(value,)])
             case commands.ControlTransaction(tag, is_open):
-                result = Result(tag)
-                if tag == "ROLLBACK" and self._has_ddl_in_transaction:
-                    message = "Draftmark has no transactions: ROLLBACK does not undo CREATE, ALTER or DROP"
-                    result.notices.append(messages.encode_report("WARNING", SqlState.WARNING, message))
-                if is_open is False:
+                notices = self._transaction.roll_back() if tag == "ROLLBACK" else []
+                if not is_open:
                     self._end_transaction()
-                self._is_in_transaction |= bool(is_open)
-                return result
+                self._transaction.is_in_block = is_open
+                return Result(tag, notices=notices)
+            case commands.ControlSavepoint(tag) as command:
+                return Result(tag, notices=self._transaction.control_savepoint(command))
             case commands.Deallocate(None):
                 self._prepared_statements.clear()
                 return Result("DEALLOCATE ALL")

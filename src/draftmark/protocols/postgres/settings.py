@@ -4,7 +4,7 @@ import json
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -52,7 +52,7 @@ def _normalize_date_style(text: str) -> str:
 
 
 def _normalize_encoding(text: str) -> str:
-    name = text.upper().replace("-", "").replace("UNICODE", "UTF8")
+    name = text.upper().strip("'").replace("-", "").replace("UNICODE", "UTF8")
     if name not in ("UTF8", "SQL_ASCII"):  # As in PostgreSQL, SQL_ASCII means no conversion.
         raise ValueError("only UTF8 is supported")
     return name
@@ -118,7 +118,7 @@ _SETTINGS = {
         _Setting("in_hot_standby", "off", None, is_reported=True),
         _Setting("default_table_access_method", "draftmark", None),
         _Setting("lc_collate", "C", None),
-        _Setting("lc_ctype", "C", None),
+        _Setting("lc_ctype", "C.UTF-8", None),
         _Setting("max_identifier_length", "63", None),
         _Setting("max_index_keys", "32", None),
     )
@@ -134,6 +134,11 @@ def _find_setting(name: str) -> _Setting:
 def _build_request(values: dict[str, str]) -> QueryRequest:
     fields = {name: parse(text) for name, parse in _REQUEST_FIELDS.items() if (text := values[f"draftmark.{name}"])}
     return msgspec.convert({"sql": "", "time_zone": values["TimeZone"], **fields}, QueryRequest)
+
+
+class SettingsSnapshot(NamedTuple):
+    session_values: dict[str, str]
+    local_values: dict[str, str]
 
 
 class Settings:
@@ -173,6 +178,13 @@ class Settings:
 
     def reset_all(self) -> None:
         self._session_values, self._local_values = dict(self._defaults), {}
+        self._apply_values()
+
+    def take_snapshot(self) -> SettingsSnapshot:
+        return SettingsSnapshot(dict(self._session_values), dict(self._local_values))
+
+    def restore_snapshot(self, snapshot: SettingsSnapshot) -> None:
+        self._session_values, self._local_values = map(dict, snapshot)
         self._apply_values()
 
     def end_transaction(self) -> None:

@@ -7,6 +7,8 @@ from datetime import UTC, date, datetime, time, timedelta, tzinfo
 from decimal import Decimal
 from typing import Any
 
+import numpy as np
+
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, NUMBER_FORMATS, Oid
 
 POSTGRES_EPOCH = datetime(2000, 1, 1)
@@ -35,7 +37,7 @@ def format_text(value: Any, oid: int, time_zone: tzinfo) -> str:
     if isinstance(value, int):
         return str(value)
     if isinstance(value, float):
-        return _format_float(value)
+        return _format_float(value, oid)
     if isinstance(value, datetime):
         return _format_timestamp(value, time_zone)
     if isinstance(value, Decimal):
@@ -50,9 +52,12 @@ def format_text(value: Any, oid: int, time_zone: tzinfo) -> str:
     return str(value)
 
 
-def _format_float(value: float) -> str:
+def _format_float(value: float, oid: int) -> str:
     if math.isfinite(value):
-        return repr(value).removesuffix(".0")
+        number = np.float32(value) if oid == Oid.FLOAT4 else value
+        if abs(value) >= (1e6 if oid == Oid.FLOAT4 else 1e15):
+            return np.format_float_scientific(number, trim="-")
+        return str(number).removesuffix(".0")
     return "NaN" if math.isnan(value) else "Infinity" if value > 0 else "-Infinity"
 
 

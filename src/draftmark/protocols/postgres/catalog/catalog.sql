@@ -2,6 +2,8 @@
 -- An empty table here is truly empty: Draftmark has no object of that kind. Any other relation is an error.
 
 CREATE VIEW user_relations AS SELECT unnest(getvariable('relations'), max_depth := 2);
+CREATE MACRO lookup_oid(items, key) AS items[list_position(list_transform(items, lambda item__: item__.oid), key)];
+CREATE MACRO lookup_name(items, key) AS items[list_position(list_transform(items, lambda item__: item__.name), key)];
 CREATE VIEW user_columns AS
 SELECT r.oid AS relation_oid, r.name AS relation_name, unnest(r.columns, max_depth := 2) FROM user_relations r;
 
@@ -84,7 +86,7 @@ SELECT oid, name AS relname, 2200::BIGINT AS relnamespace, 0::BIGINT AS reltype,
 FROM user_relations;
 CREATE VIEW pg_attribute AS
 SELECT relation_oid AS attrelid, name AS attname, type AS atttypid, -1 AS attstattarget,
-  if(type = 25, -1, 8)::SMALLINT AS attlen, number AS attnum, 0 AS attndims, -1 AS atttypmod,
+  lookup_oid(getvariable('types'), type).size AS attlen, number AS attnum, 0 AS attndims, modifier AS atttypmod,
   if(type = 25, 'x', 'p') AS attstorage, '' AS attcompression, not_null AS attnotnull, false AS atthasdef,
   false AS atthasmissing, '' AS attidentity, '' AS attgenerated, false AS attisdropped, true AS attislocal,
   0 AS attinhcount, if(type = 25, 100, 0)::BIGINT AS attcollation, NULL::TEXT[] AS attacl,
@@ -118,8 +120,6 @@ CREATE VIEW pg_timezone_names AS SELECT name, abbrev, utc_offset, is_dst FROM pg
 
 -- Translation adds the prefix pg__ to each function defined here. No macro has a subquery, in which a column of
 -- the caller could be captured by an inner table.
-CREATE MACRO lookup_oid(items, key) AS items[list_position(list_transform(items, lambda item__: item__.oid), key)];
-CREATE MACRO lookup_name(items, key) AS items[list_position(list_transform(items, lambda item__: item__.name), key)];
 CREATE MACRO pg__parse_ident(value) AS list_transform(
   regexp_extract_all(value, '"(?:[^"]|"")*"|[^.\s]+'),
   lambda part__: if(part__ ^@ '"', replace(part__[2:-2], '""', '"'), lower(part__)));
@@ -156,7 +156,9 @@ CREATE MACRO pg__regnamespace_oid(value) AS require_match(
 CREATE MACRO pg__regnamespace_name(value) AS lookup_oid(getvariable('namespaces'), value).name;
 CREATE MACRO pg__regproc_oid(value) AS pg__parse_ident(value::TEXT)[-1];
 CREATE MACRO pg__regproc_name(value) AS value;
-CREATE MACRO pg__format_type(type_oid, modifier) AS pg__regtype_name(type_oid::BIGINT);
+CREATE MACRO pg__format_type(type_oid, modifier) AS pg__regtype_name(type_oid::BIGINT) || if(
+  type_oid::BIGINT = 1700 AND modifier::INTEGER >= 4,
+  '(' || (modifier::INTEGER - 4) // 65536 || ',' || (modifier::INTEGER - 4) % 65536 || ')', '');
 
 CREATE MACRO lookup_setting(key) AS
   list_filter(getvariable('settings'), lambda item__: lower(item__.name) = lower(key))[1].setting;
@@ -225,9 +227,12 @@ SELECT pg__current_database() AS table_catalog, 'public' AS table_schema, relati
   name AS column_name, number::INTEGER AS ordinal_position, NULL::TEXT AS column_default,
   if(not_null, 'NO', 'YES') AS is_nullable, pg__regtype_name(type) AS data_type,
   NULL::INTEGER AS character_maximum_length, if(type = 25, 1073741824, NULL) AS character_octet_length,
-  CASE type WHEN 20 THEN 64 WHEN 701 THEN 53 END AS numeric_precision,
-  if(type IN (20, 701), 2, NULL) AS numeric_precision_radix, if(type = 20, 0, NULL) AS numeric_scale,
-  if(type IN (1114, 1184), 6, NULL) AS datetime_precision, NULL::TEXT AS collation_name, NULL::TEXT AS domain_name,
+  CASE type WHEN 21 THEN 16 WHEN 23 THEN 32 WHEN 20 THEN 64 WHEN 700 THEN 24 WHEN 701 THEN 53
+    WHEN 1700 THEN (modifier - 4) // 65536 END AS numeric_precision,
+  CASE WHEN type IN (20, 21, 23, 700, 701) THEN 2 WHEN type = 1700 THEN 10 END AS numeric_precision_radix,
+  CASE WHEN type IN (20, 21, 23) THEN 0 WHEN type = 1700 THEN (modifier - 4) % 65536 END AS numeric_scale,
+  CASE WHEN type IN (1114, 1184) THEN 6 WHEN type = 1082 THEN 0 END AS datetime_precision,
+  NULL::TEXT AS collation_name, NULL::TEXT AS domain_name,
   pg__current_database() AS udt_catalog, 'pg_catalog' AS udt_schema,
   lookup_oid(getvariable('types'), type).name AS udt_name, 'NO' AS is_identity, NULL::TEXT AS identity_generation,
   'NEVER' AS is_generated, NULL::TEXT AS generation_expression, 'NO' AS is_updatable

@@ -29,7 +29,8 @@ _VARIABLE_TYPES = {
     "types": '[{"oid": "BIGINT", "name": "TEXT", "sql_name": "TEXT", "size": "SMALLINT", "category": "TEXT", '
     '"element": "BIGINT", "array_oid": "BIGINT"}]',
     "relations": '[{"oid": "BIGINT", "name": "TEXT", '
-    '"columns": [{"name": "TEXT", "number": "SMALLINT", "type": "BIGINT", "not_null": "BOOLEAN"}]}]',
+    '"columns": [{"name": "TEXT", "number": "SMALLINT", "type": "BIGINT", "modifier": "INTEGER", '
+    '"not_null": "BOOLEAN"}]}]',
     "settings": '[{"name": "TEXT", "setting": "TEXT"}]',
     "session": '{"pid": "INTEGER", "usename": "TEXT", "datname": "TEXT", "role": "TEXT"}',
     "sessions": '[{"pid": "INTEGER", "usename": "TEXT", "datname": "TEXT", "active": "BOOLEAN"}]',

@@ -11,6 +11,7 @@ from contextlib import suppress
 
 import msgspec
 
+from draftmark.protocols.postgres.catalog.constant_queries import answer_constant_query
 from draftmark.protocols.postgres.catalog.messages import QUERY_TIMEOUT_S, CatalogRequest, CatalogResponse, encode_frame
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 
@@ -29,7 +30,8 @@ class CatalogEngine:
         self._waiting_count += 1
         try:
             async with self._lock:
-                response = await self._exchange_frames(request)
+                response = await asyncio.to_thread(answer_constant_query, request)
+                response = response or await self._exchange_frames(request)
         finally:
             self._waiting_count -= 1
         if response.error is not None:

@@ -71,6 +71,7 @@ def describe_tables(tables: Sequence[TableSchema]) -> list[dict[str, Any]]:
                 "name": column.name,
                 "number": number,
                 "type": get_column_oid(column),
+                "modifier": (column.precision << 16 | column.scale) + 4 if column.precision else -1,
                 "not_null": column.name == table.time_column,
             }
             for number, column in enumerate(table.columns, 1)

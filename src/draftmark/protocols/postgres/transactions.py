@@ -1,0 +1,44 @@
+"""Transaction blocks and savepoints. Only settings are transactional."""
+
+from draftmark.protocols.postgres.backend import encode_report
+from draftmark.protocols.postgres.commands import ControlSavepoint
+from draftmark.protocols.postgres.errors import PostgresError, SqlState
+from draftmark.protocols.postgres.settings import Settings, SettingsSnapshot
+
+MAX_SAVEPOINT_COUNT = 100  # Older ones are dropped: drivers that set one for each statement may never release them.
+
+
+class Transaction:
+    """The current transaction of a session. Outside a block, one lasts until the next ReadyForQuery."""
+
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self.commit()
+
+    def commit(self) -> None:
+        self.is_in_block = self.has_ddl = False
+        self._settings.end_transaction()
+        self._initial_snapshot = self._settings.take_snapshot()
+        self._savepoints: list[tuple[str, SettingsSnapshot]] = []
+
+    def roll_back(self, snapshot: SettingsSnapshot | None = None) -> list[bytes]:
+        """Restore the settings of `snapshot` or of the transaction's start. Return the notices for the client."""
+        self._settings.restore_snapshot(snapshot or self._initial_snapshot)
+        message = "Draftmark has no transactions: ROLLBACK does not undo CREATE, ALTER or DROP"
+        return [encode_report("WARNING", SqlState.WARNING, message)] if self.has_ddl else []
+
+    def control_savepoint(self, command: ControlSavepoint) -> list[bytes]:
+        """Return the notices for the client."""
+        if command.tag == "SAVEPOINT":
+            self._savepoints.append((command.name, self._settings.take_snapshot()))
+            del self._savepoints[:-MAX_SAVEPOINT_COUNT]
+            return []
+        indices = [index for index, (name, _) in enumerate(self._savepoints) if name == command.name]
+        if not indices:
+            message = f'savepoint "{command.name}" does not exist among the last {MAX_SAVEPOINT_COUNT}'
+            raise PostgresError(SqlState.UNDEFINED_OBJECT, message)
+        if command.tag == "RELEASE":
+            del self._savepoints[indices[-1] :]
+            return []
+        del self._savepoints[indices[-1] + 1 :]
+        return self.roll_back(self._savepoints[-1][1])

@@ -1,0 +1,25 @@
+"""lower() and upper() as in PostgreSQL's C.UTF-8 locale: each character maps to one character, without context."""
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from draftmark.query_budget import check_budget
+
+
+def convert_case(function: str, texts: pa.Array) -> pa.Array:
+    """`function` is "lower" or "upper"."""
+    if function == "lower":
+        return pc.utf8_lower(texts)
+    # Arrow maps U+00DF to U+1E9E, although Unicode gives it no uppercase character.
+    parts = pc.split_pattern(texts, "ß")
+    return pc.binary_join(
+        pa.ListArray.from_arrays(parts.offsets, pc.utf8_upper(parts.values), mask=parts.is_null()), "ß"
+    )
+
+
+def match_pattern(operator: str, texts: pa.Array, pattern: str) -> pa.Array:
+    """Apply "like", "ilike", which lowercases both sides, or "upper_like", which uppercases `texts`."""
+    check_budget()
+    if operator == "ilike":
+        texts, pattern = convert_case("lower", texts), convert_case("lower", pa.array([pattern]))[0].as_py()
+    return pc.match_like(convert_case("upper", texts) if operator == "upper_like" else texts, pattern)
