@@ -1,0 +1,1 @@
+"""Compares exact mode with a real PostgreSQL server."""
