@@ -70,5 +70,5 @@ def _list_keys(estimates: GroupEstimates) -> list[tuple[object, ...]]:
 def _unify_types(arrays: Sequence[pa.Array]) -> list[pa.Array]:
     modelled, exact = arrays
     # An exact SUM of BIGINT may be a decimal where the model's is an integer or a float.
-    common_type = exact.type if pa.types.is_decimal(exact.type) else modelled.type
+    common_type = exact.type if pa.types.is_decimal(exact.type) and exact.type.scale == 0 else modelled.type
     return [values.cast(common_type, safe=False) for values in arrays]

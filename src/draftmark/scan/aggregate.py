@@ -34,7 +34,7 @@ from draftmark.sql.cell_limit import MAX_CELL_COUNT, check_cell_count
 
 MAX_PERCENTILE_VALUE_COUNT = 5_000_000
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
 _CHUNK_ROW_COUNT = 1 << 18  # Keeps the temporary arrays in the CPU's cache.
 _MAX_PENDING_TABLE_COUNT = 64
 _ALL_ROWS = And()

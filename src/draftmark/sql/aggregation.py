@@ -30,7 +30,7 @@ class TextCondition(msgspec.Struct, frozen=True, tag=True):
     """A non-NULL text value matches if `operator` holds for any of `operands`, inverted when `is_negated`."""
 
     column: str
-    operator: Literal["in", "<", "<=", "like", "ilike"]
+    operator: Literal["in", "<", "<=", "like", "ilike", "upper_like"]
     operands: tuple[str, ...]
     is_negated: bool = False
     matches_null: bool = False
@@ -97,8 +97,26 @@ class NumericBucketKey(msgspec.Struct, frozen=True, tag=True):
     scale: int | float = 1
 
 
-BucketKey = TimeBucketKey | TimeFieldKey | NumericBucketKey
-GroupKey = ColumnKey | TimeBucketKey | TimeFieldKey | NumericBucketKey
+class KeyOperator(msgspec.Struct, frozen=True):
+    """A SQL operator on numbers. An argument is the text of a constant, or None for the previous operator's result."""
+
+    name: str
+    arguments: tuple[str | None, ...]
+    result_type: str
+    parameter: int | None
+
+
+class ComputedKey(msgspec.Struct, frozen=True, tag=True):
+    """Group a numeric column by the result of applying `operators` in order: an integer, or the bits of a float64."""
+
+    column: str
+    column_type: str
+    operators: tuple[KeyOperator, ...]
+    is_increasing: bool  # Whether the label is an integer that never decreases as the column's value grows.
+
+
+BucketKey = TimeBucketKey | TimeFieldKey | NumericBucketKey | ComputedKey
+GroupKey = ColumnKey | TimeBucketKey | TimeFieldKey | NumericBucketKey | ComputedKey
 
 
 class Measure(msgspec.Struct, frozen=True):

@@ -33,16 +33,13 @@ from draftmark.sql.expressions import (
     walk_expression,
 )
 from draftmark.sql.filters import FilterCompiler, Prerequisites
+from draftmark.sql.frame_types import FRAME_TYPES, conform_array, convert_to_result
 from draftmark.sql.frames import (
-    FRAME_TYPES,
     Frame,
     build_exact_interval,
     concatenate_frames,
-    conform_array,
     conform_interval,
-    convert_to_result,
     fill_mask,
-    unify_integer_widths,
 )
 from draftmark.sql.grouping import KeyCase
 from draftmark.sql.operators import build_and
@@ -50,7 +47,6 @@ from draftmark.sql.plan import AggregateScan, PreviewScan, Regroup, SelectPlan, 
 from draftmark.sql.predicate_algebra import NO_ROWS
 from draftmark.sql.projection import GroupSelector, Projection, project_rows
 from draftmark.sql.regroup import regroup_frame
-from draftmark.sql.time_zones import DAY_US
 from draftmark.sql.tokens import check_limit
 
 MAX_JOINED_ROW_COUNT = 50_000
@@ -142,8 +138,8 @@ class _Executor:
             return _build_empty_estimates(aggregation)
         return await self._source.aggregate(aggregation, select_groups)
 
-    async def _find_time_range(self, rows: TableRows, column: str, prerequisites: Prerequisites) -> tuple[int, int]:
-        """Bound a timestamp column. A source lists every bucket that may hold a row, so the bounds are certain."""
+    async def _find_occupied_days(self, rows: TableRows, column: str, prerequisites: Prerequisites) -> np.ndarray:
+        """A source lists every bucket that may hold a row, so no row has its `column` on another day."""
         condition = rows.condition
         conjuncts = condition.arguments if type(condition) is Call and condition.name == "and" else (condition,)
         condition = build_and(*(conjunct for conjunct in conjuncts if not find_calls(conjunct, "field")))
@@ -151,8 +147,7 @@ class _Executor:
         aggregation = Aggregation(predicate, (TimeBucketKey(column, "day"),), (_COUNT_ROWS,))
         selector = GroupSelector(Stage(None, (), limit=0), lambda estimates: Frame([], estimates.group_count), False)
         days = (await self._aggregate(aggregation, selector, False)).keys[0].drop_null()
-        starts = convert_to_numpy(conform_array(days, SqlType.TIMESTAMP))
-        return (int(starts.min()), int(starts.max()) + DAY_US) if len(starts) else (0, 0)
+        return np.sort(convert_to_numpy(conform_array(days, SqlType.TIMESTAMP)))
 
     async def _load_prerequisites(self, rows: TableRows, conditions: list[Expression]) -> Prerequisites | None:
         fields = [call for condition in conditions if condition is not TRUE for call in find_calls(condition, "field")]
@@ -168,7 +163,7 @@ class _Executor:
             prerequisites.subquery_columns[index] = [column.estimate.to_pylist() for column in frame.columns]
         nodes = [node for call in fields for node in walk_expression(call)]
         for column in sorted({node.name for node in nodes if type(node) is TableColumn and node.type in TIME_TYPES}):
-            prerequisites.time_ranges[column] = await self._find_time_range(rows, column, prerequisites)
+            prerequisites.occupied_days[column] = await self._find_occupied_days(rows, column, prerequisites)
         return prerequisites
 
     async def _run_aggregate_scan(
@@ -213,13 +208,13 @@ async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
     frame = projection.frame
     arrays: list[pa.Array] = []
     for column, output, has_bounds in zip(frame.columns, plan.stage.outputs, plan.has_bounds, strict=True):
-        parts = unify_integer_widths([column.estimate, column.low, column.high]) if has_bounds else [column.estimate]
-        arrays += [convert_to_result(part, output.type) for part in parts]
+        parts = [column.estimate, column.low, column.high] if has_bounds else [column.estimate]
+        arrays += convert_to_result(parts, output.type, plan.result_schema.field(len(arrays)).type)
     if plan.stage.is_grouped:
         bits = np.packbits(~fill_mask(frame.has_rows, frame.row_count), bitorder="little")
         arrays.append(pa.Array.from_buffers(pa.bool_(), frame.row_count, [None, pa.py_buffer(bits)]))
     schema = plan.result_schema
-    if any(output.type is SqlType.WIDE_INTEGER for output in plan.stage.outputs):
+    if any(pa.types.is_decimal(values.type) for values in arrays):
         schema = pa.schema([field.with_type(values.type) for field, values in zip(schema, arrays, strict=True)])
     max_relative_error = float(projection.row_errors.max(initial=executor.max_selection_error))
     group_ids = None if frame.group_ids is None else frame.group_ids.tolist()

@@ -1,4 +1,4 @@
-"""Intermediate results, and the Arrow types of their columns and of final results."""
+"""Intermediate results."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -8,21 +8,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.sql.aggregation import Interval
-from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy
-from draftmark.sql.expressions import FLOAT_TYPES, INTEGER_TYPES, TIME_TYPES, SqlType
-
-# A WIDE_INTEGER column is decimal128 instead if one of its values needs it.
-FRAME_TYPES = {
-    **dict.fromkeys(INTEGER_TYPES + TIME_TYPES, pa.int64()),
-    **dict.fromkeys(FLOAT_TYPES, pa.float64()),
-    SqlType.TEXT: pa.string(),
-    SqlType.BOOLEAN: pa.bool_(),
-}
-RESULT_TYPES = FRAME_TYPES | {
-    SqlType.DATE: pa.date32(),
-    SqlType.TIMESTAMP: pa.timestamp("us"),
-    SqlType.TIMESTAMPTZ: pa.timestamp("us", "UTC"),
-}
+from draftmark.sql.arrays import convert_to_numpy
+from draftmark.sql.expressions import SqlType
+from draftmark.sql.frame_types import FRAME_TYPES, conform_array, unify_array_types
 
 
 @dataclass(frozen=True)
@@ -79,23 +67,6 @@ def take_interval(interval: Interval, indices: pa.Array) -> Interval:
     return build_exact_interval(parts[0]) if len(parts) == 1 else Interval(parts[0], parts[1], parts[2], may_be_null)
 
 
-def conform_array(values: pa.Array, sql_type: SqlType, rounding: str = "round") -> pa.Array:
-    """Convert an array from a model or a scan to the frame type of `sql_type`."""
-    frame_type = FRAME_TYPES[sql_type]
-    if values.type == frame_type or (values.type == WIDE_INTEGER_TYPE and sql_type is SqlType.WIDE_INTEGER):
-        return values
-    if pa.types.is_timestamp(values.type):
-        return values.view(frame_type)
-    if not pa.types.is_floating(values.type) or sql_type in FLOAT_TYPES:
-        return values.cast(frame_type, safe=False)
-    values = pc.call_function(rounding, [pc.if_else(pc.is_finite(values), values, None)])
-    if sql_type is SqlType.WIDE_INTEGER and (pc.max(pc.abs(values)).as_py() or 0) >= 2.0**63:
-        return values.cast(WIDE_INTEGER_TYPE)
-    limit = np.nextafter(2.0**63, 0)
-    values = pc.max_element_wise(pc.min_element_wise(values, limit, skip_nulls=False), -limit, skip_nulls=False)
-    return values.cast(frame_type, safe=False)
-
-
 def conform_interval(interval: Interval, sql_type: SqlType) -> Interval:
     if interval.estimate.type == interval.low.type == interval.high.type == FRAME_TYPES[sql_type]:
         return interval
@@ -110,14 +81,8 @@ def conform_interval(interval: Interval, sql_type: SqlType) -> Interval:
     )
 
 
-def unify_integer_widths(arrays: list[pa.Array]) -> list[pa.Array]:
-    if all(values.type == arrays[0].type for values in arrays):
-        return arrays
-    return [values.cast(WIDE_INTEGER_TYPE) for values in arrays]
-
-
 def concatenate_intervals(
-    intervals: Sequence[Interval], unify_types: Callable[[list[pa.Array]], list[pa.Array]] = unify_integer_widths
+    intervals: Sequence[Interval], unify_types: Callable[[list[pa.Array]], list[pa.Array]] = unify_array_types
 ) -> Interval:
     parts = zip(*((interval.estimate, interval.low, interval.high) for interval in intervals), strict=True)
     estimate, low, high = (pa.concat_arrays(unify_types(list(part))) for part in parts)
@@ -146,9 +111,3 @@ def concatenate_masks(masks: Sequence[np.ndarray | None], row_counts: list[int],
 
 def fill_mask(mask: np.ndarray | None, row_count: int) -> np.ndarray:
     return np.ones(row_count, dtype=np.bool_) if mask is None else mask
-
-
-def convert_to_result(values: pa.Array, sql_type: SqlType) -> pa.Array:
-    if sql_type is SqlType.DATE:
-        return values.view(pa.timestamp("us")).cast(pa.date32())
-    return values.view(RESULT_TYPES[sql_type]) if sql_type in TIME_TYPES else values

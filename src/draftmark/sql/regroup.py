@@ -1,6 +1,7 @@
 """Aggregation of a subquery's result, in which both the values and the existence of rows may be uncertain."""
 
 from dataclasses import replace
+from decimal import localcontext
 
 import numpy as np
 import pyarrow as pa
@@ -9,10 +10,12 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import check_budget
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import encode_groups
-from draftmark.sql.evaluator import Vector, evaluate_vector, store_vector
+from draftmark.sql.evaluator import evaluate_vector
 from draftmark.sql.expressions import Slot
 from draftmark.sql.frames import Frame, fill_mask, take_interval
+from draftmark.sql.numbers import DECIMAL_CONTEXT
 from draftmark.sql.plan import Regroup
+from draftmark.sql.vectors import Vector, store_vector
 
 
 class _Groups:
@@ -29,7 +32,8 @@ class _Groups:
     def add_values(self, values: np.ndarray, mask: np.ndarray) -> np.ndarray:
         is_wide = values.dtype.kind == "i" and np.abs(values.astype(np.float64)).sum() >= 2.0**62
         totals = np.zeros(self.group_count, dtype=object if is_wide else values.dtype)
-        np.add.at(totals, self.codes[mask], values[mask].astype(totals.dtype))
+        with localcontext(DECIMAL_CONTEXT):
+            np.add.at(totals, self.codes[mask], values[mask].astype(totals.dtype))
         return totals
 
     def sum_vector(self, vector: Vector, is_count: bool) -> Vector:

@@ -77,6 +77,8 @@ def _choose_top_groups(stage: Stage, key_count: int, planner: MeasurePlanner) ->
     if not (stage.limit and stage.sort_keys and key_count) or stage.condition != TRUE:
         return None
     expression, is_descending, is_nulls_first = stage.sort_keys[0]
+    if type(expression) is Call and expression.name == "unscale":
+        expression = expression.arguments[0]
     if not is_descending or type(expression) is not Slot or expression.index < key_count:
         return None
     measure_index = expression.index - key_count

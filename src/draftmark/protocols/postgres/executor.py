@@ -18,7 +18,7 @@ from draftmark.protocols.postgres.catalog.routing import is_plain_table_query, p
 from draftmark.protocols.postgres.connection import Connection
 from draftmark.protocols.postgres.data_rows import describe_field
 from draftmark.protocols.postgres.parameter_types import infer_parameter_oids
-from draftmark.protocols.postgres.parameters import UNSPECIFIED_OIDS
+from draftmark.protocols.postgres.parameters import UNSPECIFIED_OIDS, format_placeholders
 from draftmark.protocols.postgres.results import Result, convert_answer, describe_answer
 from draftmark.protocols.postgres.settings import Settings
 from draftmark.protocols.postgres.statements import Statement
@@ -74,12 +74,12 @@ class Executor:
         if any(oid in UNSPECIFIED_OIDS for oid in oids):
             tree = await asyncio.to_thread(parse_template, statement)
             oids = infer_parameter_oids(tree, await self._gateway.list_tables(), oids)
-        literals = ["NULL"] * len(oids)
         if await self._is_catalog_query(statement):
+            literals = ["NULL"] * len(oids)
             return oids, (
                 await self._query_catalog(statement.bind_parameters(_add_casts(literals, oids)), True)
             ).columns
-        sql = statement.bind_parameters(literals)
+        sql = statement.bind_parameters(format_placeholders(oids))
         schema, bound_indices = await self._gateway.describe_statement(sql, self._settings.request.time_zone)
         if statement.keyword in QUERY_KEYWORDS:
             return oids, describe_answer(schema, bound_indices, self._settings.has_answer_columns)
