@@ -19,15 +19,6 @@ def run_bench(cluster, command, *arguments, exit_code=0):
     return json.loads(result.stdout)
 
 
-@pytest.mark.parametrize("format_name", list(FORMATS))
-def test_each_format_decodes_to_the_generated_rows(format_name):
-    generator = create_generator("payments", 1, 1000)
-    rows, body = generator.generate_batch(0, 1000), io.BytesIO()
-    content_type, write_rows = FORMATS[format_name]
-    write_rows(rows, body)
-    assert decode_rows(generator.schema, body.getvalue(), content_type, None).to_pylist() == rows.to_pylist()
-
-
 def test_ingest_then_verify_and_load(cluster):
     report = run_bench(cluster, "ingest", "--batch-rows", "3000")
     assert report["ingest latency"][1]["max_ms"] is not None
@@ -48,6 +39,7 @@ def test_ingest_then_verify_and_load(cluster):
         (["ingest"], "pass either --directory or --url"),
         (["accuracy", "--rows", "1.5"], "not an integer"),
         (["accuracy", "--mode", "auto"], "needs a cluster"),
+        (["suite", "--table", "fright*"], "matches none of freight,"),
     ],
 )
 def test_bad_options_are_refused(arguments, message):

@@ -10,6 +10,8 @@ from draftmark.bench.accuracy import score_models
 from draftmark.bench.datasets import create_generator
 from draftmark.bench.offline_models import ModelState, build_models
 from draftmark.bench.placement import ShardedRows
+from draftmark.bench.own_queries import read_own_statements
+from draftmark.bench.query import Query
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.verify import count_inexact_cells
 
@@ -21,6 +23,33 @@ def test_basic_mix_has_the_stated_shares_and_no_repeats():
     filter_counts = Counter(query.filter_count for query in queries)
     assert [filter_counts[count] / 4000 for count in range(4)] == pytest.approx([0.25, 0.4, 0.25, 0.1], abs=0.025)
     assert len({query.conditions for query in queries}) == 4000
+
+
+def test_standard_mix_filters_and_groups_on_every_category():
+    queries = generate_queries(create_generator("shipments_3", 1, 20_000), "standard", 3000, 1)
+    assert {query.filter_count for query in queries} == set(range(6))
+    filtered = {condition.split()[0] for query in queries for condition in query.conditions}
+    grouped = {key for query in queries for key in query.group_by}
+    assert filtered & grouped >= {"lane", "carrier", "event_type", "status", "is_hazmat"}
+    assert not {"customer_id", "promised_date"} & {item.column for query in queries for item in query.aggregates}
+
+
+def test_truths_of_prefixes_count_only_their_rows(monkeypatch):
+    generator, row_counts = create_generator("payments", 2, 3000), [2500, 400, 1000, 3000]
+    monkeypatch.setattr(truth, "_CHUNK_RAW_BYTES", 1000 * generator.schema.raw_row_bytes)
+    truths = truth.compute_truths(generator, [Query("total", "payments", ())] * 4, 2, row_counts)
+    assert [item["row_count"][0].as_py() for item in truths] == row_counts
+
+
+@pytest.mark.parametrize(("name", "statement_count"), [("shipments_2", 82), ("lineitem", 4), ("flights", 9)])
+def test_duckdb_answers_to_own_statements_score_as_exact(name, statement_count):
+    generator, queries = create_generator(name, 1, 20_000), read_own_statements(name, name)
+    assert len(queries) == statement_count
+    with duckdb.connect(config={"threads": 1}) as database, ThreadPoolExecutor(1) as pool:
+        truth.create_tables(database, generator)
+        truth.insert_rows(database, generator, range(generator.total_row_count), pool)
+        for query, expected in zip(queries, truth.compute_truths(generator, queries, 1), strict=True):
+            assert count_inexact_cells(query, database.sql(query.sql).to_arrow_table(), expected) == 0, query.sql
 
 
 @pytest.mark.parametrize("name", ["freight", "payments"])
@@ -56,7 +85,7 @@ def test_shards_partition_the_rows_evenly(placement):
     assert shards.row_counts.max() < 2 * shards.row_counts.mean()
 
 
-@pytest.mark.parametrize("state", [ModelState("settled", 3), ModelState("streaming", 3, window_count=2, tick_count=2)])
+@pytest.mark.parametrize("state", [ModelState("settled", 3), ModelState("streaming", 3, window_count=2, tick_count=2), ModelState("deltas", 3, tick_count=7)])
 def test_offline_models_cover_every_row_and_answer_every_class(state):
     generator = create_generator("payments", 4, 60_000)
     queries = [query for mix in ("standard", "stress") for query in generate_queries(generator, mix, 16, 4)]
