@@ -24,6 +24,7 @@ from draftmark.cluster import admin, restart_node, start_cluster, stop_cluster
 from draftmark.cluster.directory import ClusterDirectory
 from draftmark.cluster.processes import stop_processes
 from draftmark.controller.view import VIEW_KEY, Manifest, ModelKind, ModelRecord, TableView, ViewRecord, encode_view
+from draftmark.model.container import FORMAT_VERSION
 from draftmark.model.model_set import open_model
 from draftmark.storage.model_files import FileReference, ModelFileStore, compute_digest
 from experiments.scaled_models import relabel_model
@@ -73,7 +74,7 @@ def _write_models(store, schema, generator, sources):
             return np.rint(first_us + (times - start_us) * scale)
 
         file = _write_file(store, relabel_model(content, schema, row_count / source_row_count, map_times))
-        records.append(ModelRecord(record.rows, record.kind, file))
+        records.append(ModelRecord(record.rows, record.kind, file, format_version=FORMAT_VERSION))
         first_row += row_count
     print("millions of rows:", [record.rows.row_count // 1_000_000 for record in records])
     return tuple(records)
@@ -110,10 +111,10 @@ def _list_half_widths(answer):
 
 
 def _measure_queries(client, process, generator, query_count):
-    for query in generate_queries(generator, "standard", query_count // 3, _SEED + 1):
+    for query in generate_queries(generator, "basic", query_count // 3, _SEED + 1):
         client.query(query.sql, mode="model", timeout_ms=60_000)
     results = defaultdict(list)
-    for query in generate_queries(generator, "standard", query_count, _SEED):
+    for query in generate_queries(generator, "basic", query_count, _SEED):
         started_s, started_cpu_s = time.monotonic(), sum(process.cpu_times()[:2])
         answer = client.query(query.sql, mode="model", timeout_ms=60_000)
         costs = (time.monotonic() - started_s, sum(process.cpu_times()[:2]) - started_cpu_s)

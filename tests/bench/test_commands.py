@@ -1,13 +1,9 @@
-import io
 import json
 
 import pytest
 from click.testing import CliRunner
 
-from draftmark.bench.datasets import create_generator
-from draftmark.bench.ingest import FORMATS
 from draftmark.cli.main import main
-from draftmark.ingest.decoding import decode_rows
 
 DATASET = ["--generator", "payments", "--rows", "2e4"]
 

@@ -1,12 +1,5 @@
 import io
 from itertools import islice
-from draftmark.bench.ingest import FORMATS
-from draftmark.ingest.decoding import decode_rows
-from draftmark.bench.query_builder import QueryBuilder
-from draftmark.bench.query_mix import QUERY_MIXES, draw_queries
-from draftmark.bench.own_queries import draw_own_queries
-from draftmark.bench.truth import compute_truths
-from draftmark.sql.planner import plan_select
 
 import duckdb
 import numpy as np
@@ -16,8 +9,15 @@ import pytest
 from draftmark.bench.datasets import GENERATORS, create_generator
 from draftmark.bench.freight import FreightGenerator
 from draftmark.bench.generator import HOUR_US, START_TIME_US
+from draftmark.bench.ingest import FORMATS
+from draftmark.bench.own_queries import draw_own_queries
+from draftmark.bench.query_builder import QueryBuilder
+from draftmark.bench.query_mix import QUERY_MIXES, draw_queries
 from draftmark.bench.random_values import build_alias_table
+from draftmark.bench.truth import compute_truths
+from draftmark.ingest.decoding import decode_rows
 from draftmark.sql.parser import parse_statement
+from draftmark.sql.planner import plan_select
 
 
 @pytest.fixture(params=list(GENERATORS), scope="module")
@@ -82,14 +82,16 @@ def test_shipments_has_its_documented_features():
         database.from_arrow(generator.generate_sql_batch(0, generator.total_row_count)).create("events")
         events_per_shipment, outage_row_count, late_share, price_ratio, strike_delay, is_sorted = database.sql(
             """SELECT count(*) / count(DISTINCT (shipment_id, lane, quoted_price)),
-                count(*) FILTER (event_time::DATE = '2026-11-03'), avg((received_at > event_time + INTERVAL 10 MINUTE)::INT),
+                count(*) FILTER (event_time::DATE = '2026-11-03'),
+                avg((received_at > event_time + INTERVAL 10 MINUTE)::INT),
                 median(quoted_price) FILTER (service = 'parcel' AND event_time > '2026-11-25')
                     / median(quoted_price) FILTER (service = 'parcel' AND event_time < '2026-11-15'),
                 min(delay_minutes) FILTER (delay_reason = 'strike'), bool_and(received_at >= previous)
             FROM (SELECT *, lag(received_at) OVER () AS previous FROM events)"""
-        ).fetchone()
+        ).fetchall()[0]
     assert generator.total_row_count == pytest.approx(1_000_000, rel=0.01)
-    assert (events_per_shipment, late_share, price_ratio) == pytest.approx((4.9, 0.03, 1.08), rel=0.02)
+    # Of the 3% late events, those that would be received after the last day are absent.
+    assert (events_per_shipment, late_share, price_ratio) == pytest.approx((4.9, 0.0293, 1.08), rel=0.02)
     assert outage_row_count == 0 and strike_delay >= 240 and is_sorted
 
 

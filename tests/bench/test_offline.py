@@ -9,8 +9,8 @@ from draftmark.bench import truth
 from draftmark.bench.accuracy import score_models
 from draftmark.bench.datasets import create_generator
 from draftmark.bench.offline_models import ModelState, build_models
-from draftmark.bench.placement import ShardedRows
 from draftmark.bench.own_queries import read_own_statements
+from draftmark.bench.placement import ShardedRows
 from draftmark.bench.query import Query
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.verify import count_inexact_cells
@@ -85,7 +85,14 @@ def test_shards_partition_the_rows_evenly(placement):
     assert shards.row_counts.max() < 2 * shards.row_counts.mean()
 
 
-@pytest.mark.parametrize("state", [ModelState("settled", 3), ModelState("streaming", 3, window_count=2, tick_count=2), ModelState("deltas", 3, tick_count=7)])
+@pytest.mark.parametrize(
+    "state",
+    [
+        ModelState("settled", 3),
+        ModelState("streaming", 3, window_count=2, tick_count=2),
+        ModelState("deltas", 3, tick_count=7),
+    ],
+)
 def test_offline_models_cover_every_row_and_answer_every_class(state):
     generator = create_generator("payments", 4, 60_000)
     queries = [query for mix in ("standard", "stress") for query in generate_queries(generator, mix, 16, 4)]

@@ -1,15 +1,15 @@
 import math
 from datetime import datetime
 
+import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from draftmark.bench.query import Aggregate, Query
-import numpy as np
-from msgspec.structs import replace
 from draftmark.bench.report import summarize_latencies
-from draftmark.bench.summary import summarize_cells
 from draftmark.bench.scoring import score_answer
+from draftmark.bench.summary import summarize_cells
 from draftmark.bench.truth import format_group_keys
 from draftmark.bench.verify import count_inexact_cells
 
@@ -109,7 +109,9 @@ def test_sampled_strata_keep_every_share_and_approximate_the_medians():
     random = np.random.default_rng(1)
     keys, counts = np.arange(5000).astype(str), np.ceil(random.lognormal(8, 3, 5000))
     estimates, half_widths = counts * random.normal(1, 0.02, 5000), counts * random.lognormal(-4, 1, 5000)
-    answer = build_answer(dict(zip(keys, np.column_stack([estimates, estimates - half_widths, estimates + half_widths]), strict=True)))
+    answer = build_answer(
+        dict(zip(keys, np.column_stack([estimates, estimates - half_widths, estimates + half_widths]), strict=True))
+    )
     truth = pa.table({"key": keys, "row_count": counts, "value_0": counts})
     full, sampled = (score_answer(0, build_query(COUNT), 0.95, answer[10:], truth, size) for size in (None, 8))
     (expected,), (actual,) = summarize_cells(full), summarize_cells(sampled)

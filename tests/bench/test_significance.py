@@ -25,7 +25,12 @@ def test_only_classes_with_100_answered_queries_are_tested():
     cells = pa.Table.from_pylist(
         [
             {"query_class": name, "query_index": index, "is_refused": name == "refused" and index == 0}
-            | {"size_band": "<100", "confidence": 0.95, "cell_count": 1000 if index % 2 else 1, "is_covered": index % 2 == 1}
+            | {
+                "size_band": "<100",
+                "confidence": 0.95,
+                "cell_count": 1000 if index % 2 else 1,
+                "is_covered": index % 2 == 1,
+            }
             for name in ("answered", "refused")
             for index in range(100)
         ]

@@ -39,11 +39,16 @@ def test_the_suite_names_the_table_and_class_that_miss_and_the_job_that_fails(tm
     classes = ["--class", "parity", "--class", "code", "--class", "valid_pulses"]
     builder = ["--builder", "tests.bench.test_suite:build_faulty_estimator"]
     report = run_suite(*OFFLINE_OPTIONS, *tables, *classes, *builder, "--truth-cache", tmp_path, exit_code=1)
-    assert {row["table"]: row["holds"] for row in report["coverage"]} == {"attack_dependence": False, "attack_sentinels": True}
+    assert {row["table"]: row["holds"] for row in report["coverage"]} == {
+        "attack_dependence": False,
+        "attack_sentinels": True,
+    }
     assert {row["query_class"] for row in report["classes significantly below their rate"]} == {"parity"}
     worst_tables = {row["figure"]: row["settled_table"] for row in report["worst table of each figure"]}
     assert worst_tables["query_cover_95"] == worst_tables["zero_width_misses"] == "attack_dependence"
-    assert [(job["table"], "training failed" in job["error"]) for job in report["failed jobs"]] == [("attack_prices", True)]
+    assert [(job["table"], "training failed" in job["error"]) for job in report["failed jobs"]] == [
+        ("attack_prices", True)
+    ]
 
 
 def test_coverage_holds_on_a_cluster_while_streaming_and_settled(cluster, tmp_path):
@@ -55,7 +60,9 @@ def test_coverage_holds_on_a_cluster_while_streaming_and_settled(cluster, tmp_pa
         assert (row["missing"], row["empty_unmarked"], row["zero_width_misses"]) == (0, 0, 0)
 
 
-@pytest.mark.parametrize(("watermark", "expected"), [("0", 0), ("1", 10), ("2", None), ("3", 30), ("4", None), ("5", 150)])
+@pytest.mark.parametrize(
+    ("watermark", "expected"), [("0", 0), ("1", 10), ("2", None), ("3", 30), ("4", None), ("5", 150)]
+)
 def test_a_watermark_has_a_row_count_only_if_it_covers_a_prefix(watermark, expected):
     batches = [
         InsertResult(row_count=row_count, first_watermark=first, watermark=last)

@@ -59,7 +59,8 @@ class RowGenerator(ABC):
     schema: TableSchema
     profile: DataProfile
     dictionaries: dict[str, pa.Array]  # Every value that each TEXT column can have.
-    lookup_tables: Mapping[str, pa.Table] = MappingProxyType({})  # Small tables that the data set's queries join.
+    # Small tables of text that queries join, by the suffix that their name adds to `schema.name`.
+    lookup_tables: Mapping[str, pa.Table] = MappingProxyType({})
 
     @abstractmethod
     def generate_rows(self, row_indices: np.ndarray) -> pa.Table:

@@ -123,7 +123,7 @@ def _score_aggregate(query: Query, index: int, interval: np.ndarray, statistics:
     half_width = np.where(is_unanswered, np.inf, (high - low) / 2)
     is_covered = (low - tolerance <= expected) & (expected <= high + tolerance)
     # An interval cannot contain NULL, so only a value that claims to be exact contradicts it.
-    is_covered = np.where(is_undefined, is_null | (low < high), is_covered)
+    is_covered = np.where(is_undefined, np.isnan(estimate) | (low < high), is_covered)
     # Except for COUNT, the aggregates of a marked group describe it only if it has rows.
     is_covered_if_empty = groups["is_marked"] & (is_covered | (function != "count"))
     is_covered = np.where(groups["is_empty_group"], is_covered_if_empty, is_covered) & ~is_unanswered

@@ -124,7 +124,7 @@ class ShipmentGenerator(RepeatingGenerator):
         lanes = pa.array([f"{_CITIES[first]}-{_CITIES[second]}" for first, second in self._parameters.lane_cities])
         self.dictionaries = {"lane": lanes} | {name: pa.array(values) for name, values in _TEXT_VALUES.items()}
         regions = pa.array(["Central", "West", "South", "North"]).take(origins % 4)
-        self.lookup_tables = {"lane_regions": pa.table({"lane": lanes, "region": regions})}
+        self.lookup_tables = {"_regions": pa.table({"lane": lanes, "region": regions})}
         incident_lanes = lanes.filter((origins == 0) & (self._parameters.lane_carriers == 3).any(axis=1))[:10]
         start_us, end_us = ((_START_S + time_s) * SECOND_US for time_s in (_INCIDENT_START_S, _INCIDENT_END_S))
         self.profile = DataProfile(

@@ -1,8 +1,10 @@
 """Runs a job of the suite on a cluster: queries while the rows stream in, and again after OPTIMIZE TABLE."""
 
+import math
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -19,7 +21,7 @@ STEP_COUNT = 10
 _BATCH_RAW_BYTES = 8 << 20
 _QUERY_TIMEOUT_MS = 120_000
 _OPTIMIZE_TIMEOUT_MS = 1_800_000
-_MAX_FINAL_ATTEMPT_COUNT = 30
+_RETRY_TIMEOUT_S = 300
 _RETRY_INTERVAL_S = 2.0
 
 
@@ -44,19 +46,25 @@ def score_on_cluster(job: SuiteJob, target: Target) -> Iterator[StateResult]:
     """Create the job's table, score its `model` answers against DuckDB at each answer's watermark, and drop it."""
     table_name = job.generator.schema.name
     state_names = [state.name for state in job.settings.states]
-    with target.connect_client() as reader, target.connect_client() as writer:
+    with target.connect_client() as reader, target.connect_client() as writer, ExitStack() as cleanup:
         writer.query(job.generator.create_table_sql)
-        try:
-            session = _Session(job, reader, writer)
-            responses = session.stream_rows(is_queried="streaming" in state_names)
-            if responses:
-                yield session.score_responses("streaming", responses)
-            if "settled" in state_names:
-                writer.query(f"OPTIMIZE TABLE {table_name}", timeout_ms=_OPTIMIZE_TIMEOUT_MS)
-                if responses := session.query_idle_table(job.draw_queries([job.generator.total_row_count])[0]):
-                    yield session.score_responses("settled", responses)
-        finally:
-            writer.query(f"DROP TABLE {table_name}")
+        cleanup.callback(writer.query, f"DROP TABLE {table_name}")
+        for suffix, rows in job.generator.lookup_tables.items():
+            writer.query(
+                f"CREATE TABLE {table_name}{suffix} ({', '.join(f'{name} TEXT' for name in rows.column_names)})"
+            )
+            cleanup.callback(writer.query, f"DROP TABLE {table_name}{suffix}")
+            writer.insert(table_name + suffix, rows)
+        session = _Session(job, reader, writer)
+        responses = session.stream_rows(is_queried="streaming" in state_names)
+        model_bytes = fetch_table_sizes(reader, table_name)["model_bytes"]
+        if responses:
+            yield StateResult("streaming", session.score_responses(responses), model_bytes)
+        if "settled" in state_names:
+            writer.query(f"OPTIMIZE TABLE {table_name}", timeout_ms=_OPTIMIZE_TIMEOUT_MS)
+            model_bytes = fetch_table_sizes(writer, table_name)["model_bytes"]
+            if responses := session.query_idle_table(job.draw_queries([job.generator.total_row_count])[0]):
+                yield StateResult("settled", session.score_responses(responses), model_bytes)
 
 
 class _Session:
@@ -87,16 +95,19 @@ class _Session:
 
     def query_idle_table(self, queries: list[Query]) -> list[_Response]:
         responses: list[_Response] = []
-        for _ in range(_MAX_FINAL_ATTEMPT_COUNT):
+        deadline_s = math.inf
+        while time.monotonic() < deadline_s:
             attempts = self._send_queries(queries, self._get_acknowledged_watermark())
             queries = self._resolve_row_counts(attempts, self._job.generator.total_row_count, responses)
             if not queries:
                 return responses
+            deadline_s = min(deadline_s, time.monotonic() + _RETRY_TIMEOUT_S)
             time.sleep(_RETRY_INTERVAL_S)
-        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the answers to {len(queries)} queries remain partial")
+        errors = [item.answers for item in attempts if isinstance(item.answers, DraftmarkError)]
+        reason = errors[0] if errors else "the answers are partial"
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{len(queries)} queries fail for {_RETRY_TIMEOUT_S} s: {reason}")
 
-    def score_responses(self, state: str, responses: list[_Response]) -> StateResult:
-        model_bytes = fetch_table_sizes(self._reader, self._job.generator.schema.name)["model_bytes"]
+    def score_responses(self, responses: list[_Response]) -> AccuracyResult:
         result = AccuracyResult(MAX_STRATUM_SIZE)
         truths = self._job.load_truths([item.query for item in responses], [item.row_count for item in responses])
         for (query, answers, latency_ms, _), truth in zip(responses, truths, strict=True):
@@ -106,7 +117,7 @@ class _Session:
             for answer in answers:
                 result.add_answer(query, answer.confidence, answer.table, truth)
             result.add_cost(query, latency_ms)
-        return StateResult(state, result, model_bytes)
+        return result
 
     def _get_acknowledged_watermark(self) -> str:
         return max(batch.watermark for batch in self._batches)
@@ -127,8 +138,6 @@ class _Session:
             try:
                 answers = [self._reader.query(query.sql, confidence=level, **options) for level in CONFIDENCES]
             except DraftmarkError as error:
-                if error.retryable:  # The cluster has failed, which says nothing about this query.
-                    raise
                 return _Response(query, error, 0.0)
             return _Response(query, answers, 1000 * (time.perf_counter() - start_s) / len(answers))
 
@@ -141,8 +150,9 @@ class _Session:
         """Append the responses whose rows are known to `resolved`; return the queries that must be sent again."""
         pending = []
         for response in responses:
-            row_counts: set[int | None] = {refusal_row_count}
-            if isinstance(response.answers, list):
+            if isinstance(response.answers, DraftmarkError):
+                row_counts = {None if response.answers.retryable else refusal_row_count}
+            else:
                 row_counts = {
                     None if answer.status == "partial" else count_visible_rows(self._batches, answer.watermark)
                     for answer in response.answers

@@ -29,7 +29,7 @@ class SuiteSettings:
 
     states: tuple[ModelState, ...] = (ModelState("streaming", window_count=4), ModelState("settled"))
     mixes: tuple[str, ...] = ("standard", "stress", "ad_hoc", OWN_MIX)
-    query_count: int = 500  # Per mix. The stress mix has three times as many classes, and queries.
+    query_count: int = 1700  # Per mix. The stress mix has three times as many classes, and queries.
     class_names: tuple[str, ...] = ()  # If not empty, the queries of other classes are skipped.
     builder_name: str = "draftmark.bench.offline_models:build_estimator"
     thread_count: int = 1

@@ -1,8 +1,8 @@
 """Exact answers from DuckDB over a generator's rows, computed chunk by chunk and cached on disk."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise
+from itertools import pairwise, repeat
 from pathlib import Path
 
 import duckdb
@@ -89,7 +89,8 @@ def create_tables(database: duckdb.DuckDBPyConnection, generator: RowGenerator) 
         column_types[name] = f"ENUM({', '.join(map(format_literal, sorted(values.to_pylist())))})"
     columns = ", ".join(f"{name} {column_type}" for name, column_type in column_types.items())
     database.execute(f"CREATE OR REPLACE TABLE {generator.schema.name} ({columns})")
-    for name, rows in generator.lookup_tables.items():
+    for suffix, rows in generator.lookup_tables.items():
+        name = generator.schema.name + suffix
         database.execute(f"DROP TABLE IF EXISTS {name}").from_arrow(rows).create(name)
 
 
@@ -108,18 +109,36 @@ def compute_truths(
     generator: RowGenerator, queries: Sequence[Query], thread_count: int, row_counts: Sequence[int] | None = None
 ) -> list[pa.Table]:
     """Return the normalized statistics of queries[i] over the first row_counts[i] rows, by default over all."""
+    truths: dict[int, pa.Table] = {}
     stops = row_counts or [generator.total_row_count] * len(queries)
-    if not stops:
-        return []
+    _run_truth_queries(generator, queries, stops, thread_count, truths.__setitem__)
+    return [truths[index] for index in range(len(queries))]
+
+
+def _run_truth_queries(
+    generator: RowGenerator,
+    queries: Sequence[Query],
+    stops: Sequence[int],
+    thread_count: int,
+    store_truth: Callable[[int, pa.Table], None],
+) -> None:
+    """Call `store_truth` with each query's index and statistics as soon as they cover its first `stops` rows."""
+    if not queries:
+        return
     is_additive = all(query.is_additive for query in queries)
     chunk_row_count = _CHUNK_RAW_BYTES // generator.schema.raw_row_bytes if is_additive else max(stops)
-    truths: dict[int, pa.Table] = {}
+    partial_truths: dict[int, pa.Table] = {}
 
-    def add_chunk(query_index: int) -> None:
+    def add_chunk(end: int, query_index: int) -> None:
         query = queries[query_index]
         with database.cursor() as cursor:
             truth = normalize_truth(query, cursor.sql(query.truth_sql).to_arrow_table())
-        truths[query_index] = merge_truths([truths[query_index], truth]) if query_index in truths else truth
+        if query_index in partial_truths:
+            truth = merge_truths([partial_truths.pop(query_index), truth])
+        if end == stops[query_index]:
+            store_truth(query_index, truth)
+        else:
+            partial_truths[query_index] = truth
 
     # With threads=1, DuckDB executes each cursor's statement on the calling thread.
     with duckdb.connect(config={"threads": 1}) as database, ThreadPoolExecutor(thread_count) as pool:
@@ -128,8 +147,8 @@ def compute_truths(
                 create_tables(database, generator)
             insert_rows(database, generator, range(start, end), pool)
             is_full = end % chunk_row_count == 0
-            list(pool.map(add_chunk, [i for i, stop in enumerate(stops) if stop == end or (is_full and stop > end)]))
-    return [truths[index] for index in range(len(queries))]
+            indices = [index for index, stop in enumerate(stops) if stop == end or (is_full and stop > end)]
+            list(pool.map(add_chunk, repeat(end), indices))
 
 
 def load_truths(
@@ -152,7 +171,11 @@ def load_truths(
         for query, stop in zip(queries, stops, strict=True)
     ]
     uncached = [index for index, path in enumerate(paths) if not path.exists()]
-    truths = compute_truths(generator, [queries[i] for i in uncached], thread_count, [stops[i] for i in uncached])
-    for index in reversed(uncached):
-        write_cached_table(paths[index], truths.pop(), "zstd")
+    _run_truth_queries(
+        generator,
+        [queries[index] for index in uncached],
+        [stops[index] for index in uncached],
+        thread_count,
+        lambda position, truth: write_cached_table(paths[uncached[position]], truth, "zstd"),
+    )
     return (pa.ipc.open_stream(path.read_bytes()).read_all() for path in paths)

@@ -14,6 +14,7 @@ from draftmark.bench.summary import summarize_cells
 from draftmark.bench.target import fetch_table_sizes
 from draftmark.bench.truth import compute_truths
 from draftmark.client import Client
+from draftmark.errors import DraftmarkError, ErrorCode
 
 
 def verify_cluster(
@@ -30,7 +31,13 @@ def verify_cluster(
         if wrong_cell_count := count_inexact_cells(query, answer.table, truth):
             mismatches.append({"wrong_cell_count": wrong_cell_count, "sql": query.sql})
         for confidence in CONFIDENCES:
-            answer = client.query(query.sql, mode="model", confidence=confidence)
+            try:
+                answer = client.query(query.sql, mode="model", confidence=confidence)
+            except DraftmarkError as error:
+                if error.code is not ErrorCode.NEEDS_EXACT:
+                    raise
+                result.add_answer(query, confidence, error, truth)
+                break
             model_rows_scanned += answer.rows_scanned
             result.add_answer(query, confidence, answer.table, truth)
     (overall,) = summarize_cells(result.cells)

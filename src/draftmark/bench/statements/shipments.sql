@@ -140,9 +140,9 @@ SELECT service, median(weight_kg) AS m FROM {table} GROUP BY 1;
 SELECT carrier, MAX(delay_minutes) AS m FROM {table} WHERE event_time >= '2026-12-21' AND event_time < '2026-12-28'
 GROUP BY 1;
 -- region_join
-SELECT r.region, SUM(e.revenue) AS s FROM {table} e JOIN lane_regions r ON e.lane = r.lane GROUP BY 1;
+SELECT r.region, SUM(e.revenue) AS s FROM {table} e JOIN {table}_regions r ON e.lane = r.lane GROUP BY 1;
 -- region_subquery
-SELECT SUM(revenue) AS s FROM {table} WHERE lane IN (SELECT lane FROM lane_regions WHERE region = 'West');
+SELECT SUM(revenue) AS s FROM {table} WHERE lane IN (SELECT lane FROM {table}_regions WHERE region = 'West');
 -- top_origin_cities
 SELECT origin_city, COUNT(*) AS n FROM {table} WHERE event_time >= '2026-12-21' AND event_time < '2026-12-28'
 GROUP BY 1 ORDER BY 2 DESC LIMIT 10;
