@@ -5,6 +5,32 @@ groups:
         expr: up{job="draftmark"} == 0
         for: 1m
         annotations: {summary: "Gateway {{ $labels.instance }} does not answer."}
+      - alert: DraftmarkGatewayNotReady
+        expr: draftmark_ready == 0
+        for: 1m
+        annotations: {summary: "Gateway {{ $labels.instance }} is not ready. GET /ready states the reason."}
+      - alert: DraftmarkCoordinatorAlarm
+        expr: max(draftmark_problem{kind="coordinator_alarm"})
+        annotations: {summary: "etcd has raised an alarm, such as NOSPACE, and refuses writes."}
+      - alert: DraftmarkNodeUnreachable
+        expr: count by (node_id) (draftmark_node_state{state="unreachable"})
+        for: 1m
+        annotations: {summary: "{{ $labels.node_id }} does not answer {{ $value }} gateways."}
+      - alert: DraftmarkCutLink
+        expr: max by (kind, subject) (draftmark_problem{kind=~"cut_link|coordinator_link"})
+        for: 1m
+        annotations: {summary: "A link of {{ $labels.subject }} is cut. GET /v1/status names the other end."}
+      - alert: DraftmarkSlowDisk
+        expr: max by (subject) (draftmark_problem{kind="slow_disk"})
+        for: 1m
+        annotations: {summary: "The disk of {{ $labels.subject }} is slow."}
+      - alert: DraftmarkTrainingStuck
+        expr: max by (subject) (draftmark_problem{kind=~"training_(stuck|behind|rebuilding)"})
+        for: 5m
+        annotations: {summary: "Table {{ $labels.subject }} waits for training. GET /v1/status states the reason."}
+      - alert: DraftmarkTableCoarsened
+        expr: max by (subject) (draftmark_problem{kind="training_coarsened"})
+        annotations: {summary: "Table {{ $labels.subject }} has too many keys, so its models omit group columns."}
       - alert: DraftmarkAnswersIncomplete
         expr: max(draftmark_lagging_shard_count) > 0 or max(draftmark_watermark_lag_seconds) > 30
         for: 1m

@@ -35,6 +35,13 @@ def run_with_coordinator(test):
 
 
 @run_with_coordinator
+async def test_key_listing_and_member_health(coordinator):
+    await coordinator.commit_transaction({}, {"listed/a": b"1", "listed/b": b"", "listed": b"2"})
+    assert sorted(await coordinator.list_keys("listed/")) == ["listed/a", "listed/b"]
+    assert await coordinator.check_members() == ((), ())
+
+
+@run_with_coordinator
 async def test_compare_and_swap(coordinator):
     assert await coordinator.read_entry("cas") is None
     first = await coordinator.commit_transaction({"cas": 0}, {"cas": b"\x00\xff"})

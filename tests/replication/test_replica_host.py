@@ -9,11 +9,12 @@ from pathlib import Path
 import pytest
 
 from draftmark.coordinator.memory import MemoryCoordinator
-from draftmark.coordinator.records import get_epoch_key
+from draftmark.coordinator.records import TICK_KEY, encode_record, get_epoch_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node import hosted_replica, replica_host, snapshots
 from draftmark.replication import settings
 from draftmark.replication.override import force_recovery
+from draftmark.replication.survey import survey_nodes
 from draftmark.storage import wal
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal_segment import SegmentWriter
@@ -85,7 +86,7 @@ async def test_dead_follower_does_not_retain_the_log(cluster, monkeypatch, caplo
     monkeypatch.setattr(replica_host, "MAX_WAL_BYTES", 200_000)
     await cluster.create_shard("abc")
     await cluster.stop_nodes("c")
-    assert await cluster.client.list_under_replicated_shards() == [0]
+    assert (await survey_nodes(cluster.context)).list_under_replicated_shards(cluster.context.topology) == [0]
     await write_batches(cluster, 60)
     await wait_until(lambda: len(list_segments(cluster.directory / "a")) <= 10)
     await cluster.start_nodes("c")
@@ -179,7 +180,7 @@ async def test_override_keeps_one_copy_and_discards_the_others(cluster, is_sourc
     await cluster.verify_replicas()
 
     async def has_source_synced() -> bool:
-        status = (await cluster.client.read_replica_statuses()).get((0, "c"))
+        status = (await survey_nodes(cluster.context)).get_replica_statuses().get((0, "c"))
         return status is not None and status.durable_index >= status.commit_index
 
     await wait_until(has_source_synced)
@@ -195,6 +196,21 @@ async def test_override_keeps_one_copy_and_discards_the_others(cluster, is_sourc
     await cluster.write_rows()
     await cluster.start_nodes("a", "b")
     await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_recovered_shard_adds_no_row_to_a_tick_that_it_missed(cluster):
+    await cluster.create_shard("abc")
+    await cluster.stop_nodes("c")
+    published_tick = await cluster.close_tick()
+    await cluster.coordinator.commit_transaction({}, {TICK_KEY: encode_record(published_tick)})
+    await cluster.stop_nodes("a", "b")
+    await force_recovery(cluster.coordinator, 0, "c")
+    await cluster.start_nodes("c")
+    await cluster.write_rows(10)
+    store, tick = cluster.hosts["c"].get_store(0), await cluster.close_tick()
+    assert not store.count_rows(0, published_tick)
+    assert list(store.count_rows(published_tick, tick).values()) == [10]
 
 
 @with_cluster

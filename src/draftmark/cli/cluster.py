@@ -22,8 +22,8 @@ from draftmark.cluster.directory import ClusterDirectory
 from draftmark.cluster.status import ClusterStatus, collect_local_status, collect_status
 from draftmark.config import CoordinatorKind, ProcessConfig
 from draftmark.coordinator.context import ProcessContext
-from draftmark.replication.client import ShardClient
 from draftmark.replication.override import force_recovery
+from draftmark.replication.survey import survey_nodes
 
 ResultT = TypeVar("ResultT")
 
@@ -161,7 +161,7 @@ def recover_shard(
 ) -> None:
     """Restart a shard that has permanently lost its quorum from one remaining replica."""
     if not accept_data_loss:
-        statuses = _run_with_context(config, lambda context: ShardClient(context).read_replica_statuses())
+        statuses = _run_with_context(config, survey_nodes).get_replica_statuses()
         click.echo(f"Reachable replicas of shard {shard_id} (the highest epoch, then index, is the most recent):")
         for (status_shard_id, node_id), status in sorted(statuses.items()):
             if status_shard_id == shard_id:
@@ -236,3 +236,5 @@ def _print_status(status: ClusterStatus) -> None:
         f"{status.moving_shard_count} moving; the controller is {status.controller or 'not elected'}"
     )
     click.echo(f"\n{'Healthy' if status.is_healthy else 'Unhealthy'}: {summary}.")
+    for message in dict.fromkeys(problem.message for problem in status.problems):
+        click.echo(f"- {message}")

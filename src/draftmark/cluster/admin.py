@@ -14,7 +14,7 @@ from draftmark.coordinator.context import ProcessContext, open_context, ping_nod
 from draftmark.coordinator.records import SETTINGS_KEY, ClusterSettings, NodeRecord, encode_record, get_node_key
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.replication.client import MAX_STATUS_CALL_COUNT
+from draftmark.replication.survey import MAX_STATUS_CALL_COUNT
 from draftmark.tasks import gather_bounded
 
 _PING_TIMEOUT_S = 2.0

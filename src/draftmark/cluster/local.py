@@ -25,6 +25,7 @@ from draftmark.config import CoordinatorKind
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import ClusterSettings
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.replication.client import ShardClient
 
 logger = logging.getLogger(__name__)
 
@@ -225,8 +226,8 @@ class _Startup:
         self._awaited_condition = "all replicas to catch up"
         # A restarted cluster stays up with a damaged shard, so that it can be queried and repaired.
         deadline = time.monotonic() + _CATCH_UP_TIMEOUT_S
-        gateway_id = next(iter(self._layout.gateways))
-        while (await self._fetch_status(gateway_id) or {}).get("under_replicated_shard_count") != 0:
+        shard_client = ShardClient(context)
+        while not await _is_fully_replicated(shard_client):
             if not is_new and time.monotonic() > deadline:
                 logger.warning("some shards are still under-replicated; see `draftmark cluster status`")
                 return
@@ -253,6 +254,13 @@ class _Startup:
         if missing_names:
             self.started_names += missing_names
             start_processes(self._cluster, self._layout, missing_names)
+
+
+async def _is_fully_replicated(shard_client: ShardClient) -> bool:
+    try:
+        return await shard_client.count_under_replicated_shards() == 0
+    except DraftmarkError:
+        return False
 
 
 @contextmanager

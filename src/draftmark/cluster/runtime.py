@@ -80,7 +80,7 @@ def run_server(name: str, serve: Callable[[], Coroutine[None, None, None]], log_
     os.umask(0o077)
     configure_logging(name, log_file)
     faulthandler.enable()
-    faulthandler.register(signal.SIGUSR1)
+    enable_stack_dumps()
     with suppress(ValueError):  # Some systems report an unlimited hard limit and then refuse it.
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
@@ -89,6 +89,12 @@ def run_server(name: str, serve: Callable[[], Coroutine[None, None, None]], log_
     exit_status = loop.run_until_complete(_serve_until_signal(serve))
     logging.shutdown()
     os._exit(exit_status)  # A normal exit would join threads that are still training or scanning.
+
+
+def enable_stack_dumps() -> None:
+    """Dump every thread's stack at SIGUSR1. `faulthandler.register` would read them without the GIL, and crash."""
+    signal.signal(signal.SIGUSR1, lambda *_: faulthandler.dump_traceback())
+    signal.siginterrupt(signal.SIGUSR1, False)
 
 
 async def _serve_until_signal(serve: Callable[[], Coroutine[None, None, None]]) -> int:

@@ -11,13 +11,17 @@ import psutil
 from draftmark.cluster import admin
 from draftmark.cluster.directory import ClusterDirectory, read_cluster_file
 from draftmark.config import ProcessConfig
+from draftmark.controller.health import assess_training, read_published_manifest
 from draftmark.controller.membership import is_move_in_progress
+from draftmark.controller.view import TableView
+from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
-from draftmark.replication.client import ShardClient
+from draftmark.replication.survey import Problem, describe_training, survey_nodes
 
 _GATEWAY_TIMEOUT_S = 10.0
+_MANIFEST_TIMEOUT_S = 5.0
 
-ProcessState = Literal["up", "unreachable", "stopped"]
+ProcessState = Literal["up", "degraded", "unreachable", "stopped"]
 
 
 class ProcessStatus(msgspec.Struct):
@@ -48,6 +52,7 @@ class ClusterStatus(msgspec.Struct):
     under_replicated_shard_count: int | None = None
     under_replicated_shards: list[int] = []
     moving_shard_count: int | None = None
+    problems: list[Problem] = []
     coordinators: list[ProcessStatus] = []
     nodes: list[NodeStatus] = []
     gateways: list[ProcessStatus] = []
@@ -73,35 +78,61 @@ async def collect_status(config: ProcessConfig) -> ClusterStatus:
     try:
         async with admin.open_admin_context(config) as context:
             topology = context.topology
-            reachable, under_replicated = await asyncio.gather(
-                admin.list_reachable_nodes(context, topology.nodes), ShardClient(context).list_under_replicated_shards()
+            survey, member_health, view_problems = await asyncio.gather(
+                survey_nodes(context), context.coordinator.check_members(), _list_view_problems(context)
             )
     except DraftmarkError as error:
         return ClusterStatus(coordinator_error=error.message)
     replica_counts = admin.count_replicas(topology)
     primary_counts = Counter(epoch.primary for epoch in topology.epochs.values())
     controller = topology.controller.node_id if topology.controller else None
-    has_failures = under_replicated or controller not in reachable or len(reachable) < len(topology.nodes)
+    under_replicated, problems = survey.list_under_replicated_shards(topology), survey.list_problems(member_health)
+    states = survey.get_node_states(problems)
+    problems += view_problems
+    has_failures = under_replicated or controller not in states or _has_fault(problems)
     return ClusterStatus(
         is_healthy=bool(topology.shards) and not has_failures,
+        problems=problems,
         controller=controller,
         shard_count=len(topology.shards),
         under_replicated_shard_count=len(under_replicated),
-        under_replicated_shards=sorted(under_replicated),
+        under_replicated_shards=under_replicated,
         moving_shard_count=sum(is_move_in_progress(topology, shard) for shard in topology.shards.values()),
         nodes=[
             NodeStatus(
                 node_id,
-                "up" if node_id in reachable else "unreachable",
+                state,
                 node.address,
                 host_id=node.host_id,
                 replica_count=replica_counts[node_id],
                 primary_count=primary_counts[node_id],
                 is_draining=node.is_draining,
             )
-            for node_id, node in sorted(topology.nodes.items(), key=lambda item: (len(item[0]), item[0]))
+            for node_id, state in states.items()
+            if (node := topology.nodes.get(node_id))
         ],
     )
+
+
+async def _list_view_problems(context: ProcessContext) -> list[Problem]:
+    try:
+        manifest = await asyncio.wait_for(read_published_manifest(context), _MANIFEST_TIMEOUT_S)
+    except (DraftmarkError, TimeoutError):
+        return [Problem("unreadable_view", "coordinator", "no node serves the manifest of the published view")]
+    problems = [
+        Problem("lagging_shard", f"shard-{shard_id}", f"shard-{shard_id} lags, so answers are partial")
+        for shard_id in sorted(manifest.lagging_shards)
+    ]
+    for name, schema in context.topology.tables.items():
+        state, cause = assess_training(manifest.tables.get(schema.table_id, TableView()))
+        if cause:
+            problems.append(describe_training(name, state, cause))
+    return problems
+
+
+def _has_fault(problems: list[Problem]) -> bool:
+    """A coarsened table answers queries, and stays coarsened for as long as it has too many keys."""
+    return any(problem.kind != "training_coarsened" for problem in problems)
 
 
 async def collect_local_status(cluster: ClusterDirectory) -> ClusterStatus:
@@ -109,12 +140,18 @@ async def collect_local_status(cluster: ClusterDirectory) -> ClusterStatus:
     layout, cluster_file = cluster.read_layout(), read_cluster_file(cluster.path)
     pids = {name: cluster.read_last_pid(name) for name in layout.processes if cluster.is_running(name)}
 
-    def get_state(name: str, is_reachable: bool) -> ProcessState:
-        return "stopped" if name not in pids else "up" if is_reachable else "unreachable"
+    gateway_problems: set[Problem] = set()
+
+    def get_state(name: str, running_state: ProcessState) -> ProcessState:
+        return running_state if name in pids else "stopped"
 
     async def collect_gateway_status(name: str, http_url: str) -> ProcessStatus:
-        is_reachable = name in pids and await fetch_gateway_status(http_url, cluster_file.token) is not None
-        return ProcessStatus(name, get_state(name, is_reachable), http_url, pids.get(name))
+        report = await fetch_gateway_status(http_url, cluster_file.token) if name in pids else None
+        problems = msgspec.convert(report["problems"], list[Problem]) if report else []
+        own_problems = [problem for problem in problems if problem.subject == name]
+        gateway_problems.update(own_problems)
+        state = get_state(name, "unreachable" if report is None else "degraded" if own_problems else "up")
+        return ProcessStatus(name, state, http_url, pids.get(name))
 
     gateways = asyncio.gather(
         *(collect_gateway_status(entry.gateway_id, entry.http_url) for entry in cluster_file.gateways)
@@ -125,13 +162,16 @@ async def collect_local_status(cluster: ClusterDirectory) -> ClusterStatus:
     else:
         status = ClusterStatus(coordinator_error="the coordinator is stopped")
     status.gateways = await gateways
+    status.problems = sorted(gateway_problems.union(status.problems))
+    has_alarm = any(problem.kind == "coordinator_alarm" for problem in status.problems)
     for name, endpoint in zip(layout.coordinators, config.coordinator.endpoints, strict=True):
         is_reachable = status.coordinator_error is None and not _is_paused(pids.get(name))
-        status.coordinators.append(ProcessStatus(name, get_state(name, is_reachable), endpoint, pids.get(name)))
+        state = get_state(name, "unreachable" if not is_reachable else "degraded" if has_alarm else "up")
+        status.coordinators.append(ProcessStatus(name, state, endpoint, pids.get(name)))
     nodes = {node.node_id: node for node in status.nodes}
     for entry in cluster_file.nodes:
         node = nodes.setdefault(entry.node_id, NodeStatus(entry.node_id, "unreachable", entry.address))
-        node.state, node.pid = get_state(entry.node_id, node.state == "up"), pids.get(entry.node_id)
+        node.state, node.pid = get_state(entry.node_id, node.state), pids.get(entry.node_id)
     status.nodes = list(nodes.values())
     status.is_healthy &= all(process.state == "up" for process in status.coordinators + status.gateways)
     return status

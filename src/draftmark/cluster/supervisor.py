@@ -14,6 +14,7 @@ from pathlib import Path
 
 from draftmark.cluster.runtime import (
     ServerConfig,
+    enable_stack_dumps,
     fork_process,
     get_process_name,
     preload_modules,
@@ -37,6 +38,7 @@ _STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 
 def run_servers(configs: Sequence[ServerConfig], log_directory: Path | None) -> None:
     """Run one server in this process, or fork one process per server and restart those that exit."""
+    enable_stack_dumps()
     if log_directory:
         log_directory.mkdir(0o700, parents=True, exist_ok=True)
     preload_modules(configs)

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from draftmark.gateway.api import QueryResult
@@ -12,6 +12,7 @@ from draftmark.gateway.api import QueryResult
 _LATENCY_BUCKETS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.3, 1, 3, 10, 60)
 
 _CLUSTER_GAUGES = {
+    "ready": "1 if /ready answers with 200",
     "node_count": "Registered nodes",
     "shard_count": "Shards",
     "under_replicated_shard_count": "Shards with a replica that is down or not caught up",
@@ -25,6 +26,7 @@ _TABLE_GAUGES = {
     "raw_bytes": "Uncompressed size of one copy of the rows",
     "model_bytes": "Size of one copy of the models",
     "point_bytes": "The part of model_bytes held as points",
+    "rebuilding_row_count": "Rows whose models are being rebuilt",
 }
 _COVERAGE_GAUGES = {
     "coverage": "Share of audited cells whose interval held the exact value",
@@ -69,7 +71,8 @@ class GatewayMetrics(Collector):
             self.scanning_queries.labels(mode).inc()
             self.scanned_rows.labels(mode).inc(result.rows_scanned)
 
-    def collect(self) -> Iterator[GaugeMetricFamily]:
+    def collect(self) -> Iterator[Metric]:
+        yield from self._collect_health()
         for name, description in _CLUSTER_GAUGES.items():
             if name in self.status:
                 value = self.status[name]
@@ -87,6 +90,18 @@ class GatewayMetrics(Collector):
                     if report[name] is not None:
                         family.add_metric([table_name, query_class], report[name])
             yield family
+
+    def _collect_health(self) -> Iterator[Metric]:
+        states = GaugeMetricFamily("draftmark_node_state", "1 for each node's state", labels=["node_id", "state"])
+        for node in self.status.get("nodes", ()):
+            states.add_metric([node["node_id"], node["state"]], 1)
+        problems = GaugeMetricFamily("draftmark_problem", "1 for each current problem", labels=["kind", "subject"])
+        for labels in sorted({(problem["kind"], problem["subject"]) for problem in self.status.get("problems", ())}):
+            problems.add_metric(labels, 1)
+        sent_bytes = CounterMetricFamily("draftmark_sent_bytes", "Bytes between the processes", labels=["purpose"])
+        for purpose, size_bytes in self.status.get("sent_bytes", {}).items():
+            sent_bytes.add_metric([purpose], size_bytes)
+        yield from (states, problems, sent_bytes)
 
     def _create_counter(self, name: str, description: str, *labels: str) -> Counter:
         return Counter(f"draftmark_{name}", description, labels, registry=self.registry)

@@ -6,17 +6,20 @@ import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
 from datetime import UTC, datetime
+from functools import partial
 from typing import Any
 
 import pyarrow as pa
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.fair_share import FairExecutor
 from draftmark.gateway.admission import CapacityLimit, QueryAdmission
 from draftmark.gateway.api import InsertResult, QueryRequest, QueryResult, Role, ScramCredentials, User
 from draftmark.gateway.auditor import Auditor
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import CATALOG_COMMANDS, CatalogStatement, change_catalog
+from draftmark.gateway.health import HealthMonitor
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.model_executor import ModelExecutor
 from draftmark.gateway.queries import (
@@ -36,9 +39,11 @@ from draftmark.gateway.sources import Engines
 from draftmark.gateway.users import require_role, update_user
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
 from draftmark.gateway.warmup import warm_up_models
+from draftmark.heap import trim_heap_after_growth
 from draftmark.ingest.writer import BatchWriter
 from draftmark.query_budget import QueryBudget
 from draftmark.replication.client import ShardClient
+from draftmark.replication.survey import Problem, describe_training
 from draftmark.schema import TableSchema
 from draftmark.sql.parser import parse_statement
 from draftmark.sql.planner import SelectPlan, plan_select
@@ -49,8 +54,11 @@ DEFAULT_DDL_TIMEOUT_S = 600.0
 MAX_STATEMENT_COUNT = 4096  # In progress, including those that wait for a watermark or a scan.
 
 _CATALOG_TIMEOUT_S = 5.0
-_METRICS_AGE_S_PER_NODE = 0.01  # Metrics ask at most 100 nodes a second for the status of their replicas.
+_METRICS_AGE_S_PER_NODE = 0.01  # Metrics ask at most 100 nodes a second for their reports.
 _MAX_INLINE_SQL_LENGTH = 4096
+
+# Parsing holds the GIL, so more threads would only delay the event loop.
+_long_statement_executor = FairExecutor(1, 256, "long statements")
 
 
 class GatewayService:
@@ -65,7 +73,7 @@ class GatewayService:
         self._writer = BatchWriter(context, self._shard_client, lambda: self._view_cache.latest_view.tick)
         self._admission = QueryAdmission(shared_reads.view)
         self._statement_limit = CapacityLimit(MAX_STATEMENT_COUNT, "statements in progress")
-        self._replica_status = (0, -math.inf)  # The under-replicated shard count, and when it was requested.
+        self._health = HealthMonitor(context)
         scanner = ShardScanner(context, self._shard_client)
         planner = ScanPlanner(scanner, self._writer)
         refiner = Refiner(planner, self._admission, self.metrics)
@@ -84,7 +92,14 @@ class GatewayService:
             await self._writer.start()
             group = await stack.enter_async_context(asyncio.TaskGroup())
             auditor = self._engines.auditor
-            for run in (self._catalog.run_renewals, auditor.follow_widenings, auditor.run_audits):
+            for run in (
+                self._catalog.run_renewals,
+                auditor.follow_widenings,
+                auditor.run_audits,
+                self._health.run_samples,
+                self._health.members.run_checks,
+                trim_heap_after_growth,
+            ):
                 stack.callback(group.create_task(run()).cancel)
             await self._catalog.refresh(DEFAULT_DDL_TIMEOUT_S)
             await asyncio.to_thread(warm_up_models, self._view_cache.latest_view, list(self._catalog.tables.values()))
@@ -160,21 +175,29 @@ class GatewayService:
         """Report the newest servable view. Without a coordinator quorum, report the last one, as not ready."""
         return await self._build_status(0.0)
 
-    async def _build_status(self, max_replica_status_age_s: float) -> dict[str, Any]:
+    async def _build_status(self, max_survey_age_s: float) -> dict[str, Any]:
         under_replicated_count = len(self._context.topology.shards)  # Unless observed otherwise.
+        survey = await self._health.update_survey(max_survey_age_s)
         try:
-            if (now := time.monotonic()) - self._replica_status[1] >= max_replica_status_age_s:
-                self._replica_status = (await self._shard_client.count_under_replicated_shards(), now)
-            under_replicated_count = self._replica_status[0]
             await self._catalog.refresh(1.0)
+            if not max_survey_age_s:
+                await self._context.topology.refresh()
+            under_replicated_count = len(survey.list_under_replicated_shards(self._context.topology))
             view = await self._view_cache.acquire_view(0, 1.0)
         except DraftmarkError:
             view = self._view_cache.latest_view
         topology, lag_s = self._context.topology, self._view_cache.get_lag_s()
         tables = {name: self._describe_table(view, schema) for name, schema in self._catalog.tables.items()}
+        problems = [
+            describe_training(name, table["training_state"], table["training_problem"])
+            for name, table in tables.items()
+            if table["training_problem"]
+        ]
+        if unready_reason := self._find_unready_reason():
+            problems.append(Problem("not_ready", survey.observer, f"{survey.observer} is not ready: {unready_reason}"))
         return {
             "gateway_id": self._context.gateway_config.gateway_id,
-            "ready": self.is_ready(),
+            "ready": unready_reason is None,
             "watermark": format_watermark(view.tick),
             "status": view.status,
             "watermark_lag_seconds": lag_s if math.isfinite(lag_s) else None,
@@ -183,6 +206,7 @@ class GatewayService:
             "shard_count": len(topology.shards),
             "under_replicated_shard_count": under_replicated_count,
             "controller": topology.controller.node_id if topology.controller else None,
+            **self._health.describe_cluster(problems),
             "view_cache": self._view_cache.get_status(),
             "model_bytes": sum(table["model_bytes"] for table in tables.values()),
             "model_budget_bytes": topology.settings.model_budget_bytes,
@@ -193,7 +217,18 @@ class GatewayService:
         self.metrics.status = await self._build_status(_METRICS_AGE_S_PER_NODE * len(self._context.topology.nodes))
 
     def is_ready(self) -> bool:
-        return self._catalog.has_lease()
+        return self._find_unready_reason() is None
+
+    def check_readiness(self) -> dict[str, Any]:
+        if reason := self._find_unready_reason():
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, reason)
+        nodes = self._health.list_impaired_nodes()
+        return {"ready": True, "impaired_nodes": nodes} if nodes else {"ready": True}
+
+    def _find_unready_reason(self) -> str | None:
+        if not self._catalog.has_lease():
+            return "the gateway cannot reach a majority of the coordinator"
+        return self._health.find_unready_reason()
 
     def _describe_table(self, view: ServedView, schema: TableSchema) -> dict[str, Any]:
         statistics = view.get_table_statistics(schema)
@@ -214,7 +249,7 @@ class GatewayService:
         schema = None if select.table_name is None else await self._catalog.get_table(select.table_name, timeout_s)
         arguments = (select, schema, convert_to_microseconds(now), time_zone)
         if len(sql) > _MAX_INLINE_SQL_LENGTH:
-            return schema or NO_TABLE, await asyncio.to_thread(plan_select, *arguments)
+            return schema or NO_TABLE, await _long_statement_executor.run_function(partial(plan_select, *arguments))
         return schema or NO_TABLE, plan_select(*arguments)
 
     async def _execute_command(
@@ -243,4 +278,6 @@ class GatewayService:
 
 
 async def _parse_statement(sql: str) -> Statement:
-    return await asyncio.to_thread(parse_statement, sql) if len(sql) > _MAX_INLINE_SQL_LENGTH else parse_statement(sql)
+    if len(sql) > _MAX_INLINE_SQL_LENGTH:
+        return await _long_statement_executor.run_function(partial(parse_statement, sql))
+    return parse_statement(sql)

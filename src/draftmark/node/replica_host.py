@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import logging
+import secrets
 import shutil
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable
 
 from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.member_monitor import MemberMonitor
 from draftmark.coordinator.records import EpochRecord
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.data_directory import DataDirectory, read_cluster_id
@@ -16,7 +18,7 @@ from draftmark.node.hosted_replica import HostedReplica, NodeResources
 from draftmark.node.replica_storage import open_replica_storage
 from draftmark.node.snapshots import SnapshotServer
 from draftmark.replication import methods, settings
-from draftmark.replication.methods import Envelope, ReplicaStatus
+from draftmark.replication.methods import Envelope, NodeReport
 from draftmark.replication.override import is_override_source
 from draftmark.replication.state import ReplicaState
 from draftmark.rpc import Empty
@@ -33,6 +35,7 @@ MAX_REPAIR_WAL_BYTES = 16 << 30  # Or the free disk space. The same for live rep
 _CLEANUP_INTERVAL_S = 2.0
 _BUSY_WAL_BYTES_PER_S = 16 << 20  # Above it, cleanup runs ten times as often.
 _HANDOVER_TIMEOUT_S = 0.5
+_MEMBER_CHECK_S_PER_NODE = 0.2
 
 
 class ReplicaHost:
@@ -45,6 +48,8 @@ class ReplicaHost:
         self._replicas: dict[int, HostedReplica] = {}
         self._unassigned_since_s: dict[int, float] = {}
         self._topology_changed = asyncio.Event()
+        self._incarnation = secrets.randbits(62)
+        self._members = MemberMonitor(node.context, _MEMBER_CHECK_S_PER_NODE)
         self._snapshots = SnapshotServer(self._prepare_snapshot_source)
 
     @property
@@ -75,7 +80,13 @@ class ReplicaHost:
     async def run_replicas(self, wal_records: list[WalRecord]) -> AsyncIterator[None]:
         await self._recover_replicas(wal_records)
         self._register_handlers()
-        coroutines = (self._node.wal.write_batches(), self._run_timer(), self._follow_topology(), self._run_cleanup())
+        coroutines = (
+            self._node.wal.write_batches(),
+            self._run_timer(),
+            self._follow_topology(),
+            self._run_cleanup(),
+            self._members.run_checks(),
+        )
         tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
         for task in tasks:
             task.add_done_callback(self._check_task)
@@ -96,7 +107,7 @@ class ReplicaHost:
         server = self._node.context.rpc_server
         server.register(methods.DELIVER_MESSAGE, self._deliver_message)
         server.register(methods.DELIVER_ENTRIES, self._deliver_message)
-        server.register(methods.LIST_REPLICAS, self._list_replicas)
+        server.register(methods.REPORT_NODE, self._build_report)
         server.register(methods.OPEN_SNAPSHOT, self._snapshots.open_snapshot)
         server.register(methods.READ_CHUNK, self._snapshots.read_chunk)
         server.register(methods.CLOSE_SNAPSHOT, self._snapshots.close_snapshot)
@@ -109,8 +120,17 @@ class ReplicaHost:
             hosted.dispatch(hosted.replica.handle_message, envelope.sender, envelope.message)
         return Empty()
 
-    async def _list_replicas(self, _: Empty) -> list[ReplicaStatus]:
-        return [] if self._node.failure.done() else [hosted.get_status() for hosted in self._replicas.values()]
+    async def _build_report(self, _: Empty) -> NodeReport:
+        context = self._node.context
+        return NodeReport(
+            node_id=self._node_id,
+            incarnation=self._incarnation,
+            replicas=[] if self._node.failure.done() else [hosted.get_status() for hosted in self._replicas.values()],
+            is_disk_slow=self.is_disk_slow,
+            indirect_callers=context.rpc_client.detours.list_indirect_callers(),
+            unreachable_members=self._members.health.unreachable_members,
+            exchanged_bytes=context.rpc_server.exchanged_bytes,
+        )
 
     async def _prepare_snapshot_source(self, shard_id: int) -> tuple[ShardStore, ReplicaState]:
         await self._get_replica(shard_id).refresh_checkpoint()

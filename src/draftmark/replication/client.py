@@ -8,20 +8,17 @@ from typing import Any
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.replication.methods import LIST_REPLICAS, ReplicaStatus
-from draftmark.rpc import Empty, Method
+from draftmark.replication.survey import MAX_STATUS_CALL_COUNT as MAX_STATUS_CALL_COUNT
+from draftmark.replication.survey import survey_nodes
+from draftmark.rpc import Method
 from draftmark.rpc.client import PROBE_INTERVAL_S
 from draftmark.rpc.method import RequestT, ResponseT
-from draftmark.tasks import gather_bounded
 
-# With more at once, calls time out while this process is still opening its connections.
-MAX_STATUS_CALL_COUNT = 64
 _FAILOVER_CODES = frozenset({ErrorCode.NOT_PRIMARY, ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT})
 _MIN_BACKOFF_S = 0.01
 _MAX_BACKOFF_S = 0.32
 _SUSPICION_S = 5.0  # A replica that failed or was slow is tried last for this long.
 _REPLICA_RETRY_DELAY_S = 0.1
-_STATUS_TIMEOUT_S = 1.0
 
 
 class ShardClient:
@@ -140,35 +137,9 @@ class ShardClient:
                 return done
 
     async def count_under_replicated_shards(self) -> int:
-        return len(await self.list_under_replicated_shards())
-
-    async def list_under_replicated_shards(self) -> list[int]:
-        """Return the shards with a replica that is down or not caught up, by asking every node now."""
+        """Count the shards with a replica that is down or not caught up, by asking every node now."""
         await self._topology.refresh()
-        shards = list(self._topology.shards.values())
-        statuses = await self.read_replica_statuses()
-        return sorted(
-            shard.shard_id
-            for shard in shards
-            if not _is_fully_replicated([statuses.get((shard.shard_id, node_id)) for node_id in shard.replicas])
-        )
-
-    async def read_replica_statuses(self) -> dict[tuple[int, str], ReplicaStatus]:
-        """Return the status of every replica whose node answers, by shard id and node id."""
-
-        async def list_replicas(node_id: str) -> list[ReplicaStatus]:
-            try:
-                return await self._call_node(node_id, LIST_REPLICAS, Empty(), _STATUS_TIMEOUT_S)
-            except DraftmarkError:
-                return []
-
-        node_ids = list(self._topology.nodes)
-        replies = await gather_bounded(map(list_replicas, node_ids), MAX_STATUS_CALL_COUNT)
-        return {
-            (status.shard_id, node_id): status
-            for node_id, statuses in zip(node_ids, replies, strict=True)
-            for status in statuses
-        }
+        return len((await survey_nodes(self._context)).list_under_replicated_shards(self._topology))
 
     async def _call_node(
         self, node_id: str, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float
@@ -212,15 +183,6 @@ class ShardClient:
             if route != self._get_route(shard_id):
                 del self._route_changes[shard_id]
                 future.set_result(None)
-
-
-def _is_fully_replicated(statuses: list[ReplicaStatus | None]) -> bool:
-    trusted = [status for status in statuses if status is not None and status.is_trusted]
-    return (
-        len(trusted) == len(statuses)
-        and len({status.epoch for status in trusted}) == 1
-        and any(status.is_fully_replicated for status in trusted)
-    )
 
 
 def _abandon_call(call: asyncio.Task[ResponseT]) -> None:

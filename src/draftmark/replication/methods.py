@@ -26,6 +26,16 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     commit_index: int
 
 
+class NodeReport(msgspec.Struct, frozen=True):
+    node_id: str
+    incarnation: int  # Different after every restart, which resets `exchanged_bytes`.
+    replicas: list[ReplicaStatus]
+    is_disk_slow: bool
+    indirect_callers: list[str]  # The processes that reach this node only through a detour.
+    unreachable_members: tuple[str, ...]  # Of the coordinator.
+    exchanged_bytes: dict[str, int]  # By purpose.
+
+
 class SnapshotRequest(msgspec.Struct, frozen=True):
     shard_id: int
     requester: str
@@ -58,7 +68,7 @@ class Chunk(msgspec.Struct, frozen=True):
 DELIVER_MESSAGE = Method("replication.deliver_message.v2", Envelope, Empty, "replication")
 # Messages of one method stay in order. With a method of their own, entries do not delay heartbeats.
 DELIVER_ENTRIES = Method("replication.deliver_entries.v1", Envelope, Empty, "replication")
-LIST_REPLICAS = Method("replication.list_replicas.v1", Empty, list[ReplicaStatus])
+REPORT_NODE = Method("replication.report_node.v1", Empty, NodeReport)
 OPEN_SNAPSHOT = Method("replication.open_snapshot.v1", SnapshotRequest, SnapshotManifest, "replication")
 READ_CHUNK = Method("replication.read_chunk.v1", ChunkRequest, Chunk, "replication")
 CLOSE_SNAPSHOT = Method("replication.close_snapshot.v1", SnapshotRequest, Empty, "replication")

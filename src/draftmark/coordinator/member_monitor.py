@@ -1,0 +1,23 @@
+"""One process's periodic check of every coordinator member, including those that it is not using."""
+
+import asyncio
+import random
+
+from draftmark.coordinator.base import MemberHealth
+from draftmark.coordinator.context import ProcessContext
+
+_MIN_INTERVAL_S = 3.0
+
+
+class MemberMonitor:
+    def __init__(self, context: ProcessContext, interval_s_per_node: float) -> None:
+        """The interval grows with the cluster, so that the total load on the coordinator does not."""
+        self.health = MemberHealth()
+        self._context = context
+        self._interval_s_per_node = interval_s_per_node
+
+    async def run_checks(self) -> None:
+        while True:
+            interval_s = max(_MIN_INTERVAL_S, self._interval_s_per_node * len(self._context.topology.nodes))
+            await asyncio.sleep(random.uniform(0.5, 1.5) * interval_s)
+            self.health = await self._context.coordinator.check_members()

@@ -1,0 +1,148 @@
+"""A table's immutable, consecutively numbered routing maps in the coordinator, as one gateway caches them.
+
+A retry needs the exact map of its batch, but only for as long as the batch's record lasts. A scan needs only a superset
+of the shards that a key was ever routed to. So old maps are retired into one summary of bounded size.
+"""
+
+import asyncio
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from draftmark.coordinator.base import MAX_TRANSACTION_KEY_COUNT, Coordinator
+from draftmark.coordinator.records import decode_record, encode_record
+from draftmark.coordinator.table_records import ROUTING_PREFIX
+from draftmark.ingest.hashing import SLOT_COUNT
+from draftmark.ingest.routing import RoutingMap
+from draftmark.storage.shard_state import BATCH_RETENTION_US, HOUR_US
+
+REUSABLE_VERSION_COUNT = 16  # A gateway selects one of the newest versions,
+RESELECTION_INTERVAL_S = 3600.0  # and at least this often.
+RETIREMENT_AGE_US = BATCH_RETENTION_US + 2 * HOUR_US
+_MAX_SHARD_LIST_COUNT = 16
+_ALL_SLOTS = np.arange(SLOT_COUNT, dtype=np.uint16)
+
+
+class _StoredMap(RoutingMap, frozen=True):
+    created_tick: int = 0  # 0 if it is unknown.
+
+
+class RetiredMaps(msgspec.Struct, frozen=True):
+    """Together with the later versions, it covers every shard to which a version before `version_count` routes."""
+
+    version_count: int = 0
+    home_shard_ids: tuple[int, ...] = ()  # The shards of version 0.
+    plain_maps: tuple[RoutingMap, ...] = ()  # One per list of shards, without exclusions and spreads.
+    scattered_slots: bytes = bytes(SLOT_COUNT // 8)  # A bitmap of the slots that can be on any shard.
+
+    def add_maps(self, maps: Sequence[RoutingMap], later_map: RoutingMap) -> "RetiredMaps":
+        plain_maps = list(map(RoutingMap, dict.fromkeys(each.shard_ids for each in (*self.plain_maps, *maps))))
+        kept_maps = plain_maps[-_MAX_SHARD_LIST_COUNT:]
+        kept_shards = np.stack([each.find_default_shards(_ALL_SLOTS) for each in kept_maps])
+        is_scattered = self._unpack_scattered_slots()
+        for routing_map in (*plain_maps[:-_MAX_SHARD_LIST_COUNT], *maps):
+            is_scattered |= (routing_map.find_default_shards(_ALL_SLOTS) != kept_shards).all(axis=0)
+            for slot in routing_map.spread_slots:
+                if not set(routing_map.get_spread_shards(slot)) <= set(later_map.get_spread_shards(slot)):
+                    is_scattered[slot] = True
+        return RetiredMaps(
+            self.version_count + len(maps),
+            self.home_shard_ids or maps[0].shard_ids,
+            tuple(kept_maps),
+            np.packbits(is_scattered).tobytes(),
+        )
+
+    def has_scattered_slot(self, slots: np.ndarray) -> bool:
+        return bool(self._unpack_scattered_slots()[slots].any())
+
+    def _unpack_scattered_slots(self) -> np.ndarray:
+        return np.unpackbits(np.frombuffer(self.scattered_slots, np.uint8)).view(bool)
+
+
+class RoutingHistory:
+    def __init__(self, coordinator: Coordinator, table_id: str) -> None:
+        self.maps: dict[int, RoutingMap] = {}  # By ascending version, without the retired ones.
+        self.version_count = 0
+        self._coordinator = coordinator
+        self._prefix = f"{ROUTING_PREFIX}{table_id}/"
+        self._retired_key = f"{self._prefix}retired"
+        self._retired = RetiredMaps()
+        self._retired_revision = 0
+        self._created_ticks: dict[int, int] = {}
+        self._lock = asyncio.Lock()
+        self._loaded_through_tick = -1
+
+    @property
+    def home_shard_ids(self) -> tuple[int, ...]:
+        return self._retired.home_shard_ids or self.maps[0].shard_ids
+
+    @property
+    def newest_map(self) -> RoutingMap:
+        return self.maps.get(self.version_count - 1) or RoutingMap(())
+
+    @property
+    def newest_tick(self) -> int:
+        return self._created_ticks.get(self.version_count - 1, 0)
+
+    def find_shards(self, slots: np.ndarray) -> set[int]:
+        maps = (*self._retired.plain_maps, *self.maps.values())
+        if self._retired.has_scattered_slot(slots):
+            return set().union(*(routing_map.shard_ids for routing_map in maps))
+        return set().union(*(routing_map.find_shards(slots) for routing_map in maps))
+
+    async def load_maps(self, through_tick: int | None = None) -> None:
+        """Load the maps that can have routed rows stamped up to the closed tick `through_tick`, or up to now."""
+        # A map is committed before any row is routed by it, so one read after a tick has closed covers that tick.
+        if through_tick is not None and through_tick <= self._loaded_through_tick:
+            return
+        async with self._lock:
+            if through_tick is None or through_tick > self._loaded_through_tick:
+                await self._read_new_records()
+                self._loaded_through_tick = max(self._loaded_through_tick, through_tick or 0)
+
+    async def add_map(self, routing_map: RoutingMap, tick: int) -> int | None:
+        """Return the version of `routing_map`, or None if another gateway has changed the history since the load."""
+        async with self._lock:
+            # Reusing an equal map keeps an intermittent fault from adding versions.
+            for version in list(self.maps)[-REUSABLE_VERSION_COUNT:]:
+                if self.maps[version] == routing_map:
+                    return version
+            key = f"{self._prefix}{self.version_count}"
+            stored = _StoredMap(**msgspec.structs.asdict(routing_map), created_tick=tick)
+            expected = {key: 0, self._retired_key: self._retired_revision}  # A retired version is absent too.
+            if await self._coordinator.commit_transaction(expected, {key: encode_record(stored)}) is None:
+                return None
+            self._append_map(stored)
+            return self.version_count - 1
+
+    async def retire_maps(self, tick: int) -> None:
+        """Retire versions that no gateway could select for RETIREMENT_AGE_US, as many as fit in one transaction."""
+        old_versions = [key for key, created in self._created_ticks.items() if 0 < created <= tick - RETIREMENT_AGE_US]
+        max_version = max(old_versions, default=0) - REUSABLE_VERSION_COUNT
+        versions = [version for version in self.maps if version <= max_version][: MAX_TRANSACTION_KEY_COUNT - 1]
+        if not versions:
+            return
+        expected = {self._retired_key: self._retired_revision}
+        retired = await asyncio.to_thread(self._retired.add_maps, [self.maps[key] for key in versions], self.newest_map)
+        writes = dict.fromkeys(f"{self._prefix}{version}" for version in versions)
+        await self._coordinator.commit_transaction(expected, {**writes, self._retired_key: encode_record(retired)})
+
+    async def _read_new_records(self) -> None:
+        """The summary is read last: it tells whether the first absent version is retired or does not exist yet."""
+        while True:
+            while entry := await self._coordinator.read_entry(f"{self._prefix}{self.version_count}"):
+                self._append_map(decode_record(entry.value, _StoredMap))
+            entry = await self._coordinator.read_entry(self._retired_key)
+            if entry is None or entry.revision == self._retired_revision:
+                break
+            self._retired, self._retired_revision = decode_record(entry.value, RetiredMaps), entry.revision
+            self.version_count = max(self.version_count, self._retired.version_count)
+        # Only now are the later versions loaded on which the summary relies.
+        for version in [version for version in self.maps if version < self._retired.version_count]:
+            del self.maps[version], self._created_ticks[version]
+
+    def _append_map(self, stored: _StoredMap) -> None:
+        self.maps[self.version_count] = RoutingMap(stored.shard_ids, stored.excluded_shard_ids, stored.spread_slots)
+        self._created_ticks[self.version_count] = stored.created_tick
+        self.version_count += 1

@@ -1,0 +1,112 @@
+"""What the nodes report about themselves, and what follows from it for each node and shard."""
+
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+
+from draftmark.coordinator.base import MemberHealth
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import NodeRecord
+from draftmark.coordinator.topology import Topology
+from draftmark.errors import DraftmarkError
+from draftmark.replication.methods import REPORT_NODE, NodeReport, ReplicaStatus
+from draftmark.rpc import Empty
+from draftmark.tasks import gather_bounded
+
+# With more at once, calls time out while this process is still opening its connections.
+MAX_STATUS_CALL_COUNT = 64
+_REPORT_TIMEOUT_S = 2.0
+
+NodeState = Literal["up", "degraded", "unreachable"]
+
+
+class Problem(msgspec.Struct, frozen=True, order=True):
+    kind: str  # docs/monitoring.md lists them.
+    subject: str  # The id of a node or gateway, the name of a table or shard, or "coordinator".
+    message: str
+
+
+@dataclass(frozen=True)
+class Survey:
+    """The nodes as one process, the observer, sees them."""
+
+    observer: str
+    reports: dict[str, NodeReport | None]  # By node id. None if the node did not answer.
+
+    def get_replica_statuses(self) -> dict[tuple[int, str], ReplicaStatus]:
+        """Return the status of every replica whose node answered, by shard id and node id."""
+        return {
+            (status.shard_id, node_id): status
+            for node_id, report in self.reports.items()
+            for status in (report.replicas if report else ())
+        }
+
+    def list_under_replicated_shards(self, topology: Topology) -> list[int]:
+        """Return the shards with a replica that is down or not caught up."""
+        statuses = self.get_replica_statuses()
+        return sorted(
+            shard.shard_id
+            for shard in topology.shards.values()
+            if not _is_fully_replicated([statuses.get((shard.shard_id, node_id)) for node_id in shard.replicas])
+        )
+
+    def list_problems(self, member_health: MemberHealth) -> list[Problem]:
+        """`member_health` is the observer's. A member that it cannot reach either is not blamed on a node."""
+        problems = {
+            Problem("coordinator_alarm", "coordinator", f"etcd has raised the alarm {alarm} and refuses writes")
+            for alarm in member_health.alarms
+        }
+        problems.update(_describe_members(self.observer, member_health.unreachable_members))
+        for node_id, report in self.reports.items():
+            if report is None:
+                problems.add(Problem("unreachable", node_id, f"{node_id} does not answer {self.observer}"))
+                continue
+            if report.is_disk_slow:
+                problems.add(Problem("slow_disk", node_id, f"the disk of {node_id} is slow"))
+            for caller in report.indirect_callers:
+                message = f"the link between {' and '.join(sorted((caller, node_id)))} is cut; calls take a detour"
+                problems.update(Problem("cut_link", subject, message) for subject in (caller, node_id))
+            members = set(report.unreachable_members).difference(member_health.unreachable_members)
+            problems.update(_describe_members(node_id, members))
+        return sorted(problems)
+
+    def get_node_states(self, problems: Collection[Problem]) -> dict[str, NodeState]:
+        subjects = {problem.subject for problem in problems}
+        return {
+            node_id: "unreachable" if self.reports[node_id] is None else "degraded" if node_id in subjects else "up"
+            for node_id in sorted(self.reports, key=lambda node_id: (len(node_id), node_id))
+        }
+
+
+async def survey_nodes(context: ProcessContext, nodes: Collection[NodeRecord] | None = None) -> Survey:
+    """Ask `nodes`, by default all, for their reports now."""
+
+    async def fetch_report(node: NodeRecord) -> tuple[str, NodeReport | None]:
+        try:
+            report = await context.rpc_client.call(node.address, REPORT_NODE, Empty(), _REPORT_TIMEOUT_S)
+        except DraftmarkError:
+            return node.node_id, None
+        return node.node_id, report if report.node_id == node.node_id else None
+
+    nodes = list(context.topology.nodes.values()) if nodes is None else nodes
+    return Survey(context.process_name, dict(await gather_bounded(map(fetch_report, nodes), MAX_STATUS_CALL_COUNT)))
+
+
+def describe_training(table_name: str, state: str, cause: str) -> Problem:
+    return Problem(f"training_{state}", table_name, f'table "{table_name}" is {state}: {cause}')
+
+
+def _describe_members(process_name: str, members: Collection[str]) -> Iterator[Problem]:
+    for member in members:
+        yield Problem("coordinator_link", process_name, f"{process_name} cannot reach the coordinator member {member}")
+
+
+def _is_fully_replicated(statuses: list[ReplicaStatus | None]) -> bool:
+    trusted = [status for status in statuses if status is not None and status.is_trusted]
+    return (
+        len(trusted) == len(statuses)
+        and len({status.epoch for status in trusted}) == 1
+        and any(status.is_fully_replicated for status in trusted)
+    )
