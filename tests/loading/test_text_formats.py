@@ -1,7 +1,10 @@
 """CSV and NDJSON as people save them: the same rows as a clean file, or a refusal that names the cause."""
 
 import gzip
+import io
 import json
+import random
+import re
 from datetime import datetime
 
 import msgspec
@@ -9,6 +12,7 @@ import pytest
 
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding import decode_rows, delimited, ndjson, quoting
+from draftmark.ingest.decoding.header import Header
 from tests.loading.samples import CLEAN_CSV, EXPECTED_ROWS, HEADER, NDJSON, SCHEMA
 
 CLEAN_NDJSON = "".join(json.dumps(row, default=str) + "\n" for row in EXPECTED_ROWS)
@@ -213,8 +217,13 @@ def test_json_array_spans_blocks(monkeypatch):
     assert decode_text(" [\n]\n", NDJSON) == []
 
 
-@pytest.mark.parametrize("chunk_bytes", range(1, 8))
-def test_stray_quote_is_found_across_chunks(monkeypatch, chunk_bytes):
+@pytest.mark.parametrize("chunk_bytes", [1, 7, 1_000])
+def test_quote_scan_agrees_with_the_grammar(monkeypatch, chunk_bytes):
     monkeypatch.setattr(quoting, "_CHUNK_BYTES", chunk_bytes)
-    with pytest.raises(DraftmarkError, match="unbalanced quote"):
-        decode_text(HEADER + '2027-01-05,"A",,\n2027-01-05,"A"B,,\n')
+    field_pattern, generator = r'(("[^"]*")+|[^",\n]*)', random.Random(5)
+    for _ in range(150):
+        text = "".join(generator.choices(["ab,", '"a,\nb",', '"a""b"\n', '"",'], k=30))
+        index = generator.randrange(len(text))
+        text = text[:index] + generator.choice(["", "a", '"', '""']) + text[index:]
+        is_regular = re.fullmatch(rf"{field_pattern}([,\n]{field_pattern})*", text) is not None
+        assert quoting.scan_quotes(io.BytesIO(text.encode()), Header([], ",", 0, False)) == (True, is_regular)

@@ -13,7 +13,14 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
 from draftmark.cli.connection import pass_client
-from draftmark.cli.load_inputs import ValidatedFile, infer_schema, name_file_in_errors, open_files, validate_files
+from draftmark.cli.load_inputs import (
+    ValidatedFile,
+    infer_schema,
+    name_file_in_errors,
+    open_files,
+    print_notice,
+    validate_files,
+)
 from draftmark.client import Client
 from draftmark.client.answer import Answer
 from draftmark.client.connection import DEFAULT_PARALLELISM
@@ -182,7 +189,7 @@ def _store_files(
                 progress.advance(task, result.row_count)
                 repeated_row_count += result.row_count if result.watermark <= earlier_watermark else 0
         if repeated_row_count:
-            click.echo(
+            print_notice(
                 f"{file.name}: skipped {repeated_row_count:,} of {file.row_count:,} rows, which were already loaded; "
                 "a new --load-id stores the file again"
             )

@@ -12,6 +12,7 @@ import click
 import pyarrow as pa
 from rich.progress import Progress
 
+from draftmark.cli.terminal import escape_unprintable
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.files import InputFile
 from draftmark.ingest.decoding.inference import SchemaInference
@@ -47,6 +48,10 @@ class ValidatedFile:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
 
 
+def print_notice(text: str) -> None:
+    click.echo(escape_unprintable(text))
+
+
 @contextmanager
 def name_file_in_errors(name: str) -> Iterator[None]:
     try:
@@ -77,7 +82,7 @@ def open_files(
                 ignored_paths += other_paths
     if ignored_paths:
         examples = ", ".join(map(str, ignored_paths[:_MAX_LISTED_PATH_COUNT]))
-        click.echo(f"Skipping hidden, empty and marker files ({len(ignored_paths):,} in all): {examples}")
+        print_notice(f"Skipping hidden, empty and marker files ({len(ignored_paths):,} in all): {examples}")
     if not paths:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "the paths have no data file")
     files = {}
@@ -103,9 +108,9 @@ def validate_files(files: dict[str, InputFile], schema: TableSchema, progress: P
     for name, file in files.items():
         validated = _validate_file(name, file, schema, progress)
         for omission in sorted(file.notation.omissions):
-            click.echo(f"{name}: skipping {omission}")
+            print_notice(f"{name}: skipping {omission}")
         if validated.row_count and (first := distinct_files.setdefault(validated.digest, validated)) is not validated:
-            click.echo(f"{name}: skipped, because it has the same contents as {first.name}")
+            print_notice(f"{name}: skipped, because it has the same contents as {first.name}")
     notations = [file.notation for file in files.values()]
     for name in notations[0].excluded_names.difference(*(item.found_excluded_names for item in notations)):
         raise DraftmarkError(ErrorCode.UNKNOWN_COLUMN, f'--exclude-column: no file has a column "{name}"')

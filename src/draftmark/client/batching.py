@@ -15,7 +15,8 @@ from draftmark.ingest.decoding.texts import convert_texts
 from draftmark.schema import TableSchema
 
 MAX_PART_BYTES = 16 << 20
-MAX_PART_ROW_COUNT = 200_000  # With the most columns that a table can have, this is within a gateway's limit.
+MAX_PART_ROW_COUNT = 1_000_000
+_MAX_NARROW_ROW_BYTES = 256
 VALUE_BYTES = 8
 _MAX_SHARED_DICTIONARY_BYTES = 1 << 20
 
@@ -30,18 +31,22 @@ def derive_part_key(idempotency_key: str, part_index: int) -> str:
 
 def cut_parts(schema: TableSchema, tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
     """Yield one or more requests' rows. `tables` have the type `schema.to_arrow()` and one chunk."""
+    max_bytes, max_row_count = MAX_PART_BYTES, MAX_PART_ROW_COUNT
+    if schema.raw_row_bytes > _MAX_NARROW_ROW_BYTES:
+        # NULLs take memory too. Both limits change, so part 0 conflicts if ADD COLUMN made the table wide since then.
+        max_bytes, max_row_count = max_bytes // 2, max_row_count // 8
     slices: list[pa.Table] = []
     row_count = size_bytes = 0
     for table in tables:
         end_offsets = np.cumsum(_measure_rows(table))
         start = 0
         while start < table.num_rows:
-            if size_bytes >= MAX_PART_BYTES or row_count >= MAX_PART_ROW_COUNT:
+            if size_bytes >= max_bytes or row_count >= max_row_count:
                 yield _build_part(schema, slices)
                 slices, row_count, size_bytes = [], 0, 0
             part_offset = (end_offsets[start - 1] if start else 0) - size_bytes
-            last = int(np.searchsorted(end_offsets, part_offset + MAX_PART_BYTES))
-            stop = min(last + 1, start + MAX_PART_ROW_COUNT - row_count, table.num_rows)
+            last = int(np.searchsorted(end_offsets, part_offset + max_bytes))
+            stop = min(last + 1, start + max_row_count - row_count, table.num_rows)
             slices.append(_slice_rows(schema, table, start, stop))
             row_count, size_bytes, start = row_count + stop - start, end_offsets[stop - 1] - part_offset, stop
     yield _build_part(schema, slices or [schema.to_arrow().empty_table()])

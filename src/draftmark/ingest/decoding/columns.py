@@ -22,6 +22,8 @@ from draftmark.schema import Column, TableSchema
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
 _VIEW_TYPES = (pa.string_view(), pa.binary_view())
+_SIMPLE_TYPE_IDS = {item.id for item in (pa.string(), pa.int64(), pa.float64(), pa.timestamp("us"))}
+_STRING_TYPE_IDS = {item.id for item in STRING_TYPES}  # Comparing ids is faster, which matters for small batches.
 
 
 def convert_table(
@@ -39,9 +41,10 @@ def convert_table(
     try:
         for column in schema.columns:
             arrays[column.name] = _flatten_column(inputs.get(column.name), column.type, table.num_rows, notation)
-        number_types = (StorageType.DOUBLE, StorageType.BIGINT)
-        number_names = (item.name for kind in number_types for item in schema.columns if item.storage_type is kind)
-        detect_decimal_mark((arrays[name] for name in number_names if arrays[name].type == pa.string()), notation)
+        if notation.decimal is None:
+            number_types = (StorageType.DOUBLE, StorageType.BIGINT)
+            names = (item.name for kind in number_types for item in schema.columns if item.storage_type is kind)
+            detect_decimal_mark((arrays[name] for name in names if arrays[name].type == pa.string()), notation)
         for column in schema.columns:
             values = arrays[column.name] = _convert_column(arrays[column.name], column, notation)
             if column.name == schema.time_column and values.null_count:
@@ -60,9 +63,7 @@ def _flatten_column(
     """Return one array. Unless the target is TEXT, it is not a dictionary and its strings are valid `pa.string()`."""
     if column is None or column.null_count == row_count:
         return pa.nulls(row_count)
-    check_decoded_size(sum(map(_measure_views, column.chunks)))
-    chunks = [simplify_layout(chunk) for chunk in column.chunks if len(chunk)]
-    values = chunks[0] if len(chunks) == 1 else pa.concat_arrays(chunks)
+    values = combine_simple_chunks(column)
     if pa.types.is_dictionary(values.type):
         if values.type.value_type not in STRING_TYPES:
             check_decoded_size(values.dictionary.nbytes * row_count // len(values.dictionary))
@@ -73,8 +74,17 @@ def _flatten_column(
         values = values.dictionary_decode()
     if column_type is ColumnType.TEXT:
         return values
-    values = decode_utf8(values) if values.type in STRING_TYPES else values
+    values = decode_utf8(values) if values.type.id in _STRING_TYPE_IDS else values
     return replace_null_marker(values, notation.null)
+
+
+def combine_simple_chunks(column: pa.ChunkedArray) -> pa.Array:
+    """Return one array, of a type for which Arrow has kernels."""
+    data_type = column.type
+    if (data_type.value_type if isinstance(data_type, pa.DictionaryType) else data_type).id not in _SIMPLE_TYPE_IDS:
+        check_decoded_size(sum(map(_measure_views, column.chunks)))
+        column = pa.chunked_array(map(_simplify_layout, column.chunks or [pa.nulls(0, data_type)]))
+    return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
 
 
 def _measure_views(values: pa.Array) -> int:
@@ -88,13 +98,13 @@ def _measure_views(values: pa.Array) -> int:
     return int(np.frombuffer(values.buffers()[1], np.uint32, 4 * len(values), 16 * values.offset)[::4].sum())
 
 
-def simplify_layout(values: pa.Array) -> pa.Array:
+def _simplify_layout(values: pa.Array) -> pa.Array:
     """Replace the types that Arrow's kernels lack: views, narrow floats and decimals, and most extension types."""
     data_type = values.type
-    if isinstance(data_type, pa.DictionaryType) and data_type.value_type not in STRING_TYPES:
-        return pa.DictionaryArray.from_arrays(values.indices, simplify_layout(values.dictionary))
+    if isinstance(data_type, pa.DictionaryType):
+        return pa.DictionaryArray.from_arrays(values.indices, _simplify_layout(values.dictionary))
     if isinstance(data_type, pa.BaseExtensionType) and data_type != pa.uuid():
-        return values.storage.cast(pa.bool_()) if data_type == pa.bool8() else simplify_layout(values.storage)
+        return values.storage.cast(pa.bool_()) if data_type == pa.bool8() else _simplify_layout(values.storage)
     if pa.types.is_decimal(data_type) and data_type.bit_width < 128:
         return values.cast(pa.decimal128(data_type.precision, data_type.scale))
     if data_type in _VIEW_TYPES:

@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
 from draftmark.ingest.decoding.blocks import NumberedRows, get_text_kind
-from draftmark.ingest.decoding.columns import replace_null_marker, simplify_layout
+from draftmark.ingest.decoding.columns import combine_simple_chunks, replace_null_marker
 from draftmark.ingest.decoding.limits import make_input_error
 from draftmark.ingest.decoding.names import match_columns, normalize_name, spell_name
 from draftmark.ingest.decoding.notation import Notation
@@ -146,7 +146,7 @@ class SchemaInference:
         self._row_count += rows.num_rows
         texts, kinds = {}, {}
         for input_field, column in zip(rows.schema, rows.columns, strict=True):
-            name, values = spell_name(input_field.name), simplify_layout(column.combine_chunks())
+            name, values = spell_name(input_field.name), combine_simple_chunks(column)
             evidence = self._evidence.setdefault(name, _ColumnEvidence(input_field.name))
             if (kind := get_text_kind(input_field)) is None:
                 evidence.add_typed_values(values)

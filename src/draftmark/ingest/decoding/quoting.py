@@ -18,23 +18,37 @@ _ENCLOSED_FIELD_PATTERN = re.compile(r'"[^"]*+(""[^"]*+)*+"')
 
 def scan_quotes(stream: pa.NativeFile, header: Header) -> tuple[bool, bool]:
     """Return whether the rows have a quote, and whether every quote encloses a field or is doubled within one."""
-    is_boundary = np.zeros(256, bool)
-    is_boundary[list(f'"\r\n{header.delimiter}{" " * header.is_padded}'.encode())] = True
-    quote_count, context = 0, b"\n"
-    while True:
-        chunk = stream.read(_CHUNK_BYTES)
-        text = context + (chunk or b"\n")
-        context = text[-2:]
-        if b'"' in text:
-            characters = np.frombuffer(text, np.uint8)
-            positions = np.flatnonzero(characters[1:-1] == ord('"'))
-            before_opening = characters.take(positions[quote_count % 2 :: 2])
-            after_closing = characters[2:].take(positions[1 - quote_count % 2 :: 2])
-            if not (is_boundary.take(before_opening).all() and is_boundary.take(after_closing).all()):
+    has_quotes, is_open, previous = False, False, b"\n"
+    while chunk := stream.read(_CHUNK_BYTES):
+        if previous == b'"' or b'"' in chunk:
+            # The prefix restores the state: whether a field is open, and the character before the chunk.
+            text = b'"' * (is_open != (previous == b'"')) + previous + chunk
+            characters = np.frombuffer(text + b"\n" * (-len(text) % 64), np.uint8)
+            is_boundary = characters == ord('"')
+            quotes = _pack_bits(is_boundary)
+            for character in f"\r\n{header.delimiter}{' ' * header.is_padded}":
+                is_boundary |= characters == ord(character)
+            enclosed = _accumulate_parity(quotes)
+            beside_quotes = quotes << 1 | quotes >> 1
+            beside_quotes[1:] |= quotes[:-1] >> 63
+            beside_quotes[:-1] |= quotes[1:] << 63
+            if (beside_quotes & ~(enclosed | _pack_bits(is_boundary))).any():
                 return True, False
-            quote_count += len(positions)
-        if not chunk:
-            return quote_count > 0, quote_count % 2 == 0
+            has_quotes, is_open = True, bool(enclosed[-1] >> 63)
+        previous = chunk[-1:]
+    return has_quotes, not is_open
+
+
+def _pack_bits(flags: np.ndarray) -> np.ndarray:
+    return np.packbits(flags, bitorder="little").view("<u8")
+
+
+def _accumulate_parity(words: np.ndarray) -> np.ndarray:
+    """Return the bits at which an odd number of the bits so far are set."""
+    for shift in (1, 2, 4, 8, 16, 32):
+        words = words ^ words << shift
+    words[1:] ^= -np.bitwise_xor.accumulate(words[:-1] >> 63)
+    return words
 
 
 def refuse_ambiguous_quotes(stream: pa.NativeFile, header: Header) -> None:

@@ -19,6 +19,7 @@ from draftmark.ingest.decoding.values import (
     map_distinct_values,
     refuse_values,
     trim_values,
+    view_text_bytes,
 )
 from draftmark.schema import Column
 
@@ -36,7 +37,9 @@ _NON_TEXT_PATTERN = re.compile(r"^\\x|[\x00-\x08\udc80-\udcff]")
 
 def decode_utf8(values: pa.Array) -> pa.Array:
     """Validate strings too: those of CSV, NDJSON and Arrow input arrive unchecked, so that the row is named here."""
-    binary = values.view(pa.binary()) if values.type == pa.string() else values.cast(pa.binary())
+    if values.type == pa.string() and view_text_bytes(values).max(initial=0) < 128:
+        return values
+    binary = values.cast(pa.binary())
     try:
         return binary.cast(pa.string())
     except pa.ArrowInvalid:

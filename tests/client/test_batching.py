@@ -1,0 +1,27 @@
+"""The cuts and keys of parts are part of the stored format."""
+
+import pyarrow as pa
+
+from draftmark.client.batching import MAX_PART_BYTES, cut_parts
+from draftmark.column_types import ColumnType
+from draftmark.ingest.decoding.columns import convert_table
+from draftmark.ingest.decoding.notation import Notation
+from draftmark.schema import Column, TableSchema
+
+
+def cut_values(values, column_count):
+    schema = TableSchema("t", tuple(Column(f"c{index}", ColumnType.TEXT) for index in range(column_count)))
+    return list(cut_parts(schema, [convert_table(schema, pa.table({"c0": values}), Notation())]))
+
+
+def test_parts_of_long_texts_carry_only_their_own_values():
+    values = [f"{index:060000}" for index in range(600)]
+    parts = cut_values(values, 1)
+    assert [part.num_rows for part in parts] == [280, 280, 40]
+    assert max(part.nbytes for part in parts) < 1.01 * MAX_PART_BYTES
+    assert pa.concat_tables(parts)["c0"].to_pylist() == values
+
+
+def test_parts_of_a_wide_table_have_fewer_rows():
+    assert [part.num_rows for part in cut_values(["a"] * 130_000, 64)] == [130_000]
+    assert [part.num_rows for part in cut_values(["a"] * 130_000, 65)] == [125_000, 5_000]
