@@ -3,7 +3,7 @@
 ## Reruns without duplicates
 
 A load can be killed, and a file can have a bad row near its end. Both are followed by a rerun. The options were
-compared by reasoning; only the last was built.
+compared by reasoning; the last was built for 0.2.0.
 
 | Idempotency key | Failure |
 |---|---|
@@ -15,12 +15,52 @@ compared by reasoning; only the last was built.
 With whole-file validation a bad row stores nothing, so the fixed file needs no relation to the old one. The first
 pass also determines the notation: a file sorted by time has twelve days of ambiguous dates before its first `13/`.
 
+That key stored a moved file twice, and any file after 25 hours. The path is now out of the key, and the values of
+partition directories are in it, since `region=east/part-0` and `region=west/part-0` can have equal bytes. Two equal
+files are now one, and the command says so. For the time limit, by reasoning:
+
+| Record of a loaded file | Assessment |
+|---|---|
+| A ledger in the coordinator | Skips a file without decoding it, but is not committed with the rows, and is lost with the coordinator. An interrupted file still needs batch records. |
+| **Batch records that never expire** | Chosen. 56 bytes per 16 MiB and replica. A rerun still decodes and sends the file. |
+
+A part counts as already loaded if its watermark was published before the command started. A duplicate flag in the
+response would also be set by the client's own retries. Unfinished batch records still expire, so a request that a dying
+gateway stored in part is stored again by a rerun more than a day later.
+
+## Cutting an insert
+
+Parts were cut by Arrow's byte count, under the keys K-0, K-1 and so on, while a small table went under K. The same rows
+as int32 instead of int64 were stored twice. Keys by row offset do not help: a part at a new offset is stored while its
+neighbor conflicts. Cuts now depend on the values alone, with NULL as zero bytes for the sake of ADD COLUMN. Part 0 has
+the key K and goes first, so the remaining differences end in a conflict.
+
+One limit of 200,000 rows would suit the widest table, but took a load of 10M one-column rows from 1.6-2.0 s to
+2.9-3.1 s. With 1,000,000 rows for narrow tables it takes 1.8-2.0 s against 1.4-1.5 s.
+
 ## Ambiguity
 
 A value is read only if the file rules out the other reading. The exceptions are `1.234` in a DOUBLE column of a file
 that is not semicolon-separated, and day-first dotted dates; refusing those would refuse ordinary files. The first
 version did not record such an assumption, so a later block could switch to decimal commas and leave the blocks of one
 request read under two notations. The assumption now binds the rest of the input.
+
+Later faults all came from guesses that dropped something:
+
+- The header search split the sample at line breaks, so a header with a quoted line break looked like a title. It now
+  parses records. A title needs evidence: a blank line below it, a known table, or a column of numbers under a name.
+- Tab-separated files often have no quoting, so `"best pizza` and a later `tv 55"` merged three rows. Such a file is
+  refused if it is also a table without quoting. That test is wrong for commas: `1,"12 Main St⏎Springfield, IL"` passes
+  it, and is ordinary CSV.
+- Arrow reads `"best" pizza` as `best pizza`. A scan of quote parity now finds it. With `flatnonzero` on the quotes, CSV
+  with four quoted columns decoded at 0.91 of its former rate; with bit masks at 0.93.
+- Concatenated Parquet files read as the first alone, since the last footer's offsets point into it. The gap before the
+  footer is searched for two adjacent magic numbers.
+- Refusing every number of over 15 digits would refuse most files of pandas and NumPy. A number is exact if it is its
+  double's shortest text, or that double printed to the same number of digits.
+
+Of 186 resaved variants of four samples, none lost a row or changed a value. One made `0.25-` a code; it is now refused.
+Files with `1200.0` for 1200, or with serial dates, get DOUBLE columns.
 
 ## What testing found
 
@@ -60,9 +100,17 @@ for all but two of them took `load --create` of a 1M-row CSV file from 14.0 s to
 
 ## Types without a column type
 
-BOOLEAN, DATE and NUMERIC are not column types, so `--create` maps them. Loading such files into an installed build
+In 0.2.0, `--create` mapped BOOLEAN, DATE and NUMERIC to other types. Loading such files into an installed build
 showed three faults of that mapping. Every Parquet decimal became a double, which rounded 2^60 + 1 without a message;
 scale 0 is now BIGINT, which refuses what does not fit. A numeric Parquet column of NULLs became TEXT, because only
 values were counted. A date is a TIMESTAMP, so `GROUP BY order_date` asks the models for one bucket per microsecond; the
 refusal now names `::date`. Booleans as BIGINT 0 and 1 were not tried: a CSV file's `TRUE` would then need a conversion
 that no other integer column has.
+
+They are column types now. Nested values become JSON on the client only: a list of 2^31 NULLs takes no bytes in Arrow,
+so a gateway cannot bound the work by the size of a body.
+
+Timed alternately with 0.2.0 in one process, on a loaded machine, the converters first ran at 0.85 to 0.96 of its rate
+for 100-row batches. Testing the type id once, instead of each layout for each chunk, gave 0.94 to 1.01. Batches of
+65,536 rows are at 1.00 to 1.14, except for quoted CSV. `load --create`, three runs each: 3M freight rows of Parquet in
+3.5-4.2 s against 3.9-4.5 s, and 1M rows of CSV in 4.2-4.3 s against 4.2 s.
