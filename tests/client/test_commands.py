@@ -5,6 +5,8 @@ import json
 import os
 import subprocess
 import sys
+from datetime import date
+from decimal import Decimal
 
 import psutil
 import pyarrow as pa
@@ -71,6 +73,14 @@ def test_rerun_after_a_bad_row_or_an_interruption_stores_each_row_once(run_comma
     assert read_value(run_command, "SELECT COUNT(*) FROM load_reruns") == 5_000
     run_command("load", "--load-id", "again", "load_reruns", path)
     assert read_value(run_command, "SELECT COUNT(*) FROM load_reruns", "--mode", "exact") == 10_000
+
+
+def test_parquet_types_reach_sql(run_command, tmp_path):
+    columns = {"day": [date(2027, 1, 5)] * 2, "is_hazmat": [True, False], "cost": [Decimal("0.25"), Decimal("7.10")]}
+    pyarrow.parquet.write_table(pa.table(columns | {"x": pa.array([1.1] * 2, pa.float32())}), tmp_path / "rows")
+    run_command("load", "--create", "load_types", tmp_path)
+    sql = "SELECT COUNT(*) FROM load_types WHERE is_hazmat = 't' AND day = '2027-01-05' AND x = 1.1::real AND cost < 1"
+    assert read_value(run_command, sql, "--mode", "exact") == 1
 
 
 def test_file_is_known_by_its_contents(run_command, tmp_path):
