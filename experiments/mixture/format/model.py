@@ -112,6 +112,7 @@ class Model:
     families: tuple[Family, ...]  # The first is the whole table.
     sample: Sample
     cluster_sizes: np.ndarray  # [column + 1]: how many rows repeat one value; last, how many arrive together.
+    time_roughness: float  # The variance of interpolating a fine time bin at the share s, divided by s * (1 - s).
     lag_dependence: dict[str, np.ndarray]  # [column]: the root of the share of a lag's variance that it explains.
     rounding_ratio: float  # The variance of rounding in reports, relative to that of sampling.
 

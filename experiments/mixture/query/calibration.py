@@ -190,7 +190,7 @@ def _compute_errors(
     constants, fit, table, columns = request.constants, work.fits[0], work.table, request.filters.columns
     key_row_count, rates = request.marginals.row_counts[key], fit.rates
     product, drift, edge_share, edge_change, bin_error, edge_variance = 1.0, 0.0, 0.0, 0.0, 0.0, 0.0
-    largest, second_largest = request.cluster_sizes[columns[0]] if columns[0] >= 0 else 1.0, 1.0
+    largest, second_largest = 1.0, 1.0
     for index in range(1, len(columns)):
         passing_count, overall_edge, uncertain_count = work.overall[index]
         share, overall_share = table[1 << index >> 1, COUNT], passing_count / key_row_count
@@ -203,6 +203,7 @@ def _compute_errors(
         edge_variance += sensitivity * edge * count * abs(1 - count / key_row_count)
         cluster_size = request.cluster_sizes[columns[index]]
         largest, second_largest = max(largest, cluster_size), max(second_largest, min(largest, cluster_size))
+    cluster_size = second_largest if len(columns) > 2 else largest  # An interaction needs two clustered filters.
     gap = abs(rates[COUNT] - product)
     dependence = gap / (gap + np.sqrt(fit.residuals[COUNT] * rates[COUNT]) + TINY)
     count_bias = (constants.profile_bin * bin_error) ** 2 + constants.drift**2 * (
@@ -215,7 +216,10 @@ def _compute_errors(
     )
     for aggregate, gap in enumerate((count_gap, sum_gap, sum_gap - mean * valid_gap)):
         square, residual = squares[aggregate], fit.residuals[aggregate]
-        noise = np.sqrt(largest * second_largest) * (count * residual + edge_variance * square)
+        noise = cluster_size * (count * residual + edge_variance * square)
+        if aggregate:  # The variation of the measure is clustered only if the measure is.
+            variation = count * min(residual, fit.residuals[2]) + edge_variance * squares[2]
+            noise -= max(cluster_size - request.cluster_sizes[columns[0]], 0) * variation
         work.errors[0, aggregate] = (
             constants.noise**2 * (noise + max(square, table_squares[aggregate])) + fit.variances[aggregate]
         )

@@ -13,7 +13,9 @@ _SCALES = np.array([1, 1.5, 2.2, 3.3, 5, 8, 13, 22, 40])
 _PRIORS = _SCALES**-3 / (_SCALES**-3).sum()
 _MAX_TESTED_GROUP_COUNT = 256
 _MIN_TESTED_SAMPLE_SIZE = 20
-_OUTLIER_CHI_SQUARE = 3.3**2
+_LARGE_SAMPLE_SIZE = 100
+_OUTLIER_CHI_SQUARE = 7
+_LIKELY_VARIANCE_SHARE = 0.35  # The error model bounds awkward cases, so a typical error is smaller.
 
 
 @compile_kernel
@@ -70,26 +72,47 @@ def combine_evidence(
 ) -> None:
     """Replace `estimates` and `variances` with their posteriors, given the sample's estimates less them, `residuals`.
 
-    The errors of a query share an unknown scale. Half of their variance beyond scale 1 is common to all its groups.
+    `sizes` are the expected numbers of sampled rows. Small and large groups err for different reasons.
     """
-    tested = np.flatnonzero((sizes >= _MIN_TESTED_SAMPLE_SIZE) & (variances > 1e-4 * sample_variances))
-    tested, log_weights = tested[:_MAX_TESTED_GROUP_COUNT], np.log(_PRIORS)
+    for is_large in (False, True):
+        groups = np.flatnonzero(((sizes >= _LARGE_SAMPLE_SIZE) == is_large) & (variances > 0))
+        _combine_groups(groups, estimates, variances, residuals, sample_variances, sizes)
+
+
+@compile_kernel
+def _combine_groups(
+    groups: np.ndarray,
+    estimates: np.ndarray,
+    variances: np.ndarray,
+    residuals: np.ndarray,
+    sample_variances: np.ndarray,
+    sizes: np.ndarray,
+) -> None:
+    """The errors of `groups` share an unknown scale. Half of their variance beyond scale 1 is common to all."""
+    is_tested = (sizes[groups] >= _MIN_TESTED_SAMPLE_SIZE) & (variances[groups] > 1e-3 * sample_variances[groups])
+    tested, log_weights = groups[is_tested][:_MAX_TESTED_GROUP_COUNT], np.log(_PRIORS)
     for index, scale in enumerate(_SCALES):
         log_weights[index] += _fit_common_error(tested, variances, residuals, sample_variances, scale**2)[0]
     weights = np.exp(log_weights - log_weights.max())
     square = max((weights * _SCALES**2).sum() / weights.sum() / (_PRIORS * _SCALES**2).sum(), 1)
     _, common_error, common_variance = _fit_common_error(tested, variances, residuals, sample_variances, square)
-    for group in range(len(estimates)):
+    for group in groups:
         loading, sample_variance = np.sqrt(variances[group] * (square - 1) / 2), sample_variances[group]
         variance, residual = variances[group] + loading**2, residuals[group] - loading * common_error
-        is_outlier = variance > 0 and residual**2 > _OUTLIER_CHI_SQUARE * (variance + sample_variance)
-        variance += is_outlier * residual**2
-        gain = variance / (variance + sample_variance) if is_outlier or sizes[group] >= _MIN_TESTED_SAMPLE_SIZE else 0
-        estimates[group] += loading * common_error + gain * residual
-        # An outlier may be the sample's, so its interval reaches most of the way back.
-        variances[group] = (
-            (1 - gain) * variance + ((1 - gain) * loading) ** 2 * common_variance + 3 * is_outlier * sample_variance
+        # The more precise the model is, the likelier it is that an outlier is the sample's.
+        threshold = (
+            _OUTLIER_CHI_SQUARE + 2 * np.log1p(sample_variance / variance)
+            if residual**2 > _OUTLIER_CHI_SQUARE * sample_variance
+            else np.inf
         )
+        is_outlier = residual**2 > threshold * (variance + sample_variance)
+        variance += is_outlier * residual**2
+        likely_variance = variance - (1 - _LIKELY_VARIANCE_SHARE) * variances[group]
+        is_used = is_outlier or sizes[group] >= _MIN_TESTED_SAMPLE_SIZE
+        gain = is_used * likely_variance / (likely_variance + sample_variance)
+        estimates[group] += loading * common_error + gain * residual
+        variances[group] = (1 - gain) ** 2 * (variance + loading**2 * common_variance)
+        variances[group] += (gain**2 + 2 * is_outlier) * sample_variance
 
 
 @compile_kernel

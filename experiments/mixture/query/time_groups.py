@@ -8,10 +8,12 @@ import numpy as np
 from experiments.mixture.format.bins import FineBins, TimeGrid
 from experiments.mixture.format.model import Model
 from experiments.mixture.query.filters import compute_share_below
-from experiments.mixture.simd import compile_kernel
+from experiments.mixture.simd import TINY, compile_kernel
 
 # The columns of TimeGroups.sums.
 ROWS, CUT_VARIANCE, LAG_RISK, LAG_VARIANCE = range(4)
+
+_OUTLIER_CHI_SQUARE = 12
 
 
 class TimeGroups(NamedTuple):
@@ -50,10 +52,31 @@ def locate_time_groups(model: Model, segments: TimeSegments, lag_mask: np.ndarra
         passing = np.searchsorted(np.flatnonzero(lag_mask), starts)
         fallbacks = lag_mask.take(starts[:-1], mode="clip")
         lag_shares = ((np.diff(passing) + 1e-3 * fallbacks) / (np.diff(starts) + 1e-3)).clip(1e-7, 1 - 1e-7)
+    bins = model.time_grid, model.time_bins, model.structure.encoding.time_bounds, model.time_roughness
     arrays = _share_buckets(
-        model.time_grid, model.time_bins, model.structure.encoding.time_bounds, *vars(segments).values(), lag_shares
+        *bins, model.sample.times, starts, segments.ranges, segments.groups, segments.group_count, lag_shares
     )
     return TimeGroups(*arrays, len(segments.groups) > 2 * segments.group_count)
+
+
+@compile_kernel
+def _correct_share(
+    bins: FineBins, index: int, share: float, roughness: float, times: np.ndarray, time_range: np.ndarray
+) -> tuple[float, float]:
+    """Return the share of a cut fine bin in `time_range`, and its variance. `times` are the bin's sampled rows'."""
+    rate = bins.counts[index] / (bins.maxima[index] - bins.minima[index])
+    for neighbor in (index - 1, index + 1):
+        if 0 <= neighbor < len(bins.counts):
+            other = bins.counts[neighbor] / (bins.maxima[neighbor] - bins.minima[neighbor] + 1)
+            roughness = max(roughness, ((rate - other) / (rate + other)) ** 2 / 2)
+    size, risk = len(times) + TINY, share * (1 - share)
+    variance = risk * (roughness + 1 / bins.counts[index]) + 1 / bins.counts[index] ** 2
+    sampled_share = (np.searchsorted(times, time_range[1]) - np.searchsorted(times, time_range[0]) + share) / (size + 1)
+    sample_variance = (sampled_share * (1 - sampled_share) + 1 / (size + 1)) / size
+    if (sampled_share - share) ** 2 > _OUTLIER_CHI_SQUARE * (risk / size + 1 / size**2):
+        return sampled_share, 2 * sample_variance
+    gain = variance / (variance + sample_variance)
+    return share + gain * (sampled_share - share), (1 - gain) * variance
 
 
 @compile_kernel
@@ -61,6 +84,9 @@ def _share_buckets(
     grid: TimeGrid,
     bins: FineBins,
     bounds: np.ndarray,
+    roughness: float,
+    sample_times: np.ndarray,
+    sample_starts: np.ndarray,
     ranges: np.ndarray,
     groups: np.ndarray,
     group_count: int,
@@ -81,11 +107,14 @@ def _share_buckets(
             )
             share = compute_share_below(minimum, maximum, ranges[segment, 1])
             share -= compute_share_below(minimum, maximum, ranges[segment, 0])
+            if 0 < share < 1:
+                times = sample_times[sample_starts[index] : sample_starts[index + 1]]
+                share, variance = _correct_share(bins, index, share, roughness, times, ranges[segment])
+                sums[group, CUT_VARIANCE] += variance * (count * lag_share) ** 2
             if share * count > 0:
                 buckets[entry_count], rows[entry_count] = index, share * count * lag_share
                 entry_count += 1
                 sums[group, ROWS] += share * count * lag_share
-                sums[group, CUT_VARIANCE] += share * (1 - share) * (count * lag_share) ** 2
                 if lag_share < 1:
                     sums[group, LAG_RISK] += share * count * np.sqrt(max(lag_share * (1 - lag_share) - 1e-5, 0))
                     sums[group, LAG_VARIANCE] += share * count * lag_share * (1 - lag_share)

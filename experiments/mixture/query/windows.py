@@ -44,16 +44,19 @@ def allocate_window(request: Request) -> Window:
 
 
 @compile_inline
-def _count_cut_rows(request: Request, level: int, column: int, count: float, share: float, noise_share: float) -> float:
+def _count_cut_rows(
+    request: Request, tier: np.void, grid: int, column: int, count: float, share: float, noise_share: float
+) -> float:
     """Return the variance, in rows, of taking the `share` of a bucket of `count` rows."""
-    marginals, risk = request.marginals, share * (1 - share)
+    marginals, level, risk = request.marginals, tier.time_levels[grid], share * (1 - share)
     variance = min(share, 1 - share) ** 2 * marginals.time_variances[level, column]
     if request.time_groups.is_periodic:  # Every bucket may err in the same direction.
         variance *= request.time_groups.spans[level, 1] - request.time_groups.spans[level, 0]
     else:
         variance = min(variance, risk / 2 * marginals.cut_variances[level, column])
     noise = request.constants.noise**2 * request.cluster_sizes[column] * count * risk * noise_share
-    return noise + (request.constants.time_variation * count) ** 2 * variance
+    scale = request.constants.series_variation if grid == SERIES else request.constants.time_variation
+    return noise + (scale * count) ** 2 * variance
 
 
 @compile_inline
@@ -115,7 +118,9 @@ def sum_totals(
             length, row_count, max_count = length + 1, row_count + share * count, max_count + count
             min_count += count * (share == 1)
             if share < _WHOLE_SHARE:
-                cut_rows += _count_cut_rows(request, level, -1, count, share, abs(1 - count / table_counts[bucket]))
+                cut_rows += _count_cut_rows(
+                    request, tier, np.int64(ARRIVALS), -1, count, share, abs(1 - count / table_counts[bucket])
+                )
                 cluster_size = request.cluster_sizes[-1]
                 cut_rows += _compute_trend_variance(
                     request, arrivals, table_counts, bucket, share, stop - first, -cluster_size
@@ -131,7 +136,7 @@ def sum_totals(
         share = window.row_counts[index] / counts[bucket]
         valid_count, total = valid_count + share * valid_counts[bucket], total + share * sums[bucket]
         if share < _WHOLE_SHARE and column >= 0:
-            cut_rows += _count_cut_rows(request, tier.time_levels[TOTALS], column, counts[bucket], share, 1.0)
+            cut_rows += _count_cut_rows(request, tier, np.int64(TOTALS), column, counts[bucket], share, 1.0)
             variance += _compute_trend_variance(request, sums, valid_counts, bucket, share, length, row_variance)
             if request.filters.weights[VALID]:
                 valid_variance += _compute_trend_variance(request, valid_counts, counts, bucket, share, length, -1.0)
@@ -168,7 +173,7 @@ def sum_marginals(
                         means[index, moment] += share / row_count * table[moment, bucket]
                 if share >= _WHOLE_SHARE:
                     continue
-                cut_rows[index] += _count_cut_rows(request, tier.time_levels[grid], columns[index], count, share, 1.0)
+                cut_rows[index] += _count_cut_rows(request, tier, grid, columns[index], count, share, 1.0)
                 cluster_size = request.cluster_sizes[columns[index]]
                 for moment in range(
                     COUNT if grid == COUNTS else VALID, (VALID if grid == COUNTS else EDGE) if index else 0

@@ -29,7 +29,7 @@ from experiments.mixture.training.plan import DEPENDENCE_SAMPLE_SIZE, Plan
 from experiments.mixture.training.reports import DENSITY_FAMILY, Block, BlockId, find_leaves
 from experiments.mixture.training.row_encoding import EncodedRows, encode_rows, read_numbers, read_times, sort_rows
 from experiments.mixture.training.trees import measure_dependence
-from experiments.mixture.training.variation import measure_cluster_sizes, measure_time_variances
+from experiments.mixture.training.variation import measure_cluster_sizes, measure_time_roughness, measure_time_variances
 
 
 class ReportMerger:
@@ -84,6 +84,7 @@ class ReportMerger:
             tuple(self._build_family(index, grid, densities, sample, leaves) for index in indices),
             Sample(len(order) / grid.row_counts[0], times[order], bin_starts, columns),
             measure_cluster_sizes(self._plan, grid, self._blocks),
+            measure_time_roughness(time_bins, times[order], bin_starts),
             lag_dependence,
             self._plan.rounding_ratio,
         )

@@ -2,13 +2,13 @@
 
 import numpy as np
 
-from experiments.mixture.format.bins import TimeGrid
+from experiments.mixture.format.bins import FineBins, TimeGrid
 from experiments.mixture.format.model import ARRIVALS, COUNTS
 from experiments.mixture.simd import TINY, compile_kernel
 from experiments.mixture.training.plan import Plan
 from experiments.mixture.training.reports import DENSITY_FAMILY, Block, BlockId
 
-_MAX_CLUSTER_BUCKET_ROW_COUNT = 4000
+_MIN_CLUSTER_KEY_ROW_COUNT = 500
 _MIN_CLUSTER_PAIR_COUNT = 100
 
 
@@ -73,38 +73,44 @@ def _correlate_pairs(
 
 
 def measure_cluster_sizes(plan: Plan, grid: TimeGrid, blocks: dict[BlockId, Block]) -> np.ndarray:
-    """Return Model.cluster_sizes: the dispersion between adjacent small buckets, in which drift hardly shows."""
-    column_count = len(plan.structure.scores)
-    dispersions: list[list[tuple[float, float]]] = [[] for _ in range(column_count + 1)]
+    """Return Model.cluster_sizes: the median over tiers of the dispersion between adjacent time buckets."""
+    dispersions: list[list[float]] = [[] for _ in range(len(plan.structure.scores) + 1)]
     for (family_index, tier_index), sums in blocks.items():
         if family_index == DENSITY_FAMILY:
             continue
         family = plan.families[family_index]
         tier, row_count = family.tiers[tier_index], family.sizes.mean_row_counts[tier_index]
         starts, bucket_counts = family.slot_starts[tier["bin_levels"][COUNTS]], tier["bucket_counts"]
-        if tier["key_count"] * (bucket_counts[COUNTS] - 1) >= _MIN_CLUSTER_PAIR_COUNT:
-            for column in np.flatnonzero(np.diff(starts) > 1):
-                counts = sums.counts[:200, :400, starts[column] : starts[column + 1]]
-                dispersion = _compute_dispersion(counts, counts.sum(2, keepdims=True))
-                dispersions[column].append((row_count / bucket_counts[COUNTS], dispersion))
-        if family_index and tier["key_count"] * (bucket_counts[ARRIVALS] - 1) >= _MIN_CLUSTER_PAIR_COUNT:
+        is_usable = tier["key_count"] * (bucket_counts - 1) >= _MIN_CLUSTER_PAIR_COUNT
+        for column in np.flatnonzero(np.diff(starts) > 1) if is_usable[COUNTS] else ():
+            counts = sums.counts[:, :, starts[column] : starts[column + 1]]
+            # Drift moves rows between adjacent bins, which hardly changes the share of the odd bins.
+            dispersions[column].append(_compute_dispersion(counts[..., 1::2].sum(2), counts.sum(2)))
+        if family_index and is_usable[ARRIVALS] and row_count >= _MIN_CLUSTER_KEY_ROW_COUNT:
             totals = grid.row_counts[grid.starts[tier["time_levels"][ARRIVALS]] :][: bucket_counts[ARRIVALS]]
-            dispersion = _compute_dispersion(sums.arrivals[:200, :, None], totals[None, :, None])
-            dispersions[-1].append((max(row_count / bucket_counts[ARRIVALS], 1e6 / row_count), dispersion))
-    sizes = np.ones(column_count + 1)
-    for column, items in enumerate(dispersions):
-        values = [
-            value for size, value in sorted(items)[:7] if size <= max(_MAX_CLUSTER_BUCKET_ROW_COUNT, min(items)[0])
-        ]
-        sizes[column] = max(np.median(values), 1) if values else 1
-    return sizes
+            dispersions[-1].append(_compute_dispersion(sums.arrivals, totals[None]))
+    return np.array([max(np.median(values or 1), 1.0) for values in dispersions])
 
 
 def _compute_dispersion(counts: np.ndarray, totals: np.ndarray) -> float:
-    """Return the chi-square per degree of freedom between adjacent buckets of `counts` [key, bucket, bin]."""
+    """Return the chi-square per degree of freedom between adjacent shares `counts` / `totals`, of [key, bucket]."""
     pooled = (counts[:, 1:] + counts[:, :-1]) / (totals[:, 1:] + totals[:, :-1] + TINY)
     precisions = totals[:, 1:] * totals[:, :-1] / (totals[:, 1:] + totals[:, :-1] + TINY)
-    observed = (precisions * np.diff(counts / (totals + TINY), axis=1) ** 2).sum(2)
-    expected = ((precisions > 0) * pooled * (1 - pooled)).sum(2) + TINY
+    observed = precisions * np.diff(counts / (totals + TINY), axis=1) ** 2
+    expected = (precisions > 0) * pooled * (1 - pooled) + TINY
     typical = np.median(observed / expected) + 1
     return float(np.minimum(observed, 8 * typical * expected).sum() / expected.sum())
+
+
+def measure_time_roughness(bins: FineBins, times: np.ndarray, bin_starts: np.ndarray) -> float:
+    """Return the variance of interpolating a fine time bin at the share s, divided by s * (1 - s).
+
+    `times[bin_starts[bin] : bin_starts[bin + 1]]` are the sorted times of each bin's sampled rows.
+    """
+    sizes = np.diff(bin_starts)
+    indices = np.flatnonzero((sizes > 1) & (bins.minima < bins.maxima))[:, None]
+    shares, minima = np.linspace(0.07, 0.93, 11), bins.minima[indices]
+    ranks = np.searchsorted(times, minima + (shares * (bins.maxima[indices] - minima)).astype(np.int64), "right")
+    squares = ((ranks - bin_starts[indices]) / sizes[indices] - shares) ** 2 / (shares * (1 - shares))
+    excesses, weights = squares.mean(1) - 1 / sizes[indices[:, 0]], sizes[indices[:, 0]] / len(times)
+    return float(max(weights @ excesses, 0) + np.sqrt(weights**2 @ excesses**2))
