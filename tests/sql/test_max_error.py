@@ -11,6 +11,7 @@ import pytest
 from draftmark.sql.aggregation import GroupEstimates, Interval
 from draftmark.sql.executor import execute_select
 from draftmark.sql.group_ids import request_group_ids
+from draftmark.sql.parser import parse_statement
 from tests.sql.harness import ExactSource, generate_rows, plan_query, run_query
 
 BY_LANE = "SELECT lane, count(*) AS n FROM shipments GROUP BY lane"
@@ -160,6 +161,15 @@ def test_extreme_of_times_or_integers_must_be_exact(output):
         assert compute_error(sql, max={"a": (value, value, value)}) == 0
         assert compute_error(sql, max={"a": (value, value, value + 1)}) == math.inf
     assert compute_error("SELECT max(cost) FROM shipments", max={"a": (100.0, 99.0, 101.0)}) == 0.01
+
+
+@pytest.mark.parametrize(
+    ("column_type", "expected"), [("NUMERIC(9, 2)", 0.01), ("NUMERIC(9, 0)", math.inf), ("INT", math.inf)]
+)
+def test_extreme_of_fractions_may_be_inexact(column_type, expected):
+    schema = parse_statement(f"CREATE TABLE t (x {column_type})").schema
+    result = run_query("SELECT max(x) FROM t", LaneSource(max={"a": (10_000, 9900, 10_100)}), schema=schema)
+    assert result.max_relative_error == pytest.approx(expected)
 
 
 @pytest.mark.parametrize("direction", ["ASC", "DESC"])

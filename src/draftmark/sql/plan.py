@@ -10,7 +10,17 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from draftmark.sql.aggregation import Aggregation, Measure, TopGroups
-from draftmark.sql.expressions import INTEGER_TYPES, TIME_TYPES, TRUE, Call, Expression, Slot, SqlType, walk_expression
+from draftmark.sql.expressions import (
+    INTEGER_TYPES,
+    TIME_TYPES,
+    TRUE,
+    Call,
+    Expression,
+    Slot,
+    SqlType,
+    find_calls,
+    walk_expression,
+)
 from draftmark.sql.filters import FilterCompiler, Prerequisites
 from draftmark.sql.grouping import KeyCase
 from draftmark.sql.measures import MeasureRequest
@@ -130,11 +140,16 @@ class Stage:
         source = self.source.source if isinstance(self.source, Regroup) else self.source
         if not isinstance(source, AggregateScan):
             return source._discrete_extremes if isinstance(source, Stage) else frozenset()
+        # A NUMERIC column is aggregated as integers, which "unscale" then divides.
+        expressions = (*self.outputs, self.condition, *(key.expression for key in self.sort_keys))
+        fractions = collect_slot_indices(
+            call for item in expressions for call in find_calls(item, "unscale") if call.parameter
+        )
         measures = enumerate(zip(source.measures, source.measure_types, strict=True), len(source.key_cases))
         return frozenset(
             index
             for index, (measure, sql_type) in measures
-            if measure.function in ("min", "max") and sql_type in INTEGER_TYPES + TIME_TYPES
+            if measure.function in ("min", "max") and sql_type in INTEGER_TYPES + TIME_TYPES and index not in fractions
         )
 
     def has_relative_error(self, expression: Expression) -> bool:

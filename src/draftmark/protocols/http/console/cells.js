@@ -9,6 +9,9 @@ const ROUNDING_TOLERANCE = 1e-9;
 export const isNumber = (value) => typeof value === "number" || typeof value === "bigint";
 export const mayBeEmpty = (answer, row) => row[answer.may_be_empty_index] === true;
 
+// Timestamps compare as text once their "Z" is removed, which would sort after a fraction of a second.
+const removeZone = (value) => (typeof value === "string" ? value.replace(/Z$/, "") : value);
+const isAtMost = (left, right) => removeZone(left) <= removeZone(right);
 const createNote = (className, text) => createElement("div", { class: className }, text);
 
 // Returns undefined if the exact value is NULL but a bound or the estimate is not: an interval describes a value.
@@ -17,7 +20,7 @@ function isCovered(row, index, exact) {
   const [low, high] = [row[index + 1], row[index + 2]];
   const isClose = (bound) => [bound, exact].some((value) => typeof value === "number" && !Number.isSafeInteger(value))
     && Math.abs(Number(bound) - Number(exact)) <= ROUNDING_TOLERANCE * Math.abs(Number(exact));
-  return (low === null || low <= exact || isClose(low)) && (high === null || exact <= high || isClose(high));
+  return (low === null || isAtMost(low, exact) || isClose(low)) && (high === null || isAtMost(exact, high) || isClose(high));
 }
 
 // A null bound beside an estimate is an unbounded end.
