@@ -15,7 +15,7 @@ from draftmark.bench.query import Query
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, format_group_keys, load_truths
 from draftmark.cli.bench_options import Report, output_report, pass_datasets
-from draftmark.model.training import budget
+from draftmark.model.leaf_training import budget
 from experiments.comparison import CONFIDENCE, compare_methods, score_answers
 from experiments.pair_models import PairModels
 from experiments.samples import Sample, measure_parquet_row_bytes

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable, Mapping
 
 from draftmark.controller.view import Manifest, ModelKind, ModelRecord, RowRange
-from draftmark.model.training.budget import compute_budget_bytes
+from draftmark.model.leaf_training.budget import compute_budget_bytes
 from draftmark.schema import TableSchema
 
 # Shares of the budget. What windows leave is for deltas, and for windows that gateways prefetch.

@@ -31,7 +31,7 @@ from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task, w
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.delta import build_delta
-from draftmark.model.training.shard_fit import fit_piece, sketch_rows
+from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.node.row_pipe import RowPipe, encode_next_chunk
 from draftmark.rpc import Empty

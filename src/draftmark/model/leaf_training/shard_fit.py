@@ -13,14 +13,14 @@ from draftmark.model.container import compress_message
 from draftmark.model.delta import build_delta
 from draftmark.model.keys import RowKeys, extract_keys, merge_key_sets, sort_rows
 from draftmark.model.time_grid import build_time_levels
-from draftmark.model.training.accumulate import accumulate_rows, allocate_workspace
-from draftmark.model.training.layout import decode_layout
-from draftmark.model.training.outliers import remove_outliers
-from draftmark.model.training.packing import RowPacker, Rows
-from draftmark.model.training.piece_codec import PieceHeader, encode_tables
-from draftmark.model.training.pieces import Pieces
-from draftmark.model.training.sketch import Sketch, encode_sketch, merge_sketches, sketch_batch
-from draftmark.model.training.table_plan import build_table_plan
+from draftmark.model.leaf_training.accumulate import accumulate_rows, allocate_workspace
+from draftmark.model.leaf_training.layout import decode_layout
+from draftmark.model.leaf_training.outliers import remove_outliers
+from draftmark.model.leaf_training.packing import RowPacker, Rows
+from draftmark.model.leaf_training.piece_codec import PieceHeader, encode_tables
+from draftmark.model.leaf_training.pieces import Pieces
+from draftmark.model.leaf_training.sketch import Sketch, encode_sketch, merge_sketches, sketch_batch
+from draftmark.model.leaf_training.table_plan import build_table_plan
 from draftmark.schema import TableSchema
 
 _MAX_PENDING_SKETCHES = 16

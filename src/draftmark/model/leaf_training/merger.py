@@ -28,15 +28,15 @@ from draftmark.model.time_grid import (
     build_time_levels,
     fit_time_grid,
 )
-from draftmark.model.training.budget import PieceSizes, assign_tiers
-from draftmark.model.training.grid import fit_grids
-from draftmark.model.training.layout import Layout, encode_layout
-from draftmark.model.training.outliers import choose_outlier_limits, clip_sketch, count_outliers
-from draftmark.model.training.piece_codec import PieceHeader, add_table_slice
-from draftmark.model.training.pieces import Pieces, split_keys
-from draftmark.model.training.records import write_records
-from draftmark.model.training.sketch import decode_sketch, get_numeric_indices
-from draftmark.model.training.sketch_union import SketchUnion
+from draftmark.model.leaf_training.budget import PieceSizes, assign_tiers
+from draftmark.model.leaf_training.grid import fit_grids
+from draftmark.model.leaf_training.layout import Layout, encode_layout
+from draftmark.model.leaf_training.outliers import choose_outlier_limits, clip_sketch, count_outliers
+from draftmark.model.leaf_training.piece_codec import PieceHeader, add_table_slice
+from draftmark.model.leaf_training.pieces import Pieces, split_keys
+from draftmark.model.leaf_training.records import write_records
+from draftmark.model.leaf_training.sketch import decode_sketch, get_numeric_indices
+from draftmark.model.leaf_training.sketch_union import SketchUnion
 from draftmark.model.weights import WeightSet
 from draftmark.schema import TableSchema
 

@@ -8,10 +8,10 @@ from draftmark.model.intrinsics import VECTOR_SIZE, add_vector, allocate_vectors
 from draftmark.model.jit import compile_helper, compile_hot_kernel, prefetch
 from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, FIRST_SHAPED_TIER, PROBE, Tiers
 from draftmark.model.time_grid import TimeLevels
-from draftmark.model.training.binning import KeyGrid, allocate_key_grid, find_cells, flush_bin_tests, load_key_grid
-from draftmark.model.training.packing import Rows
-from draftmark.model.training.pieces import Pieces, get_product_level
-from draftmark.model.training.table_plan import (
+from draftmark.model.leaf_training.binning import KeyGrid, allocate_key_grid, find_cells, flush_bin_tests, load_key_grid
+from draftmark.model.leaf_training.packing import Rows
+from draftmark.model.leaf_training.pieces import Pieces, get_product_level
+from draftmark.model.leaf_training.table_plan import (
     AXES,
     BUFFER_START,
     CELL_SIZE,

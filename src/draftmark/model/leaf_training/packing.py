@@ -11,7 +11,7 @@ from draftmark.model.jit import compile_helper, compile_hot_kernel
 from draftmark.model.search import count_not_above
 from draftmark.model.tiers import COLUMN
 from draftmark.model.time_grid import PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS, allocate_time_profile
-from draftmark.model.training.layout import Layout
+from draftmark.model.leaf_training.layout import Layout
 
 
 class Rows(NamedTuple):

@@ -17,14 +17,14 @@ from draftmark.model.tiers import (
     Tiers,
 )
 from draftmark.model.time_grid import TimeLevels
-from draftmark.model.training.misfits import (
+from draftmark.model.leaf_training.misfits import (
     measure_bin_shapes,
     measure_bucket_misfits,
     measure_drifts,
     measure_gaps,
     measure_pair_drifts,
 )
-from draftmark.model.training.pieces import Pieces
+from draftmark.model.leaf_training.pieces import Pieces
 
 
 @compile_kernel

@@ -5,7 +5,7 @@ import threading
 import numpy as np
 
 from draftmark.model.keys import KeySet, load_key_set, merge_key_sets
-from draftmark.model.training.sketch import Sketch, get_numeric_indices, merge_sketches
+from draftmark.model.leaf_training.sketch import Sketch, get_numeric_indices, merge_sketches
 from draftmark.schema import TableSchema
 
 _MAX_UNION_QUANTILE_COUNT = 8_000_000
