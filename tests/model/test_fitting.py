@@ -6,12 +6,12 @@ import pyarrow as pa
 from draftmark.model import batches
 from draftmark.model.container import decompress_message
 from draftmark.model.keys import encode_tuples
-from draftmark.model.tiers import BINS, PAIR, TRIPLE
 from draftmark.model.leaf_training.layout import decode_layout
 from draftmark.model.leaf_training.merger import WindowMerger
 from draftmark.model.leaf_training.piece_codec import PieceHeader, add_table_slice, encode_tables
 from draftmark.model.leaf_training.pieces import Pieces
 from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
+from draftmark.model.tiers import BINS, PAIR, TRIPLE
 from tests.model.model_helpers import SCHEMA, generate_rows
 
 

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.leaf_training import pieces, sketch_union
 from draftmark.model.leaf_training.merger import WindowMerger
 from draftmark.model.leaf_training.outliers import choose_outlier_limits
 from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 from draftmark.model.leaf_training.sketch import decode_sketch, merge_sketches
+from draftmark.model.model_set import ModelSet, open_model
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition
 from experiments.scaled_models import scale_piece, scale_sketch
 from tests.model.model_helpers import (

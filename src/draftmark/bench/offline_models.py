@@ -15,9 +15,9 @@ import pyarrow as pa
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.placement import ShardedRows
 from draftmark.model.delta import build_delta, choose_sample_rate, merge_deltas
-from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.leaf_training.merger import WindowMerger
 from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
+from draftmark.model.model_set import ModelSet, open_model
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 
 _Result = TypeVar("_Result")

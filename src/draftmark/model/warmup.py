@@ -5,9 +5,9 @@ import pyarrow as pa
 
 from draftmark.column_types import ColumnType
 from draftmark.model.delta import build_delta, merge_deltas
-from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.leaf_training.merger import WindowMerger
 from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
+from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.wire.wire_format import compile_wire_kernels
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition, TopGroups

@@ -18,8 +18,8 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model import container
 from draftmark.model.delta import choose_sample_rate, merge_deltas
-from draftmark.model.model_set import open_model
 from draftmark.model.leaf_training.merger import WindowMerger
+from draftmark.model.model_set import open_model
 from draftmark.node.piece_collector import PieceCollector
 from draftmark.node.shard_groups import Group
 from draftmark.node.shard_trainer import count_training_slots, create_delta_executors, create_training_executor

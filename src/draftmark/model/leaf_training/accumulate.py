@@ -6,8 +6,6 @@ import numpy as np
 
 from draftmark.model.intrinsics import VECTOR_SIZE, add_vector, allocate_vectors
 from draftmark.model.jit import compile_helper, compile_hot_kernel, prefetch
-from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, FIRST_SHAPED_TIER, PROBE, Tiers
-from draftmark.model.time_grid import TimeLevels
 from draftmark.model.leaf_training.binning import KeyGrid, allocate_key_grid, find_cells, flush_bin_tests, load_key_grid
 from draftmark.model.leaf_training.packing import Rows
 from draftmark.model.leaf_training.pieces import Pieces, get_product_level
@@ -24,6 +22,8 @@ from draftmark.model.leaf_training.table_plan import (
     TablePlan,
     pad_to_vectors,
 )
+from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, FIRST_SHAPED_TIER, PROBE, Tiers
+from draftmark.model.time_grid import TimeLevels
 from draftmark.model.weights import evaluate_weight
 
 # Rows are processed in blocks that fit the L1 cache. A power of two would map all columns to the same cache sets.

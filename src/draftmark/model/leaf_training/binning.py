@@ -7,8 +7,8 @@ import numpy as np
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.intrinsics import VECTOR_SIZE, count_vector_not_above
 from draftmark.model.jit import compile_helper
-from draftmark.model.tiers import BINS, CATEGORICAL, HAS_NULLS, KIND, PROBE, WINDOW, Tiers
 from draftmark.model.leaf_training.pieces import LOWER_HALF_ROWS, NEIGHBOR_PAIRS, TIED_PAIRS
+from draftmark.model.tiers import BINS, CATEGORICAL, HAS_NULLS, KIND, PROBE, WINDOW, Tiers
 
 _MAX_BIN_COUNT = VECTOR_SIZE * VECTOR_SIZE
 _TEST_BITS = 20  # Bin tests must be flushed before they count 2**_TEST_BITS rows.

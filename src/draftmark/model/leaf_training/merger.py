@@ -18,6 +18,15 @@ from draftmark.model.delta import merge_deltas
 from draftmark.model.jit import compile_kernel
 from draftmark.model.keys import compute_starts
 from draftmark.model.leaf_model import LeafHeader
+from draftmark.model.leaf_training.budget import PieceSizes, assign_tiers
+from draftmark.model.leaf_training.grid import fit_grids
+from draftmark.model.leaf_training.layout import Layout, encode_layout
+from draftmark.model.leaf_training.outliers import choose_outlier_limits, clip_sketch, count_outliers
+from draftmark.model.leaf_training.piece_codec import PieceHeader, add_table_slice
+from draftmark.model.leaf_training.pieces import Pieces, split_keys
+from draftmark.model.leaf_training.records import write_records
+from draftmark.model.leaf_training.sketch import decode_sketch, get_numeric_indices
+from draftmark.model.leaf_training.sketch_union import SketchUnion
 from draftmark.model.point_model import open_point_model
 from draftmark.model.tiers import COLUMN, build_tiers
 from draftmark.model.time_grid import (
@@ -28,15 +37,6 @@ from draftmark.model.time_grid import (
     build_time_levels,
     fit_time_grid,
 )
-from draftmark.model.leaf_training.budget import PieceSizes, assign_tiers
-from draftmark.model.leaf_training.grid import fit_grids
-from draftmark.model.leaf_training.layout import Layout, encode_layout
-from draftmark.model.leaf_training.outliers import choose_outlier_limits, clip_sketch, count_outliers
-from draftmark.model.leaf_training.piece_codec import PieceHeader, add_table_slice
-from draftmark.model.leaf_training.pieces import Pieces, split_keys
-from draftmark.model.leaf_training.records import write_records
-from draftmark.model.leaf_training.sketch import decode_sketch, get_numeric_indices
-from draftmark.model.leaf_training.sketch_union import SketchUnion
 from draftmark.model.weights import WeightSet
 from draftmark.schema import TableSchema
 

@@ -3,6 +3,7 @@
 import numpy as np
 
 from draftmark.model.jit import compile_helper
+from draftmark.model.leaf_training.pieces import LOWER_HALF_ROWS, NEIGHBOR_PAIRS, TIED_PAIRS, get_product_level
 from draftmark.model.quantize import (
     DRIFT_CUMULATIVE,
     DRIFT_PEAK,
@@ -13,7 +14,6 @@ from draftmark.model.quantize import (
 )
 from draftmark.model.tiers import PROBE, Tiers
 from draftmark.model.time_grid import TimeLevels
-from draftmark.model.leaf_training.pieces import LOWER_HALF_ROWS, NEIGHBOR_PAIRS, TIED_PAIRS, get_product_level
 
 _SMOOTH_LOGIT = 0.25
 _ABRUPT_PEAK = 0.4

@@ -14,8 +14,8 @@ import pyarrow.compute as pc
 
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.keys import KeySet, merge_key_sets
-from draftmark.model.point_model import PointModel
 from draftmark.model.leaf_training.sketch import Sketch, get_numeric_indices
+from draftmark.model.point_model import PointModel
 from draftmark.schema import TableSchema
 from draftmark.storage_types import StorageType
 

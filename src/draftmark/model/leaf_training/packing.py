@@ -8,10 +8,10 @@ from draftmark.model.batches import READ_BLOCK_ROWS, Batch, Columns, read_values
 from draftmark.model.columns import get_time_index
 from draftmark.model.intrinsics import allocate_vectors
 from draftmark.model.jit import compile_helper, compile_hot_kernel
+from draftmark.model.leaf_training.layout import Layout
 from draftmark.model.search import count_not_above
 from draftmark.model.tiers import COLUMN
 from draftmark.model.time_grid import PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS, allocate_time_profile
-from draftmark.model.leaf_training.layout import Layout
 
 
 class Rows(NamedTuple):

@@ -14,8 +14,8 @@ import numpy as np
 
 from draftmark.model.container import Arrays
 from draftmark.model.jit import compile_helper, compile_kernel
-from draftmark.model.tiers import Tiers
 from draftmark.model.leaf_training.pieces import Pieces, split_keys
+from draftmark.model.tiers import Tiers
 
 _COUNTS, _RATIOS, _LOWER_HALVES = range(3)
 _STREAM_NAMES = [f"{kind}_{byte}" for kind in ("counts", "ratios", "lower_halves") for byte in ("low", "high")]

@@ -3,6 +3,14 @@
 import numpy as np
 
 from draftmark.model.jit import compile_kernel
+from draftmark.model.leaf_training.misfits import (
+    measure_bin_shapes,
+    measure_bucket_misfits,
+    measure_drifts,
+    measure_gaps,
+    measure_pair_drifts,
+)
+from draftmark.model.leaf_training.pieces import Pieces
 from draftmark.model.quantize import PREFIX_SCALE, encode_cdf, encode_tables, round_up_mantissa
 from draftmark.model.tiers import (
     BINS,
@@ -17,14 +25,6 @@ from draftmark.model.tiers import (
     Tiers,
 )
 from draftmark.model.time_grid import TimeLevels
-from draftmark.model.leaf_training.misfits import (
-    measure_bin_shapes,
-    measure_bucket_misfits,
-    measure_drifts,
-    measure_gaps,
-    measure_pair_drifts,
-)
-from draftmark.model.leaf_training.pieces import Pieces
 
 
 @compile_kernel

@@ -12,7 +12,6 @@ from draftmark.model.batches import iterate_batches
 from draftmark.model.container import compress_message
 from draftmark.model.delta import build_delta
 from draftmark.model.keys import RowKeys, extract_keys, merge_key_sets, sort_rows
-from draftmark.model.time_grid import build_time_levels
 from draftmark.model.leaf_training.accumulate import accumulate_rows, allocate_workspace
 from draftmark.model.leaf_training.layout import decode_layout
 from draftmark.model.leaf_training.outliers import remove_outliers
@@ -21,6 +20,7 @@ from draftmark.model.leaf_training.piece_codec import PieceHeader, encode_tables
 from draftmark.model.leaf_training.pieces import Pieces
 from draftmark.model.leaf_training.sketch import Sketch, encode_sketch, merge_sketches, sketch_batch
 from draftmark.model.leaf_training.table_plan import build_table_plan
+from draftmark.model.time_grid import build_time_levels
 from draftmark.schema import TableSchema
 
 _MAX_PENDING_SKETCHES = 16

@@ -1,0 +1,1 @@
+"""The estimate and the errors of each cell of one mixture model."""

@@ -1,0 +1,134 @@
+"""Integrates a tree's mixture under a query's filters."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from draftmark.model.cells.time_groups import TimeGroups
+from draftmark.model.format.bins import TimeGrid
+from draftmark.model.format.model import CORRELATION_SCALE, HISTOGRAM_SCALE, ComponentWeights, Density
+from draftmark.model.format.structure import HistogramLayout
+from draftmark.model.simd.lanes import LANE_COUNT, add_lanes, compile_inline, compile_kernel, decode_float16
+from draftmark.model.simd.matrices import multiply_rows, multiply_sparse
+
+
+class Integral(NamedTuple):
+    """A value is the mean of "passes every filter of a subset" times a moment of the measure: [subset, moment]."""
+
+    weights: ComponentWeights
+    split_values: np.ndarray  # [split, value], from `integrate_splits`.
+    time_values: np.ndarray  # [time group + 1, value]: the whole table's. The last row is over all time.
+    misfit: float
+
+
+@compile_kernel
+def integrate_splits(
+    density: Density, layout: HistogramLayout, columns: np.ndarray, functions: np.ndarray, function_counts: np.ndarray
+) -> np.ndarray:
+    """Return [split, value]: the means of all products of one function per column, left child less right child.
+
+    Row 0 has the means of the whole table. Each of the `columns` has its `function_counts` next rows of
+    `functions[function, bin]`, and the last column's function varies fastest among the values. Within a component, a
+    value is the product of the functions' means, plus one correlation term per pair of columns.
+    """
+    size, start = density.centers.shape[1], 0
+    values = products = np.ones((1, size), np.float32)
+    covariances = np.zeros((len(columns), 1, size), np.float32)  # Of the values with the later columns' scores.
+    for index, column in enumerate(columns):
+        count, is_last = function_counts[index], index == len(columns) - 1
+        all_means, all_slopes = _integrate_column(density, layout, column, functions[start : start + count])
+        result = np.empty((len(covariances) + (not is_last), len(values) * count, size), np.float32)
+        for new in range(result.shape[1]):
+            old, means, slopes = new // count, all_means[new % count], all_slopes[new % count]
+            for item in range(size):
+                result[0, new, item] = values[old, item] * means[item] + covariances[0, old, item] * slopes[item]
+            for later, other in enumerate(columns[index + 1 :], 1):
+                pair = max(column, other) * (max(column, other) - 1) // 2 + min(column, other)
+                for item in range(size):
+                    correlation = np.float32(density.correlations[pair, item]) * (np.float32(1) / CORRELATION_SCALE)
+                    addend = products[old, item] * slopes[item] * correlation
+                    result[later, new, item] = covariances[later, old, item] * means[item] + addend
+            for item in range(0 if is_last else size):
+                result[-1, new, item] = products[old, item] * means[item]
+        values, covariances, products, start = result[0], result[1:-1], result[-1], start + count
+    return _merge_components(density, values)
+
+
+@compile_kernel
+def _merge_components(density: Density, values: np.ndarray) -> np.ndarray:
+    """Average siblings up the tree from `values[value, component]`, and return their differences."""
+    means, indices = np.empty(values.shape[::-1], np.float32), (np.cumsum(density.children == 0) - 1).astype(np.uint32)
+    for component in range(len(means)):
+        for value in range(len(values)):
+            means[component, value] = values[value, component]
+    differences = np.empty_like(means)
+    for split in range(len(means) - 1, 0, -1):
+        left, right, share = indices[2 * split - 1], indices[2 * split], density.left_shares[split - 1]
+        indices[density.split_nodes[split - 1]] = right
+        for value in range(len(values)):
+            differences[split, value] = means[left, value] - means[right, value]
+        for value in range(len(values)):
+            means[right, value] += share * differences[split, value]
+    differences[0] = means[indices[0]]
+    return differences
+
+
+@compile_kernel
+def _integrate_column(
+    density: Density, layout: HistogramLayout, column: int, functions: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return [function, component] twice: the means of `functions[function, bin]`, and their slopes on the score."""
+    histograms, centers = density.histograms[layout.starts[column] : layout.starts[column + 1]], density.centers[column]
+    means = np.zeros((len(functions), len(centers)), np.float32)
+    slopes = np.zeros_like(means)
+    for function in range(len(functions)):
+        offset = 1.0 * (2 * (functions[function, : len(histograms)] == 1).sum() > len(histograms))
+        means[function] = offset  # The bins at this value need no work.
+        for index in range(len(histograms)):
+            value, score = (
+                np.float32(functions[function, index] - offset) / HISTOGRAM_SCALE,
+                layout.scores[column, index],
+            )
+            for component in range(len(centers) if value else 0):
+                term = value * decode_float16(histograms[index, component])
+                means[function, component] += term
+                slopes[function, component] += np.float32(0) if np.isnan(score) else term * (score - centers[component])
+        for component in range(len(centers)):
+            slopes[function, component] /= density.deviations[column, component]
+    return means, slopes
+
+
+@compile_kernel
+def integrate_time_groups(
+    density: Density, grid: TimeGrid, level: int, groups: TimeGroups, split_values: np.ndarray
+) -> np.ndarray:
+    """Return Integral.time_values. `level` is that of the density's time buckets."""
+    group_count, (first, stop), columns = len(groups.sums), groups.spans[level], split_values.T.copy()
+    overlaps, excesses = np.zeros((group_count, stop - first), np.float32), density.time_excesses[first:stop]
+    for group in range(group_count):
+        for entry in range(groups.starts[level, group], groups.starts[level, group + 1]):
+            bucket = groups.buckets[entry]
+            overlaps[group, bucket - first] += groups.shares[entry] * grid.row_counts[grid.starts[level] + bucket]
+    if group_count < stop - first:
+        sums = multiply_rows(multiply_sparse(overlaps, excesses), columns)
+    else:
+        sums = multiply_sparse(overlaps, multiply_rows(excesses, columns))
+    values = np.zeros((group_count + 1, len(columns)))
+    for group, value in np.ndindex(values.shape):
+        is_known = group < group_count and sums[group, 0] > 0
+        values[group, value] = sums[group, value] / sums[group, 0] if is_known else split_values[0, value]
+    return values
+
+
+@compile_inline
+def integrate_key(
+    weights: ComponentWeights, key: int, max_entry_count: int, split_values: np.ndarray, values: np.ndarray
+) -> None:
+    """Write to `values` the mixture's means for the rows of `key`. Their number is a multiple of LANE_COUNT."""
+    size = split_values.shape[1]
+    for value in range(size):
+        values[value] = split_values[0, value]
+    if key + 1 < len(weights.starts):
+        for entry in range(weights.starts[key], min(weights.starts[key + 1], weights.starts[key] + max_entry_count)):
+            for lane in range(0, size, LANE_COUNT):
+                add_lanes(values, lane, split_values, weights.splits[entry] * size + lane, weights.excesses[entry])

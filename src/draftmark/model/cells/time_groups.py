@@ -1,0 +1,139 @@
+"""Translates conditions and a grouping on time into the selected share of each time bucket."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from draftmark.model.cells.filters import compute_share_below
+from draftmark.model.format.bins import FineBins, TimeGrid
+from draftmark.model.format.model import Model
+from draftmark.model.simd.lanes import TINY, compile_kernel
+
+# The columns of TimeGroups.sums.
+ROWS, CUT_VARIANCE, LAG_RISK, LAG_VARIANCE = range(4)
+
+_OUTLIER_CHI_SQUARE = 12
+
+
+class TimeGroups(NamedTuple):
+    """The entries `starts[level, group] : starts[level, group + 1]` list the group's buckets in ascending order."""
+
+    starts: np.ndarray
+    buckets: np.ndarray
+    shares: np.ndarray  # Of the table's rows in the bucket.
+    spans: np.ndarray  # [level, (first, last + 1)]: of all groups.
+    sums: np.ndarray  # [group, 4]
+    is_periodic: bool  # Whether a group has many separate segments, as the hour of the day has.
+
+
+@dataclass
+class TimeSegments:
+    """Disjoint half-open ranges of time, ordered by their group and then by time."""
+
+    ranges: np.ndarray  # int64 [segment, (low, high)]
+    groups: np.ndarray
+    group_count: int
+
+
+def cut_segments(ranges: np.ndarray, edges: np.ndarray, bucket_groups: np.ndarray, group_count: int) -> TimeSegments:
+    """Intersect the sorted `ranges` with the buckets between `edges`, which belong to `bucket_groups`."""
+    points = np.union1d(ranges.clip(edges[0], edges[-1]), edges)
+    indices = np.flatnonzero(np.searchsorted(ranges.ravel(), points[:-1], "right") & 1)
+    groups = bucket_groups[np.searchsorted(edges, points[indices], "right") - 1]
+    order = np.argsort(groups, kind="stable")
+    return TimeSegments(points[indices[order, None] + (0, 1)], groups[order], group_count)
+
+
+def locate_time_groups(model: Model, segments: TimeSegments, lag_mask: np.ndarray | None) -> TimeGroups:
+    """`lag_mask` marks the sampled rows that pass the conditions on lagged columns, which weight each fine time bin."""
+    lag_shares, starts = np.ones(len(model.time_bins.counts)), model.sample.bin_starts
+    if lag_mask is not None:
+        passing = np.searchsorted(np.flatnonzero(lag_mask), starts)
+        fallbacks = lag_mask.take(starts[:-1], mode="clip")
+        lag_shares = ((np.diff(passing) + 1e-3 * fallbacks) / (np.diff(starts) + 1e-3)).clip(1e-7, 1 - 1e-7)
+    bins = model.time_grid, model.time_bins, model.structure.encoding.time_bounds, model.time_roughness
+    arrays = _share_buckets(
+        *bins, model.sample.times, starts, segments.ranges, segments.groups, segments.group_count, lag_shares
+    )
+    return TimeGroups(*arrays, len(segments.groups) > 2 * segments.group_count)
+
+
+@compile_kernel
+def _correct_share(
+    bins: FineBins, index: int, share: float, roughness: float, times: np.ndarray, time_range: np.ndarray
+) -> tuple[float, float]:
+    """Return the share of a cut fine bin in `time_range`, and its variance. `times` are the bin's sampled rows'."""
+    rate = bins.counts[index] / (bins.maxima[index] - bins.minima[index])
+    for neighbor in (index - 1, index + 1):
+        if 0 <= neighbor < len(bins.counts):
+            other = bins.counts[neighbor] / (bins.maxima[neighbor] - bins.minima[neighbor] + 1)
+            roughness = max(roughness, ((rate - other) / (rate + other)) ** 2 / 2)
+    size, risk = len(times) + TINY, share * (1 - share)
+    variance = risk * (roughness + 1 / bins.counts[index]) + 1 / bins.counts[index] ** 2
+    sampled_share = (np.searchsorted(times, time_range[1]) - np.searchsorted(times, time_range[0]) + share) / (size + 1)
+    sample_variance = (sampled_share * (1 - sampled_share) + 1 / (size + 1)) / size
+    if (sampled_share - share) ** 2 > _OUTLIER_CHI_SQUARE * (risk / size + 1 / size**2):
+        return sampled_share, 2 * sample_variance
+    gain = variance / (variance + sample_variance)
+    return share + gain * (sampled_share - share), (1 - gain) * variance
+
+
+@compile_kernel
+def _share_buckets(
+    grid: TimeGrid,
+    bins: FineBins,
+    bounds: np.ndarray,
+    roughness: float,
+    sample_times: np.ndarray,
+    sample_starts: np.ndarray,
+    ranges: np.ndarray,
+    groups: np.ndarray,
+    group_count: int,
+    lag_shares: np.ndarray,
+) -> tuple[np.ndarray, ...]:
+    first_bins, last_bins = np.searchsorted(bounds, ranges[:, 0], "right"), np.searchsorted(bounds, ranges[:, 1])
+    level_count, entry_count = len(grid.parents), 0
+    capacity = level_count * (last_bins - first_bins + 1).sum()
+    starts, spans = np.zeros((level_count, group_count + 1), np.int64), np.zeros((level_count, 2), np.int64)
+    buckets, rows, sums = np.empty(capacity, np.uint16), np.empty(capacity), np.zeros((group_count, 4))
+    for segment, group in enumerate(groups):
+        for index in range(first_bins[segment], last_bins[segment] + 1):
+            minimum, maximum, count, lag_share = (
+                bins.minima[index],
+                bins.maxima[index],
+                bins.counts[index],
+                lag_shares[index],
+            )
+            share = compute_share_below(minimum, maximum, ranges[segment, 1])
+            share -= compute_share_below(minimum, maximum, ranges[segment, 0])
+            if 0 < share < 1:
+                times = sample_times[sample_starts[index] : sample_starts[index + 1]]
+                share, variance = _correct_share(bins, index, share, roughness, times, ranges[segment])
+                sums[group, CUT_VARIANCE] += variance * (count * lag_share) ** 2
+            if share * count > 0:
+                buckets[entry_count], rows[entry_count] = index, share * count * lag_share
+                entry_count += 1
+                sums[group, ROWS] += share * count * lag_share
+                if lag_share < 1:
+                    sums[group, LAG_RISK] += share * count * np.sqrt(max(lag_share * (1 - lag_share) - 1e-5, 0))
+                    sums[group, LAG_VARIANCE] += share * count * lag_share * (1 - lag_share)
+        starts[-1, group + 1] = entry_count
+    for group in range(group_count):
+        starts[-1, group + 1] = max(starts[-1, group + 1], starts[-1, group])
+    for level in range(level_count - 2, -1, -1):
+        starts[level, 0] = entry_count
+        for group in range(group_count):
+            for entry in range(starts[level + 1, group], starts[level + 1, group + 1]):
+                bucket = grid.parents[level, grid.first_bins[grid.starts[level + 1] + buckets[entry]]]
+                if entry_count > starts[level, group] and buckets[entry_count - 1] == bucket:
+                    rows[entry_count - 1] += rows[entry]
+                else:
+                    buckets[entry_count], rows[entry_count] = bucket, rows[entry]
+                    entry_count += 1
+            starts[level, group + 1] = entry_count
+    for level in range(level_count if entry_count else 0):
+        spans[level] = grid.parents[level, first_bins.min()] + 0, grid.parents[level, last_bins.max()] + 1
+        for entry in range(starts[level, 0], starts[level, -1]):
+            rows[entry] = min(rows[entry] / grid.row_counts[grid.starts[level] + buckets[entry]], 1)
+    return starts, buckets, rows, spans, sums

@@ -1,0 +1,134 @@
+"""Every array that a query reads."""
+
+from dataclasses import dataclass, fields, is_dataclass
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.model.format.bins import FineBins, TimeGrid
+from draftmark.model.format.structure import Structure
+from draftmark.model.simd.lanes import compile_inline
+
+# The moments of a measure x are the sums or means of 1, of "x is not NULL", of x and of x squared.
+COUNT, VALID, SUM, SQUARE, MOMENT_COUNT = range(5)
+
+# A key's grids of exact sums, from the finest time level to the coarsest. A slot is a bin of any column.
+ARRIVALS = 0  # float32 [key, bucket]: rows.
+TOTALS = 1  # float32 [weight, key, bucket]
+COUNTS = 2  # float16 [coarse slot, key, bucket]: rows.
+SERIES = 3  # float16 [weight, coarse slot, key, bucket]
+PROFILE = 4  # float16 [weight, key, profile slot], over all time.
+GRID_COUNT = 5
+
+TOTALS_ROUNDING_SHARE = 0.2  # Every answer rests on the totals, so they are rounded less than the other grids.
+HISTOGRAM_SCALE = np.float32(2**15)
+CORRELATION_SCALE = np.float32(127)
+
+# Keys of similar size form a tier, whose grids have one resolution.
+TIER = np.dtype(
+    [
+        ("first_key", "i8"),
+        ("key_count", "i8"),
+        ("time_levels", "i8", GRID_COUNT),
+        ("bucket_counts", "i8", GRID_COUNT),  # 0 if the tier lacks the grid.
+        ("bin_levels", "i8", GRID_COUNT),
+        ("slot_counts", "i8", GRID_COUNT),
+        ("weight_counts", "i8", GRID_COUNT),  # 1 if the grid has only row counts.
+        ("offsets", "i8", GRID_COUNT),
+        ("reported_split_count", "i8"),  # Of each tree. Deeper component weights come from the sample.
+        ("max_entry_count", "i8"),
+    ]
+)
+
+
+class Density(NamedTuple):
+    """The mixture of one tree. Each component has a histogram per column and a correlation per pair of columns."""
+
+    children: np.ndarray
+    split_nodes: np.ndarray
+    left_shares: np.ndarray  # [split - 1]: the share of the node's rows that go left.
+    time_excesses: np.ndarray  # [time bucket, split]: as ComponentWeights.excesses, of the table; 1 for split 0.
+    histograms: np.ndarray  # float16 [histogram bin of any column, component], times HISTOGRAM_SCALE.
+    centers: np.ndarray  # [column, component]: the mean score.
+    deviations: np.ndarray  # [column, component]: the standard deviation of the score.
+    correlations: np.ndarray  # int8 [pair of columns, component], times CORRELATION_SCALE.
+
+
+class ComponentWeights(NamedTuple):
+    """How each key's rows divide at the splits of a tree. Large nodes come first, so any prefix is a valid mixture."""
+
+    starts: np.ndarray  # [key + 1], into the next two. Keys past its end have no entry.
+    splits: np.ndarray
+    excesses: np.ndarray  # The share of the key's rows that go left beyond the table's proportion.
+
+
+class Marginals(NamedTuple):
+    tiers: np.ndarray
+    slot_starts: np.ndarray  # [bin level, column + 1]. A column that the key determines has no slot.
+    row_counts: np.ndarray  # [key]
+    totals: np.ndarray  # The float32 grids.
+    slot_sums: np.ndarray  # The float16 grids.
+    scales: np.ndarray  # [key, weight], by which `slot_sums` is multiplied.
+    # [time level, column + 1]: the share of a score's variance that time explains within a key's bucket of the level,
+    # and the same with each finer level's part divided by 4. The last column is the key's share of the table's rows.
+    time_variances: np.ndarray
+    cut_variances: np.ndarray
+
+
+@dataclass(frozen=True)
+class Family:
+    """The keys of zero, one or two category columns. Every key with a row is listed, in tiers of descending size."""
+
+    key_codes: dict[str, np.ndarray]
+    attributes: dict[str, tuple[str, np.ndarray]]  # For a column that a key column determines: that one, and the map.
+    marginals: Marginals
+    component_weights: tuple[ComponentWeights, ...]  # [tree]
+    dependence: np.ndarray  # [column]: the root of the share of its variance that the keys explain.
+
+    def get_codes(self, name: str, keys: np.ndarray) -> np.ndarray:
+        key_column, mapping = self.attributes[name]
+        codes = self.key_codes[key_column].take(keys)
+        return codes if key_column == name else mapping.take(codes)
+
+
+@dataclass(frozen=True)
+class Sample:
+    """A uniform sample in time order. It has the fine bins of the encoded columns, and the lagged columns' values."""
+
+    rate: float
+    times: np.ndarray
+    bin_starts: np.ndarray  # [fine time bin + 1]
+    columns: dict[str, np.ndarray]
+
+
+@dataclass(frozen=True)
+class Model:
+    structure: Structure
+    fine_bins: tuple[FineBins, ...]  # [column]
+    time_bins: FineBins
+    time_grid: TimeGrid
+    densities: tuple[Density, ...]  # [tree]
+    families: tuple[Family, ...]  # The first is the whole table.
+    sample: Sample
+    cluster_sizes: np.ndarray  # [column + 1]: how many rows repeat one value; last, how many arrive together.
+    time_roughness: float  # The variance of interpolating a fine time bin at the share s, divided by s * (1 - s).
+    lag_dependence: dict[str, np.ndarray]  # [column]: the root of the share of a lag's variance that it explains.
+    rounding_ratio: float  # The variance of rounding in reports, relative to that of sampling.
+
+
+@compile_inline
+def find_parent(tier: np.void, grid: TimeGrid, source: int, bucket: int, target: int) -> int:
+    """Return the bucket of the grid `target` that contains `bucket` of the grid `source`."""
+    return grid.parents[tier.time_levels[target], grid.first_bins[grid.starts[tier.time_levels[source]] + bucket]]
+
+
+def count_bytes(value: object) -> int:
+    """Return the size of the arrays in `value`, which is a Model or any part of one."""
+    if isinstance(value, np.ndarray | pa.Array):
+        return value.nbytes
+    if is_dataclass(value):
+        value = [getattr(value, field.name) for field in fields(value)]
+    if isinstance(value, dict):
+        value = list(value.values())
+    return sum(map(count_bytes, value)) if isinstance(value, list | tuple) else 0

@@ -1,0 +1,1 @@
+"""Compiler settings and numba extensions."""

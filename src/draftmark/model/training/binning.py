@@ -1,0 +1,128 @@
+"""Learns the encoding of every column from the sample."""
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.model.format.bins import BIN_LEVEL_COUNT, Levels, create_levels
+from draftmark.model.format.structure import ColumnEncoding, Encoding
+from draftmark.model.simd.lanes import TINY
+from draftmark.model.training.row_encoding import read_numbers, read_times
+from draftmark.model.training.summaries import Summary
+from draftmark.schema import TableSchema
+from draftmark.storage_types import StorageType
+
+_LEVEL_SIZES = 4 * 2 ** np.arange(BIN_LEVEL_COUNT)
+_FINE_BIN_COUNT = 2048
+_MAX_TIME_LEVEL = 13
+_MIN_TIME_BIN_SAMPLE_SIZE = 16
+_MAX_SAMPLE_SIZE = 1_000_000
+_DAY_MS = 86_400_000
+# Each width is a multiple of the next, so buckets nest and their edges are those that queries group by.
+_BUCKET_WIDTHS_US = 1000 * np.array(
+    [
+        *(_DAY_MS * 2 ** np.arange(22, -1, -1)),
+        *(60_000 * np.array([720, 360, 180, 60, 30, 15, 5, 1])),
+        *(30_000, 15_000, 5000, 1000, 500, 100, 50, 10, 5, 1),
+    ]
+)
+
+
+def learn_encoding(schema: TableSchema, summary: Summary, contexts: list[np.ndarray]) -> Encoding:
+    """`contexts` labels the sampled rows by time and by key. A column that is narrow within them gets more bins."""
+    sample = summary.sample[:_MAX_SAMPLE_SIZE]
+    times = read_times(sample, schema.time_column)
+    columns, lagged_columns, measure_units = [], [], {}
+    for column in schema.columns:
+        name = column.name
+        if name in summary.dictionaries:
+            columns.append(_create_category(name, summary.dictionaries[name]))
+        elif column.storage_type is not StorageType.TEXT and name != schema.time_column:
+            values, is_valid = read_numbers(sample[name])
+            if column.storage_type is not StorageType.TIMESTAMP:
+                measure_units[name] = float(2.0 ** np.frexp(np.abs(values.astype(np.float64)).mean())[1])
+            elif is_valid.any() and _compute_spread((values - times)[is_valid]) < _compute_spread(times) / 4:
+                lagged_columns.append(name)
+                continue
+            ranks = compute_ranks(values[: len(contexts[0])])
+            dependence = max(compute_correlation_ratio(labels, ranks) for labels in contexts)
+            resolution = min((1.01 - dependence**2) ** -0.4, 4)
+            columns.append(_learn_number_bins(name, values[is_valid], name in summary.nullable_columns, resolution))
+    time_bounds, time_levels = _learn_time_bins(np.sort(times))
+    nullable = tuple(name for name in measure_units if name in summary.nullable_columns)
+    return Encoding(
+        tuple(columns), schema.time_column, time_bounds, time_levels, tuple(lagged_columns), measure_units, nullable
+    )
+
+
+def compute_ranks(values: np.ndarray) -> np.ndarray:
+    """Return each value's mid-rank in [0, 1]."""
+    _, indices, counts = np.unique(values, return_inverse=True, return_counts=True)
+    return (counts.cumsum() - counts / 2)[indices] / len(values)
+
+
+def compute_correlation_ratio(labels: np.ndarray, values: np.ndarray) -> float:
+    """Return the root of the share of the variance of `values` that `labels` explain, beyond noise."""
+    counts, centered = np.bincount(labels), values - values.mean(dtype=np.float64)
+    explained = (np.bincount(labels, centered) ** 2 / counts.clip(1)).sum() / (centered.var() + 1e-12)
+    label_count = np.count_nonzero(counts)
+    return float(np.clip((explained - label_count) / (1 + len(labels) - label_count), 0, 1) ** 0.5)
+
+
+def _compute_spread(values: np.ndarray) -> float:
+    return float(np.diff(np.quantile(values, [0.25, 0.75]))[0])
+
+
+def _create_category(name: str, dictionary: pa.Array) -> ColumnEncoding:
+    """The last bin of each level holds all the rarer values."""
+    edges = [np.append(np.arange(min(2 * size, len(dictionary))), len(dictionary)) for size in _LEVEL_SIZES]
+    return ColumnEncoding(name, create_levels(edges), dictionary)
+
+
+def _learn_number_bins(name: str, sample: np.ndarray, is_nullable: bool, resolution: float) -> ColumnEncoding:
+    """Bins are narrower in the tails and where the sum is concentrated. A frequent value has a bin of its own."""
+    values, counts = np.unique(sample if len(sample) else np.zeros(1, sample.dtype), return_counts=True)
+    shares = np.minimum(counts, 1 + (counts.sum() - counts.max()) / 8)
+    magnitudes = shares * np.abs(values.astype(np.float64)) + TINY
+    angles = np.arccos(np.clip(1 - 2 * shares.cumsum() / shares.sum(), -1, 1))
+    masses = np.diff(angles, prepend=0) + magnitudes / magnitudes.sum()
+    frequent = values[counts * _FINE_BIN_COUNT >= counts.sum()]
+    successors = np.nextafter(frequent, np.inf) if values.dtype.kind == "f" else frequent + 1
+    bounds = np.union1d(values[_cut_masses(masses, counts, _FINE_BIN_COUNT) % len(values)], successors)
+    fine_bins = 1 + np.searchsorted(bounds, values, "right")
+    occupied, indices = np.unique(fine_bins, return_inverse=True)
+    masses, counts = np.bincount(indices, masses), np.bincount(indices, counts)
+    edges, level_edges = np.array([0, is_nullable, len(bounds) + 2]), []
+    for size in resolution * _LEVEL_SIZES:
+        cuts = _cut_masses(masses, counts, size)
+        edges = np.union1d(edges, occupied[cuts[(cuts > 0) & (cuts < len(occupied))]])
+        level_edges.append(edges)
+    return ColumnEncoding(name, create_levels(level_edges), bounds=bounds)
+
+
+def _cut_masses(masses: np.ndarray, counts: np.ndarray, bin_count: float) -> np.ndarray:
+    """Return the indices that cut `masses` into `bin_count` equal parts and that isolate the largest `counts`."""
+    parts = (masses.cumsum() - masses / 2) * (0.999999 * bin_count) // masses.sum()
+    frequent = np.flatnonzero(counts * bin_count >= 0.6 * counts.sum())
+    return np.concatenate([1 + np.flatnonzero(np.diff(parts)), frequent, frequent + 1])
+
+
+def _learn_time_bins(times: np.ndarray) -> tuple[np.ndarray, Levels]:
+    """Level k divides every calendar bucket with more than 1.5 / 2^k of the rows, so levels follow bursts and gaps."""
+    bounds, parent_sizes = [], []
+    parents = np.zeros(len(times), np.int64)
+    for width_us in _BUCKET_WIDTHS_US:
+        buckets = times // width_us
+        is_first = np.diff(buckets, prepend=buckets[0]) > 0
+        indices = np.flatnonzero(is_first & (np.diff(parents, prepend=0) == 0))
+        bounds.append(buckets[indices] * width_us)
+        # A bucket of 3 or 5 parts is divided as late as its halves would be, on average.
+        part_counts = np.bincount(parents[indices])[parents[indices]] + 1
+        parent_sizes.append(np.bincount(parents)[parents[indices]] * np.sqrt(2 / part_counts))
+        parents = is_first.cumsum()
+    order = np.argsort(np.concatenate(bounds))
+    all_bounds, sizes = np.concatenate(bounds)[order], np.concatenate(parent_sizes)[order]
+    limits = 1.5 * len(times) / 2 ** np.arange(_MAX_TIME_LEVEL + 1)
+    limits = limits[limits >= min(_MIN_TIME_BIN_SAMPLE_SIZE, limits[0])]
+    all_bounds, sizes = all_bounds[sizes > limits[-1]], sizes[sizes > limits[-1]]
+    edges = [np.concatenate([[0], 1 + np.flatnonzero(sizes > limit), [len(sizes) + 1]]) for limit in limits]
+    return all_bounds, create_levels(edges)

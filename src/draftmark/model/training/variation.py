@@ -1,0 +1,116 @@
+"""Measures how much keys vary over time below the resolution of their grids."""
+
+import numpy as np
+
+from draftmark.model.format.bins import FineBins, TimeGrid
+from draftmark.model.format.model import ARRIVALS, COUNTS
+from draftmark.model.simd.lanes import TINY, compile_kernel
+from draftmark.model.training.plan import Plan
+from draftmark.model.training.reports import DENSITY_FAMILY, Block, BlockId
+
+_MIN_CLUSTER_KEY_ROW_COUNT = 500
+_MIN_CLUSTER_PAIR_COUNT = 100
+
+
+def measure_time_variances(
+    grid: TimeGrid,
+    scores: np.ndarray,
+    top_bins: np.ndarray,
+    time_bins: np.ndarray,
+    order: np.ndarray,
+    starts: np.ndarray,
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the last two fields of Marginals, from the correlation of sampled rows that share a key and a bucket.
+
+    `order[starts[key] : starts[key + 1]]` are each key's sampled rows in time order.
+    """
+    correlations = _correlate_pairs(grid, np.nan_to_num(scores, nan=-0.5), top_bins, time_bins, order, starts)
+    parts = np.diff(np.maximum.accumulate(correlations.clip(0)), axis=0, append=np.nan)
+    parts[-1] = parts[-2] if len(parts) > 1 else 0
+    depths = np.arange(len(parts)) - np.arange(len(parts))[:, None]
+    return (depths >= 0) @ parts, np.where(depths >= 0, 0.25**depths, 0) @ parts
+
+
+@compile_kernel
+def _correlate_pairs(
+    grid: TimeGrid,
+    scores: np.ndarray,
+    top_bins: np.ndarray,
+    time_bins: np.ndarray,
+    order: np.ndarray,
+    starts: np.ndarray,
+) -> np.ndarray:
+    """Return [level, column + 1]. A key's weight is its row count, or its number of pairs if that is smaller."""
+    level_count, size = len(grid.parents), len(scores)
+    products, norms = np.zeros((level_count, size + 1)), np.full((level_count, size + 1), TINY)
+    for key in range(len(starts) - 1):
+        rows = order[starts[key] : starts[key + 1]]
+        if len(rows) < 20:
+            continue
+        sums, squares = np.zeros((len(rows) + 1, size)), np.zeros(size)
+        for index, row in enumerate(rows):
+            for column in range(size):
+                sums[index + 1, column] = sums[index, column] + scores[column, top_bins[row, column]]
+                squares[column] += np.float64(scores[column, top_bins[row, column]]) ** 2
+        means, key_time_bins = sums[-1] / len(rows), time_bins[rows]
+        variances = np.abs(squares - len(rows) * means**2) / (len(rows) - 1)
+        for level in range(level_count):
+            first, weight = 0, 1 / (1 + len(rows) / (grid.starts[level + 1] - grid.starts[level]) / 20)
+            for stop in range(1, len(rows) + 1):
+                bucket = grid.parents[level, key_time_bins[first]]
+                if stop < len(rows) and grid.parents[level, key_time_bins[stop]] == bucket:
+                    continue
+                count, share = stop - first, grid.row_counts[grid.starts[level] + bucket] / grid.row_counts[0]
+                for column in range(size):
+                    total = sums[stop, column] - sums[first, column] - count * means[column]
+                    products[level, column] += weight * (total**2 - count * (1 - count / len(rows)) * variances[column])
+                    norms[level, column] += weight * count * (count - 1) * (variances[column] + 1e-9)
+                products[level, size] += weight * count * (count - 1) / share
+                first = stop
+            products[level, size] -= weight * len(rows) * (len(rows) - 1)
+            norms[level, size] += weight * len(rows) * (len(rows) - 1)
+    return products / norms
+
+
+def measure_cluster_sizes(plan: Plan, grid: TimeGrid, blocks: dict[BlockId, Block]) -> np.ndarray:
+    """Return Model.cluster_sizes: the median over tiers of the dispersion between adjacent time buckets."""
+    dispersions: list[list[float]] = [[] for _ in range(len(plan.structure.scores) + 1)]
+    for (family_index, tier_index), sums in blocks.items():
+        if family_index == DENSITY_FAMILY:
+            continue
+        family = plan.families[family_index]
+        tier, row_count = family.tiers[tier_index], family.sizes.mean_row_counts[tier_index]
+        starts, bucket_counts = family.slot_starts[tier["bin_levels"][COUNTS]], tier["bucket_counts"]
+        is_usable = tier["key_count"] * (bucket_counts - 1) >= _MIN_CLUSTER_PAIR_COUNT
+        for column in np.flatnonzero(np.diff(starts) > 1) if is_usable[COUNTS] else ():
+            counts = sums.counts[:, :, starts[column] : starts[column + 1]]
+            # Drift moves rows between adjacent bins, which hardly changes the share of the odd bins.
+            dispersions[column].append(_compute_dispersion(counts[..., 1::2].sum(2), counts.sum(2)))
+        if family_index and is_usable[ARRIVALS] and row_count >= _MIN_CLUSTER_KEY_ROW_COUNT:
+            totals = grid.row_counts[grid.starts[tier["time_levels"][ARRIVALS]] :][: bucket_counts[ARRIVALS]]
+            dispersions[-1].append(_compute_dispersion(sums.arrivals, totals[None]))
+    return np.array([max(np.median(values or 1), 1.0) for values in dispersions])
+
+
+def _compute_dispersion(counts: np.ndarray, totals: np.ndarray) -> float:
+    """Return the chi-square per degree of freedom between adjacent shares `counts` / `totals`, of [key, bucket]."""
+    pooled = (counts[:, 1:] + counts[:, :-1]) / (totals[:, 1:] + totals[:, :-1] + TINY)
+    precisions = totals[:, 1:] * totals[:, :-1] / (totals[:, 1:] + totals[:, :-1] + TINY)
+    observed = precisions * np.diff(counts / (totals + TINY), axis=1) ** 2
+    expected = (precisions > 0) * pooled * (1 - pooled) + TINY
+    typical = np.median(observed / expected) + 1
+    return float(np.minimum(observed, 8 * typical * expected).sum() / expected.sum())
+
+
+def measure_time_roughness(bins: FineBins, times: np.ndarray, bin_starts: np.ndarray) -> float:
+    """Return the variance of interpolating a fine time bin at the share s, divided by s * (1 - s).
+
+    `times[bin_starts[bin] : bin_starts[bin + 1]]` are the sorted times of each bin's sampled rows.
+    """
+    sizes = np.diff(bin_starts)
+    indices = np.flatnonzero((sizes > 1) & (bins.minima < bins.maxima))[:, None]
+    shares, minima = np.linspace(0.07, 0.93, 11), bins.minima[indices]
+    ranks = np.searchsorted(times, minima + (shares * (bins.maxima[indices] - minima)).astype(np.int64), "right")
+    squares = ((ranks - bin_starts[indices]) / sizes[indices] - shares) ** 2 / (shares * (1 - shares))
+    excesses, weights = squares.mean(1) - 1 / sizes[indices[:, 0]], sizes[indices[:, 0]] / len(times)
+    return float(max(weights @ excesses, 0) + np.sqrt(weights**2 @ excesses**2))
