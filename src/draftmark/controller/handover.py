@@ -15,7 +15,7 @@ from draftmark.controller.liveness import PING_TIMEOUT_S, LivenessMonitor
 from draftmark.controller.view import VIEW_KEY
 from draftmark.coordinator.context import ProcessContext, ping_node
 from draftmark.errors import DraftmarkError
-from draftmark.replication.client import MAX_STATUS_CALL_COUNT
+from draftmark.replication.survey import MAX_STATUS_CALL_COUNT
 from draftmark.rpc import Empty, Method
 from draftmark.storage.model_transfer import get_node_address
 from draftmark.tasks import gather_bounded, gather_or_cancel

@@ -216,9 +216,6 @@ class GatewayService:
     async def update_metrics(self) -> None:
         self.metrics.status = await self._build_status(_METRICS_AGE_S_PER_NODE * len(self._context.topology.nodes))
 
-    def is_ready(self) -> bool:
-        return self._find_unready_reason() is None
-
     def check_readiness(self) -> dict[str, Any]:
         if reason := self._find_unready_reason():
             raise DraftmarkError(ErrorCode.UNAVAILABLE, reason)

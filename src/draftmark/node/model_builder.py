@@ -1,7 +1,6 @@
 """Builds one model file for the controller, from the shards' statistics or from delta files."""
 
 import asyncio
-import ctypes
 import gc
 import time
 from collections.abc import Callable, Iterator
@@ -16,6 +15,7 @@ from draftmark.controller.remote_tasks import OutputReceiver
 from draftmark.controller.view import ModelKind, ModelRecord
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.heap import trim_heap
 from draftmark.model import container
 from draftmark.model.delta import choose_sample_rate, merge_deltas
 from draftmark.model.model_set import open_model
@@ -46,8 +46,7 @@ _TRIM_DELAY_S = 5.0  # By then, the threads of a cancelled job have usually rele
 def _trim_heap() -> None:
     """Return free pages to the system. glibc keeps those below the top of the heap: gigabytes after a large window."""
     gc.collect()
-    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
-        malloc_trim(0)
+    trim_heap()
 
 
 def _inspect_model(content: bytes, expected_row_count: int) -> bytes:

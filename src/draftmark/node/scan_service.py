@@ -49,8 +49,8 @@ class ScanResponse(msgspec.Struct, frozen=True):
     duration_s: float
 
 
-SCAN_SHARD = Method("scan_shard", ScanRequest, ScanResponse)
-CANCEL_SCAN = Method("cancel_scan", bytes, Empty)
+SCAN_SHARD = Method("scan_shard", ScanRequest, ScanResponse, "scans")
+CANCEL_SCAN = Method("cancel_scan", bytes, Empty, "scans")
 
 
 class _ScanPool:

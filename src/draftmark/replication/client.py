@@ -8,7 +8,6 @@ from typing import Any
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.replication.survey import MAX_STATUS_CALL_COUNT as MAX_STATUS_CALL_COUNT
 from draftmark.replication.survey import survey_nodes
 from draftmark.rpc import Method
 from draftmark.rpc.client import PROBE_INTERVAL_S

@@ -90,9 +90,7 @@ class Handlers:
         return web.Response(body=generate_latest(self._registry), headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
     async def get_readiness(self, request: web.Request) -> web.Response:
-        if not self._gateway.is_ready():
-            raise DraftmarkError(ErrorCode.UNAVAILABLE, "the gateway cannot reach a majority of the coordinator")
-        return create_json_response({"ready": True})
+        return create_json_response(self._gateway.check_readiness())
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
