@@ -5,7 +5,7 @@ import pyarrow as pa
 
 from draftmark.column_types import ColumnType
 from draftmark.model.delta import build_delta, merge_deltas
-from draftmark.model.model_set import open_model
+from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.training.merger import WindowMerger
 from draftmark.model.training.shard_fit import fit_piece, sketch_rows
 from draftmark.scan.aggregate import merge_partials, scan_rows
@@ -13,6 +13,8 @@ from draftmark.schema import Column, TableSchema
 
 HOUR_US = 3_600_000_000
 START_US = 499_700 * HOUR_US
+LAST_DAY_US = 253_402_214_400_000_000  # 9999-12-31
+STATE_NAMES = ("settled", "streaming", "deltas")
 COLUMN_TYPES = {
     "ts": ColumnType.TIMESTAMP,
     "lane": ColumnType.TEXT,
@@ -53,6 +55,25 @@ def generate_rows(seed, row_count, first_hour=0, hour_count=48):
     return pa.table(columns, names=list(COLUMN_TYPES)).cast(SCHEMA.to_arrow())
 
 
+def draw_zipf(random, value_count, size, exponent=1.0):
+    weights = np.arange(1.0, value_count + 1) ** -exponent
+    return random.choice(value_count, size, p=weights / weights.sum())
+
+
+def encode_text(codes, is_null=None):
+    """Return each of the small integers `codes` as text."""
+    return pa.DictionaryArray.from_arrays(codes.astype(np.int32), np.arange(codes.max() + 1).astype(str), mask=is_null)
+
+
+def infer_table(columns, *group_columns):
+    """Return the schema and rows of a table "events". A column "ts" is its time column."""
+    rows = pa.table(columns)
+    types = {pa.int64(): ColumnType.BIGINT, pa.float64(): ColumnType.DOUBLE, pa.timestamp("us"): ColumnType.TIMESTAMP}
+    fields = tuple(Column(field.name, types.get(field.type, ColumnType.TEXT)) for field in rows.schema)
+    schema = TableSchema("events", fields, time_column="ts" if "ts" in columns else None, group_columns=group_columns)
+    return schema, rows.cast(schema.to_arrow())
+
+
 def split_rows(rows, shard_count):
     return [rows.take(np.arange(shard, rows.num_rows, shard_count)) for shard in range(shard_count)]
 
@@ -76,6 +97,18 @@ def sample_model(schema, rows, sample_rate, seed=0):
     shards = split_rows(rows, 2)
     deltas = [build_delta(schema, [shard], sample_rate, 2 * seed + index) for index, shard in enumerate(shards)]
     return open_model(merge_deltas(schema, deltas))
+
+
+def build_model_set(schema, rows, state):
+    """Return the models of `rows` in one of STATE_NAMES: one window, two windows and two deltas, or three deltas."""
+    windows, deltas = {
+        "settled": ([(0, 10)], []),
+        "streaming": ([(0, 5), (5, 8)], [(8, 9), (9, 10)]),
+        "deltas": ([], [(0, 4), (4, 7), (7, 10)]),
+    }[state]
+    parts = {(first, last): rows[len(rows) * first // 10 : len(rows) * last // 10] for first, last in windows + deltas}
+    models = [open_model(train_file(schema, parts[tenths], 2, state == "settled")) for tenths in windows]
+    return ModelSet(schema, models + [sample_model(schema, parts[tenths], 0.05, tenths[0]) for tenths in deltas])
 
 
 def list_groups(estimates):

@@ -13,10 +13,12 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.arrow_arrays import build_validity, take_values, wrap_values
 from draftmark.model.base_model import Model
 from draftmark.model.columns import NULL_VALUE, ColumnSummary, get_time_index
+from draftmark.model.integer_values import ROUNDING_STEP, is_rounding_safe
 from draftmark.model.regions import ALL_VALUES, LOWEST_NUMBER, Box, RangeSet, ValueSet
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import BucketKey, ColumnKey, GroupKey, NumericBucketKey, TimeBucketKey
 from draftmark.sql.buckets import compute_bucket_edges
+from draftmark.sql.time_buckets import MAX_BUCKET_COUNT
 from draftmark.storage_types import StorageType
 
 
@@ -63,14 +65,32 @@ def _get_bucket_key(key: GroupKey, summary: ColumnSummary) -> BucketKey:
     )
 
 
+def _divide_column(key: BucketKey, summary: ColumnSummary, low: float, high: float) -> tuple[np.ndarray, np.ndarray]:
+    """Return compute_bucket_edges, without the buckets between the extents of a timestamp column."""
+    if summary.type is not StorageType.TIMESTAMP:
+        return compute_bucket_edges(key, low, high)
+    extents = [(max(first, low), min(last, high)) for first, last in summary.extents if first <= high and last >= low]
+    starts, labels = [], []
+    for first, last in extents or [(low, low)]:
+        own_edges, own_labels = compute_bucket_edges(key, first, last)
+        starts += [np.array([int(first) & -ROUNDING_STEP]), own_edges[1:-1]]
+        labels.append(own_labels)
+        is_too_fine = not all(map(is_rounding_safe, [*own_edges[1:-1][:2].tolist(), *own_edges[1:-1][-2:].tolist()]))
+        if is_too_fine or sum(map(len, labels)) > MAX_BUCKET_COUNT:
+            message = f"models cannot divide column \"{key.column}\" so finely; use wider buckets or mode 'exact'"
+            raise DraftmarkError(ErrorCode.NEEDS_EXACT, message)
+    return np.concatenate([*starts, own_edges[-1:]]), np.concatenate(labels)
+
+
 def build_numeric_axis(keys: Sequence[GroupKey], summary: ColumnSummary, value_sets: Sequence[ValueSet]) -> Axis:
     """Divide the part of a column that `value_sets` can match. The last position is NULL."""
     numbers = RangeSet([(summary.minimum, math.nextafter(summary.maximum, math.inf))])
     ranges = [pair for values in value_sets if isinstance(values, RangeSet) for pair in (values & numbers).ranges]
     low, high = min((pair[0] for pair in ranges), default=0.0), max((pair[1] for pair in ranges), default=0.0)
     high = max(low, min(high, summary.maximum))
-    bounds = (low, high) if summary.type is StorageType.DOUBLE else (int(low), min(int(high), 2**63 - 2))
-    divisions = [compute_bucket_edges(_get_bucket_key(key, summary), *bounds) for key in keys]
+    if summary.type is not StorageType.DOUBLE:
+        low, high = int(low), min(int(high) + (ROUNDING_STEP - 1) * summary.is_rounded, 2**63 - 2)
+    divisions = [_divide_column(_get_bucket_key(key, summary), summary, low, high) for key in keys]
     if len(divisions) == 1:
         (edges, values), positions = divisions[0], np.arange(len(divisions[0][1]))
         if np.count_nonzero(values[1:] <= values[:-1]):

@@ -7,11 +7,19 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.model.columns import MAX_TEXT_CARDINALITY, NULL_VALUE, ColumnSummary, limit_text_counts
+from draftmark.model.integer_values import (
+    MAX_EXACT_INTEGER,
+    MIN_GAP_US,
+    ROUNDING_STEP,
+    find_time_extents,
+    has_rounded_values,
+)
 from draftmark.model.intrinsics import load_element
 from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
 from draftmark.schema import TableSchema
@@ -50,7 +58,8 @@ class Batch:
         for index, column in enumerate(self.schema.columns):
             null_count = self.arrays[column.name].null_count
             if column.storage_type is not StorageType.TEXT:
-                summaries.append(ColumnSummary(column.name, column.storage_type, null_count, *extremes[index]))
+                summary = ColumnSummary(column.name, column.storage_type, null_count, *extremes[index])
+                summaries.append(_add_integer_facts(summary, self.arrays[column.name]))
             else:
                 counts = None if column.name in self.schema.group_columns else self._count_texts(index, column.name)
                 summaries.append(ColumnSummary(column.name, column.storage_type, null_count, text_counts=counts))
@@ -77,6 +86,19 @@ class Batch:
         for text, count in zip(texts.to_pylist(), entry_counts[used].tolist(), strict=True):
             counts[text] += count
         return limit_text_counts(counts)
+
+
+def _add_integer_facts(summary: ColumnSummary, array: pa.Array) -> ColumnSummary:
+    """Fill `extents` and `is_rounded`. Only unusual extremes need another pass over `array`."""
+    if summary.type is StorageType.DOUBLE or summary.minimum > summary.maximum:
+        return summary
+    can_have_gaps = summary.type is StorageType.TIMESTAMP and summary.maximum - summary.minimum > MIN_GAP_US
+    can_be_rounded = max(summary.maximum, -summary.minimum) >= MAX_EXACT_INTEGER
+    if not (can_have_gaps or can_be_rounded):
+        return msgspec.structs.replace(summary, extents=((int(summary.minimum), int(summary.maximum)),))
+    values = array.drop_null().view(pa.int64()).to_numpy()
+    extents = find_time_extents(values) if can_have_gaps else ((int(values.min()), int(values.max())),)
+    return msgspec.structs.replace(summary, extents=extents, is_rounded=can_be_rounded and has_rounded_values(values))
 
 
 def _combine_chunks(chunks: pa.ChunkedArray, storage_type: StorageType) -> pa.Array:
@@ -128,7 +150,8 @@ def read_values(columns: Columns, column: int, start: int, values: np.ndarray) -
             values[row] = load_element(address, first + row, np.float64)
     elif value_format == _INTEGER:
         for row in range(len(values)):
-            values[row] = load_element(address, first + row, np.int64)
+            value = load_element(address, first + row, np.int64)
+            values[row] = value if -MAX_EXACT_INTEGER < value < MAX_EXACT_INTEGER else value & -ROUNDING_STEP
     elif value_format == _LOOKUP:
         lookup_start, last_entry = buffers[column, _LOOKUP_START], buffers[column, _LOOKUP_SIZE] - 1
         for row in range(len(values)):  # The index under a NULL is arbitrary.

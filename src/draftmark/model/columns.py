@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from draftmark.model.integer_values import Extent, merge_extents
 from draftmark.schema import Column, TableSchema
 from draftmark.storage_types import StorageType
 
@@ -18,6 +19,9 @@ class ColumnSummary(msgspec.Struct, frozen=True):
 
     `text_counts` lists a text column's values, most frequent first; a value's position is its code in the matrix.
     It is None for numbers, for group columns and past MAX_TEXT_CARDINALITY.
+
+    `extents` cover the values of a BIGINT or TIMESTAMP column, and have its exact extremes. The column `is_rounded` if
+    reading it as float64 changes a value.
     """
 
     name: str
@@ -26,6 +30,8 @@ class ColumnSummary(msgspec.Struct, frozen=True):
     minimum: float = np.inf
     maximum: float = -np.inf
     text_counts: dict[str, int] | None = None
+    extents: tuple[Extent, ...] = ()
+    is_rounded: bool = False
 
 
 def limit_text_counts(counts: Counter[str]) -> dict[str, int] | None:
@@ -63,6 +69,8 @@ def merge_summaries(schema: TableSchema, parts: Sequence[tuple[Sequence[ColumnSu
                 min((member.minimum for member in members), default=np.inf),
                 max((member.maximum for member in members), default=-np.inf),
                 text_counts,
+                merge_extents(extent for member in members for extent in member.extents),
+                any(member.is_rounded for member in members),
             )
         )
     return merged

@@ -16,7 +16,7 @@ import zstandard
 
 from draftmark.errors import DraftmarkError, ErrorCode
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 _MAGIC = b"DMMF"
 _PREFIX = struct.Struct("<4sIQ")
 _ALIGNMENT = 64

@@ -65,6 +65,7 @@ def _raise_sizes(columns: Columns, weights: np.ndarray, grains: np.ndarray, size
                     own_sizes[row] = max(own_sizes[row], evaluate_weight(kind, values[row]) / grain)
 
 
+@np.errstate(over="ignore")  # Queries refuse the totals that can overflow.
 def _sample_batch(batch: Batch, sample_rate: float, random: np.random.Generator) -> tuple[PointHeader, Arrays]:
     """Draw a Poisson sample in which outliers are likelier, so that no point's contribution exceeds its grain."""
     summaries = batch.summarize_columns()
@@ -92,6 +93,7 @@ def _sample_batch(batch: Batch, sample_rate: float, random: np.random.Generator)
     return PointHeader(batch.schema, summaries, batch.row_count), keys.to_arrays() | arrays
 
 
+@np.errstate(over="ignore")
 def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[PointHeader, Arrays]:
     summaries = merge_summaries(schema, [(model.summaries, model.row_count) for model in models])
     weights = WeightSet(summaries).weights

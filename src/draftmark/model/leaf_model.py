@@ -10,10 +10,13 @@ from draftmark.model.base_model import Model, ModelHeader
 from draftmark.model.container import Arrays
 from draftmark.model.descriptors import Descriptor
 from draftmark.model.keys import compute_starts
-from draftmark.model.leaf_view import RecordLayouts, build_record_layouts
+from draftmark.model.leaf_view import FineDependence, RecordLayouts, build_record_layouts
 from draftmark.model.point_model import open_point_model
+from draftmark.model.quantize import decode_cdf
 from draftmark.model.tiers import COLUMN, FIRST_SHAPED_TIER, build_tiers
 from draftmark.model.time_grid import PROFILE_ROWS, TimeLevels, build_time_levels
+
+_MAX_RESOLVED_BIN_WIDTH = 32
 
 
 class LeafHeader(ModelHeader, tag="leaves"):
@@ -28,9 +31,17 @@ class KeyTable(NamedTuple):
     sources: np.ndarray  # The key itself if it has a shape, else its nearest ancestor with one.
 
 
+class CombinationMeans(NamedTuple):
+    """training/combination_means.py describes the factors."""
+
+    combinations: np.ndarray
+    family_starts: np.ndarray
+    factors: np.ndarray  # [weight, key that is no combination]
+
+
 class Timeline(NamedTuple):
     starts: np.ndarray  # [finest bucket]
-    profile: np.ndarray  # [(PROFILE_ROWS, PROFILE_FIRST, PROFILE_LAST), finest bucket]
+    profile: np.ndarray  # [(PROFILE_ROWS, PROFILE_FIRST, PROFILE_LAST, PROFILE_ERROR), finest bucket]
     cumulative_rows: np.ndarray  # [finest bucket + 1]
     step_us: float
 
@@ -45,6 +56,8 @@ class LeafArrays(NamedTuple):
     keys: KeyTable
     weight_maxima: np.ndarray
     feature_of_column: np.ndarray
+    dependence: FineDependence
+    means: CombinationMeans
 
 
 class LeafModel(Model):
@@ -69,8 +82,24 @@ class LeafModel(Model):
         feature_of_column = np.zeros(len(self.summaries) + 1, np.int64)
         feature_of_column[self.tiers.features[:, COLUMN]] = np.arange(len(self.tiers.features))
         layouts, levels = build_record_layouts(self.tiers), build_time_levels(splits)
+        is_own_weight = self.tiers.features[:, COLUMN, None] == self.weights.table[:, 0]
+        pair_strengths = arrays["pair_strengths"].reshape(len(is_own_weight), len(is_own_weight))
+        triple_strengths = arrays["triple_strengths"].reshape(self.tiers.triple_starts.shape[1] - 1)
+        dependence = FineDependence(
+            pair_strengths, np.einsum("ij,jk->ik", pair_strengths, is_own_weight), triple_strengths
+        )
+        factors = arrays["mean_factors"].view(np.float16).astype(np.float32)
+        means = CombinationMeans(self.keys.combinations, np.array(self.keys.family_starts), factors)
         self.arrays = LeafArrays(
-            self.records, layouts, levels, timeline, self.key_table, self.weights.maxima, feature_of_column
+            self.records,
+            layouts,
+            levels,
+            timeline,
+            self.key_table,
+            self.weights.maxima,
+            feature_of_column,
+            dependence,
+            means,
         )
         self.descriptor = Descriptor(self.arrays)
 
@@ -79,6 +108,18 @@ class LeafModel(Model):
         timeline, times = self.arrays.timeline, (region.lows[0], region.highs[region.starts[1] - 1])
         first, last = timeline.cumulative_rows[timeline.starts.searchsorted(times)]
         return float(last - first)
+
+    def count_unresolved_rows(self, column: int) -> float:
+        """Return how many rows lie in the whole table's wide bins of the integer feature `column`."""
+        if column >= len(self.summaries):
+            return 0.0
+        feature = self.arrays.layouts.features[self.key_table.tiers[0], self.arrays.feature_of_column[column]]
+        knots, codes = (
+            np.frombuffer(self.records, dtype, feature["bin_count"] + 1, feature[section])[feature["first_bin"] :]
+            for section, dtype in (("knots", np.float64), ("cdfs", np.uint16))
+        )
+        shares = np.diff(decode_cdf(codes.astype(np.float64)))
+        return self.row_count * float(shares[np.diff(knots) > _MAX_RESOLVED_BIN_WIDTH].sum())
 
     def describe_contents(self) -> str:
         shaped_count = np.count_nonzero(self.key_table.tiers >= FIRST_SHAPED_TIER)

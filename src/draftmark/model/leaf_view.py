@@ -36,6 +36,14 @@ class RecordLayouts(NamedTuple):
     triple_starts: np.ndarray  # [tier, triple + 1]
 
 
+class FineDependence(NamedTuple):
+    """The strengths, from 0 to 1, of dependence within cells. training/fine_dependence.py measures them."""
+
+    pairs: np.ndarray  # [feature whose cell is cut, other feature]
+    weights: np.ndarray  # [feature whose bin is cut, weight]
+    triples: np.ndarray  # [triple]
+
+
 class Leaves(NamedTuple):
     """A batch of records, and their tier's row of each of the RecordLayouts."""
 
@@ -45,6 +53,7 @@ class Leaves(NamedTuple):
     features: np.ndarray
     pair_starts: np.ndarray
     triple_starts: np.ndarray
+    dependence: FineDependence
 
 
 def build_record_layouts(tiers: Tiers) -> RecordLayouts:
@@ -69,9 +78,13 @@ def build_record_layouts(tiers: Tiers) -> RecordLayouts:
 
 
 @inline_helper
-def open_leaves(records: np.ndarray, starts: Vector, layouts: RecordLayouts, tier: int) -> Leaves:
+def open_leaves(
+    records: np.ndarray, starts: Vector, layouts: RecordLayouts, tier: int, dependence: FineDependence
+) -> Leaves:
     offsets, features = layouts.offsets[tier], layouts.features[tier]
-    return Leaves(records, starts, offsets, features, layouts.pair_starts[tier], layouts.triple_starts[tier])
+    return Leaves(
+        records, starts, offsets, features, layouts.pair_starts[tier], layouts.triple_starts[tier], dependence
+    )
 
 
 @compile_helper

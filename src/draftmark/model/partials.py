@@ -14,12 +14,13 @@ from draftmark.sql.aggregation import MAX_GROUP_COUNT
 
 # MISFIT_* bound the model's error in each direction. LIMIT_* hold with certainty. GRAIN is the largest single
 # unresolved contribution, which governs the interval when few rows or points decide it; it merges by maximum.
-ESTIMATE, VARIANCE, MISFIT_DOWN, MISFIT_UP, LIMIT_LOW, LIMIT_HIGH, GRAIN = range(7)
-FIELD_COUNT = 7
+# COVARIANCE is that of a weight's sampling noise with the noise of its column's count. Only samples add to it.
+ESTIMATE, VARIANCE, MISFIT_DOWN, MISFIT_UP, LIMIT_LOW, LIMIT_HIGH, GRAIN, COVARIANCE = range(8)
+FIELD_COUNT = 8
 
 
 class Partial(NamedTuple):
-    """The fields above, in their order, as numbers or as vectors."""
+    """The fields above up to GRAIN, in their order, as numbers or as vectors."""
 
     estimate: Any
     variance: Any
@@ -79,7 +80,8 @@ def limit_partial(estimate: Any, variance: Any, down: Any, up: Any, low: Any, hi
 @compile_helper
 def add_partial(
     partial: np.ndarray, estimate: float, variance: float, down: float, up: float, low: float, high: float, grain: float
-) -> None:
+) -> float:
+    """Return the variance that was added: 0 if the hard limits replaced it."""
     addend = limit_partial(estimate, variance, down, up, low, high, grain)
     partial[ESTIMATE] += addend.estimate
     partial[VARIANCE] += addend.variance
@@ -88,6 +90,7 @@ def add_partial(
     partial[LIMIT_LOW] += addend.low
     partial[LIMIT_HIGH] += addend.high
     partial[GRAIN] = max(partial[GRAIN], addend.grain)
+    return addend.variance
 
 
 @compile_helper

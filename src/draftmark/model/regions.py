@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.columns import NULL_VALUE
+from draftmark.model.integer_values import round_up_to_float
 from draftmark.scan.predicates import match_values
 from draftmark.sql.aggregation import And, Or, Predicate, RangeCondition
 
@@ -92,7 +93,10 @@ def _unite_boxes(boxes: list[Box]) -> list[Box]:
 def _convert_ranges(condition: RangeCondition) -> RangeSet:
     ranges = [(NULL_VALUE, LOWEST_NUMBER)] * condition.matches_null
     for low, high in condition.ranges:
-        ranges.append((LOWEST_NUMBER if low is None else float(low), np.inf if high is None else float(high)))
+        start = LOWEST_NUMBER if low is None else round_up_to_float(low)
+        stop = np.inf if high is None else round_up_to_float(high)
+        if start < stop:
+            ranges.append((start, stop))
     return RangeSet(ranges)
 
 

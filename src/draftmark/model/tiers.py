@@ -175,7 +175,7 @@ def build_tiers(schema: TableSchema, summaries: Sequence[ColumnSummary], weight_
         (feature_count * has_shape, "windows"),
         (window_size, "drifts"),
         (2 * window_count * (feature_count + weight_count) * has_shape, "pair_drifts"),
-        (pair_count, "pairs"),
+        (2 * pair_count, "pairs"),
         (pair_size, "triples"),
         (triple_size, "record_bytes"),
     ]

@@ -4,7 +4,8 @@ The grid is a sequence of splits; level L consists of the first 2**L buckets. Ea
 at its roundest timestamp, so buckets align with days, hours and minutes, and late events cost few buckets.
 """
 
-from typing import NamedTuple
+from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -15,7 +16,8 @@ MAX_LEVEL = 12
 _ROWS_PER_BUCKET = 32
 _UNITS_US = np.array([86_400e6, 3_600e6, 1_800e6, 900e6, 300e6, 60e6, 30e6, 10e6, 5e6, 1e6, 1e5, 1e4, 1e3, 1.0])
 
-PROFILE_ROWS, PROFILE_FIRST, PROFILE_LAST = range(3)
+# Of each finest bucket: its row count, its extreme times, and the most rows by which interpolate_share can err.
+PROFILE_ROWS, PROFILE_FIRST, PROFILE_LAST, PROFILE_ERROR = range(4)
 
 
 class TimeLevels(NamedTuple):
@@ -65,18 +67,26 @@ def _split_buckets(times: np.ndarray, lows: np.ndarray, highs: np.ndarray, masse
         count += 1
 
 
-def fit_time_grid(times: np.ndarray, row_count: int) -> np.ndarray:
-    """Return a power-of-two number of bucket starts in order of creation; infinite starts pad with empty buckets."""
+def fit_time_grid(times: np.ndarray, row_count: int, gap_ends: Sequence[int]) -> np.ndarray:
+    """Return a power-of-two number of bucket starts in order of creation; infinite starts pad with empty buckets.
+
+    The last splits are at `gap_ends`, so that a stray timestamp does not stretch the bucket of other rows.
+    """
     level = int(np.clip(np.log2(max(row_count, 1) / _ROWS_PER_BUCKET), 3, MAX_LEVEL))
     lows, highs, masses = np.full((3, 1 << level), np.inf)
     lows[0], highs[0], masses[0] = times[0], times[-1] + 1, len(times)
-    _split_buckets(times, lows, highs, masses)
+    gap_ends = gap_ends[: len(lows) // 4]
+    capacity = len(lows) - len(gap_ends)
+    _split_buckets(times, lows[:capacity], highs[:capacity], masses[:capacity])
+    gap_splits = np.setdiff1d(np.array(gap_ends, np.float64), lows)
+    lows[np.isfinite(lows).sum() :][: len(gap_splits)] = gap_splits
     return lows[: 1 << (int(np.isfinite(lows).sum()) - 1).bit_length()]
 
 
-def allocate_time_profile(bucket_count: int) -> np.ndarray:
-    """Return the row count and the extreme times of each finest bucket, for no rows."""
-    return np.repeat([[0.0], [np.inf], [-np.inf]], bucket_count, axis=1)
+@compile_helper
+def interpolate_share(time: Any, first: Any, last: Any, step_us: float) -> Any:
+    """Return the share of the multiples of `step_us` from `first` to `last` that precede `time`, if it lies there."""
+    return np.ceil((time - first) / step_us) * step_us / (last - first + step_us)
 
 
 def build_time_levels(splits: np.ndarray) -> TimeLevels:

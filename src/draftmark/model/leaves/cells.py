@@ -136,13 +136,14 @@ def find_cut_cell(cells: np.ndarray, count: int, previous: Vector) -> tuple[Vect
 
 @compile_helper
 def interpolate_cells(
-    cells: np.ndarray, count: int, feature: Any, abruptness: float, is_multimodal: Mask
+    cells: np.ndarray, count: int, feature: Any, abruptness: float, is_multimodal: Mask, strength: float
 ) -> tuple[Vector, Vector, Vector]:
     """Account for the cells that the ranges cut, given the rate JOINT_MASS / MASS of the other conditions in each.
 
     Return the correction to sum(FRACTION * JOINT_MASS) for the rate's slope within those cells, its variance and its
     misfit. With `abruptness`, a cell whose rate stands out may hold that excess anywhere, as after an incident.
     A narrow range of a feature that `is_multimodal` selects one population, which need not resemble its cell.
+    Dependence within the cells adds its `strength` times the error that any dependence could cause.
     """
     correction = variance = misfit = passing_cells = broadcast_value(0.0)
     for position in range(count * has_any_lane(is_multimodal)):
@@ -166,5 +167,6 @@ def interpolate_cells(
             terms = _interpolate_cell(cells, index, feature.first_bin, count, (mass, joint_mass), cut, rate, abruptness)
             correction += select_value(is_interpolated, mass * terms[0], 0.0)
             error = select_value(is_interpolated, terms[1], error)
+        error = max(error, strength * min(fraction, 1 - fraction) * max(rate, 1 - rate))
         misfit += select_value(is_cut, mass * error, 0.0)
     return correction, variance, misfit

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from draftmark.model.jit import compile_helper, inline_helper
-from draftmark.model.leaf_view import Leaves, get_table_size, load_code, load_total, locate_table
+from draftmark.model.leaf_view import Leaves, get_table_size, load_code, load_code_pair, load_total, locate_table
 from draftmark.model.leaves.cells import FRACTION, project_ranges
 from draftmark.model.leaves.joints import (
     Joint,
@@ -94,13 +94,16 @@ def _summarize_pair(
     size = features[0].pair_cell_count * features[1].pair_cell_count
     mix_tables(leaves, start, size, PAIR_EPOCHS, work.periods, work.squares, work.table)
     advance_prefetch(leaves.records, work.prefetch_queue)
-    drift = decode_share(load_code(leaves, offsets.pair_drifts + pair, 0.0))
+    codes, mass = load_code_pair(leaves, offsets.pair_drifts + 2 * pair, 0.0), load_tuple(work.masses[0], TimeMass)
+    # A burst of dependence may lie wholly within the time range.
+    drift = max(decode_share(codes[0]), min(decode_share(codes[1]) * mass.total / mass.estimate, 1.0))
     are_multimodal = (
         load_code(leaves, offsets.modalities + row, 0.0) > 0,
         load_code(leaves, offsets.modalities + column, 0.0) > 0,
     )
     rows, columns = work.cells[first], work.cells[second]
-    return summarize_pair(features, rows, columns, work.table, drift, unresolved, are_multimodal)
+    strengths = leaves.dependence.pairs[row, column], leaves.dependence.pairs[column, row]
+    return summarize_pair(features, rows, columns, work.table, drift, unresolved, are_multimodal, strengths)
 
 
 @compile_helper
@@ -151,7 +154,7 @@ def _join_triple(leaves: Leaves, weight: int, fit: TableFit, work: Workspace) ->
     start = locate_table(leaves.triple_starts, triple, weight, leaves.offsets.triple_level)
     size = len(fractions[0]) * len(fractions[1]) * len(fractions[2])
     mix_tables(leaves, leaves.offsets.triples + start, size, TRIPLE_EPOCHS, work.periods, work.squares, work.table)
-    return integrate_triple(singles, pairs, fractions, work.table, fit)
+    return integrate_triple(singles, pairs, fractions, work.table, fit, leaves.dependence.triples[triple])
 
 
 @compile_helper

@@ -18,6 +18,7 @@ _TABLE_CODE_ERROR = CODE_ERROR / 255  # A table's sum of squared codes is at lea
 _MAX_ODDS_RATIO = 1e9  # Keeps the quadratic in _solve_odds_ratio accurate when a quadrant is empty.
 _MAX_MISFIT_GROWTH = 4.0  # Cell misfit grows with the marginals of the time range, whose own misfit covers the rest.
 _PAIR_SHIFT_MISFIT = 0.15  # Per standard deviation that a marginal moves: the odds ratio is only roughly constant.
+_CONFOUNDING_MISFIT = 0.5  # If both marginals move, time explains part of their dependence, which a time range removes.
 _PAIR_WEIGHT_MISFIT = 0.5  # Per coefficient of variation: a weight's odds ratio can differ from the count's.
 _PAIR_DRIFT_MISFIT = 1.2  # Training measures the drift of a pair's dependence at one split, not the query's.
 _NEWTON_STEP_COUNT = 6  # Brings the triple share well within its misfit.
@@ -147,6 +148,7 @@ def summarize_pair(
     drift: Vector,
     unresolved: Vector,
     are_multimodal: tuple[Mask, Mask],
+    strengths: tuple[float, float],
 ) -> PairSummary:
     """Integrate the mixed `table` of two `features`, whose cell arrays are `rows` and `columns`."""
     row_count, column_count = features[0].pair_cell_count, features[1].pair_cell_count
@@ -154,7 +156,7 @@ def summarize_pair(
     variance, misfit = broadcast_value(0.0), _bound_corners(table, row_count, column_count, rows, columns)
     for side in range(2):
         cells, feature = (columns, features[1]) if side else (rows, features[0])
-        terms = interpolate_cells(cells, feature.pair_cell_count, feature, 0.0, are_multimodal[side])
+        terms = interpolate_cells(cells, feature.pair_cell_count, feature, 0.0, are_multimodal[side], strengths[side])
         joint, variance, misfit = joint + terms[0], variance + terms[1], misfit + terms[2]
     joint = _limit_joint(joint, first, second)
     ratio = (joint + _TINY) * (max(1 - first - second + joint, 0.0) + _TINY)
@@ -175,11 +177,12 @@ def integrate_pair(summary: PairSummary, shares: Any, weight_variation: Vector) 
     )
     interaction = product / others
     spread = (shares[0] * (1 - shares[0]) + _TINY) * (shares[1] * (1 - shares[1]) + _TINY)
-    shift = _measure_shift(first, shares[0]) + _measure_shift(second, shares[1])
+    shifts = _measure_shift(first, shares[0]), _measure_shift(second, shares[1])
     misfit *= min(max(shares[0] / first, 1.0) * max(shares[1] / second, 1.0), _MAX_MISFIT_GROWTH)
     misfit += math.sqrt(interaction) * (
-        _TABLE_CODE_ERROR + _PAIR_SHIFT_MISFIT * shift + _PAIR_WEIGHT_MISFIT * weight_variation
+        _TABLE_CODE_ERROR + _PAIR_SHIFT_MISFIT * (shifts[0] + shifts[1]) + _PAIR_WEIGHT_MISFIT * weight_variation
     )
+    misfit += _CONFOUNDING_MISFIT * min(shifts[0] * shifts[1], 1.0) * math.sqrt(spread)
     misfit += _PAIR_DRIFT_MISFIT * drift * math.sqrt(unresolved * min(spread, 4 * interaction))
     variance += interaction * select_value(weight_variation > 0, 1.0, unresolved)
     return select_value(is_degenerate, bound_by_marginals(shares[0], shares[1]), Joint(share, variance, misfit, misfit))
@@ -234,8 +237,9 @@ def bound_by_pairs(singles: Any, pairs: Any) -> Joint:
 
 @compile_helper
 def _sum_triple_table(table: np.ndarray, fractions: Any) -> Any:
-    """Return the table's single, pair and triple shares, and the variance of the filters within its cells."""
+    """Return the single, pair and triple shares, and the variance within cells of the filters and of their product."""
     first = second = third = first_second = first_third = second_third = joint = cut_share = zero = broadcast_value(0.0)
+    joint_square = zero
     for i in range(len(fractions[0])):
         for j in range(len(fractions[1])):
             values, mass, passing, cut = table[(i * len(fractions[1]) + j) * len(fractions[2]) :], zero, zero, zero
@@ -248,7 +252,8 @@ def _sum_triple_table(table: np.ndarray, fractions: Any) -> Any:
             first_second, first_third = first_second + a * b * mass, first_third + a * passing
             second_third, joint = second_third + b * passing, joint + a * b * passing
             cut_share += cut + mass * (a * (1 - a) + b * (1 - b))
-    return (first, second, third), (second_third, first_third, first_second), joint, cut_share
+            joint_square += a * a * b * b * (passing - cut)
+    return (first, second, third), (second_third, first_third, first_second), joint, cut_share, joint - joint_square
 
 
 @compile_helper
@@ -260,9 +265,11 @@ def _measure_blindness(singles: Any, cut_share: Vector, cell_count: int) -> Vect
 
 
 @compile_helper
-def integrate_triple(singles: Any, pairs: Any, fractions: Any, table: np.ndarray, fit: TableFit) -> Joint:
+def integrate_triple(
+    singles: Any, pairs: Any, fractions: Any, table: np.ndarray, fit: TableFit, strength: float
+) -> Joint:
     """Add the three-way interaction of the coarse `table` to the share that the finer `singles` and `pairs` imply."""
-    table_singles, table_pairs, joint, cut_share = _sum_triple_table(table, fractions)
+    table_singles, table_pairs, joint, cut_share, cut_joint = _sum_triple_table(table, fractions)
     implied, table_interaction = _solve_triple(table_singles, table_pairs)
     share, interaction = _solve_triple(singles, pairs)
     low, high = _get_triple_limits(singles, pairs)
@@ -279,5 +286,7 @@ def integrate_triple(singles: Any, pairs: Any, fractions: Any, table: np.ndarray
     )
     unresolved = select_value(fit.weight_variation > 0, 1.0, min(1.0, fit.unresolved + _BLIND_VARIANCE * blindness))
     share = min(max(share + residual, min(low, share)), max(high, share))
-    down, up = min(misfit, max(share - low, 0.0)), min(misfit, max(high - share, 0.0))
+    below, above = max(share - low, 0.0), max(high - share, 0.0)
+    exposure = strength * min(_BLIND_VARIANCE * cut_joint / (joint + _TINY), 1.0)
+    down, up = min(max(misfit, exposure * below), below), min(max(misfit, exposure * above), above)
     return Joint(share, interaction * unresolved, down, up)

@@ -84,10 +84,12 @@ def list_items(
     for tier in range(len(lists.counts)):
         lists.counts[tier] = 0
     range_count = lender_count = 0
-    is_full, is_filtered = False, len(region.columns) > 1
+    is_full, is_filtered, step_us = False, len(region.columns) > 1, model.timeline.step_us
     while time_range < region.starts[1] and range_count < _MAX_TIME_RANGE_COUNT and not is_full:
         start = locate_time(model.timeline, model.levels, region.lows[time_range], START, lists.positions[range_count])
         stop = locate_time(model.timeline, model.levels, region.highs[time_range], STOP, lists.positions[range_count])
+        if np.ceil(region.lows[time_range] / step_us) * step_us >= region.highs[time_range]:
+            stop = start  # Every event time is a multiple of step_us.
         lists.cells[range_count], lender_key = region.cells[time_range], np.int64(-1)
         while position < len(query.keys) and stop > start and not is_full:
             key, group = np.int64(query.keys[position]), np.int64(query.groups[position])

@@ -68,6 +68,25 @@ def _locate_time_ranges(
 
 
 @compile_helper
+def _load_key_total(model: LeafArrays, key: int, weight: int) -> float:
+    start = model.keys.record_starts[key] + model.layouts.offsets[model.keys.tiers[key]].totals
+    return cast_span(model.records, start, np.float64, weight + 1)[weight]
+
+
+@compile_helper
+def _estimate_combination(model: LeafArrays, key: int, weight: int) -> tuple[float, float]:
+    """Return the estimate and the upper limit of the total of a combination that has only a row count."""
+    means, row_count, column_count = model.means, model.keys.row_counts[key], len(model.means.combinations)
+    estimate = _load_key_total(model, np.int64(0), weight) * (row_count / model.keys.row_counts[0])
+    limit, combination = row_count * model.weight_maxima[weight], key - means.family_starts[column_count + 1]
+    for column in range(column_count):
+        value_key = means.family_starts[column + 1] + means.combinations[column, combination]
+        estimate *= means.factors[weight, value_key]
+        limit = min(limit, _load_key_total(model, value_key, weight))
+    return estimate, limit
+
+
+@compile_helper
 def _estimate_unbucketed(
     model: LeafArrays, leaves: Leaves, tier: int, items: np.ndarray, weight: int, values: np.ndarray
 ) -> TimeMass:
@@ -80,11 +99,7 @@ def _estimate_unbucketed(
             key = items[min(lane, len(items) - 1)].key
             estimate = limit = np.float64(keys.row_counts[key])
             if weight > 0:
-                source = keys.sources[key]
-                start = keys.record_starts[source] + model.layouts.offsets[keys.tiers[source]].totals
-                lender_total = cast_span(model.records, start, np.float64, weight + 1)[weight]
-                estimate *= lender_total / keys.row_counts[source]
-                limit = min(lender_total, limit * model.weight_maxima[weight])
+                estimate, limit = _estimate_combination(model, np.int64(key), weight)
             get_lanes(values, _ESTIMATE)[lane], get_lanes(values, _LIMIT)[lane] = estimate, limit
         total, high = values[_ESTIMATE], values[_LIMIT]
         low = zero if weight > 0 else total
@@ -220,7 +235,8 @@ def _integrate_tier(
             get_lanes(values, _TIME_RANGE)[lane] = item.time_range
             get_lanes(values, _LENDER)[lane] = item.lender if item.group == NO_GROUP or not is_shaped else -1
             has_lender |= item.group == NO_GROUP
-        leaves, lenders = open_leaves(model.records, values[_RECORD_START], model.layouts, tier), values[_LENDER]
+        leaves = open_leaves(model.records, values[_RECORD_START], model.layouts, tier, model.dependence)
+        lenders = values[_LENDER]
         if has_any_lane(~(values[_TIME_RANGE] == time_ranges)):
             time_ranges = values[_TIME_RANGE]
             _locate_time_ranges(model, leaves, time_ranges, is_shaped and len(region.columns) > 1, work)

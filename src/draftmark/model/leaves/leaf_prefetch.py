@@ -40,7 +40,7 @@ def _plan_joints(leaves: Leaves, weight: int, dimension_count: int, positions: n
             pair = get_pair_index(row, column, feature_count)
             start = locate_table(leaves.pair_starts, pair, weight, offsets.pair_level)
             _add_epochs(queue, offsets.pairs + start, leaves.pair_starts, pair, offsets.pair_level, positions)
-            add_section(queue, offsets.pair_drifts + pair, 1)
+            add_section(queue, offsets.pair_drifts + 2 * pair, 2)
             add_section(queue, offsets.modalities + row, column + 1 - row)
             add_section(queue, leaves.features[row].pair_edges, 8)
             add_section(queue, leaves.features[column].pair_edges, 8)

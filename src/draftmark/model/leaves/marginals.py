@@ -49,6 +49,7 @@ class Marginal(NamedTuple):
     misfit: Vector
     low: Vector
     high: Vector
+    change: Vector  # The share that a brief change may have moved, whose rows can be unusual in other features too.
 
 
 @compile_helper
@@ -221,7 +222,7 @@ def integrate_bins(leaves: Leaves, feature: Any, weight: int, cuts: np.ndarray) 
                 if weight > 0:
                     slope, slope_roughness = _measure_weight_slope(leaves, feature, bin_index, masses)
                     fraction -= 0.5 * slope * fraction * (1 - fraction)
-                    roughness += slope_roughness
+                    roughness += slope_roughness + leaves.dependence.weights[feature.number, weight]
                 level += select_value(is_cut, masses[1] * fraction, 0.0)
                 errors = _bound_bin_error(cut[LUMP], fraction, low_fraction, roughness, lump_factor)
                 if end == 0:
@@ -235,4 +236,4 @@ def integrate_bins(leaves: Leaves, feature: Any, weight: int, cuts: np.ndarray) 
         misfit += select_value(has_rows, rounding, 0.0)
         outer += select_value(has_rows, _decode_bin_share(low_codes[0], high_codes[1]) + rounding, 0.0)
         inner += select_value(has_rows, max(0.0, _decode_bin_share(low_codes[1], high_codes[0]) - rounding), 0.0)
-    return Marginal(min(share, 1.0), variance, misfit, inner, min(outer, 1.0))
+    return Marginal(min(share, 1.0), variance, misfit, inner, min(outer, 1.0), zero)

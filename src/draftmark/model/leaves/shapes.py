@@ -40,7 +40,7 @@ def _integrate_dimensions(leaves: Leaves, query: LeafQuery, index: int, is_live:
     )
     zero, one, range_share = broadcast_value(0.0), broadcast_value(1.0), mass.estimate / mass.total
     joint, excluded_limit, included_limit, active_count = Joint(one, zero, zero, zero), zero, one, zero
-    unresolved, is_covered = zero, False
+    unresolved, change, is_covered = zero, zero, False
     for dimension in range(1, dimension_count):
         feature, cuts = leaves.features[work.dimensions[dimension].feature], get_cuts(work, dimension)
         for earlier in range(1, dimension if weight == 0 else 0):
@@ -56,20 +56,24 @@ def _integrate_dimensions(leaves: Leaves, query: LeafQuery, index: int, is_live:
                     unresolved, is_covered = cover_windows(leaves, weight, mass, edges, work), True
                 mix_windows(leaves, feature, weight, unresolved, mixture, work)
                 work.is_mixed[index, dimension] = True
-            restricted = integrate_windows(leaves, feature, weight, marginal, cuts, edges, mixture, range_share, work)
+            restricted = integrate_windows(leaves, feature, weight, marginal, cuts, edges, mixture, mass, work)
             marginal = select_value(is_restricted, restricted, marginal)
         is_live &= marginal.high > 0
         if not has_any_lane(is_live):
             break
         excluded_limit += select_value(is_active, 1 - marginal.low, 0.0)
         included_limit = select_value(is_active, min(included_limit, marginal.high), included_limit)
+        change = select_value(is_active, max(change, marginal.change), change)
         single = Joint(marginal.share, marginal.variance, marginal.misfit, marginal.misfit)
         joint, active_count = select_value(is_active, single, joint), active_count + is_active
         store_marginal(marginal, is_active, work.marginals[dimension])
     joint = join_dimensions(
         leaves, weight, mass, joint, select_value(is_live, active_count, 0.0), dimension_count, work
     )
-    shape = Shape(joint.share, joint.variance, joint.down, joint.up, excluded_limit, included_limit)
+    change *= active_count > 1
+    shape = Shape(
+        joint.share, joint.variance, max(joint.down, change), max(joint.up, change), excluded_limit, included_limit
+    )
     return select_value(is_live, shape, Shape(zero, zero, zero, zero, one, zero))
 
 

@@ -11,6 +11,7 @@ from draftmark.model.leaves.cells import (
     CODE_ERROR,
     FRACTION,
     JOINT_MASS,
+    MASS,
     interpolate_cells,
     limit_slope,
     project_ranges,
@@ -31,6 +32,9 @@ _DRIFT_SLOPE = 4.0  # A linear trend accumulates its error near a window's edge 
 _DRIFT_MARGIN = 1.3  # Training measures drift on a few probe cells, whose edges are not the query's.
 _MAX_TREND_DRIFT = 0.7  # The share of the drift bound that the trend of the neighboring windows may correct.
 _MAX_DRIFT_RATIO = 2.0  # Drift at most triples the smaller of the passing and the failing share.
+_STEP_NOISE_SIGMAS = 2.0  # A step between two windows' shares within this many standard errors is noise.
+_STEP_ABRUPTNESS = 3.0  # A step of a third of the share counts fully as a brief change; smaller ones are mostly trends.
+_SUBPOPULATION_DRIFT = 1.5  # A small part of a cell, such as a far tail, can drift against the rest of it.
 _MIN_SPREAD_RATIO = 0.5  # A range's share can be 0 by chance, so its variance keeps half of the whole key's.
 
 
@@ -65,17 +69,27 @@ def _bound_drift(leaves: Leaves, feature: Any, weight: int, window: Vector, cove
 
 
 @compile_helper
+def _bound_brief_change(rate: Vector, neighbor: Vector, row_share: Vector) -> Vector:
+    """Return the share of a window that a brief change may have moved across the filter; NaN without a `neighbor`.
+
+    Windows have finer cells than the probes that measure drift. `row_share` is one row's share of the window's mass.
+    """
+    step, spread = abs(rate - neighbor), max(rate * (1 - rate), neighbor * (1 - neighbor))
+    abruptness = min(_STEP_ABRUPTNESS * step / spread, 1.0)
+    excess = max(step * step - _STEP_NOISE_SIGMAS**2 * 2 * spread * row_share, 0.0)
+    return math.sqrt(excess) * abruptness * abruptness
+
+
+@compile_helper
 def _correct_edge_window(
-    leaves: Leaves, feature: Any, weight: int, overall: Marginal, edge: Edge, work: Workspace
-) -> tuple[Vector, Vector]:
-    """Return the correction to the range's share, and its misfit, for the drift within a partly covered window."""
+    leaves: Leaves, feature: Any, weight: int, overall: Marginal, edge: Edge, row_share: Vector, work: Workspace
+) -> tuple[Vector, Vector, Vector]:
+    """Return the correction to the range's share, its misfit and Marginal.change, for a partly covered window."""
     correction, covered = broadcast_value(0.0), edge.covered_mass / edge.mass
     is_partial = (covered > 0) & (covered < 1 - 1e-9)
     if not has_any_lane(is_partial):
-        return correction, correction
-    rate, drift = overall.share, _bound_drift(leaves, feature, weight, edge.period, covered)
-    if not has_any_lane(is_partial & (drift > 0)):
-        return correction, correction
+        return correction, correction, correction
+    rate, change, drift = overall.share, correction, _bound_drift(leaves, feature, weight, edge.period, covered)
     if feature.window_cell_count > 0:
         previous = following = rate
         for offset in range(-1, 2):
@@ -85,9 +99,13 @@ def _correct_edge_window(
         slope = limit_slope((rate - previous) * edge.left_ratio, (following - rate) * edge.right_ratio, rate)
         limit = _MAX_TREND_DRIFT * edge.mass * drift
         correction = min(max(edge.covered_mass * edge.center * slope, -limit), limit)
+        for neighbor in (previous, following):
+            change = max(change, _bound_brief_change(rate, neighbor, row_share / edge.mass))
+        drift = max(drift, min(change, min(covered, 1 - covered)))
         is_partial &= ~math.isnan(rate)
     misfit = edge.mass * min(drift, _MAX_DRIFT_RATIO * min(rate, 1 - rate) + overall.misfit)
-    return select_value(is_partial, correction, 0.0), select_value(is_partial, misfit, 0.0)
+    zero = broadcast_value(0.0)
+    return select_value(is_partial, (correction, misfit, edge.mass * min(change, covered)), (zero, zero, zero))
 
 
 @compile_helper
@@ -121,41 +139,47 @@ def integrate_windows(
     cuts: np.ndarray,
     edges: np.ndarray,
     mixture: np.ndarray,
-    range_share: Vector,
+    mass: TimeMass,
     work: Workspace,
 ) -> Marginal:
-    """Restrict `overall` to a time range that holds `range_share` of the key's mass.
+    """Restrict `overall` to a time range that holds `mass`.
 
     `edges` come from cover_windows and `mixture` from mix_windows. The result's share, variance and misfit are
     relative to the range's mass; its limits stay relative to the key's.
     """
     share, variance, misfit, zero = overall.share, overall.variance, overall.misfit, broadcast_value(0.0)
     cells, cell_count, is_empty = work.cells[0], feature.window_cell_count, broadcast_value(False)
+    range_share, row_share = mass.estimate / mass.total, mass.dispersion / mass.estimate
     if cell_count > 0:
         advance_prefetch(leaves.records, work.prefetch_queue)
         project_ranges(leaves, feature, weight, feature.window_edges, cell_count, cuts, cells)
-        passing, inverse = zero, 1 / range_share
+        passing, cut_mass, inverse = zero, zero, 1 / range_share
         first, last = load_tuple(edges[0], Edge), load_tuple(edges[1], Edge)
         for cell in range(cell_count):
             cells[JOINT_MASS, cell] = mixture[_FIRST_CELL + cell] * range_share
             passing += cells[FRACTION, cell] * cells[JOINT_MASS, cell]
+            cut_mass += cells[FRACTION, cell] * (1 - cells[FRACTION, cell]) * cells[MASS, cell]
         advance_prefetch(leaves.records, work.prefetch_queue)
         is_last_covered = (last.covered_mass > 0) | (last.period == first.period)
         is_empty = (passing == 0) & (overall.share > 1e-12) & (first.covered_mass > 0) & is_last_covered
         correction, cell_variance, cell_misfit = interpolate_cells(
-            cells, cell_count, feature, _WINDOW_ABRUPTNESS, broadcast_value(False)
+            cells, cell_count, feature, _WINDOW_ABRUPTNESS, broadcast_value(False), 0.0
         )
         share = (passing + correction) * inverse
         rarer = select_value(overall.share < 0.5, (share, overall.share), (1 - share, 1 - overall.share))
         variance = variance * range_share + cell_variance * inverse
         misfit = misfit * min(max(rarer[0] / max(rarer[1], 1e-12), 1.0), inverse) + cell_misfit * inverse
         misfit += CODE_ERROR * mixture[_ROUNDING] * math.sqrt(max(share * (1 - share), 0.0))
+        cut_share = min(cut_mass / max(overall.share * (1 - overall.share), 1e-12), 1.0)
+        misfit += _SUBPOPULATION_DRIFT * cut_share * cut_share * abs(share - overall.share)
         if weight > 0:  # The smaller side may be all rounding, in the windows too.
             misfit = select_value(overall.misfit >= rarer[1], max(misfit, min(share, 1 - share)), misfit)
+    change = zero
     for end in range(2):
-        correction, drift = _correct_edge_window(leaves, feature, weight, overall, load_tuple(edges[end], Edge), work)
-        share, misfit = share + correction, misfit + drift
+        edge = load_tuple(edges[end], Edge)
+        correction, drift, edge_change = _correct_edge_window(leaves, feature, weight, overall, edge, row_share, work)
+        share, misfit, change = share + correction, misfit + drift, change + edge_change
     share = min(max(share, 0.0), 1.0)
     spread = max(share * (1 - share), _MIN_SPREAD_RATIO * overall.share * (1 - overall.share))
-    marginal = Marginal(share, variance + mixture[_UNRESOLVED] * spread, misfit, overall.low, overall.high)
-    return select_value(is_empty, Marginal(zero, zero, zero, zero, zero), marginal)
+    marginal = Marginal(share, variance + mixture[_UNRESOLVED] * spread, misfit, overall.low, overall.high, change)
+    return select_value(is_empty, Marginal(zero, zero, zero, zero, zero, zero), marginal)

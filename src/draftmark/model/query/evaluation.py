@@ -65,6 +65,7 @@ class Evaluation:
     """`slots` are the groups that may hold a matching row; `keys`, `may_be_empty` and `integrals` describe them."""
 
     def __init__(self, index: TableIndex, aggregation: Aggregation, scales: Scales) -> None:
+        index.check_aggregation(aggregation)
         measure_weights = [index.list_weights(measure) for measure in aggregation.measures]
         weight_lists: dict[Predicate, list[Weight]] = {_NO_FILTER: [COUNT_WEIGHT]}
         for measure, own_weights in zip(aggregation.measures, measure_weights, strict=True):

@@ -46,7 +46,7 @@ class Integrator:
             tasks = self._list_tasks(box, weights)
             leaf_tasks += [task for task in tasks if isinstance(task.model, LeafModel)]
             point_tasks = [task for task in tasks if isinstance(task.model, PointModel)]
-            integrate_points(point_tasks, self.key_groups, self.slots, partials)
+            integrate_points(point_tasks, weights, self.key_groups, self.slots, partials)
         return partials, leaf_tasks
 
     def _list_tasks(self, box: Box, weights: Sequence[Weight]) -> list[Task]:

@@ -5,10 +5,19 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.jit import compile_helper, compile_hot_kernel
-from draftmark.model.partials import ESTIMATE, GRAIN, LIMIT_HIGH, LIMIT_LOW, MISFIT_DOWN, MISFIT_UP, VARIANCE
+from draftmark.model.partials import (
+    COVARIANCE,
+    ESTIMATE,
+    GRAIN,
+    LIMIT_HIGH,
+    LIMIT_LOW,
+    MISFIT_DOWN,
+    MISFIT_UP,
+    VARIANCE,
+)
 from draftmark.model.weights import ZERO_WEIGHT
 
-# The share of the count's noise that is assumed to cancel in an average: an unresolved row moves both terms.
+# The share of the leaves' count noise that is assumed to cancel in an average: an unresolved row moves both terms.
 _NOISE_CANCELLATION = 0.85
 _COUNT_TOLERANCE = 1e-6
 _MIN_ROUNDING_COUNT = 128  # Roundings of float64 that any sum may have: in reading values and in merging totals.
@@ -22,7 +31,8 @@ class Scales(NamedTuple):
 
 
 # The claim that a group has rows must hold for every group, not at a rate, so it takes wider bounds than an interval.
-_PRESENCE_SCALES = Scales(noise=5.0, misfit=1.5)
+_PRESENCE_SCALES = Scales(noise=4.5, misfit=2.5)
+_MIN_LARGE_GROUP_ROW_COUNT = 3000  # The misfit of a larger group is mostly hard limits, which need no margin.
 
 
 class Operand(NamedTuple):
@@ -101,9 +111,11 @@ def _bound_partial(partial: _Partial, scales: Scales) -> tuple[float, float]:
 @compile_helper
 def _bound_rounding(partials: np.ndarray, operand: Operand) -> float:
     """Return the error of adding in float64, or 0 if the sum is exact or as precise as a scan's."""
-    plus, minus = _get_partial(partials, operand.positive).low, _get_partial(partials, operand.negative).low
-    magnitude = plus + minus
-    if magnitude < 2.0**53 if operand.is_integer else abs(plus - minus) >= _MIN_UNCANCELLED_SHARE * magnitude:
+    plus, minus = _get_partial(partials, operand.positive), _get_partial(partials, operand.negative)
+    magnitude = min(plus.high + minus.high, partials[0, LIMIT_HIGH] * max(operand.maximum, -operand.minimum))
+    if operand.is_integer and magnitude < 2.0**53:
+        return 0.0
+    if not operand.is_integer and abs(plus.low - minus.low) >= _MIN_UNCANCELLED_SHARE * (plus.low + minus.low):
         return 0.0
     return magnitude * 2.0**-53 * min(partials[0, LIMIT_HIGH] + _MIN_ROUNDING_COUNT, _MAX_ROUNDING_COUNT)
 
@@ -115,8 +127,28 @@ def _fill_sums(partials: np.ndarray, slots: np.ndarray, operand: Operand, scales
         estimate, (low, high) = partial.estimate, _bound_partial(partial, scales)
         low, high = low - rounding, high + rounding
         if operand.is_integer:
+            if _COUNT_TOLERANCE < high - low < 2:  # Rounding inward would claim an exact value without proof.
+                low = 1.0 if _COUNT_TOLERANCE < low < 1 else max(np.floor(low), partial.low - rounding)
+                high = min(max(np.ceil(high), np.floor(low) + 1), partial.high + rounding)
             estimate, low, high = np.rint(estimate), np.ceil(low - _COUNT_TOLERANCE), np.floor(high + _COUNT_TOLERANCE)
         result[0, index], result[1, index], result[2, index] = estimate, min(low, estimate), max(high, estimate)
+
+
+@compile_helper
+def _get_covariance(partials: np.ndarray, weight: int) -> float:
+    return 0.0 if weight == ZERO_WEIGHT else partials[weight, COVARIANCE]
+
+
+@compile_helper
+def _compute_residual_variance(
+    partials: np.ndarray, operand: Operand, total: _Partial, count: _Partial, mean: float
+) -> float:
+    """Return the variance of total - mean * count. Samples measure their covariance, and leaves assume theirs."""
+    covariance = _get_covariance(partials, operand.positive) - _get_covariance(partials, operand.negative)
+    sample_variance = mean**2 * _get_covariance(partials, operand.non_null)
+    leaf_variance = max(mean**2 * count.variance - sample_variance, 0.0)
+    variance = total.variance - 2 * mean * covariance + sample_variance - _NOISE_CANCELLATION * leaf_variance
+    return max(variance, (1 - _NOISE_CANCELLATION) * leaf_variance)
 
 
 @compile_hot_kernel
@@ -134,10 +166,7 @@ def _fill_averages(
         low = total_low / (count_high if total_low > 0 else divisor)
         high = total_high / (divisor if total_high > 0 else count_high)
         if count_low >= 8:
-            count_variance = estimate**2 * count.variance
-            variance = max(
-                total.variance - _NOISE_CANCELLATION * count_variance, (1 - _NOISE_CANCELLATION) * count_variance
-            )
+            variance = _compute_residual_variance(partials[slot], operand, total, count, estimate)
             noise = _compute_noise(variance, max(total.grain, abs(estimate) * count.grain), scales)
             # Misfits of the two terms need not cancel, so they add in quadrature.
             misfit = scales.misfit * np.hypot(max(total.down, total.up), estimate * max(count.down, count.up))
@@ -145,6 +174,10 @@ def _fill_averages(
                 max(low, estimate - (noise + misfit) / count_low),
                 min(high, estimate + (noise + misfit) / count_low),
             )
+        if (
+            not minimum <= estimate <= maximum and high > low
+        ):  # Clipping must not collapse the interval onto an extreme.
+            low, high = min(low, maximum - (high - low)), max(high, minimum + (high - low))
         low, high = min(low, maximum) if low > minimum else minimum, max(high, minimum) if high < maximum else maximum
         rounding = _bound_rounding(partials[slot], operand) / divisor
         low, high = min(low, high) - rounding, max(low, high) + rounding
@@ -155,9 +188,10 @@ def _fill_averages(
 def _fill_certain_counts(
     partials: np.ndarray, slots: np.ndarray, weight: int, scales: Scales, result: np.ndarray
 ) -> None:
-    scales = Scales(max(scales.noise, _PRESENCE_SCALES.noise), max(scales.misfit, _PRESENCE_SCALES.misfit))
     for index, slot in enumerate(slots):
-        result[index] = np.rint(_bound_partial(_get_partial(partials[slot], weight), scales)[0])
+        count = _get_partial(partials[slot], weight)
+        misfit = max(scales.misfit, _PRESENCE_SCALES.misfit * (count.estimate < _MIN_LARGE_GROUP_ROW_COUNT))
+        result[index] = np.rint(_bound_partial(count, Scales(max(scales.noise, _PRESENCE_SCALES.noise), misfit))[0])
 
 
 def bound_sums(partials: np.ndarray, slots: np.ndarray, operand: Operand, scales: Scales) -> np.ndarray:

@@ -91,6 +91,12 @@ def bound_measure(
         if evaluation.may_be_empty is not None:
             result[1] *= ~evaluation.may_be_empty
         return Interval(*[wrap_values(values, pa.int64()) for values in result])
+    summary = index.summaries[measure.column or ""]
+    if function in ("min", "max") and summary.extents and not evaluation.keys and integral.boxes == [{}]:
+        extreme = pa.array(
+            [summary.extents[0][0] if function == "min" else summary.extents[-1][1]], ARROW_TYPES[summary.type]
+        )
+        return Interval(extreme, extreme, extreme)
     if function in ("sum", "avg"):
         result = (bound_sums if function == "sum" else bound_averages)(partials, slots, operand, scales)
     else:
@@ -98,18 +104,20 @@ def bound_measure(
             result = _bound_distribution(index, evaluation, measure, integral, scales, forecast)
     value_type = pa.float64()
     if operand.is_integer and function in ("sum", "min", "max") and np.abs(result).max(initial=0) < 2.0**63:
-        result, value_type = np.rint(result).astype(np.int64), ARROW_TYPES[index.summaries[measure.column or ""].type]
+        result, value_type = np.rint(result).astype(np.int64), ARROW_TYPES[summary.type]
     if operand.non_null == ZERO_WEIGHT:
         return Interval(*[pa.nulls(len(slots), value_type)] * 3)
     min_count = 1 + (function == "stddev")
     has_bounds = partials[:, operand.non_null, LIMIT_HIGH][slots] > min_count - 0.5
-    validity = estimate_validity = build_validity(has_bounds)
-    may_be_null = _find_possible_nulls(evaluation, measure, integral, min_count, scales)
-    if function != "sum" and may_be_null is not None and may_be_null.any():
-        row_counts, value_counts = (partials[:, weight, ESTIMATE][slots] for weight in (0, operand.non_null))
-        row_counts = row_counts if evaluation.keys else np.maximum(row_counts, 1)
-        has_estimate = value_counts >= np.minimum(_MIN_VALUE_SHARE * row_counts, 0.5)
-        estimate_validity = build_validity(has_bounds & has_estimate)
     estimate, low, high = np.ascontiguousarray(result)
+    has_estimate, may_be_null = has_bounds, _find_possible_nulls(evaluation, measure, integral, min_count, scales)
+    if may_be_null is not None:
+        may_be_null &= has_bounds
+        if function != "sum" and may_be_null.any():
+            row_counts, value_counts = (partials[:, weight, ESTIMATE][slots] for weight in (0, operand.non_null))
+            row_counts = row_counts if evaluation.keys else np.maximum(row_counts, 1)
+            has_estimate = has_bounds & (value_counts >= np.minimum(_MIN_VALUE_SHARE * row_counts, 0.5))
+            has_bounds = has_bounds & ~(may_be_null & has_estimate & (low == high))  # Zero width would mean exact.
+    validity = build_validity(has_bounds)
     bounds = wrap_values(low, value_type, validity), wrap_values(high, value_type, validity)
-    return Interval(wrap_values(estimate, value_type, estimate_validity), *bounds, may_be_null)
+    return Interval(wrap_values(estimate, value_type, build_validity(has_estimate)), *bounds, may_be_null)

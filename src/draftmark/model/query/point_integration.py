@@ -9,10 +9,11 @@ from draftmark.model.axes import Region
 from draftmark.model.key_groups import KeyGroups
 from draftmark.model.partials import Slots
 from draftmark.model.point_model import PointModel
-from draftmark.model.query.point_kernel import add_exact_sums, add_sample_estimates
+from draftmark.model.query.point_kernel import SampleWeights, add_exact_sums, add_sample_estimates
 from draftmark.model.query.point_scan import allocate_sums, sum_matching_points
 from draftmark.model.query.strata import pool_strata
 from draftmark.model.tasks import PossibleRanges, RangeFinder, Task
+from draftmark.model.weights import NOT_NULL, ONE, Weight
 from draftmark.query_budget import ByteScope, charge_bytes, check_budget
 
 
@@ -23,7 +24,11 @@ class _Pool(NamedTuple):
 
 
 def integrate_points(
-    tasks: Sequence[Task[PointModel]], key_groups: KeyGroups, slots: Slots, partials: np.ndarray
+    tasks: Sequence[Task[PointModel]],
+    weights: Sequence[Weight],
+    key_groups: KeyGroups,
+    slots: Slots,
+    partials: np.ndarray,
 ) -> None:
     if exact_tasks := [task for task in tasks if task.model.is_exact]:
         with ByteScope():
@@ -31,7 +36,7 @@ def integrate_points(
             add_exact_sums(sums[: slots.slot_count[0]], partials)
     for pool in _pool_samples([task for task in tasks if not task.model.is_exact]):
         with ByteScope():
-            _estimate_from_samples(pool, key_groups, slots, partials)
+            _estimate_from_samples(pool, weights, key_groups, slots, partials)
 
 
 def _list_cells(region: Region, dimensions: Sequence[PossibleRanges]) -> np.ndarray:
@@ -84,7 +89,9 @@ def _find_maxima(tasks: Sequence[Task[PointModel]], tables: Sequence[np.ndarray]
     return np.array([max(column) for column in zip(*rows, strict=True)])
 
 
-def _estimate_from_samples(pool: _Pool, key_groups: KeyGroups, slots: Slots, partials: np.ndarray) -> None:
+def _estimate_from_samples(
+    pool: _Pool, weights: Sequence[Weight], key_groups: KeyGroups, slots: Slots, partials: np.ndarray
+) -> None:
     """Add one ratio estimate per group."""
     tasks, cells, matches_all = pool.tasks, np.array(sorted(pool.cells), np.int64), pool.matches_all
     weight_count, grains = partials.shape[1], _find_maxima(tasks, [task.model.grains for task in tasks], 0)
@@ -94,4 +101,7 @@ def _estimate_from_samples(pool: _Pool, key_groups: KeyGroups, slots: Slots, par
         needs_points |= bool(value_limits.any())
     sums = _sum_points(tasks if needs_points else [], key_groups.family, slots, weight_count)
     strata, prior_shares = pool_strata(tasks, key_groups), np.zeros((len(cells), weight_count))
-    add_sample_estimates(strata, sums, cells, prior_shares, grains, value_limits, matches_all, slots, partials)
+    positions = {column: index for index, (column, kind) in enumerate(weights) if kind == NOT_NULL}
+    count_positions = np.array([0 if kind == ONE else positions.get(column, 0) for column, kind in weights])
+    sample_weights = SampleWeights(grains, value_limits, count_positions, *np.zeros((2, weight_count)))
+    add_sample_estimates(strata, sums, cells, prior_shares, sample_weights, matches_all, slots, partials)

@@ -1,5 +1,6 @@
 """The kernel that sums the points in a region, selecting them with a bit mask per 64 consecutive points."""
 
+import math
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,13 +16,15 @@ from draftmark.model.spans import allocate_vectors, convert_to_spans, prefetch_i
 from draftmark.model.vectors import LANE_COUNT, VECTOR_TYPE, Vector, broadcast_value, select_value
 from draftmark.model.weights import NEGATIVE, ONE, POSITIVE, ZERO_WEIGHT, evaluate_weight
 
-# SAMPLED is the Horvitz-Thompson sum over points, and SQUARES the estimate of its variance.
-SAMPLED, SQUARES = range(2)
+# SAMPLED is the Horvitz-Thompson sum over points, SQUARES the estimate of its variance, and PRODUCTS that of its
+# covariance with the count.
+SAMPLED, SQUARES, PRODUCTS = range(3)
 _WORD_POINTS = 64
 _BLOCK_POINTS = 256
 _POINT, _SLOT = range(2)
 _PREFETCH_POINTS = 256  # The hardware prefetcher stops at each page, which holds only 512 values.
-_VECTOR_WEIGHTS = LANE_COUNT // 2  # A vector holds both sums of this many weights.
+_WEIGHT_LANES = 4
+_PASS_WEIGHTS = 2 * LANE_COUNT // _WEIGHT_LANES  # One pass over the points fills two vectors.
 _VECTOR_DTYPE = allocate_vectors(0).dtype
 _MAX_COMPARED_RANGES = 16  # Up to here, a vector comparison per range is faster than a binary search per point.
 
@@ -30,12 +33,12 @@ class Sums(NamedTuple):
     """`vectors` and `values` view the same memory, in which the weights are padded to whole vectors."""
 
     vectors: np.ndarray  # [slot, vector]
-    values: np.ndarray  # [slot, weight, (SAMPLED, SQUARES)]
+    values: np.ndarray  # [slot, weight, (SAMPLED, SQUARES, PRODUCTS, unused)]
     matches: np.ndarray  # Scratch space [(_POINT, _SLOT), match of a block].
 
 
 class _WeightLanes(NamedTuple):
-    """Evaluates _VECTOR_WEIGHTS weights at once, as value * sign clamped to [low, high], or `if_null`."""
+    """Evaluates two weights at once, as value * sign clamped to [low, high], or `if_null`."""
 
     sign: Vector
     low: Vector
@@ -44,12 +47,12 @@ class _WeightLanes(NamedTuple):
 
 
 def allocate_sums(slot_count: int, weight_count: int) -> Sums:
-    vector_count, vector_bytes = -(-weight_count // _VECTOR_WEIGHTS), _VECTOR_DTYPE.itemsize
+    vector_count, vector_bytes = 2 * -(-weight_count // _PASS_WEIGHTS), _VECTOR_DTYPE.itemsize
     buffer = np.zeros((slot_count * vector_count + 1) * vector_bytes, np.uint8)
     offset = -buffer.__array_interface__["data"][0] % vector_bytes
     return Sums(
         np.ndarray((slot_count, vector_count), _VECTOR_DTYPE, buffer, offset),
-        np.ndarray((slot_count, vector_count * _VECTOR_WEIGHTS, SQUARES + 1), np.float64, buffer, offset),
+        np.ndarray((slot_count, vector_count * LANE_COUNT // _WEIGHT_LANES, _WEIGHT_LANES), np.float64, buffer, offset),
         np.empty((2, _BLOCK_POINTS), np.int64),
     )
 
@@ -107,25 +110,27 @@ def _match_word(points: Points, start: int, count: int, region: Any, key_map: An
 def _sum_word(points: Points, start: int, count: int, mask: int, weight: int, sums: np.ndarray) -> None:
     """Add the points of `mask` under a stored `weight`, as one vectorized sum."""
     values, kind = points.values[points.weight_table[weight, 0]][start:], points.weight_table[weight, 1]
-    multiplicities, sampled, squares = points.multiplicities[start:], 0.0, 0.0
+    multiplicities, sampled, squares, products = points.multiplicities[start:], 0.0, 0.0, 0.0
     for index in range(count):
         value, multiplicity = evaluate_weight(kind, values[index]), np.float64(multiplicities[index])
         value = value if (mask >> index) & 1 else 0.0
         sampled += value * multiplicity
         squares += value * value * multiplicity * (multiplicity - 1)
+        products += value * multiplicity * (multiplicity - 1)
     sums[SAMPLED] += sampled
     sums[SQUARES] += squares
+    sums[PRODUCTS] += products
 
 
 @compile_helper
-def _build_weight_lanes(points: Points, weights: np.ndarray) -> _WeightLanes:
-    """The lanes of a ZERO_WEIGHT, and those past the end of `weights`, evaluate to 0."""
+def _build_weight_lanes(points: Points, weights: np.ndarray, first: int) -> _WeightLanes:
+    """Build those of weights[first : first + 2]. A ZERO_WEIGHT, and one past the end of `weights`, evaluates to 0."""
     zero = broadcast_value(0.0)
     sign, low, high, if_null = zero + 1, zero, zero, zero
-    for index in range(len(weights)):
+    for index in range(first, min(first + 2, len(weights))):
         if weights[index] != ZERO_WEIGHT:
             kind = points.weight_table[weights[index], 1]
-            is_own = (_get_lane_indices() >= 2 * index) & (_get_lane_indices() < 2 * index + 2)
+            is_own = math.floor(_get_lane_indices() / _WEIGHT_LANES) == index - first
             sign = select_value(is_own, -1.0 if kind == NEGATIVE else 1.0, sign)
             low = select_value(is_own, 0.0 if kind >= POSITIVE else 1.0, low)
             high = select_value(is_own, np.inf if kind >= POSITIVE else 1.0, high)
@@ -143,15 +148,14 @@ def _get_weight_values(points: Points, weights: np.ndarray, index: int, column: 
 
 
 @compile_helper
-def _evaluate_point(points: Points, point: int, columns: Any, lanes: _WeightLanes) -> Vector:
-    """Return what `point` adds to the sums of the weights whose values are in `columns`."""
-    indices, multiplicity = _get_lane_indices(), np.float64(points.multiplicities[point])
-    values = select_value(indices < 2, columns[0][point], columns[1][point])
-    values = select_value(indices >= 4, columns[2][point], values)
-    values = select_value(indices >= 6, columns[3][point], values)
+def _evaluate_point(first_value: float, second_value: float, multiplicity: float, lanes: _WeightLanes) -> Vector:
+    """Return what a point adds to the sums of two weights, given its values in their columns."""
+    indices = _get_lane_indices()
+    values = select_value(indices < _WEIGHT_LANES, first_value, second_value)
     values = select_value(values == NULL_VALUE, lanes.if_null, min(max(values * lanes.sign, lanes.low), lanes.high))
-    is_square = (indices == 1) | (indices == 3) | (indices == 5) | (indices == 7)
-    return values * multiplicity * select_value(is_square, values * (multiplicity - 1), 1.0)
+    fields = select_value(indices < _WEIGHT_LANES, indices, indices - _WEIGHT_LANES)
+    factors = select_value(fields == SAMPLED, multiplicity, multiplicity * (multiplicity - 1))
+    return values * factors * select_value(fields == SQUARES, values, 1.0)
 
 
 @compile_helper
@@ -188,9 +192,10 @@ def _prefetch_weights(points: Points, start: int, weights: np.ndarray) -> None:
 def _sum_points(
     points: Points, region: Any, key_map: Any, weights: np.ndarray, vector: int, slots: Slots, sums: Sums
 ) -> None:
-    """Add the matching points under up to _VECTOR_WEIGHTS `weights` to sums.vectors[slot, vector]."""
+    """Add the matching points under up to _PASS_WEIGHTS `weights` to sums.vectors[slot, vector : vector + 2]."""
     time_column = region.columns[0] if region.columns[0] >= 0 else len(points.values) - 1
-    times, lanes = points.values[time_column], _build_weight_lanes(points, weights)
+    times = points.values[time_column]
+    lanes = _build_weight_lanes(points, weights, np.int64(0)), _build_weight_lanes(points, weights, np.int64(2))
     column = region.columns[1] if len(region.columns) > 1 else time_column
     columns = (
         _get_weight_values(points, weights, np.int64(0), column),
@@ -218,15 +223,18 @@ def _sum_points(
                 if not has_one_slot:
                     match_count = _list_matches(points, start, mask, key_map, sums, match_count)
                     continue
-                target = sums.values[find_slot(slots, key_map.groups[0], cell)][vector * _VECTOR_WEIGHTS :]
+                target = sums.values[find_slot(slots, key_map.groups[0], cell)][2 * vector :]
                 for index in range(len(weights)):
                     if weights[index] != ZERO_WEIGHT:
                         _sum_word(points, start, count, mask, weights[index], target[index])
             if not has_group_slots(slots):
                 _assign_slots(points, region, cell, sums.matches, match_count, slots)
             for index in range(match_count):
-                row = sums.vectors[sums.matches[_SLOT, index]]
-                row[vector] = row[vector] + _evaluate_point(points, sums.matches[_POINT, index], columns, lanes)
+                row, point = sums.vectors[sums.matches[_SLOT, index]][vector:], sums.matches[_POINT, index]
+                multiplicity = np.float64(points.multiplicities[point])
+                row[0] = row[0] + _evaluate_point(columns[0][point], columns[1][point], multiplicity, lanes[0])
+                if len(weights) > 2:
+                    row[1] = row[1] + _evaluate_point(columns[2][point], columns[3][point], multiplicity, lanes[1])
 
 
 @compile_hot_kernel
@@ -242,6 +250,6 @@ def sum_matching_points(
     points, region, key_map, weights, slots, sums = convert_to_spans(
         (point_arrays, region_arrays, key_arrays, weight_array, slot_arrays, output)
     )
-    for first in range(0, len(weights), _VECTOR_WEIGHTS):
-        own_weights = weights[first : first + _VECTOR_WEIGHTS]
-        _sum_points(points, region, key_map, own_weights, first // _VECTOR_WEIGHTS, slots, sums)
+    for first in range(0, len(weights), _PASS_WEIGHTS):
+        own_weights = weights[first : first + _PASS_WEIGHTS]
+        _sum_points(points, region, key_map, own_weights, first // 2, slots, sums)

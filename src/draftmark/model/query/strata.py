@@ -5,17 +5,17 @@ from collections.abc import Sequence
 import numpy as np
 
 from draftmark.model.axes import build_unbounded_region
-from draftmark.model.key_groups import KeyGroups, KeyMap, Selection
+from draftmark.model.key_groups import KeyGroups, KeyMap
 from draftmark.model.point_model import PointModel
 from draftmark.model.query.group_slots import allocate_group_slots
 from draftmark.model.query.point_kernel import TOTAL, add_strata
-from draftmark.model.query.point_scan import SAMPLED, SQUARES, allocate_sums, sum_matching_points
+from draftmark.model.query.point_scan import allocate_sums, sum_matching_points
 from draftmark.model.tasks import Task
 from draftmark.model.weights import ZERO_WEIGHT
 
 
 def pool_strata(tasks: Sequence[Task[PointModel]], key_groups: KeyGroups) -> np.ndarray:
-    """Return [weight, key group, (SAMPLED, SQUARES, TOTAL)] over all `tasks`."""
+    """Return [weight, key group, (SAMPLED, SQUARES, PRODUCTS, TOTAL)] over all `tasks`."""
     pooled, family = np.zeros((len(tasks[0].weights), key_groups.group_count, TOTAL + 1)), key_groups.family
     if key_groups.has_combinations:
         for task in tasks:
@@ -61,17 +61,11 @@ def _extend_pool(tasks: Sequence[Task[PointModel]], weights: Sequence[int], fami
 
 
 def _sum_all_points(model: PointModel, family: int, key_map: KeyMap, key_count: int, weights: np.ndarray) -> np.ndarray:
-    """Return [group of `key_map`, index in `weights`, (SAMPLED, SQUARES)]."""
+    """Return [group of `key_map`, index in `weights`, (SAMPLED, SQUARES, PRODUCTS)]."""
     region = build_unbounded_region(model.schema)
     sums, slots = allocate_sums(key_count, len(weights)), allocate_group_slots(key_count)
     sum_matching_points(model.family_points[family], region, key_map, weights, slots, sums)
-    return sums.values[:, : len(weights)]
-
-
-def _build_strata(sums: np.ndarray, totals: np.ndarray) -> np.ndarray:
-    strata = np.empty((len(totals), TOTAL + 1))
-    strata[:, SAMPLED], strata[:, SQUARES], strata[:, TOTAL] = sums[:, SAMPLED], sums[:, SQUARES], totals
-    return strata
+    return sums.values[:, : len(weights), :TOTAL]
 
 
 def _cache_strata(model: PointModel, family: int, weights: list[int]) -> None:
@@ -82,20 +76,15 @@ def _cache_strata(model: PointModel, family: int, weights: list[int]) -> None:
         key_map = KeyMap(first, np.arange(last - first, dtype=np.int32))
         sums = _sum_all_points(model, family, key_map, last - first, np.array(missing))
         for index, weight in enumerate(missing):
-            cache["strata", family, weight] = _build_strata(sums[:, index], model.totals[weight, first:last])
+            cache["strata", family, weight] = np.column_stack([sums[:, index], model.totals[weight, first:last]])
 
 
 def _add_combination_strata(task: Task[PointModel], family: int, pooled: np.ndarray) -> None:
-    """A combination's total under a weight other than the count is an estimate.
+    """Add the strata of the weights that equal the count, since a combination has no other total.
 
     Combinations outnumber the points, and most queries select few of them, so their strata are not cached.
     """
-    model, keys, indices = task.model, task.selection.keys, np.arange(len(task.selection.keys), dtype=np.int32)
-    sums = _sum_all_points(model, family, Selection(keys, indices).key_map, len(keys), task.weights)
-    counts = model.combination_counts.take(keys - model.keys.first_combination)
-    factors = counts / (sums[:, 0, SAMPLED] + model.grains[0])
-    for index, weight in enumerate(task.weights.tolist()):
-        if weight != ZERO_WEIGHT:
-            prior = model.grains[0] * model.totals[weight, 0] / model.row_count
-            totals = factors * (sums[:, index, SAMPLED] + prior) if weight else counts
-            add_strata(_build_strata(sums[:, index], totals), 0, indices, task.selection.groups, pooled[index])
+    model, selection, group_count = task.model, task.selection, pooled.shape[1]
+    sums = _sum_all_points(model, family, selection.key_map, group_count, np.zeros(1, np.int64))
+    counts = model.combination_counts.take(selection.keys - model.keys.first_combination)
+    pooled[task.weights == 0] += np.column_stack([sums[:, 0], np.bincount(selection.groups, counts, group_count)])

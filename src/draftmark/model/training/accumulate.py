@@ -6,7 +6,7 @@ import numpy as np
 
 from draftmark.model.intrinsics import VECTOR_SIZE, add_vector, allocate_vectors
 from draftmark.model.jit import compile_helper, compile_hot_kernel, prefetch
-from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, FIRST_SHAPED_TIER, PROBE, Tiers
+from draftmark.model.tiers import BUCKETS_TIER, COUNT_TIER, FIRST_SHAPED_TIER, HAS_NULLS, PROBE, Tiers
 from draftmark.model.time_grid import TimeLevels
 from draftmark.model.training.binning import KeyGrid, allocate_key_grid, find_cells, flush_bin_tests, load_key_grid
 from draftmark.model.training.packing import Rows
@@ -24,7 +24,7 @@ from draftmark.model.training.table_plan import (
     TablePlan,
     pad_to_vectors,
 )
-from draftmark.model.weights import evaluate_weight
+from draftmark.model.weights import NEGATIVE, POSITIVE, evaluate_weight
 
 # Rows are processed in blocks that fit the L1 cache. A power of two would map all columns to the same cache sets.
 _BLOCK_ROWS = 272
@@ -33,11 +33,13 @@ _PREFETCH_ROWS = 16
 _FLUSH_ROWS = 256 * _BLOCK_ROWS
 # Updates of one cell wait for each other, so this many tables are updated in one loop.
 _TABLE_GROUP_SIZE = 4
+_MAX_SCALED_WEIGHT = 2.0**60  # Leaves room in float32 for sums above it, and for small weights far below it.
 
 
 class Block(NamedTuple):
     values: np.ndarray  # [packed column, row]
     weights: np.ndarray  # [weight, row]
+    weight_scales: np.ndarray  # [weight]: brings the current key's table entries into the range of float32
     weight_vectors: np.ndarray  # float32 [row * padded weight count], scaled
     probe_vectors: np.ndarray  # float32 [row * padded feature count]
     cells: np.ndarray  # [partition * feature count + feature, row]
@@ -66,6 +68,7 @@ def allocate_workspace(tiers: Tiers, plan: TablePlan, key_tiers: np.ndarray, pac
     block = Block(
         np.empty((packed_width, _BLOCK_ROWS)),
         np.empty((tiers.weight_count, _BLOCK_ROWS)),
+        np.ones(tiers.weight_count),
         allocate_vectors(_BLOCK_ROWS * weight_vector_count),
         allocate_vectors(_BLOCK_ROWS * probe_vector_count),
         np.zeros(((PROBE + 1) * feature_count, _BLOCK_ROWS), np.int32),
@@ -124,12 +127,30 @@ def _add_totals(tiers: Tiers, tier: int, levels: TimeLevels, block: Block, row_c
 
 
 @compile_helper
-def _fill_weight_vectors(scales: np.ndarray, block: Block, row_count: int) -> None:
+def _choose_weight_scales(tiers: Tiers, tier: int, grid: np.ndarray, rows: Rows, scales: np.ndarray) -> None:
+    """Choose powers of two from the key's own knots, so that another key's sentinels cause no underflow."""
+    knots = grid[: tiers.offsets[tier].edges].view(np.float64)
+    for weight in range(1, len(scales)):
+        feature, kind, maximum = (
+            rows.weight_sources[weight, 0],
+            rows.weight_sources[weight, 1],
+            rows.weight_maxima[weight],
+        )
+        if feature < len(tiers.features) and kind == POSITIVE:
+            maximum = min(maximum, knots[tiers.knot_starts[tier, feature + 1] - 1])
+        elif feature < len(tiers.features) and kind == NEGATIVE:
+            maximum = -knots[tiers.knot_starts[tier, feature] + tiers.features[feature, HAS_NULLS]]
+        exponent_bits = np.float64(max(maximum, 1e-280)).view(np.int64) >> 52 << 52
+        scales[weight] = _MAX_SCALED_WEIGHT / np.int64(exponent_bits).view(np.float64)
+
+
+@compile_helper
+def _fill_weight_vectors(block: Block, row_count: int) -> None:
     """Scale the weights into the range of float32, in which a positive one stays positive, and transpose them."""
     vectors, stride = block.weight_vectors, np.uint64(len(block.weight_vectors) // _BLOCK_ROWS)
     scaled = block.indices[0].view(np.float32)
-    for weight in range(np.uint64(len(scales))):
-        values, scale = block.weights[weight], scales[weight]
+    for weight in range(np.uint64(len(block.weight_scales))):
+        values, scale = block.weights[weight], block.weight_scales[weight]
         for row in range(row_count):
             scaled[row] = max(values[row] * scale, 1e-30) if values[row] > 0 else 0.0
         for row in range(np.uint64(row_count)):
@@ -256,7 +277,9 @@ def accumulate_rows(
         totals, tables = pieces.totals[pieces.total_starts[key] :], pieces.tables[pieces.table_starts[key] :]
         product_periods = levels.bucket_of_fine[get_product_level(offsets)]
         if tier >= FIRST_SHAPED_TIER:
-            load_key_grid(tiers, tier, pieces.grids[pieces.grid_starts[key] :], key_grid)
+            grid = pieces.grids[pieces.grid_starts[key] :]
+            load_key_grid(tiers, tier, grid, key_grid)
+            _choose_weight_scales(tiers, tier, grid, rows, block.weight_scales)
         first_fine, last_fine = len(product_periods), 0
         for start in range(starts[key], starts[key + 1], _BLOCK_ROWS):
             row_count = min(_BLOCK_ROWS, starts[key + 1] - start)
@@ -264,7 +287,7 @@ def accumulate_rows(
             _add_totals(tiers, tier, levels, block, row_count, totals)
             if tier < FIRST_SHAPED_TIER:
                 continue
-            _fill_weight_vectors(rows.weight_scales, block, row_count)
+            _fill_weight_vectors(block, row_count)
             find_cells(tiers, tier, key_grid, block.values, row_count, block.cells)
             _add_tables(plan, tier, levels, block, row_count, buffers)
             if has_pairs:

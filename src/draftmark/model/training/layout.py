@@ -17,6 +17,7 @@ from draftmark.schema import TableSchema
 class _LayoutHeader(msgspec.Struct, tag="layout"):
     summaries: list[ColumnSummary]
     outlier_limits: dict[str, float]
+    sample_rate: float
 
 
 @dataclass(frozen=True)
@@ -28,6 +29,7 @@ class Layout:
     key_tiers: np.ndarray  # uint8 [key]
     grids: np.ndarray  # uint8: the keys' grids, concatenated
     outlier_limits: dict[str, float]
+    sample_rate: float  # Of the rows on which the merger measures fine dependence.
 
     @cached_property
     def weights(self) -> WeightSet:
@@ -44,7 +46,9 @@ class Layout:
 
 def encode_layout(layout: Layout) -> bytes:
     arrays = {"time_splits": layout.time_splits, "key_tiers": layout.key_tiers, "grids": layout.grids}
-    return compress_message(_LayoutHeader(layout.summaries, layout.outlier_limits), layout.keys.to_arrays() | arrays)
+    return compress_message(
+        _LayoutHeader(layout.summaries, layout.outlier_limits, layout.sample_rate), layout.keys.to_arrays() | arrays
+    )
 
 
 def decode_layout(schema: TableSchema, message: bytes) -> Layout:
@@ -58,4 +62,5 @@ def decode_layout(schema: TableSchema, message: bytes) -> Layout:
         arrays["key_tiers"],
         arrays["grids"],
         header.outlier_limits,
+        header.sample_rate,
     )

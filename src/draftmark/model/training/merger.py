@@ -15,26 +15,23 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.columns import get_time_index
 from draftmark.model.container import Arrays, MessageBuffer, pack_arrays
 from draftmark.model.delta import merge_deltas
+from draftmark.model.integer_values import ROUNDING_STEP
 from draftmark.model.jit import compile_kernel
 from draftmark.model.keys import compute_starts
 from draftmark.model.leaf_model import LeafHeader
 from draftmark.model.point_model import open_point_model
 from draftmark.model.tiers import COLUMN, build_tiers
-from draftmark.model.time_grid import (
-    PROFILE_FIRST,
-    PROFILE_LAST,
-    PROFILE_ROWS,
-    allocate_time_profile,
-    build_time_levels,
-    fit_time_grid,
-)
+from draftmark.model.time_grid import PROFILE_ROWS, build_time_levels, fit_time_grid
+from draftmark.model.training.arrivals import allocate_arrivals, build_time_profile
 from draftmark.model.training.budget import PieceSizes, assign_tiers
+from draftmark.model.training.combination_means import fit_mean_factors
+from draftmark.model.training.fine_dependence import choose_test_sample_rate, measure_fine_dependence
 from draftmark.model.training.grid import fit_grids
 from draftmark.model.training.layout import Layout, encode_layout
 from draftmark.model.training.outliers import choose_outlier_limits, clip_sketch, count_outliers
 from draftmark.model.training.piece_codec import PieceHeader, add_table_slice
 from draftmark.model.training.pieces import Pieces, split_keys
-from draftmark.model.training.records import write_records
+from draftmark.model.training.records import read_totals, write_records
 from draftmark.model.training.sketch import decode_sketch, get_numeric_indices
 from draftmark.model.training.sketch_union import SketchUnion
 from draftmark.model.weights import WeightSet
@@ -90,6 +87,7 @@ class WindowMerger:
         self._sketches = SketchUnion(schema, memory_bytes)
         self._max_buffer_bytes = int(min(_MAX_PARALLEL_PIECE_BYTES, memory_bytes / 6))
         self._outlier_deltas: list[bytes] = []
+        self._samples: list[tuple[int, np.ndarray, np.ndarray]] = []  # (shard id, values, keys)
         self._lock = threading.Lock()
 
     def add_sketch(self, shard_id: int, sketch: bytes) -> None:
@@ -107,11 +105,13 @@ class WindowMerger:
         numeric_indices = get_numeric_indices(schema)
 
         times, time_ranges = np.zeros(1), np.zeros((2, sketch.keys.key_count))
+        gap_ends = []
         if schema.time_column and row_count:
+            gap_ends = [first & -ROUNDING_STEP for first, _ in sketch.summaries[get_time_index(schema)].extents[1:]]
             column = numeric_indices.index(get_time_index(schema))
             time_ranges = sketch.extremes[:, :, column].T * [[1], [-1]]
             times = np.sort(np.append(sketch.quantiles[: sketch.quantile_starts[1], column], time_ranges[:, 0]))
-        time_splits = fit_time_grid(times, row_count) if times[0] < times[-1] else times[:1]
+        time_splits = fit_time_grid(times, row_count, gap_ends) if times[0] < times[-1] else times[:1]
         self._key_spans = (np.searchsorted(np.sort(time_splits), time_ranges, "right") - 1).astype(np.uint16)
 
         weight_count = len(WeightSet(sketch.summaries))
@@ -138,12 +138,15 @@ class WindowMerger:
             )
 
         _process_in_threads(fit_keys, list(pairwise(split_keys(grid_starts))))
-        self._layout = layout = Layout(schema, sketch.summaries, sketch.keys, time_splits, key_tiers, grids, limits)
+        sample_rate = choose_test_sample_rate(row_count, len(tiers.features))
+        self._layout = layout = Layout(
+            schema, sketch.summaries, sketch.keys, time_splits, key_tiers, grids, limits, sample_rate
+        )
 
         total_starts, table_starts = map(layout.compute_key_starts, ("piece_total_count", "piece_table_count"))
         totals, tables = np.zeros(total_starts[-1]), np.zeros(table_starts[-1], np.float32)
         self._sums = Pieces(key_tiers, grid_starts, grids, total_starts, totals, table_starts, tables)
-        self._time_profile = allocate_time_profile(len(time_splits))
+        self._arrivals = allocate_arrivals(layout)
         self._time_step_us = 0
         piece_bytes = max(
             (
@@ -173,7 +176,7 @@ class WindowMerger:
             self._buffers.put(buffer)
 
     def _add_arrays(self, shard_id: int, header: PieceHeader, arrays: Arrays) -> None:
-        sums, key_map, profile = self._sums, self._key_maps[shard_id], self._time_profile
+        sums, key_map, arrivals = self._sums, self._key_maps[shard_id], self._arrivals
         totals, slices = arrays["totals"], [(index,) for index in range(len(arrays["slice_bounds"]) - 1)]
         expected_sizes = [_measure_sections(starts, key_map) for starts in (sums.total_starts, sums.table_starts)]
         is_misshapen = [len(totals), header.table_entry_count] != expected_sizes
@@ -190,8 +193,9 @@ class WindowMerger:
                 self._outlier_deltas.append(arrays["outliers"].tobytes())
             _add_sections(sums.totals, sums.total_starts, key_map, totals)
             _process_in_threads(partial(add_table_slice, self._layout.tiers, sums, key_map, arrays), slices)
-            for row, combine in ((PROFILE_ROWS, np.add), (PROFILE_FIRST, np.minimum), (PROFILE_LAST, np.maximum)):
-                profile[row] = combine(profile[row], arrays["time_profile"][row])
+            np.add(arrivals.slice_counts, arrays["arrival_counts"], out=arrivals.slice_counts)
+            np.minimum(arrivals.extremes, arrays["arrival_extremes"], out=arrivals.extremes)
+            self._samples.append((shard_id, arrays["sample_values"].copy(), key_map[arrays["sample_keys"]]))
             self._time_step_us = int(np.gcd(self._time_step_us, header.time_step_us))
 
     def build_model(self) -> bytes:
@@ -201,7 +205,9 @@ class WindowMerger:
         layout = self._layout
         record_starts = layout.compute_key_starts("record_bytes")
         records = np.zeros(record_starts[-1], np.uint8)
-        cumulative_rows = compute_starts(self._time_profile[PROFILE_ROWS])
+        time_step_us = max(self._time_step_us, 1)
+        time_profile = build_time_profile(self._arrivals, time_step_us)
+        cumulative_rows = compute_starts(time_profile[PROFILE_ROWS])
         levels = build_time_levels(layout.time_splits)
 
         def write_keys(first: int, last: int) -> None:
@@ -210,18 +216,21 @@ class WindowMerger:
 
         _process_in_threads(write_keys, list(pairwise(split_keys(record_starts))))
         del self._sums  # They are three times the size of the records, which are about to be copied.
-        arrays = {
-            "time_splits": layout.time_splits,
-            "time_profile": self._time_profile,
-            "key_tiers": layout.key_tiers,
-            "key_spans": self._key_spans,
-            "row_counts": self._row_counts,
-            "records": records,
-        }
+        row_counts, outlier_arrays = self._row_counts, {}
         if self._outlier_deltas:
             outlier_file = merge_deltas(self._schema, self._outlier_deltas)
-            arrays["outliers"] = np.frombuffer(outlier_file, np.uint8)
-            outlier_counts = count_outliers(self._schema, layout.keys, open_point_model(outlier_file))
-            arrays["row_counts"] = self._row_counts - outlier_counts
-        header = LeafHeader(self._schema, layout.summaries, int(self._row_counts[0]), max(self._time_step_us, 1))
-        return pack_arrays(header, layout.keys.to_arrays() | arrays)
+            outlier_arrays["outliers"] = np.frombuffer(outlier_file, np.uint8)
+            row_counts = row_counts - count_outliers(self._schema, layout.keys, open_point_model(outlier_file))
+        totals = read_totals(layout.tiers, layout.key_tiers, record_starts, records)
+        samples = [(values, keys) for _, values, keys in sorted(self._samples, key=lambda sample: sample[0])]
+        arrays = measure_fine_dependence(layout.tiers, samples) | {
+            "time_splits": layout.time_splits,
+            "time_profile": time_profile,
+            "key_tiers": layout.key_tiers,
+            "key_spans": self._key_spans,
+            "row_counts": row_counts,
+            "mean_factors": fit_mean_factors(layout.keys, layout.key_tiers, row_counts, totals).view(np.uint16),
+            "records": records,
+        }
+        header = LeafHeader(self._schema, layout.summaries, int(self._row_counts[0]), time_step_us)
+        return pack_arrays(header, layout.keys.to_arrays() | arrays | outlier_arrays)

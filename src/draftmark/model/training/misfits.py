@@ -22,6 +22,9 @@ _MIN_VALLEY_DEPTH = 0.5
 _MULTIMODAL_VALLEY_COUNT = 3
 _SPARSE_LUMP = 0.1
 _SENTINEL_WIDTH_RATIO = 1000.0
+_TRIM_SIGMAS = 2.2
+_BURST_SIGMAS = 4.0
+_BURST_MARGIN = 1.5  # The ends of a burst lie in periods that do not stand out.
 
 
 @compile_helper
@@ -197,6 +200,27 @@ def measure_drifts(
 
 
 @compile_helper
+def _measure_burst(correlations: np.ndarray, counts: np.ndarray) -> float:
+    """Return the largest sum of deviation times row count over consecutive periods that stand out from the rest."""
+    mean, variance, largest = 0.0, np.inf, 0.0
+    for _ in range(3):  # Each pass leaves out the periods that the previous one found unusual.
+        row_count, total, square_sum, period_count = 1e-9, 0.0, 0.0, 0
+        for period, count in enumerate(counts):
+            if count > 1 and (correlations[period] - mean) ** 2 * count <= _TRIM_SIGMAS**2 * variance:
+                row_count, total = row_count + count, total + correlations[period] * count
+                square_sum, period_count = square_sum + correlations[period] ** 2 * count, period_count + 1
+        mean = total / row_count
+        variance = max((square_sum - mean * total) / max(period_count - 1, 1), 1.0)
+    burst = 0.0
+    for period, count in enumerate(counts):
+        deviation = abs(correlations[period] - mean)
+        is_unusual = count > 1 and deviation**2 * count > _BURST_SIGMAS**2 * variance
+        burst = burst + deviation * count if is_unusual else 0.0
+        largest = max(largest, burst)
+    return largest
+
+
+@compile_helper
 def measure_pair_drifts(
     tiers: Tiers,
     tier: int,
@@ -209,7 +233,8 @@ def measure_pair_drifts(
 ) -> None:
     """Measure how much the correlation of each pair's probe cells varies within an epoch, beyond sampling noise.
 
-    `moments` is scratch space [period + 1, feature + 1]: sums of probe cells and row counts, then standard deviations.
+    A pair gets two codes: that variation, and its largest burst as a share of the key's rows. `moments` is scratch
+    space [period + 1, feature + 2]: sums of probe cells, row counts and correlations, then standard deviations.
     """
     offsets, starts, feature_count = tiers.offsets[tier], tiers.cell_starts[tier, PROBE], len(tiers.features)
     level, pair_count = get_product_level(offsets), tiers.pair_starts.shape[1] - 1
@@ -241,6 +266,7 @@ def measure_pair_drifts(
                 product = products[period * pair_count + pair]
                 covariance = product - moments[period, first] * moments[period, second] / count
                 correlation = covariance / (count * deviations[first] * deviations[second])
+                moments[period, feature_count + 1] = correlation
                 epoch = levels.bucket_of_fine[offsets.pair_level, levels.first_fine[level, period]]
                 if epoch == previous_epoch:  # Welford's update of the weighted sum of squared deviations.
                     chi_square += (correlation - epoch_mean) ** 2 * count * epoch_rows / (epoch_rows + count)
@@ -250,5 +276,7 @@ def measure_pair_drifts(
                 else:
                     previous_epoch, epoch_rows, epoch_mean = epoch, count, correlation
             excess = chi_square - freedom - 2 * np.sqrt(2.0 * freedom)
-            codes[pair] = encode_share(np.sqrt(max(0.0, excess) / row_count))
+            codes[2 * pair] = encode_share(np.sqrt(max(0.0, excess) / row_count))
+            burst = _measure_burst(moments[:period_count, feature_count + 1], moments[:period_count, feature_count])
+            codes[2 * pair + 1] = encode_share(_BURST_MARGIN * burst / row_count)
             pair += 1

@@ -8,20 +8,19 @@ from draftmark.model.batches import READ_BLOCK_ROWS, Batch, Columns, read_values
 from draftmark.model.columns import get_time_index
 from draftmark.model.intrinsics import allocate_vectors
 from draftmark.model.jit import compile_helper, compile_hot_kernel
-from draftmark.model.search import count_not_above
 from draftmark.model.tiers import COLUMN
-from draftmark.model.time_grid import PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS, allocate_time_profile
+from draftmark.model.training.arrivals import Arrivals, allocate_arrivals, replace_times_by_buckets
 from draftmark.model.training.layout import Layout
 
 
 class Rows(NamedTuple):
     packed: np.ndarray  # [row, the features, the other columns with weights, then the finest time bucket]
     weight_sources: np.ndarray  # [weight, (packed column, kind)]
-    weight_scales: np.ndarray  # [weight]: brings table entries into the range of float32
+    weight_maxima: np.ndarray
 
 
 class RowPacker:
-    """Packs batches into one reused buffer, and collects the profile of their event times."""
+    """Packs batches into one reused buffer, and collects their arrivals."""
 
     def __init__(self, layout: Layout) -> None:
         self._layout = layout
@@ -31,11 +30,8 @@ class RowPacker:
         self.width = len(self._columns)
         sources = [(columns.index(column) if index else 0, kind) for index, (column, kind) in enumerate(weights)]
         self._weight_sources = np.array(sources, np.int64)
-        self._weight_scales = 2 ** -np.floor(np.log2(layout.weights.maxima.clip(1e-280)))
-        self._weight_scales[1:] *= 2.0**60  # Leaves room in float32 far below the maximum. Counts stay unscaled.
-        self._bucket_starts = np.append(np.sort(layout.time_splits), np.inf)
         self._buffer = np.empty(0)
-        self.time_profile = allocate_time_profile(len(layout.time_splits))
+        self.arrivals = allocate_arrivals(layout)
         self.time_step_us = np.zeros(1, np.int64)  # The greatest common divisor of the event times.
 
     def pack_batch(self, batch: Batch) -> Rows:
@@ -44,8 +40,8 @@ class RowPacker:
             self._buffer = allocate_vectors(size // 8 + 1).view(np.float64)
         packed = self._buffer[:size].reshape(-1, self.width)
         columns, values = batch.get_columns(self._layout.summaries), np.empty(READ_BLOCK_ROWS // 4)
-        _pack_rows(columns, self._columns, self._bucket_starts, self.time_profile, self.time_step_us, values, packed)
-        return Rows(packed, self._weight_sources, self._weight_scales)
+        _pack_rows(columns, self._columns, self.arrivals, self.time_step_us, values, packed)
+        return Rows(packed, self._weight_sources, self._layout.weights.maxima)
 
 
 @compile_helper
@@ -59,25 +55,11 @@ def _update_time_step(step_us: int, times: np.ndarray) -> int:
     return step_us
 
 
-@compile_helper
-def _replace_times_by_buckets(times: np.ndarray, starts: np.ndarray, profile: np.ndarray) -> None:
-    bucket = 0
-    for row in range(len(times)):
-        time = times[row]
-        if not starts[bucket] <= time < starts[bucket + 1]:  # Most rows are in the bucket of the previous one.
-            bucket = count_not_above(starts[1:-1], time)
-        times[row] = bucket
-        profile[PROFILE_ROWS, bucket] += 1
-        profile[PROFILE_FIRST, bucket] = min(profile[PROFILE_FIRST, bucket], time)
-        profile[PROFILE_LAST, bucket] = max(profile[PROFILE_LAST, bucket], time)
-
-
 @compile_hot_kernel
 def _pack_rows(
     columns: Columns,
     column_indices: np.ndarray,
-    bucket_starts: np.ndarray,
-    profile: np.ndarray,
+    arrivals: Arrivals,
     time_step_us: np.ndarray,
     buffer: np.ndarray,
     packed: np.ndarray,
@@ -88,6 +70,6 @@ def _pack_rows(
             read_values(columns, column_indices[position], start, values)
             if position == len(column_indices) - 1:
                 time_step_us[0] = _update_time_step(time_step_us[0], values)
-                _replace_times_by_buckets(values, bucket_starts, profile)
+                replace_times_by_buckets(values, arrivals)
             for row in range(len(values)):
                 target[row, position] = values[row]

@@ -23,8 +23,8 @@ _UPPER_HALF_ROUNDING = 0x8000
 _UPPER_HALF_MASK = 0x7FFF
 
 
-class PieceHeader(msgspec.Struct, tag="piece_v2"):
-    """The arrays are `totals` and the table streams, in the layout's key order, `time_profile` and any `outliers`."""
+class PieceHeader(msgspec.Struct, tag="piece"):
+    """The arrays are `totals` and the table streams, in the layout's key order, arrivals, a sample and any outliers."""
 
     row_count: int
     table_entry_count: int

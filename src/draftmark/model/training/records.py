@@ -93,7 +93,7 @@ def write_records(
 ) -> None:
     """Fill the zeroed `records`. `cumulative_rows` counts the table's rows before each finest time bucket."""
     weight_count = tiers.weight_count
-    moments = np.empty((levels.first_fine.shape[1], len(tiers.features) + 1))
+    moments = np.empty((levels.first_fine.shape[1], len(tiers.features) + 2))
     for key, tier in enumerate(pieces.key_tiers):
         if tier < TOTALS_TIER or cumulative_rows[-1] == 0:
             continue
@@ -127,3 +127,10 @@ def write_records(
             _write_shape(
                 tiers, tier, levels, sums, totals, squares, pieces.tables[pieces.table_starts[key] :], moments, record
             )
+
+
+def read_totals(tiers: Tiers, key_tiers: np.ndarray, record_starts: np.ndarray, records: np.ndarray) -> np.ndarray:
+    """Return totals[weight, key that has totals]."""
+    keys = np.flatnonzero(key_tiers >= TOTALS_TIER)
+    starts = (record_starts[keys] + tiers.offsets["totals"][key_tiers[keys]]) // 8
+    return records.view(np.float64)[starts + np.arange(tiers.weight_count)[:, None]]

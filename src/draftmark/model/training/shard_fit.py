@@ -61,6 +61,8 @@ def fit_piece(schema: TableSchema, layout_message: bytes, chunks: Iterable[pa.Ta
 
     row_count = 0
     outliers: list[pa.Table] = []
+    feature_count, group_column_count = len(layout.tiers.features), len(schema.group_columns)
+    sample_values, sample_keys = [np.zeros((0, feature_count))], [np.zeros((0, group_column_count), np.int32)]
     with ThreadPoolExecutor(thread_count, "families") as pool:
         map_families = pool.map if thread_count > 1 else map
         for batch in iterate_batches(schema, remove_outliers(chunks, layout.outlier_limits, outliers)):
@@ -70,9 +72,20 @@ def fit_piece(schema: TableSchema, layout_message: bytes, chunks: Iterable[pa.Ta
                 message = f'rows of table "{schema.name}" have keys that the layout lacks'
                 raise DraftmarkError(ErrorCode.INTERNAL, message)
             row_keys = row_keys._replace(tuple_keys=key_map.take(row_keys.tuple_keys))
-            list(map_families(functools.partial(accumulate_family, packer.pack_batch(batch), row_keys), families))
+            rows = packer.pack_batch(batch)
+            list(map_families(functools.partial(accumulate_family, rows, row_keys), families))
             row_count += batch.row_count
-    arrays = {"totals": pieces.totals, "time_profile": packer.time_profile} | encode_tables(layout.tiers, pieces)
+            random = np.random.default_rng(row_count)
+            sampled = random.choice(batch.row_count, round(batch.row_count * layout.sample_rate), replace=False)
+            sample_values.append(rows.packed[sampled, :feature_count])
+            sample_keys.append(row_keys.tuple_keys[1 : 1 + group_column_count, row_keys.row_tuples[sampled]].T)
+    arrays = encode_tables(layout.tiers, pieces) | {
+        "totals": pieces.totals,
+        "arrival_counts": packer.arrivals.slice_counts,
+        "arrival_extremes": packer.arrivals.extremes,
+        "sample_values": np.concatenate(sample_values),
+        "sample_keys": np.concatenate(sample_keys),
+    }
     if outliers:
         arrays["outliers"] = np.frombuffer(build_delta(schema, outliers, 1.0, 0), np.uint8)
         row_count += sum(chunk.num_rows for chunk in outliers)

@@ -1,0 +1,100 @@
+"""Intervals cover on tables that were built to break them, and no change to their widths goes unnoticed.
+
+After an intended change, rewrite interval_widths.json with `python -m tests.model.test_interval_guards`.
+"""
+
+import functools
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from draftmark.bench.accuracy import AccuracyResult, score_models
+from draftmark.bench.attack_tables import ATTACK_TABLES
+from draftmark.bench.datasets import DatasetSpec
+from draftmark.bench.generator import DataProfile
+from draftmark.bench.repeating_generator import StoredRowsGenerator
+from draftmark.bench.suite_job import SuiteJob, SuiteSettings, score_offline
+from draftmark.bench.summary import query_cells, summarize_cells
+from draftmark.bench.truth import compute_truths
+from draftmark.bench.written_query import parse_query
+from draftmark.model.model_set import ModelSet
+from tests.model.awkward_tables import AWKWARD_TABLES, QUERY_COUNT, format_query
+from tests.model.model_helpers import build_model_set, infer_table, sample_model
+
+WIDTHS_PATH = Path(__file__).with_name("interval_widths.json")
+
+
+@functools.cache
+def score_table(table_name):
+    """Return the scored cells of each state."""
+    columns, classes = AWKWARD_TABLES[table_name](np.random.default_rng(1))
+    schema, rows = infer_table(columns, "account")
+    queries = [parse_query(name, schema.name, draw()) for name, draw in classes.items() for _ in range(QUERY_COUNT)]
+    truths = compute_truths(StoredRowsGenerator(1, schema, rows, 0, DataProfile()), queries, 1)
+    return {
+        state: score_models(schema, build_model_set(schema, rows, state), queries, truths).cells
+        for state in ("settled", "streaming")
+    }
+
+
+def measure_widths(table_name):
+    """Return the geometric mean of the relative half-widths of each state and class, in percent."""
+    statement = """
+        SELECT query_class, 100 * geomean(half_width) FROM cells
+        WHERE row_count > 0 AND half_width BETWEEN 1e-9 AND 1e9 GROUP BY 1 ORDER BY 1"""
+    return {
+        f"{state} {query_class}": float(f"{width:.5g}")
+        for state, cells in score_table(table_name).items()
+        for query_class, width in zip(*query_cells(cells, statement).to_pydict().values(), strict=True)
+    }
+
+
+def assert_coverage(summary):
+    assert summary["query_cover_95"] >= 95 and (summary["query_gross"] or 0) < 0.1, summary
+    assert summary["zero_width_misses"] == summary["missing"] == summary["empty_unmarked"] == 0, summary
+
+
+@pytest.mark.parametrize("table_name", AWKWARD_TABLES)
+def test_intervals_cover_in_every_class_of_awkward_tables(table_name):
+    for state, cells in score_table(table_name).items():
+        for summary in summarize_cells(cells, ["query_class"]):
+            assert summary["refused"] == 0
+            assert_coverage({"state": state} | summary)
+
+
+@pytest.mark.parametrize("table_name", AWKWARD_TABLES)
+def test_widths_match_the_recorded_ones(table_name):
+    assert measure_widths(table_name) == pytest.approx(json.loads(WIDTHS_PATH.read_text())[table_name], rel=0.002)
+
+
+@pytest.mark.parametrize("table_name", ATTACK_TABLES)
+def test_intervals_cover_on_attack_tables(table_name):
+    job = SuiteJob(DatasetSpec(table_name, 4, 200_000), SuiteSettings(mixes=("stress", "own"), query_count=25))
+    for _, result, _ in score_offline(job):
+        assert_coverage(summarize_cells(result.cells)[0])
+
+
+def test_sampled_averages_cover_over_independent_samples():
+    """The queries on one sample share its errors, so only many samples show a rate."""
+    columns, _ = AWKWARD_TABLES["heavy_tails"](np.random.default_rng(2))
+    schema, rows = infer_table(columns | {"site": np.arange(len(columns["ts"])) % 3}, "account", "site")
+    statements = {
+        "other column": format_query("cost", "weight >= 88.1", key="account"),
+        "own column": format_query("delay", "delay > 0", key="account"),
+        "combinations": format_query("cost", "weight >= 20", "site < 2", key="account"),
+    }
+    queries = [parse_query(name, schema.name, statement) for name, statement in statements.items()]
+    truths, result = (
+        compute_truths(StoredRowsGenerator(2, schema, rows, 0, DataProfile()), queries, 1),
+        AccuracyResult(),
+    )
+    for seed in range(30):
+        score_models(schema, ModelSet(schema, [sample_model(schema, rows, 0.1, seed)]), queries, truths, result)
+    for summary in summarize_cells(result.cells, ["query_class", "function"]):
+        assert summary["cover_95"] >= 95, summary
+
+
+if __name__ == "__main__":
+    WIDTHS_PATH.write_text(json.dumps({name: measure_widths(name) for name in AWKWARD_TABLES}, indent=1) + "\n")
