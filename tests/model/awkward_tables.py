@@ -28,7 +28,7 @@ def format_query(column, *conditions, key=None):
 def generate_brief_changes(random):
     """For ten minutes each, the largest key gets errors, a heavier tail, a rare text or a new dependence."""
     hours, accounts = np.sort(random.uniform(0, 24, ROW_COUNT)), draw_zipf(random, 50, ROW_COUNT, 1.5)
-    starts = dict(zip(("errors", "tail", "text", "dependence"), random.random(4) + [2, 7, 12, 17], strict=True))
+    starts = dict(zip(("errors", "tail", "text", "dependence"), random.random(4) + np.arange(2, 20, 5), strict=True))
     is_affected = (accounts == 0) & (random.random(ROW_COUNT) < 0.8)
     masks = {kind: is_affected & (hours >= start) & (hours < start + 1 / 6) for kind, start in starts.items()}
     latencies = random.lognormal(3, 0.7, ROW_COUNT)
