@@ -155,10 +155,31 @@ def generate_clusters(random):
     return columns | features, classes | {"equality": lambda: draw_query(1, ["="])}
 
 
+def generate_correlated_drift(random):
+    """Correlated features that follow the time of day and a counter, in keys of every size."""
+    hours, factors = np.sort(random.uniform(0, 72, ROW_COUNT)), random.normal(0, 1, (4, ROW_COUNT))
+    features = {
+        "sequence": hours + 5 * factors[0],
+        "load": np.exp(np.sin(hours / 4) + 0.5 * factors[1]),
+        "queue": random.poisson(np.exp(1 + np.sin(hours / 4) + 0.3 * factors[2])),
+        "margin": factors[1] * factors[2] + factors[3] + hours / 50,
+    }
+
+    def draw_query(filter_count):
+        names = random.choice(list(features), filter_count, replace=False)
+        filters = [f"{name} {random.choice(['<', '>='])} {random.choice(features[name])}" for name in names]
+        time_range = format_hours(random.uniform(0, 50), random.uniform(2, 30))
+        return format_query(random.choice(list(features)), time_range, *filters, key=random.choice([None, "account"]))
+
+    classes = {f"filters_{count}": lambda count=count: draw_query(count) for count in range(4)}
+    return {"ts": convert_hours(hours), "account": draw_zipf(random, 100, ROW_COUNT)} | features, classes
+
+
 AWKWARD_TABLES = {
     "brief_changes": generate_brief_changes,
     "fine_dependence": generate_fine_dependence,
     "uneven_arrivals": generate_uneven_arrivals,
     "heavy_tails": generate_heavy_tails,
     "clusters": generate_clusters,
+    "correlated_drift": generate_correlated_drift,
 }

@@ -104,6 +104,8 @@ def _correct_edge_window(
         drift = max(drift, min(change, min(covered, 1 - covered)))
         is_partial &= ~math.isnan(rate)
     misfit = edge.mass * min(drift, _MAX_DRIFT_RATIO * min(rate, 1 - rate) + overall.misfit)
+    # A change that stays within the noise of this feature can still dominate a small cell under several filters.
+    change = max(change, _STEP_NOISE_SIGMAS * math.sqrt(rate * (1 - rate) * row_share / edge.mass))
     zero = broadcast_value(0.0)
     return select_value(is_partial, (correction, misfit, edge.mass * min(change, covered)), (zero, zero, zero))
 

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.arrow_arrays import build_validity, wrap_values
+from draftmark.model.columns import NULL_VALUE
 from draftmark.model.leaves.distributions import bound_deviations, bound_quantiles, count_integrations
 from draftmark.model.partials import ESTIMATE, LIMIT_HIGH
 from draftmark.model.query.evaluation import Evaluation, Integral
@@ -72,8 +73,10 @@ def _find_possible_nulls(
 ) -> np.ndarray | None:
     """Return the mask of the groups that may have rows, but fewer than `min_count` values."""
     weight = integral.operand.non_null
-    if evaluation.keys and weight == 0 and min_count == 1 and measure.filter == And():
-        return None
+    if evaluation.keys and min_count == 1 and measure.filter == And():
+        value_sets = (box.get(measure.column or "") for box in integral.boxes)
+        if weight == 0 or all(isinstance(each, RangeSet) and each.ranges[0][0] > NULL_VALUE for each in value_sets):
+            return None
     return count_certain_rows(integral.partials, evaluation.slots, weight, scales) < min_count
 
 
