@@ -1,10 +1,12 @@
-"""Plots stated against measured coverage per query class, from files that `bench accuracy --cells` wrote."""
+"""Plots stated against measured coverage per query class, from the `--cells` of `bench suite` or `bench accuracy`."""
 
 from pathlib import Path
 
 import click
-import duckdb
+import pyarrow.parquet
 from matplotlib.figure import Figure
+
+from draftmark.bench.summary import summarize_cells
 
 
 @click.command()
@@ -14,8 +16,8 @@ def plot_coverage(cell_files: tuple[Path, ...], output: Path) -> None:
     figure = Figure((7, 4), layout="constrained")
     axes = figure.subplots()
     for index, path in enumerate(cell_files):
-        cells = duckdb.read_parquet(str(path)).filter("size_band <> 'empty'")
-        rows = cells.aggregate("100 * confidence, 100 * avg(is_covered::int)", "confidence, query_class").fetchall()
+        summaries = summarize_cells(pyarrow.parquet.read_table(path), ["mix", "query_class"])
+        rows = [(rate, row[f"query_cover_{rate}"]) for row in summaries for rate in (95, 99)]
         offset = 0.1 * (index - (len(cell_files) - 1) / 2)
         axes.scatter([stated + offset for stated, _ in rows], [measured for _, measured in rows], 14, label=path.stem)
     axes.plot([94.5, 100], [94.5, 100], "k--", linewidth=1, label="measured = stated")

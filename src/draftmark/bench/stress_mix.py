@@ -187,7 +187,8 @@ class _StressMix:
     def draw_identifiers(self) -> Query:
         """Rank or select the values of a high-cardinality column that is not a group column."""
         builder, column = self._builder, self._random.choice(self._builder.identifiers)
-        if self._random.random() < 0.9:
+        # Nearly unique values have no ranking, and their truth would have millions of groups.
+        if self._random.random() < 0.9 or 2 * len(builder.distinct_values[column]) > len(builder.keys):
             return self._build_query("identifiers", [builder.draw_filter(column)], group_by=[])
         aggregates = builder.draw_aggregates(("count", "sum"))
         return builder.build_query("identifiers", builder.draw_time_range(), [], [column], aggregates, 20)

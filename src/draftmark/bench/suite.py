@@ -34,7 +34,10 @@ def run_suite(
     failed_jobs = []
     context = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(process_count, context, max_tasks_per_child=1) as pool:
-        futures = {pool.submit(_run_job, item, settings, target, output_directory): item for item in datasets}
+        futures = {
+            pool.submit(_run_job, item, settings, target and target.rotate_urls(index), output_directory): item
+            for index, item in enumerate(datasets)
+        }
         for future in as_completed(futures):
             if error := future.exception():
                 traceback.print_exception(error)

@@ -6,7 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
 from threading import BrokenBarrierError
@@ -37,9 +37,13 @@ class Target:
     def connect_client(self) -> Client:
         return connect(self.urls, self.token, ca_file=self.ca_file)
 
-    def open_transport(self, first_url_index: int) -> Transport:
+    def rotate_urls(self, first_url_index: int) -> "Target":
+        """Return the same cluster with another first gateway, which a client uses until it fails."""
         index = first_url_index % len(self.urls)
-        return Transport(self.urls[index:] + self.urls[:index], self.token, self.ca_file)
+        return replace(self, urls=self.urls[index:] + self.urls[:index])
+
+    def open_transport(self, first_url_index: int) -> Transport:
+        return Transport(self.rotate_urls(first_url_index).urls, self.token, self.ca_file)
 
 
 class CpuMeter:
