@@ -27,7 +27,9 @@ _MAX_SAMPLE_HALF_WIDTH = 0.3
 
 def correct_answer(query: Query, answer: pa.Table, sample_answer: pa.Table) -> pa.Table:
     """Add the sampled residual (sample minus model) to each estimate, shrunk by the two inverse variances."""
-    positions = pc.index_in(format_group_keys(query, answer), format_group_keys(query, sample_answer))
+    positions = pc.index_in(
+        format_group_keys(answer.select(query.key_names)), format_group_keys(sample_answer.select(query.key_names))
+    )
     columns = {name: answer[name] for name in query.key_names}
     for index in range(len(query.aggregates)):
         names = [f"value_{index}{suffix}" for suffix in ("", "_low", "_high")]

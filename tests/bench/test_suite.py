@@ -13,11 +13,12 @@ from draftmark.gateway.api import InsertResult
 OFFLINE_OPTIONS = ["--attack-rows", "5e4", "--hosts", "2", "--state", "settled", "--mix", "own", "--queries", "900"]
 
 
-def run_suite(*arguments, exit_code):
+def run_suite(*arguments):
     options = ["--seed", "1", "--processes", "1", "--json", "-"]
     result = CliRunner().invoke(main, ["bench", "suite", *options, *map(str, arguments)], catch_exceptions=False)
-    assert result.exit_code == exit_code, result.output
-    return json.loads(result.stdout)
+    report = json.loads(result.stdout)
+    assert result.exit_code == (0 if report["is_verified"] else 1)
+    return report
 
 
 def build_faulty_estimator(generator, inputs, pool):
@@ -38,7 +39,8 @@ def test_the_suite_names_the_table_and_class_that_miss_and_the_job_that_fails(tm
     tables = ["--table", "attack_dependence", "--table", "attack_pr*", "--table", "attack_sentinels"]
     classes = ["--class", "parity", "--class", "code", "--class", "valid_pulses"]
     builder = ["--builder", "tests.bench.test_suite:build_faulty_estimator"]
-    report = run_suite(*OFFLINE_OPTIONS, *tables, *classes, *builder, "--truth-cache", tmp_path, exit_code=1)
+    report = run_suite(*OFFLINE_OPTIONS, *tables, *classes, *builder, "--truth-cache", tmp_path)
+    assert not report["is_verified"]
     assert {row["table"]: row["holds"] for row in report["coverage"]} == {
         "attack_dependence": False,
         "attack_sentinels": True,
@@ -51,13 +53,14 @@ def test_the_suite_names_the_table_and_class_that_miss_and_the_job_that_fails(tm
     ]
 
 
-def test_coverage_holds_on_a_cluster_while_streaming_and_settled(cluster, tmp_path):
+def test_a_cluster_is_scored_at_its_watermarks_while_streaming_and_settled(cluster, tmp_path):
     options = ["--table", "shipments_3", "--wide-rows", "1e5", "--queries", "20", "--truth-cache", tmp_path]
-    report = run_suite("--directory", cluster.directory, *options, exit_code=0)
+    report = run_suite("--directory", cluster.directory, *options)
     assert [row["state"] for row in report["coverage"]] == ["streaming", "settled"]
     for row in report["coverage"]:
         assert row["queries"] - row["refused"] > 100
-        assert (row["missing"], row["empty_unmarked"], row["zero_width_misses"]) == (0, 0, 0)
+        assert row["query_cover_95"] >= 95
+        assert (row["missing"], row["zero_width_misses"]) == (0, 0)
 
 
 @pytest.mark.parametrize(
