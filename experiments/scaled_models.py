@@ -11,7 +11,7 @@ from draftmark.model.leaf_model import LeafHeader
 from draftmark.model.model_set import open_model
 from draftmark.model.point_model import PointHeader
 from draftmark.model.tiers import TOTALS_TIER
-from draftmark.model.time_grid import PROFILE_ROWS
+from draftmark.model.time_grid import PROFILE_ERROR, PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS
 from draftmark.model.training.piece_codec import PieceHeader
 from draftmark.model.training.sketch import decode_sketch, encode_sketch
 
@@ -36,8 +36,8 @@ def scale_piece(message, exponent):
     counts = arrays["counts_low"] | arrays["counts_high"].astype(np.uint16) << 8
     counts[counts > 0] += exponent * _FLOAT32_EXPONENT_UNIT  # The other entries of a cell are relative to its count.
     arrays["counts_low"], arrays["counts_high"] = counts.astype(np.uint8), (counts >> 8).astype(np.uint8)
-    arrays["totals"], arrays["time_profile"] = arrays["totals"] * 2.0**exponent, arrays["time_profile"].copy()
-    arrays["time_profile"][PROFILE_ROWS] *= 2.0**exponent
+    arrays["totals"] = arrays["totals"] * 2.0**exponent
+    arrays["arrival_counts"] = arrays["arrival_counts"] << exponent
     return compress_message(replace_fields(header, row_count=header.row_count << exponent), arrays)
 
 
@@ -50,15 +50,16 @@ def relabel_model(content, schema, factor, map_times):
     header, arrays = unpack_arrays(content, LeafHeader | PointHeader)
     summaries = [_scale_summary(summary, factor) for summary in header.summaries]
     first, last = map_times(np.array([summaries[time_index].minimum, summaries[time_index].maximum])).tolist()
-    summaries[time_index] = replace_fields(summaries[time_index], minimum=first, maximum=last)
+    extents = ((int(first), int(last)),)
+    summaries[time_index] = replace_fields(summaries[time_index], minimum=first, maximum=last, extents=extents)
     header = replace_fields(header, schema=schema, summaries=summaries, row_count=round(header.row_count * factor))
     arrays = {name: array.copy() for name, array in arrays.items() if name != "outliers"}
     if isinstance(header, PointHeader):
         arrays["values"][time_index] = map_times(arrays["values"][time_index])
         return pack_arrays(header, arrays)
     arrays["time_splits"] = map_times(arrays["time_splits"])
-    arrays["time_profile"][PROFILE_ROWS] = np.ceil(arrays["time_profile"][PROFILE_ROWS] * factor)
-    arrays["time_profile"][PROFILE_ROWS + 1 :] = map_times(arrays["time_profile"][PROFILE_ROWS + 1 :])
+    profile, counts, times = arrays["time_profile"], [PROFILE_ROWS, PROFILE_ERROR], [PROFILE_FIRST, PROFILE_LAST]
+    profile[counts], profile[times] = np.ceil(profile[counts] * factor), map_times(profile[times])
     arrays["row_counts"] = np.ceil(arrays["row_counts"] * factor).astype(np.int64)
     keys = np.flatnonzero(model.key_table.tiers >= TOTALS_TIER)
     total_starts = (
