@@ -5,9 +5,9 @@ import pyarrow as pa
 
 from draftmark.column_types import ColumnType
 from draftmark.model.delta import build_delta, merge_deltas
-from draftmark.model.leaf_training.merger import WindowMerger
-from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.training.sizing import compute_budget_bytes
+from draftmark.model.training.window_training import train_window
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.schema import Column, TableSchema
 
@@ -79,14 +79,8 @@ def split_rows(rows, shard_count):
 
 
 def train_file(schema, rows, shard_count=3, is_settled=True):
-    shards = split_rows(rows, shard_count)
-    merger = WindowMerger(schema, is_settled)
-    for shard_id, shard in enumerate(shards):
-        merger.add_sketch(shard_id, sketch_rows(schema, [shard]))
-    merger.plan_layout()
-    for shard_id, shard in enumerate(shards):
-        merger.add_piece(shard_id, fit_piece(schema, merger.get_layout(shard_id), [shard]))
-    return merger.build_model()
+    hosts = [[shard] for shard in split_rows(rows, shard_count)]
+    return train_window(schema, hosts, compute_budget_bytes(schema, len(rows), is_settled))
 
 
 def train_model(schema, rows, shard_count=3):

@@ -7,17 +7,19 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import pairwise
 from typing import Any, Literal, Protocol, TypeVar
 
+import numpy as np
 import pyarrow as pa
 
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.placement import ShardedRows
 from draftmark.model.delta import build_delta, choose_sample_rate, merge_deltas
-from draftmark.model.leaf_training.merger import WindowMerger
-from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.training.sizing import choose_limits, compute_budget_bytes
+from draftmark.model.training.window_training import WindowMerger, answer_request
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 
 _Result = TypeVar("_Result")
@@ -88,7 +90,7 @@ class OfflineModels:
             }
             for stage, row_count in self.stage_row_counts.items()
         ]
-        sent_bytes = sum(self.message_bytes[stage] for stage in ("sketch_rows", "fit_piece", "build_delta"))
+        sent_bytes = sum(self.message_bytes[stage] for stage in ("summary", "plan", "report", "build_delta"))
         return {
             "training stages": stages,
             "raw_bytes": raw_bytes,
@@ -152,34 +154,40 @@ class _ModelBuilder:
         self._stages: set[str] = set()
 
     def train_window(self, is_settled: bool) -> bytes:
-        merger = WindowMerger(self._schema, is_settled)
+        row_count, shard_ids = len(self._rows), self._shards.shard_ids
+        budget_bytes = compute_budget_bytes(self._schema, row_count, is_settled)
+        merger = WindowMerger(self._schema, choose_limits(self._schema, row_count, budget_bytes, len(shard_ids)))
 
-        def sketch_shard(shard_id: int) -> None:
-            sketch = self._run_stage(sketch_rows, self._schema, self._read_shard(shard_id, "sketch_rows"))
-            self._run_stage(merger.add_sketch, shard_id, sketch)
+        def ask_shard(stage: str, request: bytes, shard_id: int) -> bytes:
+            chunks = self._read_shard(shard_id, stage)
+            return self._run_stage(stage, answer_request, request, chunks, self._derive_seed(shard_id))
 
-        def fit_shard(shard_id: int) -> None:
-            layout = self._run_stage(merger.get_layout, shard_id)
-            piece = self._run_stage(fit_piece, self._schema, layout, self._read_shard(shard_id, "fit_piece"))
-            self._run_stage(merger.add_piece, shard_id, piece)
+        def report_shard(shard_id: int) -> None:
+            self._run_stage("merge_reports", merger.add_report, ask_shard("report", plan, shard_id))
 
-        list(self._pool.map(sketch_shard, self._shards.shard_ids))
-        self._run_stage(merger.plan_layout)
-        list(self._pool.map(fit_shard, self._shards.shard_ids))
-        return self._run_stage(merger.build_model)
+        for summary in self._pool.map(partial(ask_shard, "summary", merger.request_summaries()), shard_ids):
+            self._run_stage("merge_summaries", merger.add_summary, summary)
+        plan = self._run_stage("plan", merger.request_reports)
+        self._models.message_bytes["plan"] += len(plan) * (len(shard_ids) - 1)
+        list(self._pool.map(report_shard, shard_ids))
+        return self._run_stage("build_model", merger.build_model)
 
     def build_delta(self) -> bytes:
         sample_rate = choose_sample_rate(len(self._rows))
 
         def sample_shard(shard_id: int) -> bytes:
-            seed = (self._models.generator.seed << 64) + (self._rows.start << 16) + shard_id
             chunks = self._read_shard(shard_id, "build_delta")
-            return self._run_stage(build_delta, self._schema, chunks, sample_rate, seed)
+            return self._run_stage(
+                "build_delta", build_delta, self._schema, chunks, sample_rate, self._derive_seed(shard_id)
+            )
 
-        return self._run_stage(merge_deltas, self._schema, list(self._pool.map(sample_shard, self._shards.shard_ids)))
+        deltas = list(self._pool.map(sample_shard, self._shards.shard_ids))
+        return self._run_stage("merge_deltas", merge_deltas, self._schema, deltas)
 
-    def _run_stage(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
-        stage = function.__name__
+    def _derive_seed(self, shard_id: int) -> int:
+        return int(np.random.default_rng([self._models.generator.seed, self._rows.start, shard_id]).integers(2**63))
+
+    def _run_stage(self, stage: str, function: Callable[..., _Result], *arguments: Any) -> _Result:
         start_ns = time.thread_time_ns()
         result = function(*arguments)
         with self._lock:

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable, Mapping
 
 from draftmark.controller.view import Manifest, ModelKind, ModelRecord, RowRange
-from draftmark.model.leaf_training.budget import compute_budget_bytes
+from draftmark.model.training.sizing import compute_budget_bytes
 from draftmark.schema import TableSchema
 
 # Shares of the budget. What windows leave is for deltas, and for windows that gateways prefetch.
@@ -15,7 +15,7 @@ _OVERSIZE_RATIO = 1.2  # Less than _RETRAINING_SHARE / _TARGET_SHARE, so that an
 
 
 def _compute_default_bytes(schema: TableSchema, rows: RowRange, kind: ModelKind) -> int:
-    return int(compute_budget_bytes(rows.row_count * schema.raw_row_bytes, kind is ModelKind.SETTLED))
+    return compute_budget_bytes(schema, rows.row_count, kind is ModelKind.SETTLED)
 
 
 def _estimate_demand_bytes(schema: TableSchema, model: ModelRecord) -> int:

@@ -59,7 +59,7 @@ class TrainPieceRequest(msgspec.Struct, frozen=True):
     output_address: str
     sources: tuple[RowSource, ...]  # On one host. The first is on the node that receives the request.
     queue: TrainingQueue
-    layout: bytes | None  # None asks for the sketch; a layout asks for the piece.
+    message: bytes  # The request of the merger, for a summary or for a report.
 
 
 class BuildModelRequest(msgspec.Struct, frozen=True):
@@ -121,7 +121,7 @@ class ControllerReport(msgspec.Struct, frozen=True):
 COUNT_ROWS = Method("count_rows", CountRowsRequest, list[int])
 BUILD_DELTA = Method("build_delta_v2", DeltaRequest, bytes, "training")  # The response is empty if there are no rows.
 SEND_ROWS = Method("send_rows", SendRowsRequest, Empty, "training")
-TRAIN_PIECE = Method("train_piece", TrainPieceRequest, Empty, "training")
+TRAIN_PIECE = Method("train_piece_v2", TrainPieceRequest, Empty, "training")
 BUILD_MODEL = Method("build_model_v3", BuildModelRequest, ModelRecord, "training")
 RENEW_TASK = Method("renew_task", TaskHeartbeat, Empty)
 WRITE_TASK_OUTPUT = Method("write_task_output", TaskOutput, Empty, "training")

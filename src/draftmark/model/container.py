@@ -1,110 +1,137 @@
 """The versioned byte format of model files and of the messages that build them.
 
-Layout: magic, format version, index length, a MessagePack index (header, then name, dtype and shape of each array),
-and the arrays, each aligned to 64 bytes so that a mapped file is used without copying.
+Layout: magic, format version, the length and checksum of the index, a MessagePack index, and the arrays, each aligned
+to 64 bytes so that a mapped file is used without copying. The index has the name, dtype and shape of each array, and a
+header: any tree of annotated classes, in which a NumPy or Arrow array is stored as the names of its buffers.
+
+Kernels trust the arrays' values, so every reader first verifies the file's digest or the message's checksum.
 """
 
 import io
 import math
 import struct
 from collections.abc import Mapping
-from typing import Annotated, Any, Generic, Literal, TypeVar
+from functools import lru_cache, partial
+from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
-import zstandard
+import pyarrow as pa
+import xxhash
 
 from draftmark.errors import DraftmarkError, ErrorCode
 
-FORMAT_VERSION = 2
-_MAGIC = b"DMMF"
-_PREFIX = struct.Struct("<4sIQ")
+FORMAT_VERSION = 3
+MAGIC = b"DMMF"
+_PREFIX = struct.Struct("<4sIQQ")
 _ALIGNMENT = 64
 _COPY_BYTES = 1 << 20
-_MIN_BLOCK_BYTES = 2048
+# The dtypes of the buffers that follow the validity bitmap.
+_ARROW_BUFFERS = {
+    pa.string(): (np.int32, np.uint8),
+    pa.int32(): (np.int32,),
+    pa.int64(): (np.int64,),
+    pa.timestamp("us"): (np.int64,),
+    pa.float64(): (np.float64,),
+}
+_ARROW_TYPES = {str(arrow_type): arrow_type for arrow_type in _ARROW_BUFFERS}
 
-Header = TypeVar("Header")
 Arrays = dict[str, np.ndarray]
+_Shape = tuple[Annotated[int, msgspec.Meta(ge=0)], ...]
+_ScalarType = Literal["|b1", "|i1", "|u1", "<i2", "<u2", "<i4", "<u4", "<i8", "<u8", "<f2", "<f4", "<f8"]
+_get_dtype = lru_cache(64)(np.dtype)
 
 
 class _ArrayEntry(msgspec.Struct, array_like=True):
     name: str
-    dtype: Literal["|u1", "<u2", "<i4", "<i8", "<f4", "<f8"]
-    shape: tuple[Annotated[int, msgspec.Meta(ge=0)], ...]
+    dtype: _ScalarType | tuple[tuple[str, _ScalarType, _Shape], ...]
+    shape: _Shape
 
 
-class _Index(msgspec.Struct, Generic[Header]):
-    header: Header
+class _Index(msgspec.Struct):
+    header: msgspec.Raw
     arrays: list[_ArrayEntry]
 
 
-def _list_parts(header: msgspec.Struct, arrays: Mapping[str, np.ndarray]) -> list[Any]:
-    entries = [(name, array.dtype.str, array.shape) for name, array in arrays.items()]
-    index = msgspec.msgpack.encode({"header": header, "arrays": entries})
-    parts: list[Any] = [_PREFIX.pack(_MAGIC, FORMAT_VERSION, len(index)), index]
-    size_bytes = _PREFIX.size + len(index)
-    for array in arrays.values():
-        padding = -size_bytes % _ALIGNMENT
-        parts += [bytes(padding), np.ascontiguousarray(array).reshape(-1).view(np.uint8)]
-        size_bytes += padding + array.nbytes
-    return parts
-
-
-def pack_arrays(header: msgspec.Struct, arrays: Mapping[str, np.ndarray]) -> bytes:
+def pack_arrays(header: Any, arrays: Mapping[str, np.ndarray] | None = None) -> bytes:
+    """Return the file of `header`, of the arrays within it, and of the named `arrays`."""
+    all_arrays = dict(arrays or {})
+    encoded_header = msgspec.msgpack.encode(header, enc_hook=partial(_encode_value, all_arrays))
+    entries = [_ArrayEntry(name, _describe_dtype(array.dtype), array.shape) for name, array in all_arrays.items()]
+    index = msgspec.msgpack.encode(_Index(msgspec.Raw(encoded_header), entries))
     output = io.BytesIO()  # It grows in place and hands over its buffer, so a large model is copied only once.
-    for part in _list_parts(header, arrays):
-        for start in range(0, len(part), _COPY_BYTES):  # Other threads can take the GIL between the writes.
-            output.write(part[start : start + _COPY_BYTES])
+    output.write(_PREFIX.pack(MAGIC, FORMAT_VERSION, len(index), xxhash.xxh3_64_intdigest(index)) + index)
+    for array in all_arrays.values():
+        output.write(bytes(-output.tell() % _ALIGNMENT))
+        data = np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
+        for start in range(0, len(data), _COPY_BYTES):  # Other threads can take the GIL between the writes.
+            output.write(data[start : start + _COPY_BYTES])
     return output.getvalue()
 
 
-def unpack_arrays(buffer: Any, header_type: Any) -> tuple[Any, Arrays]:
-    """Return the header and read-only views of the arrays in `buffer`."""
-    data = memoryview(buffer).toreadonly()
+def unpack_arrays(buffer: Any, header_type: Any, is_writable: bool = False) -> tuple[Any, Arrays]:
+    """Return the header and views of the arrays in `buffer`. numba compiles a kernel again for read-only arrays."""
+    data = np.frombuffer(buffer if is_writable else memoryview(buffer).toreadonly(), np.uint8)
+    encoded_header, locations = locate_arrays(data.data)
+    arrays = {name: np.ndarray(shape, dtype, data, offset) for name, (offset, dtype, shape) in locations.items()}
     try:
-        magic, version, index_bytes = _PREFIX.unpack_from(data)
-        if magic != _MAGIC or version != FORMAT_VERSION:
+        return msgspec.msgpack.decode(encoded_header, type=header_type, dec_hook=partial(_decode_value, arrays)), arrays
+    except (KeyError, msgspec.DecodeError) as error:
+        raise _create_corruption_error(error) from error
+
+
+def locate_arrays(data: memoryview) -> tuple[msgspec.Raw, dict[str, tuple[int, np.dtype, tuple[int, ...]]]]:
+    """Return the encoded header, and the (offset, dtype, shape) of each array."""
+    try:
+        magic, version, index_bytes, checksum = _PREFIX.unpack_from(data)
+        if magic != MAGIC or version != FORMAT_VERSION:
             raise ValueError(f"magic {magic!r} and format version {version}, expected version {FORMAT_VERSION}")
-        offset = _PREFIX.size + index_bytes
-        index = msgspec.msgpack.decode(data[_PREFIX.size : offset], type=_Index[header_type])
-        arrays = {}
+        offset, locations = _PREFIX.size + index_bytes, {}
+        if xxhash.xxh3_64_intdigest(data[_PREFIX.size : offset]) != checksum:
+            raise ValueError("the index does not match its checksum")
+        index = msgspec.msgpack.decode(data[_PREFIX.size : offset], type=_Index)
         for entry in index.arrays:
             offset += -offset % _ALIGNMENT
-            arrays[entry.name] = np.frombuffer(data, entry.dtype, math.prod(entry.shape), offset).reshape(entry.shape)
-            offset += arrays[entry.name].nbytes
-    except (ValueError, OverflowError, struct.error, msgspec.DecodeError) as error:
-        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"model data is damaged: {error}") from error
-    return index.header, arrays
+            dtype = _get_dtype(entry.dtype) if isinstance(entry.dtype, str) else _get_record_dtype(entry.dtype)
+            locations[entry.name] = offset, dtype, entry.shape
+            offset += dtype.itemsize * math.prod(entry.shape)
+        if offset != len(data):
+            raise ValueError(f"it has {len(data)} bytes, expected {offset}")
+    except (ValueError, struct.error, msgspec.DecodeError) as error:
+        raise _create_corruption_error(error) from error
+    return index.header, locations
 
 
-def compress_message(header: msgspec.Struct, arrays: Mapping[str, np.ndarray]) -> bytes:
-    parts = _list_parts(header, arrays)
-    compressor = zstandard.ZstdCompressor(1).compressobj(sum(map(len, parts)))
-    blocks = []
-    for part in parts:
-        blocks.append(compressor.compress(part))
-        if len(part) >= _MIN_BLOCK_BYTES:  # Ending the block gives the next array its own entropy code.
-            blocks.append(compressor.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK))
-    return b"".join([*blocks, compressor.flush()])
+def _create_corruption_error(cause: Exception) -> DraftmarkError:
+    return DraftmarkError(ErrorCode.CORRUPT_DATA, f"model data is damaged: {cause}")
 
 
-def decompress_message(message: bytes, header_type: Any) -> tuple[Any, Arrays]:
-    """Unpack a compressed message, or an uncompressed model file."""
-    is_compressed = bytes(message[: len(_MAGIC)]) != _MAGIC
-    return unpack_arrays(zstandard.decompress(message) if is_compressed else message, header_type)
+def _describe_dtype(dtype: np.dtype) -> Any:
+    return tuple((name, dtype[name].base.str, dtype[name].shape) for name in dtype.names) if dtype.names else dtype.str
 
 
-class MessageBuffer:
-    """Reuses its memory, since faulting in a large message's pages takes as long as decompressing it."""
+@lru_cache(16)
+def _get_record_dtype(fields: tuple[Any, ...]) -> np.dtype:
+    return np.dtype(list(fields))
 
-    def __init__(self) -> None:
-        self._memory = np.empty(0, np.uint8)
 
-    def decompress_message(self, message: bytes, header_type: Any) -> tuple[Any, Arrays]:
-        """The arrays are valid until the next call."""
-        size_bytes = zstandard.frame_content_size(message)
-        if len(self._memory) < size_bytes:
-            self._memory = np.empty(2 * size_bytes, np.uint8)  # Pages count only once they are written.
-        content = self._memory[:size_bytes].data
-        read_bytes = zstandard.ZstdDecompressor().stream_reader(message).readinto(content)
-        return unpack_arrays(content[:read_bytes], header_type)
+def _encode_value(arrays: Arrays, value: Any) -> Any:
+    """Move the buffers of `value` to `arrays`, and return what the header stores in its place."""
+    if isinstance(value, np.generic):
+        return value.item()
+    if isinstance(value, np.ndarray):
+        arrays[name := str(len(arrays))] = value
+        return name
+    if isinstance(value, pa.Array):
+        validity, *buffers = pa.concat_arrays([value]).buffers()  # The copy has no offset and no unused bytes.
+        typed = [np.frombuffer(*pair) for pair in zip(buffers, _ARROW_BUFFERS[value.type], strict=True)]
+        return [str(value.type), len(value), np.frombuffer(validity, np.uint8) if value.null_count else None, *typed]
+    raise TypeError(f"a header cannot store a value of type {type(value).__name__}")
+
+
+def _decode_value(arrays: Arrays, value_type: type, stored: Any) -> Any:
+    if value_type is np.ndarray:
+        return arrays[stored]
+    type_name, length, *names = stored
+    buffers = [name and pa.py_buffer(arrays[name]) for name in names]
+    return pa.Array.from_buffers(_ARROW_TYPES[type_name], length, buffers)

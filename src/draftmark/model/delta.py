@@ -10,11 +10,12 @@ import pyarrow as pa
 
 from draftmark.model.batches import READ_BLOCK_ROWS, Batch, Columns, gather_rows, iterate_batches, read_values
 from draftmark.model.columns import NULL_VALUE, allocate_matrix, get_time_index, merge_summaries
-from draftmark.model.container import Arrays, compress_message, decompress_message, pack_arrays
+from draftmark.model.container import Arrays, pack_arrays
 from draftmark.model.jit import compile_kernel
 from draftmark.model.keys import RowKeys, extract_keys, merge_key_sets, sum_by_key
 from draftmark.model.point_model import PointHeader, PointModel
 from draftmark.model.weights import POSITIVE, WeightSet, evaluate_weight
+from draftmark.model.wire.wire_format import compress_message, decompress_message
 from draftmark.schema import TableSchema
 
 _MIN_SAMPLE_RATE = 0.02

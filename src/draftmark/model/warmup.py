@@ -5,10 +5,8 @@ import pyarrow as pa
 
 from draftmark.column_types import ColumnType
 from draftmark.model.delta import build_delta, merge_deltas
-from draftmark.model.leaf_training.merger import WindowMerger
-from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 from draftmark.model.model_set import ModelSet, open_model
-from draftmark.model.wire.wire_format import compile_wire_kernels
+from draftmark.model.training.window_training import train_window
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition, TopGroups
 
@@ -27,14 +25,9 @@ def compile_kernels() -> None:
     numbers = np.arange(256)
     arrays = [numbers, numbers % 8, numbers % 3, numbers / 7, (numbers % 5).astype(str)]
     chunks = [pa.table(arrays, names=list(column_types)).cast(schema.to_arrow())]
-    merger = WindowMerger(schema, is_settled=True)
-    merger.add_sketch(0, sketch_rows(schema, chunks))
-    merger.plan_layout()
-    merger.add_piece(0, fit_piece(schema, merger.get_layout(0), chunks))
     deltas = [merge_deltas(schema, [build_delta(schema, chunks, sample_rate, 0)]) for sample_rate in (0.5, 1.0)]
-    model_set = ModelSet(schema, [open_model(model) for model in (merger.build_model(), *deltas)])
+    model_set = ModelSet(schema, [open_model(model) for model in (train_window(schema, [chunks]), *deltas)])
     measures = (Measure("sum", "x"), Measure("avg", "x"))
     for group_keys in ((), (ColumnKey("a"),), (ColumnKey("a"), ColumnKey("b"))):
         aggregation = Aggregation(RangeCondition("x", ((1.0, None),)), group_keys, measures, TopGroups(0, 1))
         model_set.estimate_groups(aggregation, 0.95)
-    compile_wire_kernels()

@@ -1,6 +1,7 @@
 """Builds one model file for the controller, from the shards' statistics or from delta files."""
 
 import asyncio
+import functools
 import gc
 import time
 from collections.abc import Callable, Iterator
@@ -18,10 +19,10 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.heap import trim_heap
 from draftmark.model import container
 from draftmark.model.delta import choose_sample_rate, merge_deltas
-from draftmark.model.leaf_training.merger import WindowMerger
 from draftmark.model.model_set import open_model
+from draftmark.model.training.sizing import choose_limits
+from draftmark.model.training.window_training import WindowMerger
 from draftmark.node.piece_collector import PieceCollector
-from draftmark.node.shard_groups import Group
 from draftmark.node.shard_trainer import count_training_slots, create_delta_executors, create_training_executor
 from draftmark.replication.client import ShardClient
 from draftmark.storage.model_files import FileReference
@@ -121,27 +122,19 @@ class ModelBuilder:
         return list(filter(None, await gather_or_cancel(map(fetch_delta, request.list_shard_rows()))))
 
     async def _train_window(self, request: BuildModelRequest, max_bytes: int, memory_bytes: int) -> bytes:
-        merger = WindowMerger(request.schema, request.kind is ModelKind.SETTLED, max_bytes, memory_bytes)
         collector = PieceCollector(self._context, self._receiver, self._distributor.suspects, request, memory_bytes)
-        sketched_groups: list[Group] = []
-
-        async def add_sketch(group: Group, sketch: bytes) -> None:
-            sketched_groups.append(group)
-            await self._compute(request, merger.add_sketch, len(sketched_groups) - 1, sketch)
-
-        async def add_pieces(index: int) -> None:
-            layout = await self._compute(request, merger.get_layout, index)
-            await collector.train_group(
-                sketched_groups[index], layout, lambda _, piece: self._compute(request, merger.add_piece, index, piece)
-            )
-
-        # This host's slot count stands for every host's. It sets only the number of pieces.
+        # This host's slot count stands for every host's. It sets only the number of reports.
         groups = collector.plan_groups(count_training_slots())
-        await gather_bounded(
-            (collector.train_group(group, None, add_sketch) for group in groups), _MAX_PARALLEL_GROUP_COUNT
-        )
-        await self._compute(request, merger.plan_layout)
-        await gather_bounded(map(add_pieces, range(len(sketched_groups))), _MAX_PARALLEL_GROUP_COUNT)
+        merger = WindowMerger(request.schema, choose_limits(request.schema, request.row_count, max_bytes, len(groups)))
+
+        async def run_round(create_request: Callable[[], bytes], add_answer: Callable[[bytes], None]) -> None:
+            message = await self._compute(request, create_request)
+            handle_answer = functools.partial(self._compute, request, add_answer)
+            tasks = (collector.train_group(group, message, handle_answer) for group in groups)
+            await gather_bounded(tasks, _MAX_PARALLEL_GROUP_COUNT)
+
+        await run_round(merger.request_summaries, merger.add_summary)
+        await run_round(merger.request_reports, merger.add_report)
         return await self._compute(request, merger.build_model)
 
     async def _compute(self, request: BuildModelRequest, function: Callable[..., ResultT], *arguments: Any) -> ResultT:

@@ -1,4 +1,4 @@
-"""Runs the sketch and piece tasks of a window on groups of shards, and collects their results."""
+"""Runs the summary and report tasks of a window on groups of shards, and collects their results."""
 
 import asyncio
 import logging
@@ -16,10 +16,10 @@ from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
-ResultHandler = Callable[[Group, bytes], Awaitable[None]]
+ResultHandler = Callable[[bytes], Awaitable[None]]
 
 _MAX_HELD_RESULT_COUNT = 6
-_MEMORY_BYTES_PER_RESULT = 1 << 30  # A large window's sketch or piece takes hundreds of megabytes.
+_MEMORY_BYTES_PER_RESULT = 1 << 30  # A large window's summary or report takes hundreds of megabytes.
 _REPLICA_ROUND_COUNT = 3
 
 
@@ -57,25 +57,25 @@ class PieceCollector:
         controller_id = topology.controller.node_id if topology.controller else ""
         return group_sources(candidates, hosts, self._request.row_count, slot_count, controller_id)
 
-    async def train_group(self, group: Group, layout: bytes | None, handle_result: ResultHandler) -> None:
-        """Pass on the group's sketch or piece. After a failure, pass on one for each of its shards instead."""
+    async def train_group(self, group: Group, message: bytes, handle_result: ResultHandler) -> None:
+        """Pass on the group's summary or report. After a failure, pass on one for each of its shards instead."""
         if len(group) > 1 and not any(source.node_id in self._suspects for source in group):
             try:
-                return await self._run_task(group, layout, handle_result)
+                return await self._run_task(group, message, handle_result)
             except DraftmarkError as error:
                 if not _is_replica_failure(error):
                     raise
                 logger.warning("training %d shards on %s failed: %s", len(group), group[0].node_id, error)
-        await gather_or_cancel(self._train_shard(source.rows, layout, handle_result) for source in group)
+        await gather_or_cancel(self._train_shard(source.rows, message, handle_result) for source in group)
 
-    async def _train_shard(self, rows: ShardRows, layout: bytes | None, handle_result: ResultHandler) -> None:
+    async def _train_shard(self, rows: ShardRows, message: bytes, handle_result: ResultHandler) -> None:
         """Run on the first replica that is alive and caught up."""
         cause = "it has no replicas"
         for round_index in range(_REPLICA_ROUND_COUNT):
             await asyncio.sleep(round_index)
             for node_id in self._list_replicas(rows.shard_id):
                 try:
-                    return await self._run_task((RowSource(node_id, rows),), layout, handle_result)
+                    return await self._run_task((RowSource(node_id, rows),), message, handle_result)
                 except DraftmarkError as error:
                     if not _is_replica_failure(error):
                         raise
@@ -84,7 +84,7 @@ class PieceCollector:
                     cause = error.message
         raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no replica trained shard {rows.shard_id}: {cause}")
 
-    async def _run_task(self, group: Group, layout: bytes | None, handle_result: ResultHandler) -> None:
+    async def _run_task(self, group: Group, message: bytes, handle_result: ResultHandler) -> None:
         context, chunks = self._context, list[bytes]()
         async with AsyncExitStack() as stack:
 
@@ -95,12 +95,12 @@ class PieceCollector:
 
             address = get_node_address(context, group[0].node_id)
             with self._receiver.receive_output(add_chunk) as task_id:
-                task = TrainPieceRequest(task_id, context.address, group, self._request.queue, layout)
+                task = TrainPieceRequest(task_id, context.address, group, self._request.queue, message)
                 await run_remote_task(context.rpc_client, address, TRAIN_PIECE, task, task_id, self._request.row_count)
             if chunks:
                 content = await asyncio.to_thread(b"".join, chunks) if len(chunks) > 1 else chunks[0]
                 chunks.clear()
-                await handle_result(group, content)
+                await handle_result(content)
 
     def _list_replicas(self, shard_id: int) -> list[str]:
         """The primary comes first: primaries are spread evenly, and a failover has replaced an unreachable one."""

@@ -31,7 +31,7 @@ from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task, w
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.delta import build_delta
-from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
+from draftmark.model.training.window_training import answer_request
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.node.row_pipe import RowPipe, encode_next_chunk
 from draftmark.rpc import Empty
@@ -42,7 +42,6 @@ from draftmark.tasks import gather_bounded, gather_or_cancel
 # At the lowest priority, a preempted thread that holds the GIL would stall the node's event loop on a busy host.
 TRAINING_NICENESS = 10
 _CORES_PER_SLOT = 3
-_BULK_THREAD_COUNT = 2  # Per slot. More slots would mean more pieces, and so a coarser model.
 _SLOT_TIMEOUT_S = 5.0
 _CATCH_UP_TIMEOUT_S = 2.0
 _DELTA_THREAD_COUNT = 3
@@ -77,13 +76,6 @@ def _model_rows(build: Callable[[Iterator[pa.Table]], bytes], pipe: RowPipe) -> 
     chunks = pipe.iterate_chunks()
     first_chunk = next(chunks, None)
     return b"" if first_chunk is None else build(itertools.chain([first_chunk], chunks))
-
-
-def _train_rows(request: TrainPieceRequest, chunks: Iterator[pa.Table]) -> bytes:
-    schema = request.sources[0].rows.schema
-    if request.layout is None:
-        return sketch_rows(schema, chunks)
-    return fit_piece(schema, request.layout, chunks, _BULK_THREAD_COUNT if request.queue is TrainingQueue.BULK else 1)
 
 
 class ShardTrainer:
@@ -133,7 +125,7 @@ class ShardTrainer:
                 return b""
 
             async def train_rows() -> bytes:
-                train = functools.partial(_train_rows, request)
+                train = functools.partial(answer_request, request.message, seed=secrets.randbits(63))
                 return await asyncio.get_running_loop().run_in_executor(
                     self._training_executor, _model_rows, train, pipe
                 )

@@ -74,6 +74,9 @@ class Marginals(NamedTuple):
     # and the same with each finer level's part divided by 4. The last column is the key's share of the table's rows.
     time_variances: np.ndarray
     cut_variances: np.ndarray
+    # float16 [key with totals, weight]. Rounding adds at most Model.rounding_ratio times its square to the variance of
+    # a sum, for each of the sum's rows; in TOTALS, only TOTALS_ROUNDING_SHARE of that. It is 0 for counts.
+    rounding_deviations: np.ndarray
 
 
 @dataclass(frozen=True)
@@ -85,6 +88,7 @@ class Family:
     marginals: Marginals
     component_weights: tuple[ComponentWeights, ...]  # [tree]
     dependence: np.ndarray  # [column]: the root of the share of its variance that the keys explain.
+    exact_totals: np.ndarray  # float64 [weight, key], of the first keys. They include all with 2^24 rows or more.
 
     def get_codes(self, name: str, keys: np.ndarray) -> np.ndarray:
         key_column, mapping = self.attributes[name]

@@ -18,6 +18,7 @@ class ColumnEncoding:
     levels: Levels
     dictionary: pa.Array | None = None
     bounds: np.ndarray | None = None  # The lower bounds of the fine bins from 2 on.
+    unlisted_code: int = -1  # Of a text column with too many values: the code that all but the frequent ones share.
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ import numpy as np
 
 from draftmark.model.simd.lanes import compile_inline
 
-ENCODE, DECODE, ROUND_ONLY = range(3)  # The last skips the bytes, but yields exactly the values that decoding would.
+ENCODE, DECODE = range(2)
 KIND_COUNT = 16
 
 _MODE, _LOW, _HIGH, _CODE, _POSITION, _RANDOM = range(6)
@@ -26,32 +26,31 @@ class Coder(NamedTuple):
     statistics: np.ndarray  # [context, decision, (probability of 1, observation count)]
 
 
-def create_coder(mode: int, buffer: np.ndarray, seed: int) -> Coder:
+def create_coder(mode: int, seed: int) -> Coder:
     """Both sides must pass the same `seed`, from which they derive the dither."""
-    state = np.array([mode, 0, _MASK, 0, 0, np.random.default_rng(seed).integers(2**62)], np.int64)
-    if mode == DECODE:
-        state[_CODE], state[_POSITION] = int.from_bytes(buffer[:4].tobytes(), "big"), 4
+    state = np.array([mode, 0, 0, 0, 0, np.random.default_rng(seed).integers(2**62)], np.int64)
     statistics = np.zeros((KIND_COUNT * _CONTEXTS_PER_KIND, 3 * _MAX_EXPONENT, 2), np.int32)
     statistics[..., 0] = _ONE // 2
-    return Coder(state, buffer, statistics)
+    return Coder(state, np.empty(0, np.uint8), statistics)
 
 
-def count_coded_bytes(coder: Coder) -> int:
-    return int(coder.state[_POSITION])
+def start_stream(coder: Coder, buffer: np.ndarray) -> Coder:
+    """Return a coder that writes or reads `buffer`, and continues with the statistics and the dither of `coder`."""
+    is_decoding = coder.state[_MODE] == DECODE
+    coder.state[[_LOW, _HIGH, _CODE, _POSITION]] = 0, _MASK, int.from_bytes(buffer[:4].tobytes()), 4 * is_decoding
+    return coder._replace(buffer=buffer)
 
 
-def finish_encoding(coder: Coder) -> bytes:
-    size = count_coded_bytes(coder)
+def finish_encoding(coder: Coder) -> np.ndarray:
+    size = int(coder.state[_POSITION])
     if size > len(coder.buffer):
-        raise ValueError(f"the report takes {size} bytes, but the coder's buffer has {len(coder.buffer)}")
-    return coder.buffer[:size].tobytes() + int(coder.state[_LOW]).to_bytes(4, "big")
+        raise ValueError(f"the block takes {size} bytes, but the coder's buffer has {len(coder.buffer)}")
+    return np.append(coder.buffer[:size], np.frombuffer(int(coder.state[_LOW]).to_bytes(4), np.uint8))
 
 
 @compile_inline
 def exchange_bit(coder: Coder, kind: int, context: int, decision: int, bit: bool) -> bool:
     state, buffer, statistics = coder
-    if state[_MODE] == ROUND_ONLY:
-        return bit
     index = kind * _CONTEXTS_PER_KIND + context
     probability, count = statistics[index, decision, 0], statistics[index, decision, 1]
     low, high = state[_LOW], state[_HIGH]
@@ -77,8 +76,6 @@ def exchange_bit(coder: Coder, kind: int, context: int, decision: int, bit: bool
 @compile_inline
 def _exchange_integer(coder: Coder, kind: int, context: int, value: int) -> int:
     """Exchange the Elias gamma code of 0, 1, -1, 2 and so on."""
-    if coder.state[_MODE] == ROUND_ONLY:
-        return value
     code, exponent = 2 * value if value > 0 else 1 - 2 * value, 0
     while exponent < _MAX_EXPONENT - 1 and exchange_bit(coder, kind, context, 3 * exponent, code >> exponent > 1):
         exponent += 1
@@ -92,8 +89,6 @@ def _exchange_integer(coder: Coder, kind: int, context: int, value: int) -> int:
 @compile_inline
 def exchange_count(coder: Coder, kind: int, context: int, count: float, total: float, share: float) -> float:
     """Exchange without loss a `count` that is expected to be the `share` of `total`. `context` is below 4."""
-    if coder.state[_MODE] == ROUND_ONLY:
-        return count
     expected = total * share
     center = np.rint(expected)
     sign = 1 if expected >= center else -1
@@ -106,8 +101,6 @@ def exchange_count(coder: Coder, kind: int, context: int, count: float, total: f
 @compile_inline
 def exchange_partition(coder: Coder, kind: int, counts: np.ndarray, total: float, priors: np.ndarray) -> None:
     """Exchange in place `counts` whose sum is the known `total`, and which are expected in proportion to `priors`."""
-    if coder.state[_MODE] == ROUND_ONLY:
-        return
     remaining_prior, context = 0.0, 0
     for prior in priors:
         remaining_prior += prior

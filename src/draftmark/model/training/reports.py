@@ -1,77 +1,107 @@
-"""The second message of a host: every additive parameter of its rows, as a sequence of independent blocks."""
+"""The second message of a host: every additive parameter of its rows."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 
 import numpy as np
+import pyarrow as pa
 
-from draftmark.model.format.bins import create_time_grid
-from draftmark.model.format.model import TOTALS
-from draftmark.model.format.structure import Structure
-from draftmark.model.training.density_sums import (
-    DensitySums,
-    add_density_rows,
-    allocate_density_sums,
-    exchange_density_sums,
-)
+from draftmark.model.batches import Batch, iterate_batches
+from draftmark.model.columns import ColumnSummary, merge_summaries
+from draftmark.model.delta import build_delta
+from draftmark.model.format.bins import FineBins
+from draftmark.model.format.model import count_bytes
+from draftmark.model.training.blocks import DENSITY_FAMILY as DENSITY_FAMILY
+from draftmark.model.training.blocks import Block, BlockId, BlockLayout, BlockTotals, add_to_block
+from draftmark.model.training.outliers import remove_outliers
 from draftmark.model.training.plan import Plan
-from draftmark.model.training.range_coder import Coder
-from draftmark.model.training.row_encoding import EncodedRows, sort_rows
-from draftmark.model.training.tier_sums import (
-    Geometry,
-    RowArrays,
-    TierSums,
-    add_tier_rows,
-    allocate_tier_sums,
-    exchange_tier_counts,
-    exchange_tier_sums,
-)
-from draftmark.model.training.trees import route_rows
+from draftmark.model.training.range_coder import DECODE, ENCODE, create_coder, finish_encoding, start_stream
+from draftmark.model.training.row_encoding import EncodedRows, RowEncoder, concatenate_rows
+from draftmark.model.training.tier_sums import add_key_totals
+from draftmark.schema import TableSchema
 
-DENSITY_FAMILY = -1
-BlockId = tuple[int, int]  # (family, tier), or (DENSITY_FAMILY, tree).
-Block = DensitySums | TierSums
+_MAX_PENDING_BYTES = 200_000_000  # Each pass over the pending rows visits every block, so it should have many rows.
 
 
-def find_leaves(structure: Structure, top_bins: np.ndarray) -> np.ndarray:
-    """Return the leaf node of [row, tree]."""
-    features = structure.feature_columns, structure.feature_values
-    return np.column_stack([route_rows(top_bins, *features, tree) for tree in structure.trees])
+@dataclass
+class Report:
+    """All fields but `outliers` describe the rows that enter the mixture."""
+
+    seed: int  # Of the dither.
+    column_summaries: list[ColumnSummary]
+    statistics: list[FineBins]  # [column], and last the time column.
+    exact_totals: list[np.ndarray]  # [family][weight, key]
+    coded_blocks: list[np.ndarray]
+    outliers: bytes  # A delta with every row, or empty.
 
 
-def exchange_report(
-    plan: Plan, coder: Coder, time_counts: np.ndarray, rows: EncodedRows | None
-) -> Iterator[tuple[BlockId, Block]]:
-    """Yield a host's blocks as the merger sees them. The host passes its `rows`, and the merger a decoder and None.
+class RowSummer:
+    """Sums a host's rows. Its memory is bounded by _MAX_PENDING_BYTES and the size of the model."""
 
-    `time_counts` has the host's rows in each fine time bin.
-    """
-    structure, encoding = plan.structure, plan.structure.encoding
-    grid, time_level = create_time_grid(encoding.time_levels, time_counts), structure.component_time_level
-    split_nodes = np.full((len(structure.trees), max(len(tree.split_nodes) for tree in structure.trees)), -1)
-    if rows is not None:
-        arrays = RowArrays(rows.top_bins, rows.time_bins, rows.weights, find_leaves(structure, rows.top_bins))
-        time_buckets = grid.parents[time_level][rows.time_bins]
-    for index, tree in enumerate(structure.trees):
-        split_nodes[index, : len(tree.split_nodes)] = tree.split_nodes
-        density_sums = allocate_density_sums(structure, tree)
-        if rows is not None:
-            components = (np.cumsum(tree.children == 0) - 1).astype(np.int32)[arrays.leaves[:, index]]
-            order, starts = sort_rows(components, len(density_sums.histograms))
-            add_density_rows(structure.layout, rows.top_bins, time_buckets, order, starts, density_sums)
-        bucket_counts = grid.row_counts[grid.starts[time_level] : grid.starts[time_level + 1]]
-        exchange_density_sums(coder, structure.layout, tree, bucket_counts, plan.rounding_ratio, density_sums)
-        yield (DENSITY_FAMILY, index), density_sums
-    host_share = time_counts.sum() / plan.families[0].sizes.mean_row_counts[0]
-    for family_index, family in enumerate(plan.families):
-        geometry = Geometry(grid, encoding.bin_parents, family.slot_starts, split_nodes)
-        if rows is not None:
-            order, starts = sort_rows(family.find_keys(encoding, rows), family.reported_key_count + 1)
-        for index in np.flatnonzero(family.tiers["bucket_counts"][:, TOTALS]):
-            tier, expected_row_count = family.tiers[index], host_share * family.sizes.mean_row_counts[index]
-            sums = allocate_tier_sums(tier)
-            if rows is not None:
-                add_tier_rows(tier, geometry, arrays, order, starts, sums)
-            exchange_tier_counts(coder, tier, geometry, plan.predictions.shares, expected_row_count, sums)
-            predictors = family.key_moments, plan.predictions
-            exchange_tier_sums(coder, tier, family.slot_starts, *predictors, plan.rounding_ratio, sums)
-            yield (family_index, int(index)), sums
+    def __init__(self, schema: TableSchema, plan: Plan) -> None:
+        self._schema, self._plan, encoding = schema, plan, plan.structure.encoding
+        self._encoder, self._totals = RowEncoder(encoding), BlockTotals(plan)
+        self._pending: list[EncodedRows] = []
+        self._row_count = 0
+        self.statistics = self._encoder.statistics
+        self.column_summaries: list[ColumnSummary] = []
+        # [family][key, weight]. The last key collects the rows of all the keys without exact totals.
+        self.key_totals = [np.zeros((family.exact_key_count + 1, encoding.weight_count)) for family in plan.families]
+
+    def add_batch(self, batch: Batch) -> None:
+        if count_bytes(self._pending) > _MAX_PENDING_BYTES:
+            for block_id, block in self._sum_pending_rows():
+                self._totals.add_block(block_id, block)
+        parts = [(self.column_summaries, self._row_count), (batch.summarize_columns(), batch.row_count)]
+        self.column_summaries = merge_summaries(self._schema, parts)
+        self._row_count += batch.row_count
+        rows, weights = self._encoder.encode_batch(pa.record_batch(batch.arrays))
+        self._pending.append(rows)
+        for family, totals in zip(self._plan.families, self.key_totals, strict=True):
+            if family.exact_key_count:
+                add_key_totals(family.find_keys(self._plan.structure.encoding, rows, len(totals) - 1), weights, totals)
+
+    def finish_blocks(self) -> Iterator[tuple[BlockId, Block]]:
+        for block_id, block in self._sum_pending_rows():
+            if earlier := self._totals.blocks.pop(block_id, None):
+                add_to_block(block, earlier)
+            yield block_id, block
+
+    def _sum_pending_rows(self) -> Iterator[tuple[BlockId, Block]]:
+        rows, self._pending = concatenate_rows(self._pending) if self._pending else None, []
+        return BlockLayout(self._plan, self.statistics[-1].counts).sum_blocks(rows)
+
+
+def report_rows(schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], seed: int) -> Report:
+    """`chunks` must be rows that the plan's summaries described. Rounding errors cancel only if `seed` differs."""
+    summer, outliers = RowSummer(schema, plan), list[pa.Table]()
+    for batch in iterate_batches(schema, remove_outliers(chunks, plan.outlier_limits, outliers)):
+        summer.add_batch(batch)
+    return Report(
+        seed,
+        summer.column_summaries,
+        summer.statistics,
+        [totals[:-1].T for totals in summer.key_totals],
+        list(encode_blocks(plan, summer.statistics[-1].counts, summer.finish_blocks(), seed)),
+        build_delta(schema, outliers, 1.0, 0) if outliers else b"",
+    )
+
+
+def encode_blocks(
+    plan: Plan, time_counts: np.ndarray, blocks: Iterable[tuple[BlockId, Block]], seed: int
+) -> Iterator[np.ndarray]:
+    """Yield the bytes of each of `blocks`, and round its sums in place to what the merger will decode."""
+    layout, coder = BlockLayout(plan, time_counts), create_coder(ENCODE, seed)
+    for block_id, block in blocks:
+        # No value's code is as long as two float64. Only the written pages of the buffer take memory.
+        coder = start_stream(coder, np.empty(2 * count_bytes(block) + 4096, np.uint8))
+        layout.exchange_block(coder, block_id, block)
+        yield finish_encoding(coder)
+
+
+def decode_blocks(plan: Plan, report: Report) -> Iterator[tuple[BlockId, Block]]:
+    layout, coder = BlockLayout(plan, report.statistics[-1].counts), create_coder(DECODE, report.seed)
+    for (block_id, block), content in zip(layout.sum_blocks(None), report.coded_blocks, strict=True):
+        coder = start_stream(coder, content)
+        layout.exchange_block(coder, block_id, block)
+        yield block_id, block

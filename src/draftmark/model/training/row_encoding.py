@@ -5,12 +5,16 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow as pa
 
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.format.bins import FineBins
-from draftmark.model.format.structure import Encoding
+from draftmark.model.format.structure import ColumnEncoding, Encoding
 from draftmark.model.simd.lanes import LANE_COUNT, compile_kernel
-from draftmark.model.training.summaries import encode_category
+from draftmark.model.training.categories import encode_category
+
+PLACEHOLDER_COLUMN = ""  # The all-NULL category of a table that has no other column to encode.
 
 _BATCH_SIZE = 256
+_SLICE_VALUE_COUNT = 4_000_000
 
 
 @dataclass
@@ -19,75 +23,127 @@ class EncodedRows:
     top_bins: np.ndarray  # [row, column]
     time_bins: np.ndarray  # [row]
     weights: np.ndarray  # float32 [row, weight], padded to whole vectors.
-    statistics: list[FineBins]  # [column], and last the time column.
+
+    def slice_rows(self, row_count: int) -> "EncodedRows":
+        fine_bins = [bins[:row_count] for bins in self.fine_bins]
+        return EncodedRows(fine_bins, self.top_bins[:row_count], self.time_bins[:row_count], self.weights[:row_count])
 
 
-def read_numbers(values: pa.ChunkedArray) -> tuple[np.ndarray, np.ndarray]:
+def read_numbers(values: pa.Array) -> tuple[np.ndarray, np.ndarray]:
     """Return int64 or float64 values, with 0 for NULL, and whether each is valid."""
     numbers = values.cast(pa.int64()) if pa.types.is_timestamp(values.type) else values
-    return numbers.fill_null(0).to_numpy(), values.is_valid().to_numpy()
+    if not values.null_count:
+        return numbers.to_numpy(), np.ones(len(values), np.bool_)
+    return numbers.fill_null(0).to_numpy(), values.is_valid().to_numpy(zero_copy_only=False)
 
 
-def read_times(rows: pa.Table, time_column: str | None) -> np.ndarray:
-    return np.zeros(len(rows), np.int64) if time_column is None else read_numbers(rows[time_column])[0]
+def read_times(rows: pa.RecordBatch, time_column: str | None) -> np.ndarray:
+    return read_numbers(pa.repeat(0, len(rows)) if time_column is None else rows[time_column])[0]
 
 
-def encode_rows(encoding: Encoding, rows: pa.Table) -> EncodedRows:
-    weights = np.zeros((encoding.weight_count + -encoding.weight_count % LANE_COUNT, len(rows)), np.float32)
-    top_bins = np.empty((len(encoding.columns), len(rows)), np.uint16)
-    all_fine_bins, statistics, empty = [], [], np.empty(0)
-    for index, column in enumerate(encoding.columns):
-        if column.dictionary is not None:
-            fine_bins = encode_category(rows[column.name], column.dictionary)
-            counts = np.bincount(fine_bins, minlength=len(column.dictionary)).astype(np.float64)
-            statistics.append(FineBins(counts, empty, empty, empty, empty))
-        else:
-            values, is_valid = read_numbers(rows[column.name])
-            fine_bins = (_search_bounds(column.bounds, values) + np.uint16(1)) * is_valid
-            unit = encoding.measure_units.get(column.name, 1.0)
-            statistics.append(_summarize_bins(fine_bins, values, len(column.bounds) + 2, unit))
-            if column.name in encoding.measure_units:
-                _, valid_weight, sum_weight = encoding.measure_weights[column.name]
-                weights[valid_weight], weights[sum_weight] = is_valid, values / unit
-        all_fine_bins.append(fine_bins)
-        top_bins[index] = column.levels.map_fine_bins(-1)[fine_bins]
-    weights[0] = 1
-    times = read_times(rows, encoding.time_column)
-    time_bins = _search_bounds(encoding.time_bounds, times)
-    time_statistics = _summarize_bins(time_bins, times, len(encoding.time_bounds) + 1, 1.0)
-    statistics.append(time_statistics._replace(sums=empty, squares=empty))
-    return EncodedRows(all_fine_bins, _transpose_matrix(top_bins), time_bins, _transpose_matrix(weights), statistics)
+def _read_codes(column: ColumnEncoding, rows: pa.RecordBatch) -> np.ndarray:
+    codes = encode_category(rows[column.name], column.dictionary, column.unlisted_code)
+    if codes.min(initial=0) < 0:
+        raise DraftmarkError(ErrorCode.INTERNAL, f'column "{column.name}" has a value that the plan does not list')
+    return codes
 
 
-@compile_kernel
+class RowEncoder:
+    """`statistics` covers all the encoded rows. It has an item for each column, and last one for the time column."""
+
+    def __init__(self, encoding: Encoding) -> None:
+        self._encoding = encoding
+        self._top_bins = [column.levels.map_fine_bins(-1) for column in encoding.columns]
+        self.statistics = [_allocate_statistics(column.levels.edges[-1], column.bounds) for column in encoding.columns]
+        self.statistics.append(_allocate_statistics(len(encoding.time_bounds) + 1, encoding.time_bounds))
+
+    def encode_batch(self, rows: pa.RecordBatch) -> tuple[EncodedRows, np.ndarray]:
+        """Return the encoded `rows`, and their weights as float64 [weight, row]."""
+        encoding, all_fine_bins = self._encoding, []
+        weights = np.empty((encoding.weight_count, len(rows)))
+        top_bins = np.empty((len(encoding.columns), len(rows)), np.uint16)
+        for index, (column, statistics) in enumerate(zip(encoding.columns, self.statistics, strict=False)):
+            if column.bounds is None:
+                is_placeholder = column.name == PLACEHOLDER_COLUMN
+                fine_bins = np.zeros(len(rows), np.int32) if is_placeholder else _read_codes(column, rows)
+                statistics.counts[:] += np.bincount(fine_bins, minlength=len(statistics.counts))
+            else:
+                values, is_valid = read_numbers(rows[column.name])
+                fine_bins = (_search_bounds(column.bounds, values) + np.uint16(1)) * is_valid
+                unit = encoding.measure_units.get(column.name, 1.0)
+                _add_values(fine_bins, values, unit, statistics)
+                if column.name in encoding.measure_units:
+                    _, valid_weight, sum_weight = encoding.measure_weights[column.name]
+                    np.divide(values, unit, out=weights[sum_weight])
+                    if valid_weight:
+                        weights[valid_weight] = is_valid
+            all_fine_bins.append(fine_bins)
+            self._top_bins[index].take(fine_bins, out=top_bins[index], mode="clip")
+        weights[0] = 1
+        times = read_times(rows, encoding.time_column)
+        time_bins = _search_bounds(encoding.time_bounds, times)
+        _add_values(time_bins, times, np.inf, self.statistics[-1])  # Sums of times are not needed, so they stay 0.
+        encoded = EncodedRows(
+            all_fine_bins,
+            np.empty(top_bins.shape[::-1], np.uint16),
+            time_bins,
+            np.zeros((len(rows), len(weights) + -len(weights) % LANE_COUNT), np.float32),
+        )
+        _transpose_matrix(top_bins, encoded.top_bins)
+        _transpose_matrix(weights, encoded.weights)
+        return encoded, weights
+
+
+def encode_rows(encoding: Encoding, rows: pa.RecordBatch) -> EncodedRows:
+    encoder, step = RowEncoder(encoding), _SLICE_VALUE_COUNT // rows.num_columns
+    return concatenate_rows([encoder.encode_batch(rows.slice(start, step))[0] for start in range(0, len(rows), step)])
+
+
+def concatenate_rows(parts: list[EncodedRows]) -> EncodedRows:
+    if len(parts) == 1:
+        return parts[0]
+    return EncodedRows(
+        [np.concatenate(bins) for bins in zip(*(part.fine_bins for part in parts), strict=True)],
+        np.concatenate([part.top_bins for part in parts]),
+        np.concatenate([part.time_bins for part in parts]),
+        np.concatenate([part.weights for part in parts]),
+    )
+
+
 def sort_rows(labels: np.ndarray, label_count: int) -> tuple[np.ndarray, np.ndarray]:
     """Return the row indices in the stable order of `labels`, and each label's start among them."""
     starts, order = np.zeros(label_count + 2, np.int64), np.empty(len(labels), np.uint32)
-    for label in labels:
-        starts[label + 2] += 1
-    starts = np.cumsum(starts)
-    for row, label in enumerate(labels):
-        order[starts[label + 1]] = row
-        starts[label + 1] += 1
+    _sort_labels(labels.astype(np.int32, copy=False), order, starts)
     return order, starts[:-1]
 
 
-def _summarize_bins(bins: np.ndarray, values: np.ndarray, bin_count: int, unit: float) -> FineBins:
-    limits = np.finfo(np.float64) if values.dtype.kind == "f" else np.iinfo(np.int64)
+def _allocate_statistics(bin_count: int, bounds: np.ndarray | None) -> FineBins:
+    if bounds is None:
+        return FineBins(np.zeros(bin_count), *np.empty((4, 0)))
+    limits = np.finfo(np.float64) if bounds.dtype.kind == "f" else np.iinfo(np.int64)
     counts, sums, squares = np.zeros((3, bin_count))
-    statistics = FineBins(counts, np.full(bin_count, limits.max), np.full(bin_count, limits.min), sums, squares)
-    _add_values(bins, values, 1 / unit, statistics)
-    return statistics
+    return FineBins(counts, np.full(bin_count, limits.max), np.full(bin_count, limits.min), sums, squares)
 
 
 @compile_kernel
-def _add_values(bins: np.ndarray, values: np.ndarray, scale: float, statistics: FineBins) -> None:
+def _sort_labels(labels: np.ndarray, order: np.ndarray, starts: np.ndarray) -> None:
+    for label in labels:
+        starts[np.uint32(label + 2)] += 1
+    for index in range(1, len(starts)):
+        starts[index] += starts[index - 1]
+    for row, label in enumerate(labels):
+        order[np.uint64(starts[np.uint32(label + 1)])] = row
+        starts[np.uint32(label + 1)] += 1
+
+
+@compile_kernel
+def _add_values(bins: np.ndarray, values: np.ndarray, unit: float, statistics: FineBins) -> None:
     counts, minima, maxima, sums, squares = statistics
     for row, index in enumerate(bins):
         value = values[row]
         counts[index] += 1
-        sums[index] += value * scale
-        squares[index] += (value * scale) ** 2
+        sums[index] += value / unit
+        squares[index] += (value / unit) ** 2
         minima[index], maxima[index] = min(minima[index], value), max(maxima[index], value)
 
 
@@ -108,10 +164,8 @@ def _search_bounds(bounds: np.ndarray, values: np.ndarray) -> np.ndarray:
 
 
 @compile_kernel
-def _transpose_matrix(matrix: np.ndarray) -> np.ndarray:
-    result = np.empty(matrix.shape[::-1], matrix.dtype)
+def _transpose_matrix(matrix: np.ndarray, result: np.ndarray) -> None:
     for start in range(0, len(result), _BATCH_SIZE):
         for column in range(len(matrix)):
-            for row in range(start, min(start + _BATCH_SIZE, len(result))):
+            for row in range(np.uint64(start), np.uint64(min(start + _BATCH_SIZE, len(result)))):
                 result[row, column] = matrix[column, row]
-    return result

@@ -1,85 +1,117 @@
-"""The lossless wire form of a file's chunks. A chunk describes itself, so chunks decode in any order."""
+"""The lossless wire form of model files and messages. A file's chunks describe themselves, and decode in any order."""
+
+import math
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any
 
 import msgspec
 import numpy as np
+import xxhash
 import zstandard
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.keys import compute_starts
-from draftmark.model.wire.residual_coder import BIT_COUNT, TOKEN_COUNT, Coder, group_tokens
-from draftmark.model.wire.section_coder import CONTEXT_COUNT, code_plan
-from draftmark.model.wire.wire_plan import load_plan
-from draftmark.model.wire.wire_sections import FileStructure
+from draftmark.model.container import MAGIC, Arrays, locate_arrays, pack_arrays, unpack_arrays
+from draftmark.model.wire.array_codec import CodedArray, create_plane_compressor, decode_array, encode_array
 
 CHUNK_BYTES = 4 << 20
-_FORMAT_VERSION = 2
-# Short matches among tokens cost more than their Huffman codes.
-_TOKEN_PARAMETERS = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=10)
+_FORMAT_VERSION = 3
+_MIN_SECTION_BYTES = 512
+_MIN_SECTIONED_BYTES = 8192  # In smaller content, the sections' fixed cost in time outweighs their gain.
+_MAX_SECTIONS_PER_ARRAY = 64
 
 
-class _Index(msgspec.Struct, array_like=True):
-    start: int
-    size_bytes: int
-    token_counts: list[int]  # By context.
-    plan_arrays: list[bytes]
+class _Section(msgspec.Struct, array_like=True):
+    offset: int  # Within the chunk.
+    value_count: int
+    value_bytes: int
+    values: CodedArray
 
 
 class _Chunk(msgspec.Struct, array_like=True):
-    """The index has a checksum, because the kernel trusts its offsets. The file's digest covers the other fields."""
-
-    version: int
-    index: memoryview
-    token_groups: list[memoryview]  # One zstd frame for each context that has tokens.
-    raw_bits: memoryview
-    remainder: memoryview  # The content with the plan's sections zeroed.
+    start: int
+    size_bytes: int
+    sections: list[_Section]
+    remainder: bytes  # The compressed content, with the sections zeroed.
 
 
 def encode_chunk(content: memoryview, offset: int) -> bytes:
-    """Encode about CHUNK_BYTES from `offset`, a multiple of that size. Both ends move forward to whole records."""
-    structure = FileStructure(content)
-    start, stop = structure.align_offset(offset), structure.align_offset(offset + CHUNK_BYTES)
-    plan, data = structure.plan_chunk(start, stop), np.frombuffer(content[start:stop], np.uint8).copy()
-    # A byte yields at most one token, and a token at most one word. Most of these pages are never touched.
-    tokens, contexts = np.empty((2, len(data) + 1), np.uint8)
-    words, remainder = np.zeros(len(data) + 2, np.uint64), data.copy()
-    coder = Coder(tokens, contexts, np.zeros(CONTEXT_COUNT, np.int64), words, np.zeros(2, np.int64))
-    code_plan(coder, plan, data, remainder)
-    starts, grouped = compute_starts(coder.cursors), np.empty(coder.counters[TOKEN_COUNT], np.uint8)
-    group_tokens(tokens, contexts, starts.copy(), grouped)
-    index = _Index(start, len(data), coder.cursors.tolist(), [array.tobytes() for array in plan])
-    compress_bytes = zstandard.ZstdCompressor(3, write_checksum=True).compress
-    compress_tokens = zstandard.ZstdCompressor(compression_params=_TOKEN_PARAMETERS).compress
-    chunk = _Chunk(
-        _FORMAT_VERSION,
-        memoryview(compress_bytes(msgspec.msgpack.encode(index))),
-        [memoryview(compress_tokens(group.data)) for group in np.split(grouped, starts[1:-1]) if len(group)],
-        words[: -(-coder.counters[BIT_COUNT] // 64)].data,
-        memoryview(compress_bytes(remainder.data)),
-    )
-    return msgspec.msgpack.encode(chunk)
+    """Encode the CHUNK_BYTES from `offset`, which is a multiple of that size."""
+    return _encode_range(content, offset, min(offset + CHUNK_BYTES, len(content)))
 
 
 def decode_chunk(message: bytes, content: memoryview) -> None:
     """Write the chunk's bytes to their offsets in `content`, which has the size of the whole file."""
-    decompressor = zstandard.ZstdDecompressor()
+    with _report_corruption():
+        chunk = _parse_chunk(message)
+        _restore_chunk(chunk, np.frombuffer(content, np.uint8, chunk.size_bytes, chunk.start))
+
+
+def compress_message(header: Any, arrays: Mapping[str, np.ndarray] | None = None) -> bytes:
+    content = memoryview(pack_arrays(header, arrays))
+    return _encode_range(content, 0, len(content))
+
+
+def decompress_message(message: bytes, header_type: Any, is_writable: bool = False) -> tuple[Any, Arrays]:
+    """Unpack a compressed message, or an uncompressed model file."""
+    if bytes(message[: len(MAGIC)]) == MAGIC:
+        return unpack_arrays(message, header_type)
+    with _report_corruption():
+        chunk = _parse_chunk(message)
+        _restore_chunk(chunk, content := np.empty(chunk.size_bytes, np.uint8))
+    return unpack_arrays(content, header_type, is_writable)
+
+
+def _encode_range(content: memoryview, start: int, stop: int) -> bytes:
+    remainder, sections = np.frombuffer(content[start:stop], np.uint8).copy(), []
+    compressor = create_plane_compressor()
+    for first, last, dtype in _list_sections(content):
+        first, last = max(first, start) - start, min(last, stop) - start
+        if last - first >= _MIN_SECTION_BYTES:
+            values = remainder[first:last].view(dtype)
+            sections.append(_Section(first, len(values), values.itemsize, encode_array(values, compressor)))
+            values[:] = 0
+    body = msgspec.msgpack.encode(_Chunk(start, len(remainder), sections, zstandard.compress(remainder.data, 1)))
+    return msgspec.msgpack.encode((_FORMAT_VERSION, xxhash.xxh3_64(body).intdigest(), body))
+
+
+def _list_sections(content: memoryview) -> Iterator[tuple[int, int, np.dtype]]:
+    """Yield the byte ranges of the numeric arrays. The few long rows of a matrix are columns, so each is a section."""
+    if len(content) < _MIN_SECTIONED_BYTES:
+        return
     try:
-        chunk = msgspec.msgpack.decode(message, type=_Chunk)
-        if chunk.version != _FORMAT_VERSION:
-            raise ValueError(f"format version {chunk.version}, expected {_FORMAT_VERSION}")
-        index = msgspec.msgpack.decode(decompressor.decompressobj().decompress(chunk.index), type=_Index)
-        data = np.frombuffer(content, np.uint8, index.size_bytes, index.start)
-        decompressor.stream_reader(chunk.remainder).readinto(data.data)
-        starts = compute_starts(np.array(index.token_counts))
-        tokens = np.zeros(starts[-1] + 1, np.uint8)
-        groups = filter(len, np.split(tokens[:-1], starts[1:-1]))
-        for frame, group in zip(chunk.token_groups, groups, strict=True):
-            decompressor.stream_reader(frame).readinto(group.data)
-        words = np.append(np.frombuffer(chunk.raw_bits, np.uint64), np.zeros(2, np.uint64))
+        _, locations = locate_arrays(content)
+    except DraftmarkError:
+        return  # A manifest, or a model of another format version.
+    for offset, dtype, shape in locations.values():
+        size_bytes = dtype.itemsize * math.prod(shape)
+        if size_bytes >= _MIN_SECTION_BYTES and dtype.itemsize > 1 and dtype.kind != "V":
+            row_bytes = size_bytes // shape[0]
+            is_split = row_bytes >= _MIN_SECTION_BYTES and shape[0] <= max(_MAX_SECTIONS_PER_ARRAY, shape[-1] // 16)
+            step = row_bytes if is_split else size_bytes
+            yield from ((first, first + step, dtype) for first in range(offset, offset + size_bytes, step))
+
+
+@contextmanager
+def _report_corruption() -> Iterator[None]:
+    try:
+        yield
     except (ValueError, msgspec.DecodeError, zstandard.ZstdError) as error:
-        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"a model chunk does not decode: {error}") from None
-    coder = Coder(tokens, np.zeros(0, np.uint8), starts, words, np.zeros(2, np.int64))
-    code_plan(coder, load_plan(index.plan_arrays), data, data)
+        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"compressed model data does not decode: {error}") from None
 
 
-def compile_wire_kernels() -> None:
-    decode_chunk(encode_chunk(memoryview(b"\0"), 0), memoryview(bytearray(1)))
+def _parse_chunk(message: bytes) -> _Chunk:
+    version, checksum, body = msgspec.msgpack.decode(message, type=tuple[int, int, memoryview])
+    if version != _FORMAT_VERSION:
+        raise ValueError(f"format version {version}, expected {_FORMAT_VERSION}")
+    if xxhash.xxh3_64(body).intdigest() != checksum:
+        raise ValueError("it does not match its checksum")
+    return msgspec.msgpack.decode(body, type=_Chunk)
+
+
+def _restore_chunk(chunk: _Chunk, data: np.ndarray) -> None:
+    decompressor = zstandard.ZstdDecompressor()
+    decompressor.stream_reader(chunk.remainder).readinto(data.data)
+    for section in chunk.sections:
+        output = data[section.offset :][: section.value_count * section.value_bytes]
+        decode_array(section.values, output.reshape(-1, section.value_bytes), decompressor)

@@ -1,1 +1,0 @@
-"""Fitting a window: sketches, the layout, additive pieces and their merger."""

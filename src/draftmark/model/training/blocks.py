@@ -1,0 +1,110 @@
+"""The additive parameters of a window, as a sequence of blocks that are summed, coded and merged one at a time."""
+
+import threading
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from draftmark.model.format.bins import create_time_grid
+from draftmark.model.format.model import TOTALS
+from draftmark.model.format.structure import Structure
+from draftmark.model.training.density_sums import (
+    DensitySums,
+    add_density_rows,
+    allocate_density_sums,
+    exchange_density_sums,
+)
+from draftmark.model.training.plan import MAX_FLOAT32_COUNT, Plan
+from draftmark.model.training.range_coder import Coder
+from draftmark.model.training.row_encoding import EncodedRows, sort_rows
+from draftmark.model.training.tier_exchange import exchange_tier_counts, exchange_tier_sums
+from draftmark.model.training.tier_sums import Geometry, RowArrays, TierSums, add_tier_rows, allocate_tier_sums
+from draftmark.model.training.trees import route_rows
+
+DENSITY_FAMILY = -1
+BlockId = tuple[int, int]  # (family, tier), or (DENSITY_FAMILY, tree).
+Block = DensitySums | TierSums
+
+
+def find_leaves(structure: Structure, top_bins: np.ndarray) -> np.ndarray:
+    """Return the leaf node of [row, tree]."""
+    features = structure.feature_columns, structure.feature_values
+    return np.column_stack([route_rows(top_bins, *features, tree) for tree in structure.trees])
+
+
+class BlockLayout:
+    """The blocks of a plan. `time_counts` has one host's rows in each fine time bin, which predict its blocks."""
+
+    def __init__(self, plan: Plan, time_counts: np.ndarray) -> None:
+        self._plan = plan
+        trees, encoding = plan.structure.trees, plan.structure.encoding
+        self._grid = create_time_grid(encoding.time_levels, time_counts)
+        split_nodes = np.full((len(trees), max(len(tree.split_nodes) for tree in trees)), -1)
+        for nodes, tree in zip(split_nodes, trees, strict=True):
+            nodes[: len(tree.split_nodes)] = tree.split_nodes
+        self._geometries = [
+            Geometry(self._grid, encoding.bin_parents, family.slot_starts, split_nodes) for family in plan.families
+        ]
+
+    def sum_blocks(self, rows: EncodedRows | None) -> Iterator[tuple[BlockId, Block]]:
+        """Yield every block with the sums of `rows`, or with zeros."""
+        structure = self._plan.structure
+        if rows is not None:
+            arrays = RowArrays(rows.top_bins, rows.time_bins, rows.weights, find_leaves(structure, rows.top_bins))
+            time_buckets = self._grid.parents[structure.component_time_level].take(rows.time_bins)
+        for index, tree in enumerate(structure.trees):
+            density_sums = allocate_density_sums(structure, tree)
+            if rows is not None:
+                components = (np.cumsum(tree.children == 0) - 1).astype(np.int32).take(arrays.leaves[:, index])
+                order, starts = sort_rows(components, len(density_sums.histograms))
+                add_density_rows(structure.layout, rows.top_bins, time_buckets, order, starts, density_sums)
+            yield (DENSITY_FAMILY, index), density_sums
+        for family_index, family in enumerate(self._plan.families):
+            if rows is not None:
+                keys = family.find_keys(structure.encoding, rows, family.reported_key_count)
+                order, starts = sort_rows(keys, family.reported_key_count + 1)
+            for index in np.flatnonzero(family.tiers["bucket_counts"][:, TOTALS]).tolist():
+                sums = allocate_tier_sums(family.tiers[index], len(structure.trees))
+                if rows is not None:
+                    add_tier_rows(family.tiers[index], self._geometries[family_index], arrays, order, starts, sums)
+                yield (family_index, index), sums
+
+    def exchange_block(self, coder: Coder, block_id: BlockId, block: Block) -> None:
+        """Encode or decode `block` in place. Afterwards, the sender's equals the receiver's."""
+        plan, grid, (family_index, index) = self._plan, self._grid, block_id
+        if isinstance(block, DensitySums):
+            structure, level = plan.structure, plan.structure.component_time_level
+            counts = grid.row_counts[grid.starts[level] : grid.starts[level + 1]]
+            exchange_density_sums(coder, structure.layout, structure.trees[index], counts, plan.rounding_ratio, block)
+            return
+        family, geometry = plan.families[family_index], self._geometries[family_index]
+        tier, host_share = family.tiers[index], grid.row_counts[0] / plan.families[0].sizes.mean_row_counts[0]
+        expected_row_count = host_share * family.sizes.mean_row_counts[index]
+        exchange_tier_counts(coder, tier, geometry, plan.predictions, expected_row_count, block)
+        predictors = family.key_moments, plan.predictions
+        exchange_tier_sums(coder, tier, family.slot_starts, *predictors, plan.rounding_ratio, block)
+
+
+class BlockTotals:
+    """Thread-safe running sums of blocks. They are float32 where that keeps every row count exact."""
+
+    def __init__(self, plan: Plan) -> None:
+        self.blocks: dict[BlockId, Block] = {}
+        self._plan = plan
+        self._locks: dict[BlockId, threading.Lock] = defaultdict(threading.Lock)
+
+    def add_block(self, block_id: BlockId, block: Block) -> None:
+        family_index, index = (0, 0) if block_id[0] == DENSITY_FAMILY else block_id
+        # The keys of a tier are within a factor of 2 of their mean.
+        is_small = 2 * self._plan.families[family_index].sizes.mean_row_counts[index] < MAX_FLOAT32_COUNT
+        with self._locks[block_id]:
+            if block_id in self.blocks:
+                add_to_block(self.blocks[block_id], block)
+            else:
+                self.blocks[block_id] = block._make(sums.astype(np.float32) for sums in block) if is_small else block
+
+
+def add_to_block(target: Block, addend: Block) -> None:
+    for totals, sums in zip(target, addend, strict=True):
+        totals += sums

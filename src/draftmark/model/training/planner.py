@@ -1,0 +1,180 @@
+"""Makes the plan of a window from the merged summary."""
+
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.model.format.bins import BIN_LEVEL_COUNT, create_levels
+from draftmark.model.format.model import PROFILE, count_bytes
+from draftmark.model.format.structure import ColumnEncoding, Encoding, Structure
+from draftmark.model.training.binning import compute_ranks, learn_encoding
+from draftmark.model.training.budget import FamilySizes, plan_tiers
+from draftmark.model.training.categories import UNLISTED_TEXT
+from draftmark.model.training.plan import (
+    MAX_FLOAT32_COUNT,
+    FamilyKeys,
+    FamilyPlan,
+    Plan,
+    TrainingSample,
+    count_reported_keys,
+)
+from draftmark.model.training.predictions import estimate_key_moments, fit_predictions
+from draftmark.model.training.row_encoding import PLACEHOLDER_COLUMN, encode_rows, read_numbers, read_times
+from draftmark.model.training.sizing import KEY_BYTES, WindowLimits
+from draftmark.model.training.summaries import MAX_OTHER_FAMILY_SIZE, Summary
+from draftmark.model.training.trees import count_density_bytes, learn_structure
+from draftmark.schema import TableSchema
+
+DEPENDENCE_SAMPLE_SIZE = 200_000
+
+_STRUCTURE_SAMPLE_SIZE = 1_000_000
+_MAX_STRUCTURE_PRODUCT_COUNT = 1_500_000_000  # Sampled rows times squared columns, which the trees' time follows.
+_MAX_RETAINED_SAMPLE_SIZE = 1_000_000
+# Shares of the budget. Keys and their exact totals are never dropped to fit it, so they can take a window past it.
+_DENSITY_SHARE, _SAMPLE_SHARE, _MIN_TIER_SHARE, _EXACT_TOTALS_SHARE = 0.2, 0.22, 0.2, 0.25
+_MIN_EXACT_TOTALS_LIMIT_BYTES = 32_000_000
+_FINE_BIN_BYTES, _TIME_BIN_BYTES = 40, 100
+_MAX_OTHER_FAMILY_COUNT = 24
+_TABLE_PRIORITY, _PAIR_PRIORITY, _OTHER_CATEGORIES_PRIORITY = 3.0, 0.2, 2.0
+
+
+def create_plan(
+    schema: TableSchema, summary: Summary, limits: WindowLimits, outlier_limits: dict[str, float]
+) -> tuple[Plan, TrainingSample]:
+    """The sample of `summary` is in random order, and has no outliers."""
+    times = read_times(summary.sample, schema.time_column)
+    contexts = [(200 * compute_ranks(times[:DEPENDENCE_SAMPLE_SIZE])).astype(np.int32)]
+    contexts += [summary.sample_columns[name].to_numpy()[:DEPENDENCE_SAMPLE_SIZE] for name in schema.group_columns]
+    encoding = _complete_encoding(learn_encoding(schema, summary, contexts), summary)
+    sample, sample_bytes = _encode_sample(encoding, summary.sample, _SAMPLE_SHARE * limits.budget_bytes)
+    resolved = _find_attributes(summary, schema.group_columns[:2])
+    is_filtered = np.array([column.name not in resolved for column in encoding.columns])
+    size = min(_STRUCTURE_SAMPLE_SIZE, _MAX_STRUCTURE_PRODUCT_COUNT // len(encoding.columns) ** 2)
+    contexts = [labels[:size].copy() for labels in contexts]
+    density_bytes = _DENSITY_SHARE * limits.budget_bytes
+    structure = learn_structure(encoding, sample.rows.slice_rows(size), contexts, is_filtered, density_bytes)
+    all_keys = _list_families(schema, summary, encoding, limits.max_pair_count)
+    families = _plan_families(structure, all_keys, sample, limits, sample_bytes + _count_structure_bytes(structure))
+    predictor = families[min(1, len(families) - 1)]
+    keys = predictor.find_keys(encoding, sample.rows, predictor.reported_key_count)
+    max_level = max(family.tiers["bin_levels"][:, PROFILE].max() for family in families)
+    predictions = fit_predictions(encoding, sample.rows, keys, predictor.key_moments.means, max_level + 1)
+    return Plan(structure, families, predictions, limits.rounding_ratio, outlier_limits), sample
+
+
+def _complete_encoding(encoding: Encoding, summary: Summary) -> Encoding:
+    """Mark the codes of unlisted values, and make sure that there is a column."""
+    truncated = {name: category.values for name, category in summary.categories.items() if category.is_truncated}
+    columns = tuple(
+        replace(column, unlisted_code=truncated[column.name].index(UNLISTED_TEXT).as_py())
+        if column.name in truncated
+        else column
+        for column in encoding.columns
+    )
+    levels = create_levels([np.arange(2)] * BIN_LEVEL_COUNT)
+    return replace(encoding, columns=columns or (ColumnEncoding(PLACEHOLDER_COLUMN, levels, pa.nulls(1, pa.string())),))
+
+
+def _encode_sample(encoding: Encoding, rows: pa.RecordBatch, max_bytes: float) -> tuple[TrainingSample, int]:
+    """Return the sample, and the bytes of the part that the model retains."""
+    point_bytes = 8 * (1 + len(encoding.lagged_columns))
+    point_bytes += sum(np.min_scalar_type(column.levels.edges[-1]).itemsize for column in encoding.columns)
+    size = min(max(int(max_bytes / point_bytes), 1), len(rows), _MAX_RETAINED_SAMPLE_SIZE)
+    lagged_values = {name: read_numbers(rows[name]) for name in encoding.lagged_columns}
+    sample = TrainingSample(encode_rows(encoding, rows), read_times(rows, encoding.time_column), lagged_values, size)
+    return sample, size * point_bytes
+
+
+def _count_structure_bytes(structure: Structure) -> float:
+    """Return the stored bytes of `structure`, and of the densities and fine bins that it defines."""
+    encoding = structure.encoding
+    bin_bytes = sum(
+        item.levels.edges[-1] * (8 if item.bounds is None else _FINE_BIN_BYTES) for item in encoding.columns
+    )
+    bin_bytes += _TIME_BIN_BYTES * len(encoding.time_bounds)
+    return count_bytes(structure) + count_density_bytes(structure) + bin_bytes
+
+
+def _plan_families(
+    structure: Structure, all_keys: list[FamilyKeys], sample: TrainingSample, limits: WindowLimits, used_bytes: float
+) -> list[FamilyPlan]:
+    encoding, sizes = structure.encoding, [keys.sizes for keys in all_keys]
+    exact_counts = _count_exact_keys(all_keys, limits, 8 * encoding.weight_count)
+    used_bytes += 8 * encoding.weight_count * sum(exact_counts)
+    used_bytes += sum(KEY_BYTES * len(keys.row_counts) + count_bytes(keys.attributes) for keys in all_keys)
+    deviation_bytes = 0
+    for _ in range(2):  # The first pass tells how many keys store their rounding deviations.
+        tier_bytes = max(limits.budget_bytes - used_bytes - deviation_bytes, _MIN_TIER_SHARE * limits.budget_bytes)
+        all_tiers = plan_tiers(structure, sizes, tier_bytes, limits.host_count)
+        deviation_bytes = 2 * encoding.weight_count * sum(map(count_reported_keys, all_tiers))
+    families = []
+    for keys, tiers, exact_count in zip(all_keys, all_tiers, exact_counts, strict=True):
+        key_count = count_reported_keys(tiers)
+        row_keys = keys.find_keys(encoding, sample.rows, key_count)
+        moments = estimate_key_moments(row_keys, key_count + 1, sample.rows.weights, encoding.weight_count)
+        families.append(FamilyPlan(**vars(keys), tiers=tiers, key_moments=moments, exact_key_count=exact_count))
+    return families
+
+
+def _count_exact_keys(all_keys: list[FamilyKeys], limits: WindowLimits, key_bytes: int) -> list[int]:
+    """Return for each family how many keys get exact totals: the tiers of one category with the largest keys."""
+    max_bytes = max(_EXACT_TOTALS_SHARE * limits.budget_bytes, _MIN_EXACT_TOTALS_LIMIT_BYTES)
+    singles = [keys.sizes for keys in all_keys if len(keys.key_codes) < 2]
+    row_counts = np.concatenate([sizes.mean_row_counts for sizes in singles])
+    order = np.argsort(-row_counts)
+    total_bytes = key_bytes * np.concatenate([sizes.key_counts for sizes in singles])[order].cumsum()
+    tier_count = max(np.count_nonzero(total_bytes <= min(max_bytes, limits.max_exact_total_bytes)), 1)
+    min_row_count = row_counts[order[tier_count - 1]]
+    counts = []
+    for keys in all_keys:
+        means = keys.sizes.mean_row_counts
+        is_exact = (means >= min_row_count) & (len(keys.key_codes) < 2) | (2 * means >= MAX_FLOAT32_COUNT)
+        counts.append(int(keys.sizes.key_counts @ is_exact))
+    return counts
+
+
+def _list_families(schema: TableSchema, summary: Summary, encoding: Encoding, max_pair_count: int) -> list[FamilyKeys]:
+    """List the whole table, each group column, the pairs of group columns that fit, and the other categories."""
+
+    def create_category_family(name: str, priority: float) -> FamilyKeys:
+        counts = summary.categories[name].counts
+        return _create_family(summary, encoding, {name: np.arange(len(counts))}, counts, priority)
+
+    families = [_create_family(summary, encoding, {}, np.array([summary.row_count]), _TABLE_PRIORITY)]
+    families += [create_category_family(name, 1) for name in schema.group_columns]
+    for (a, b), (first, second, counts) in sorted(summary.pairs.items(), key=lambda item: item[1].size):
+        if len(counts) <= max_pair_count and summary.dependencies.keys().isdisjoint({(a, b), (b, a)}):
+            families.append(_create_family(summary, encoding, {a: first, b: second}, counts, _PAIR_PRIORITY))
+            max_pair_count -= len(counts)
+    others = [
+        name
+        for name, values in summary.dictionaries.items()
+        if 1 < len(values) <= MAX_OTHER_FAMILY_SIZE and name not in schema.group_columns
+    ][:_MAX_OTHER_FAMILY_COUNT]
+    priority = _OTHER_CATEGORIES_PRIORITY / max(len(others), 3)
+    return families + [create_category_family(name, priority) for name in others]
+
+
+def _find_attributes(summary: Summary, key_columns: tuple[str, ...]) -> dict[str, tuple[str, np.ndarray]]:
+    attributes = {b: (a, mapping) for (a, b), mapping in summary.dependencies.items() if a in key_columns}
+    return attributes | {name: (name, np.empty(0, np.int32)) for name in key_columns}
+
+
+def _create_family(
+    summary: Summary, encoding: Encoding, codes: dict[str, np.ndarray], row_counts: np.ndarray, priority: float
+) -> FamilyKeys:
+    size_classes = -np.floor(2 * np.log2(row_counts)).astype(np.int16)
+    order = np.argsort(size_classes, kind="stable")
+    _, tier_indices, key_counts = np.unique(size_classes, return_inverse=True, return_counts=True)
+    attributes = _find_attributes(summary, tuple(codes))
+    bin_counts = np.array([column.levels.sizes * (column.name not in attributes) for column in encoding.columns])
+    slot_starts = np.ascontiguousarray(np.pad(bin_counts.T.cumsum(1), ((0, 0), (1, 0))))
+    code_types = {name: np.min_scalar_type(len(encoding.dictionaries[name])) for name in codes}
+    return FamilyKeys(
+        {name: values[order].astype(code_types[name]) for name, values in codes.items()},
+        attributes,
+        row_counts[order],
+        slot_starts,
+        FamilySizes(key_counts, np.bincount(tier_indices, row_counts) / key_counts, slot_starts[:, -1], priority),
+    )

@@ -1,0 +1,59 @@
+"""The byte budget of a window, and the limits of its training that follow from the budget and the hosts."""
+
+from dataclasses import dataclass
+
+from draftmark.schema import TableSchema
+
+KEY_BYTES = 8  # The codes and the row count of a listed key.
+MAX_WINDOW_BYTES = 450_000_000  # It bounds the memory of the merger and of each host, whatever the row count.
+
+_SETTLED_SHARE, _BACKGROUND_SHARE = 0.039, 0.015  # Of the raw bytes.
+_FULL_SHARE_ROW_COUNT = 100_000_000  # A larger window's bytes grow with the next power of its rows.
+_LARGE_WINDOW_EXPONENT = 0.4
+_SMALL_WINDOW_SHARE, _SMALL_WINDOW_BYTES, _MIN_WINDOW_BYTES = 0.25, 4_000_000, 256_000
+
+_BUDGET_BYTES_PER_SAMPLED_ROW = 80
+_MAX_SAMPLE_RATE = 0.03
+_MIN_SAMPLE_SIZE, _MAX_SAMPLE_BYTES = 50_000, 200_000_000
+_PAIR_LIST_SHARE, _MIN_PAIR_LIMIT = 0.15, 500_000
+_DICTIONARY_SHARE, _MIN_DICTIONARY_LIMIT_BYTES = 0.03, 500_000
+_MAX_POOLED_HOST_COUNT = 40  # Up to this many hosts, precision matters more than traffic.
+_FINE_ROUNDING_RATIO, _COARSE_ROUNDING_RATIO = 0.01, 0.1
+_EXACT_TOTALS_TRAFFIC_SHARE = 0.003
+
+
+def compute_budget_bytes(schema: TableSchema, row_count: int, is_settled: bool) -> int:
+    raw_bytes = row_count * schema.raw_row_bytes
+    share = _SETTLED_SHARE if is_settled else _BACKGROUND_SHARE
+    share *= max(row_count / _FULL_SHARE_ROW_COUNT, 1) ** (_LARGE_WINDOW_EXPONENT - 1)
+    floor_bytes = max(min(_SMALL_WINDOW_SHARE * raw_bytes, _SMALL_WINDOW_BYTES), _MIN_WINDOW_BYTES)
+    return int(min(max(share * raw_bytes, floor_bytes), MAX_WINDOW_BYTES))
+
+
+@dataclass(frozen=True)
+class WindowLimits:
+    budget_bytes: float
+    host_count: int
+    sample_rate: float
+    max_pair_count: int  # Of the listed pairs of group values.
+    max_dictionary_bytes: int  # Of a text column that is not a group column.
+    rounding_ratio: float  # The variance of rounding in reports, relative to that of sampling.
+    max_exact_total_bytes: float  # In the report of one host.
+
+
+def choose_limits(schema: TableSchema, row_count: int, budget_bytes: float, host_count: int) -> WindowLimits:
+    sample_size = min(
+        budget_bytes / _BUDGET_BYTES_PER_SAMPLED_ROW,
+        _MAX_SAMPLE_RATE * row_count,
+        _MAX_SAMPLE_BYTES / schema.raw_row_bytes,
+    )
+    is_pooled, host_bytes = host_count <= _MAX_POOLED_HOST_COUNT, row_count * schema.raw_row_bytes / host_count
+    return WindowLimits(
+        budget_bytes,
+        host_count,
+        min(max(sample_size, _MIN_SAMPLE_SIZE) / row_count, 1.0),
+        int(max(_PAIR_LIST_SHARE * budget_bytes / KEY_BYTES, _MIN_PAIR_LIMIT)),
+        int(max(_DICTIONARY_SHARE * budget_bytes, _MIN_DICTIONARY_LIMIT_BYTES)),
+        _FINE_ROUNDING_RATIO if is_pooled else _COARSE_ROUNDING_RATIO,
+        float("inf") if is_pooled else _EXACT_TOTALS_TRAFFIC_SHARE * host_bytes,
+    )

@@ -1,0 +1,94 @@
+"""The training of one window, as two rounds of messages between the merger and the hosts. It does no I/O.
+
+1. Each host answers `WindowMerger.request_summaries()` with a summary, which goes to `add_summary`.
+2. Each host answers `request_reports()`, the plan, with a report, which goes to `add_report`.
+
+Both rounds must cover the same rows, but may divide them differently among the hosts.
+"""
+
+import threading
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from draftmark.model.training.merger import ReportMerger
+from draftmark.model.training.outliers import choose_outlier_limits, find_outliers
+from draftmark.model.training.plan import Plan
+from draftmark.model.training.planner import create_plan
+from draftmark.model.training.reports import Report, report_rows
+from draftmark.model.training.sizing import WindowLimits, choose_limits, compute_budget_bytes
+from draftmark.model.training.summaries import Summary, SummaryMerger, summarize_rows
+from draftmark.model.wire.wire_format import compress_message, decompress_message
+from draftmark.schema import TableSchema
+
+
+class SummaryRequest(msgspec.Struct, tag=True):
+    schema: TableSchema
+    limits: WindowLimits
+
+
+class ReportRequest(msgspec.Struct, tag=True):
+    schema: TableSchema
+    plan: Plan
+
+
+def answer_request(message: bytes, chunks: Iterable[pa.Table], seed: int) -> bytes:
+    """Return a host's summary or report of `chunks`, which have at least one row. `seed` must differ between hosts."""
+    request, _ = decompress_message(message, SummaryRequest | ReportRequest, is_writable=True)
+    if isinstance(request, SummaryRequest):
+        return compress_message(summarize_rows(request.schema, request.limits, chunks, seed))
+    return compress_message(report_rows(request.schema, request.plan, chunks, seed))
+
+
+class WindowMerger:
+    """`add_summary` and `add_report` are thread-safe, and accept the hosts in any order."""
+
+    _reports: ReportMerger
+
+    def __init__(self, schema: TableSchema, limits: WindowLimits) -> None:
+        self._schema, self._limits = schema, limits
+        self._summaries = SummaryMerger(schema, limits)
+        self._lock = threading.Lock()
+
+    def request_summaries(self) -> bytes:
+        return compress_message(SummaryRequest(self._schema, self._limits))
+
+    def add_summary(self, message: bytes) -> None:
+        summary, _ = decompress_message(message, Summary, is_writable=True)
+        with self._lock:
+            self._summaries.add_summary(summary)
+
+    def request_reports(self) -> bytes:
+        summary = self._summaries.finish(is_final=True)
+        outlier_limits = choose_outlier_limits(summary)
+        # In random order, every prefix of the sample is a sample too.
+        kept_rows = np.flatnonzero(~find_outliers(summary.sample, outlier_limits))
+        summary = summary.select_sample(np.random.default_rng(0).permutation(kept_rows))
+        plan, sample = create_plan(self._schema, summary, self._limits, outlier_limits)
+        self._reports = ReportMerger(self._schema, plan, sample)
+        return compress_message(ReportRequest(self._schema, plan.strip_for_hosts()))
+
+    def add_report(self, message: bytes) -> None:
+        self._reports.add_report(decompress_message(message, Report, is_writable=True)[0])
+
+    def build_model(self) -> bytes:
+        """Return the model file."""
+        return self._reports.build_file()
+
+
+def train_window(schema: TableSchema, hosts: Sequence[Sequence[pa.Table]], max_bytes: int | None = None) -> bytes:
+    """Return the model file of the chunks of all `hosts`, trained in this thread. By default, it is a settled one."""
+    hosts = [chunks for chunks in hosts if any(map(len, chunks))]
+    row_count = sum(len(chunk) for chunks in hosts for chunk in chunks)
+    max_bytes = max_bytes or compute_budget_bytes(schema, row_count, is_settled=True)
+    merger = WindowMerger(schema, choose_limits(schema, row_count, max_bytes, len(hosts)))
+    for create_request, add_answer in (
+        (merger.request_summaries, merger.add_summary),
+        (merger.request_reports, merger.add_report),
+    ):
+        request = create_request()
+        for seed, chunks in enumerate(hosts):
+            add_answer(answer_request(request, chunks, seed))
+    return merger.build_model()

@@ -1,0 +1,40 @@
+"""A trained model: the mixture of a window's rows, and its outliers as exact points."""
+
+import numpy as np
+
+from draftmark.model.base_model import Model, ModelHeader
+from draftmark.model.container import Arrays, unpack_arrays
+from draftmark.model.format.model import Model as Mixture
+from draftmark.model.format.model import count_bytes
+from draftmark.model.point_model import open_point_model
+
+
+class WindowHeader(ModelHeader, tag="mixture"):
+    """`row_count` includes the outliers; `summaries` and `mixture` do not."""
+
+    mixture: Mixture
+    outliers: np.ndarray | None  # The file of a point model.
+
+
+class WindowModel(Model):
+    """`keys` has the mixture's dictionaries of the group columns, and no combinations."""
+
+    def __init__(self, header: WindowHeader, arrays: Arrays, size_bytes: int) -> None:
+        super().__init__(header, arrays, size_bytes)
+        self.mixture = header.mixture
+        self.outliers = None if header.outliers is None else open_point_model(header.outliers)
+        self.point_bytes = count_bytes([header.mixture.sample, header.outliers])
+
+    def describe_contents(self) -> str:
+        mixture = self.mixture
+        component_count = sum(len(density.split_nodes) + 1 for density in mixture.densities)
+        key_count = sum(len(family.marginals.row_counts) for family in mixture.families)
+        return (
+            f"{component_count:,} mixture components, marginals of {key_count:,} keys, "
+            f"{len(mixture.sample.times):,} sampled points "
+            f"and {self.outliers.row_count if self.outliers else 0:,} outliers as points"
+        )
+
+
+def open_window_model(buffer: bytes | memoryview) -> WindowModel:
+    return WindowModel(*unpack_arrays(buffer, WindowHeader), len(buffer))
