@@ -7,6 +7,7 @@ import click
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from draftmark.model.leaf_training import budget
 
 from draftmark.bench.accuracy import answer_from_models, execute_query
 from draftmark.bench.datasets import DatasetSpec
@@ -15,7 +16,6 @@ from draftmark.bench.query import Query
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, format_group_keys, load_truths
 from draftmark.cli.bench_options import Report, output_report, pass_datasets
-from draftmark.model.leaf_training import budget
 from experiments.comparison import CONFIDENCE, compare_methods, score_answers
 from experiments.pair_models import PairModels
 from experiments.samples import Sample, measure_parquet_row_bytes

@@ -10,11 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import click
+from draftmark.model.leaf_training.merger import WindowMerger
+from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 
 from draftmark.bench.datasets import create_generator
 from draftmark.bench.placement import ShardedRows
-from draftmark.model.leaf_training.merger import WindowMerger
-from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 from draftmark.model.warmup import compile_kernels
 from experiments.scaled_models import scale_piece, scale_sketch
 

@@ -3,13 +3,13 @@
 from dataclasses import replace
 
 import numpy as np
+from draftmark.model.leaf_training.piece_codec import PieceHeader
+from draftmark.model.leaf_training.sketch import decode_sketch, encode_sketch
 from msgspec.structs import replace as replace_fields
 
 from draftmark.model.columns import get_time_index
 from draftmark.model.container import compress_message, decompress_message, pack_arrays, unpack_arrays
 from draftmark.model.leaf_model import LeafHeader
-from draftmark.model.leaf_training.piece_codec import PieceHeader
-from draftmark.model.leaf_training.sketch import decode_sketch, encode_sketch
 from draftmark.model.model_set import open_model
 from draftmark.model.point_model import PointHeader
 from draftmark.model.tiers import TOTALS_TIER

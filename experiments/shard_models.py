@@ -5,11 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
+from draftmark.model.leaf_training.merger import WindowMerger
+from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.placement import ShardedRows
-from draftmark.model.leaf_training.merger import WindowMerger
-from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 from draftmark.model.model_set import ModelSet
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Interval, Measure
 from experiments.comparison import CONFIDENCE

@@ -14,7 +14,7 @@ import numpy as np
 from draftmark.controller import training_policy
 from draftmark.controller.training_policy import JobKind, TrainingJob, TrainingPolicy
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
-from draftmark.model.leaf_training.budget import compute_budget_bytes
+from draftmark.model.training.sizing import compute_budget_bytes
 from draftmark.storage.model_files import FileReference
 
 _TICK_S = 2

@@ -4,12 +4,12 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
+from draftmark.model.leaf_training.merger import WindowMerger
+from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 
 from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.delta import build_delta, merge_deltas
-from draftmark.model.leaf_training.merger import WindowMerger
-from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TextCondition, TimeBucketKey

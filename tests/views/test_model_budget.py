@@ -8,7 +8,7 @@ from draftmark.controller.model_budget import ModelBudget
 from draftmark.controller.training_policy import JobKind, TrainingPolicy
 from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, RowRange, TableView, decode_view
 from draftmark.coordinator.records import ClusterSettings, decode_record
-from draftmark.model.leaf_training.budget import MAX_WINDOW_BYTES, compute_budget_bytes
+from draftmark.model.training.sizing import MAX_WINDOW_BYTES, compute_budget_bytes
 from draftmark.storage.model_files import FileReference
 from tests.model.model_helpers import SCHEMA
 from tests.views.harness import TIMEOUT_S, InProcessCluster, count_modelled_rows, wait_until
