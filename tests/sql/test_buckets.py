@@ -9,6 +9,7 @@ from draftmark.sql.aggregation import NumericBucketKey, TimeBucketKey, TimeField
 from draftmark.sql.buckets import compute_bucket_edges, compute_bucket_labels
 from draftmark.sql.time_buckets import TIME_FIELDS
 from draftmark.sql.time_zones import DAY_US, HOUR_US, convert_time_zone, normalize_time_zone
+from tests.sql.harness import plan_query
 
 # Sao Paulo skipped midnight, Lord Howe shifts by 30 minutes, and Apia skipped a whole day at the end of 2011.
 TIME_ZONES = ["UTC", "America/Chicago", "America/Sao_Paulo", "Australia/Lord_Howe", "Pacific/Apia", "Asia/Kathmandu"]
@@ -83,3 +84,18 @@ def test_grouping_by_raw_timestamps_names_the_alternatives():
     with pytest.raises(DraftmarkError, match=r"mode 'exact'.*t::date") as error:
         compute_bucket_edges(TimeBucketKey("t", "fixed", 1), 0, DAY_US)
     assert error.value.code is ErrorCode.NEEDS_EXACT
+
+
+@pytest.mark.parametrize(
+    ("expression", "values"),
+    [
+        ("floor(cost::numeric * 10)", np.arange(-300, 300) * 0.01),
+        ("round(cost)", np.arange(-300, 300) * 0.25),
+        ("round(pieces, -17)", np.arange(-900, 900) * 10**16),
+        ("pieces % 7", np.arange(-300, 300)),
+    ],
+)
+def test_edges_of_a_computed_key_agree_with_its_labels(expression, values):
+    (key,) = plan_query(f"SELECT {expression} FROM shipments GROUP BY 1").aggregations[0].group_keys
+    edges, labels = compute_bucket_edges(key, values[0].item(), values[-1].item())
+    assert (labels[np.searchsorted(edges, values, side="right") - 1] == compute_bucket_labels(key, values)).all()

@@ -5,12 +5,9 @@ import numpy as np
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.aggregation import BucketKey, ComputedKey, NumericBucketKey
 from draftmark.sql.arrays import flip_negative_bits
-from draftmark.sql.computed_keys import compute_key_labels
+from draftmark.sql.computed_keys import compute_key_edges, compute_key_labels
 from draftmark.sql.time_buckets import check_bucket_count, compute_time_edges, compute_time_labels
 
-# These bound the evaluations of a ComputedKey, which may take microseconds for each value.
-_MAX_ENUMERATED_VALUE_COUNT = 100_000
-_MAX_COMPUTED_BUCKET_COUNT = 10_000
 _INT64_MAX = 2**63 - 1
 
 
@@ -38,7 +35,7 @@ def compute_bucket_labels(key: BucketKey, values: np.ndarray) -> np.ndarray:
     return compute_time_labels(key, values.astype(np.int64, copy=False))
 
 
-def _search_numeric_edges(key: NumericBucketKey | ComputedKey, labels: np.ndarray, bounds: np.ndarray) -> np.ndarray:
+def _search_numeric_edges(key: NumericBucketKey, labels: np.ndarray, bounds: np.ndarray) -> np.ndarray:
     """Return the smallest value with each label or above, by bisection, so that edges round as the labels do."""
     is_float = bounds.dtype.kind == "f"
 
@@ -46,47 +43,23 @@ def _search_numeric_edges(key: NumericBucketKey | ComputedKey, labels: np.ndarra
         return flip_negative_bits(ordinals).view(np.float64) if is_float else ordinals
 
     low, high = flip_negative_bits(bounds.view(np.int64)) if is_float else bounds
-    guesses = np.zeros(len(labels))
-    if isinstance(key, NumericBucketKey):
-        guesses = (key.origin + labels * float(key.width)) / key.scale
+    guesses = (key.origin + labels * float(key.width)) / key.scale
     guess_ordinals = flip_negative_bits(guesses.view(np.int64)) if is_float else guesses.astype(np.int64)
     below, above = np.clip(guess_ordinals - 2, low, high), np.clip(guess_ordinals + 2, low, high)
-    below[compute_bucket_labels(key, decode_ordinals(below)) >= labels] = low
-    above[compute_bucket_labels(key, decode_ordinals(above)) < labels] = high
+    below[_compute_numeric_labels(key, decode_ordinals(below)) >= labels] = low
+    above[_compute_numeric_labels(key, decode_ordinals(above)) < labels] = high
     while len(pending := np.flatnonzero(below + 1 < above)):
         middle = (below[pending] >> 1) + (above[pending] >> 1) + (below[pending] & above[pending] & 1)
-        is_above = compute_bucket_labels(key, decode_ordinals(middle)) >= labels[pending]
+        is_above = _compute_numeric_labels(key, decode_ordinals(middle)) >= labels[pending]
         above[pending[is_above]] = middle[is_above]
         below[pending[~is_above]] = middle[~is_above]
     return decode_ordinals(above)
 
 
-def _build_computed_key_error(key: ComputedKey) -> DraftmarkError:
-    return DraftmarkError(ErrorCode.NEEDS_EXACT, f"grouping by this expression of \"{key.column}\" needs mode 'exact'")
-
-
-def _enumerate_edges(key: ComputedKey, low: int, high: int) -> tuple[np.ndarray, np.ndarray]:
-    values = low + np.arange(high - low + 1)
-    try:
-        labels = compute_key_labels(key, values)
-    except DraftmarkError:  # No row need hold the value for which the expression is undefined.
-        raise _build_computed_key_error(key) from None
-    is_first = np.append(True, labels[1:] != labels[:-1])
-    return np.append(values[is_first], min(high + 1, _INT64_MAX)), labels[is_first]
-
-
-def _compute_numeric_edges(
-    key: NumericBucketKey | ComputedKey, low: float, high: float
-) -> tuple[np.ndarray, np.ndarray]:
+def _compute_numeric_edges(key: NumericBucketKey, low: float, high: float) -> tuple[np.ndarray, np.ndarray]:
     is_float = isinstance(low, float | np.floating) or isinstance(high, float | np.floating)
-    if isinstance(key, ComputedKey) and not key.is_increasing:
-        if is_float or high - low >= _MAX_ENUMERATED_VALUE_COUNT:
-            raise _build_computed_key_error(key)
-        return _enumerate_edges(key, int(low), int(high))
     bounds = np.array([low, high], dtype=np.float64 if is_float else np.int64)
-    first_label, last_label = compute_bucket_labels(key, bounds).tolist()
-    if isinstance(key, ComputedKey) and last_label - first_label >= _MAX_COMPUTED_BUCKET_COUNT:
-        raise _build_computed_key_error(key)
+    first_label, last_label = _compute_numeric_labels(key, bounds).tolist()
     check_bucket_count(key, last_label - first_label + 1)
     labels = first_label + np.arange(last_label - first_label + 1, dtype=np.int64)
     starts = np.concatenate((bounds[:1], _search_numeric_edges(key, labels[1:], bounds)))
@@ -101,6 +74,8 @@ def compute_bucket_edges(key: BucketKey, low: float, high: float) -> tuple[np.nd
     Edges are float64 if `low` and `high` are floats, as they must be for a DOUBLE column, and int64 otherwise. The
     first and last bucket may be cut at `low` and `high`. Adjacent labels differ, but a label may recur.
     """
-    if isinstance(key, NumericBucketKey | ComputedKey):
+    if isinstance(key, NumericBucketKey):
         return _compute_numeric_edges(key, low, high)
+    if isinstance(key, ComputedKey):
+        return compute_key_edges(key, low, high)
     return compute_time_edges(key, np.array([int(low)]), np.array([int(high) + 1]))

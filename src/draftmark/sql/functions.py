@@ -93,6 +93,10 @@ def _build_float_function(name: str, time_zone: str, operand: Expression) -> Exp
     return _build_float_call(name, operand)
 
 
+def _build_power(time_zone: str, base: Expression, exponent: Expression) -> Expression:
+    return _build_float_call("power", base, exponent)
+
+
 def _build_width_bucket(
     time_zone: str, operand: Expression, low: Expression, high: Expression, count: Expression
 ) -> Expression:
@@ -152,6 +156,7 @@ def _build_comparison(name: str, time_zone: str, left: Expression, right: Expres
 _OPERATORS: dict[str, _Builder] = {
     **{name: partial(_build_comparison, name) for name in COMPARISONS},
     **{name: partial(_build_arithmetic, name) for name in "+-*/%"},
+    "^": _build_power,
     "negate": _build_negation,
     "||": _build_concatenation,
     "and": lambda zone, *operands: operators.build_and(*operands),
@@ -181,7 +186,7 @@ _FUNCTIONS: dict[str, _Builder] = {
     "round": _build_round,
     "abs": _build_abs,
     "mod": partial(_build_arithmetic, "%"),
-    "power": lambda zone, base, exponent: _build_float_call("power", base, exponent),
+    "power": _build_power,
     "width_bucket": _build_width_bucket,
     "coalesce": lambda zone, first, *others: operators.build_coalesce((first, *others), zone),
     "nullif": lambda zone, left, right: operators.build_null_if(left, right, zone),

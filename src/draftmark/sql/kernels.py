@@ -84,7 +84,9 @@ def _round_values(call: Call, values: np.ndarray) -> np.ndarray:
 def _cast_values(call: Call, values: np.ndarray) -> np.ndarray:
     source_type = call.arguments[0].type
     if call.type is SqlType.TEXT:
-        return _map_objects(str, values)
+        if source_type is SqlType.DATE:
+            return np.datetime_as_string(values.astype(np.int64).view("datetime64[us]"), "D").astype(object)
+        return _map_objects("{:f}".format if source_type is SqlType.NUMERIC else str, values)
     if values.dtype.kind == "O" or (source_type, call.type) == (SqlType.REAL, SqlType.NUMERIC):
         return _map_objects(lambda value: convert_number(value, call.type, source_type), values)
     if call.type in FRACTIONAL_TYPES or values.dtype.kind != "f":

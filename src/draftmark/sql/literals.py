@@ -195,6 +195,8 @@ def parse_formatted_timestamp(text: str, template: str) -> int:
         return _FORMAT_CODES[match[0].upper()]
 
     pattern = re.sub(rf'"([^"]*)"|{"|".join(_FORMAT_CODES)}|[a-z%]', convert_code, template, flags=re.IGNORECASE)
+    if "%p" in pattern and "%I" not in pattern:  # strptime would ignore AM or PM.
+        raise build_invalid_error(f'AM or PM needs HH12 in the format "{template[:80]}"')
     try:
         return _count_microseconds(datetime.strptime(text.strip(), pattern))
     except (ValueError, re.error):

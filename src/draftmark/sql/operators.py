@@ -110,7 +110,10 @@ def build_cast(operand: Expression, sql_type: SqlType, time_zone: str = "UTC") -
         branches = [(operand, true), (build_not(operand), false)]
         return build_case(branches, Constant(None, sql_type))
     is_numeric = source_type in NUMBER_TYPES and sql_type in NUMBER_TYPES
-    if is_numeric or (source_type in INTEGER_TYPES and sql_type is SqlType.TEXT):
+    has_exact_text = source_type in (*INTEGER_TYPES, SqlType.DATE) or (
+        type(operand) is Call and operand.name == "unscale"
+    )
+    if is_numeric or (has_exact_text and sql_type is SqlType.TEXT):
         return build_call("cast", (operand,), sql_type)
     raise build_unsupported_error(f"a cast from {source_type} to {sql_type}")
 
@@ -237,10 +240,12 @@ def build_extreme(comparison: str, operands: Sequence[Expression], time_zone: st
 
 
 def build_in(operand: Expression, members: Sequence[Expression], time_zone: str = "UTC") -> Expression:
-    if not members:
-        return FALSE
-    if len(members) == 1:
-        return build_comparison("=", operand, members[0], time_zone)
+    """As in PostgreSQL, only two or more constant members take one type with the operand."""
+    constants = [member for member in members if type(member) is Constant]
+    if len(constants) < 2:
+        return build_or(*(build_comparison("=", operand, member, time_zone) for member in members))
+    if variables := [member for member in members if type(member) is not Constant]:
+        return build_or(build_in(operand, constants, time_zone), build_in(operand, variables, time_zone))
     operand, *members = unify_types((operand, *members), "IN", time_zone)
     values = frozenset(member.value for member in members if type(member) is Constant and member.value is not None)
     other_members = dict.fromkeys(member for member in members if type(member) is not Constant or member.value is None)

@@ -29,6 +29,7 @@ from draftmark.sql.operators import (
 from draftmark.sql.time_buckets import TIME_FIELDS
 from draftmark.sql.time_zones import DAY_US, HOUR_US, MINUTE_US, SECOND_US, resolve_time_zone
 
+_POSTGRES_EPOCH_S = 946_684_800
 _TIME_BUCKET_ORIGIN_US = 946_857_600 * SECOND_US  # 2000-01-03, a Monday, as in TimescaleDB.
 _CALENDAR_UNITS: dict[int, Any] = {1: "month", 3: "quarter", 12: "year"}
 
@@ -136,8 +137,12 @@ def build_to_date(time_zone: str, text: Expression, template: Expression) -> Exp
 
 def build_to_timestamp(time_zone: str, operand: Expression, template: Expression | None = None) -> Expression:
     if template is None:
+        origin_s = 0
+        if operand.type not in INTEGER_TYPES:  # PostgreSQL rounds the distance from its own epoch.
+            operand, origin_s = build_cast(operand, SqlType.DOUBLE), _POSTGRES_EPOCH_S
+            operand = build_arithmetic("-", operand, Constant(origin_s, SqlType.BIGINT))
         microseconds = build_arithmetic("*", operand, Constant(SECOND_US, SqlType.WIDE_INTEGER))
-        return build_call("cast", (microseconds,), SqlType.TIMESTAMPTZ)
+        return _shift_time(build_call("cast", (microseconds,), SqlType.TIMESTAMPTZ), origin_s * SECOND_US)
     text = _require_argument(operand, SqlType.TEXT, "text of to_timestamp or to_date")
     local_us = parse_formatted_timestamp(text, _require_argument(template, SqlType.TEXT, "date format"))
     return build_cast(Constant(local_us, SqlType.TIMESTAMP), SqlType.TIMESTAMPTZ, time_zone)

@@ -1,11 +1,12 @@
 """Changes to a query's tokens that keep sqlglot from reading them differently than PostgreSQL does."""
 
+from fractions import Fraction
 from itertools import pairwise
 
 from sqlglot.tokens import Token, TokenType
 
 from draftmark.sql.functions import FUNCTION_NAMES
-from draftmark.sql.literals import parse_number
+from draftmark.sql.literals import normalize_unit, parse_number
 from draftmark.sql.measures import AGGREGATE_NAMES
 from draftmark.sql.tokens import DIALECT, fold_identifier
 
@@ -26,7 +27,10 @@ def _protect_function_names(tokens: list[Token]) -> None:
 
 def apply_interval_unit(amount: str, unit: str) -> str:
     """Return the text of INTERVAL 'amount' unit. Unlike a unit inside the string, this one discards smaller units."""
-    return f"{amount if unit.lower().startswith('second') else int(parse_number(amount))} {unit}"
+    unit = normalize_unit(unit)
+    if unit == "year":  # The fraction is first rounded to months.
+        return f"{int(Fraction(round(parse_number(amount) * 12), 12))} year"
+    return f"{amount if unit == 'second' else int(parse_number(amount))} {unit}"
 
 
 def _count_type_tokens(tokens: list[Token]) -> int:
