@@ -246,7 +246,9 @@ def build_in(operand: Expression, members: Sequence[Expression], time_zone: str 
         return build_or(*(build_comparison("=", operand, member, time_zone) for member in members))
     if variables := [member for member in members if type(member) is not Constant]:
         return build_or(build_in(operand, constants, time_zone), build_in(operand, variables, time_zone))
-    operand, *members = unify_types((operand, *members), "IN", time_zone)
+    _, *members = unify_types((operand, *members), "IN", time_zone)
+    operand = unify_operands("=", operand, members[0], time_zone)[0]
+    members = [build_cast(member, operand.type) for member in members]
     values = frozenset(member.value for member in members if type(member) is Constant and member.value is not None)
     other_members = dict.fromkeys(member for member in members if type(member) is not Constant or member.value is None)
     comparisons = [build_comparison("=", operand, member) for member in other_members]
