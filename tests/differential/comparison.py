@@ -82,7 +82,7 @@ class Databases(NamedTuple):
         pairs = zip(parse_statement(statement).schema.columns, columns, strict=True)
         self.actual.execute(f"{statement} {options}")
         rows = pa.table({column.name: pa.array(values, column.arrow_type) for column, values in pairs})
-        self.actual.execute(f"SET draftmark.min_watermark = '{self.client.insert(name, rows).watermark}'")
+        self.actual.execute(f"SET draftmark.as_of = '{self.client.insert(name, rows).watermark}'")
         self.expected.execute(statement)
         with self.expected.cursor().copy(f"COPY {name} FROM STDIN") as copy:
             for row in zip(*columns, strict=True):

@@ -68,3 +68,14 @@ def test_estimates_are_decoded_as_exact_answers_are(session, table, key, mode):
         for name in "abcd":
             assert row[f"{name}_low"] <= row[name] <= row[f"{name}_high"]
             assert float(row[name]) == pytest.approx(float(expected_row[name]), rel=0.1)
+
+
+@pytest.mark.parametrize("mode", ["auto", "exact"])
+def test_outlying_times_do_not_prevent_minute_buckets_or_calendar_filters(session, mode):
+    table = session.create_table("ts TIMESTAMP", "time_column = 'ts'")
+    times = ["1970-01-01T09:00:00", "2027-01-07T09:30:00", "2027-01-07T10:00:00", "9999-12-31T09:59:00"]
+    watermark = session.insert_columns(table, ts=np.array(times, "datetime64[us]"))
+    condition = "extract(hour FROM ts) = 9 AND extract(dow FROM ts) IN (4, 5)"
+    sql = f"SELECT date_trunc('minute', ts) FROM {table} WHERE {condition} GROUP BY 1 ORDER BY 1"
+    rows = session.run_query(sql, mode=mode, min_watermark=watermark)["rows"]
+    assert [row[0] for row in rows] == [*times[:2], times[3]]
