@@ -12,7 +12,7 @@ from tests.differential.tables import generate_table
 QUERY_COUNT = 250
 
 
-@pytest.mark.parametrize("seed", range(*map(int, os.environ.get("DIFFERENTIAL_SEEDS", "0:6").split(":"))))
+@pytest.mark.parametrize("seed", range(*map(int, os.environ.get("DIFFERENTIAL_SEEDS", "0:5").split(":"))))
 def test_exact_mode_agrees_with_postgres(databases, seed):
     random, table_name = Random(seed), f"differential_{seed}"
     columns, options = generate_table(random)

@@ -51,6 +51,7 @@ def table(databases):
         "SELECT min(day) + INTERVAL '1.5' DAY, min(day) + INTERVAL '1.5 day' FROM cases",
         "SELECT TIMESTAMP WITH TIME ZONE '2026-07-01 01:00Z'::date, DATE '2026-07-01' + INTERVAL '1 week ago'",
         "SELECT 1.1 IN (2, 1.1::real), r IN (1.1, 2), r IN (1.1), r IN (1.1, n) FROM cases LIMIT 10",
+        "SELECT n > 2, round(avg(price), 2) FROM cases GROUP BY 1",
         "SELECT x + 1, count(*) FROM cases GROUP BY 1",
         "SELECT wide::float8, n::real, round(x::numeric, 1), count(*) FROM cases GROUP BY 1, 2, 3",
         "SELECT date_trunc('minute', ts), count(*) FROM cases GROUP BY 1",

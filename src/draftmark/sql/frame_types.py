@@ -1,6 +1,8 @@
 """The Arrow types of the columns of frames and of final results, and the conversions to them."""
 
 from contextlib import suppress
+from decimal import Decimal
+from itertools import accumulate
 
 import numpy as np
 import pyarrow as pa
@@ -18,7 +20,7 @@ from draftmark.sql.expressions import (
     get_scale,
 )
 from draftmark.sql.literals import MAX_TIMESTAMP_US, MIN_TIMESTAMP_US
-from draftmark.sql.numbers import build_range_error
+from draftmark.sql.numbers import build_range_error, parse_decimal
 
 # A WIDE_INTEGER column is decimal instead if one of its values needs it, and a NUMERIC column may be if it is exact.
 FRAME_TYPES = {
@@ -97,7 +99,13 @@ def unify_array_types(arrays: list[pa.Array]) -> list[pa.Array]:
     """Give one Arrow type to arrays of one SQL type."""
     if all(values.type == arrays[0].type for values in arrays):
         return arrays
-    if any(pa.types.is_floating(values.type) and values.null_count < len(values) for values in arrays):
+    if any(pa.types.is_floating(values.type) for values in arrays):
+        texts = pa.concat_arrays([values.cast(pa.string()) for values in arrays]).to_pylist()
+        if "inf" not in texts and "-inf" not in texts:
+            with suppress(pa.ArrowInvalid):  # The values span more digits than any decimal type has.
+                decimals = pa.array([*(text and parse_decimal(text) for text in texts), Decimal(0)])
+                ends = accumulate(map(len, arrays))
+                return [decimals[end - len(values) : end] for values, end in zip(arrays, ends, strict=True)]
         return list(map(convert_to_floats, arrays))
     return _convert_to_decimals(arrays, max(getattr(values.type, "scale", 0) for values in arrays))
 
