@@ -66,8 +66,10 @@ def repeat_optimize(client: Client) -> None:
     with ThreadPoolExecutor(42) as pool:
         statements = []
         for index in range(42):
-            client.insert("freight", generator.generate_sql_batch(index * _BATCH_ROW_COUNT, _BATCH_ROW_COUNT))
-            statements.append(pool.submit(measure_statement, client, "OPTIMIZE TABLE freight"))
+            client.insert(
+                generator.schema.name, generator.generate_sql_batch(index * _BATCH_ROW_COUNT, _BATCH_ROW_COUNT)
+            )
+            statements.append(pool.submit(measure_statement, client, f"OPTIMIZE TABLE {generator.schema.name}"))
             time.sleep(1.5)
     click.echo(f"OPTIMIZE TABLE: {summarize_latencies([statement.result() for statement in statements])}")
 

@@ -24,7 +24,7 @@ from draftmark.tasks import cancel_tasks
 logger = logging.getLogger(__name__)
 
 # How long other tables wait for a large delta. A small one is late only through a fault, which affects them too.
-LARGE_DELTA_TIMEOUT_S = 6.0
+LARGE_DELTA_TIMEOUT_S = 5.0
 _MAX_MERGER_COUNT = 8  # Each keeps a connection to every primary.
 _MAX_PARALLEL_JOB_COUNT = 24  # Of small deltas, and again of large ones.
 _HEDGE_AFTER_S = 2.0
