@@ -155,6 +155,8 @@ class Stage:
     def has_relative_error(self, expression: Expression) -> bool:
         """Return whether a percentage of `expression` has a meaning. For a group key, a time or an id it has none."""
         measures = self._collect_measures(expression)
+        if any(call.parameter for call in find_calls(expression, "unscale")):  # A NUMERIC with a fraction is no id.
+            return bool(measures) and expression.type not in TIME_TYPES
         return bool(measures) and expression.type not in TIME_TYPES and measures.isdisjoint(self._discrete_extremes)
 
     @cached_property
