@@ -24,9 +24,7 @@ def shrink_tables(table_count, budget_bytes, min_window_bytes=0):
     """Run the jobs that the budget causes. Return the initial and final window sizes, and the job count."""
     schemas = {name: msgspec.structs.replace(SCHEMA, table_id=name) for name in map(str, range(table_count))}
     windows = [
-        create_window(
-            RowRange(Cut(tick), Cut(tick + 1), count), compute_budget_bytes(count * SCHEMA.raw_row_bytes, True)
-        )
+        create_window(RowRange(Cut(tick), Cut(tick + 1), count), compute_budget_bytes(SCHEMA, count, True))
         for tick, count in enumerate(ROW_COUNTS)
     ]
     tables = dict.fromkeys(schemas, TableView(tuple(windows)))
@@ -50,9 +48,9 @@ def shrink_tables(table_count, budget_bytes, min_window_bytes=0):
 
 
 def test_settled_sizes_meet_the_targets():
-    assert compute_budget_bytes(64e9, True) < 0.01 * 64e9
-    assert compute_budget_bytes(320e9, True) < 0.003 * 320e9
-    sizes = [compute_budget_bytes(1.5**power, True) for power in range(85)]
+    for row_count, max_share in ((50_000_000, 0.04), (1_000_000_000, 0.01), (5_000_000_000, 0.003)):
+        assert compute_budget_bytes(SCHEMA, row_count, True) < max_share * row_count * SCHEMA.raw_row_bytes
+    sizes = [compute_budget_bytes(SCHEMA, int(1.5**power), True) for power in range(75)]
     assert sizes == sorted(sizes) and sizes[-1] == MAX_WINDOW_BYTES
 
 

@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from draftmark.model.format.bins import FineBins, TimeGrid
 from draftmark.model.format.structure import Structure
-from draftmark.model.simd.lanes import compile_inline
+from draftmark.model.simd.lanes import Record, compile_inline
 
 # The moments of a measure x are the sums or means of 1, of "x is not NULL", of x and of x squared.
 COUNT, VALID, SUM, SQUARE, MOMENT_COUNT = range(5)
@@ -122,7 +122,7 @@ class Model:
 
 
 @compile_inline
-def find_parent(tier: np.void, grid: TimeGrid, source: int, bucket: int, target: int) -> int:
+def find_parent(tier: Record, grid: TimeGrid, source: int, bucket: int, target: int) -> int:
     """Return the bucket of the grid `target` that contains `bucket` of the grid `source`."""
     return grid.parents[tier.time_levels[target], grid.first_bins[grid.starts[tier.time_levels[source]] + bucket]]
 

@@ -21,10 +21,11 @@ from draftmark.model.format.model import (
 from draftmark.model.format.structure import Encoding, Structure
 from draftmark.model.simd.lanes import TINY
 from draftmark.model.training.binning import compute_correlation_ratio, compute_ranks
-from draftmark.model.training.blocks import DENSITY_FAMILY, Block, BlockId, find_leaves
+from draftmark.model.training.blocks import DENSITY_FAMILY, Block, BlockId
 from draftmark.model.training.budget import count_grid_values
 from draftmark.model.training.component_weights import write_component_weights
 from draftmark.model.training.density_sums import DensitySums, build_density
+from draftmark.model.training.packed_rows import find_leaves
 from draftmark.model.training.plan import FamilyPlan, Plan, TrainingSample
 from draftmark.model.training.planner import DEPENDENCE_SAMPLE_SIZE
 from draftmark.model.training.row_encoding import EncodedRows, sort_rows
@@ -117,7 +118,7 @@ class _FamilyAssembler:
             *measure_time_variances(self._grid, structure.scores, sample.top_bins, sample.time_bins, order, starts),
             deviations.view(np.uint16),
         )
-        leaves = self._leaves.take(order, 0).T.copy()
+        leaves = self._leaves.take(order, 1)
         weights = tuple(
             _choose_component_weights(plan.tiers, tier_sums, tree, density, leaves[tree], starts)
             for tree, density in enumerate(self._densities)

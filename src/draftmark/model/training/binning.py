@@ -14,6 +14,7 @@ from draftmark.storage_types import StorageType
 _LEVEL_SIZES = 4 * 2 ** np.arange(BIN_LEVEL_COUNT)
 _FINE_BIN_COUNT = 2048
 _MAX_TIME_LEVEL = 13
+_BUDGET_BYTES_PER_FINE_BIN, _BUDGET_BYTES_PER_TIME_BIN = 500, 1500
 _MIN_TIME_BIN_SAMPLE_SIZE = 16
 _MAX_SAMPLE_SIZE = 1_000_000
 _DAY_MS = 86_400_000
@@ -27,11 +28,12 @@ _BUCKET_WIDTHS_US = 1000 * np.array(
 )
 
 
-def learn_encoding(schema: TableSchema, summary: Summary, contexts: list[np.ndarray]) -> Encoding:
+def learn_encoding(schema: TableSchema, summary: Summary, contexts: list[np.ndarray], budget_bytes: float) -> Encoding:
     """`contexts` labels the sampled rows by time and by key. A column that is narrow within them gets more bins."""
     sample = summary.sample[:_MAX_SAMPLE_SIZE]
     times = read_times(sample, schema.time_column)
     columns, lagged_columns, measure_units = [], [], {}
+    fine_count = int(np.clip(budget_bytes / len(schema.columns) / _BUDGET_BYTES_PER_FINE_BIN, 128, _FINE_BIN_COUNT))
     for column in schema.columns:
         name = column.name
         if name in summary.dictionaries:
@@ -39,15 +41,18 @@ def learn_encoding(schema: TableSchema, summary: Summary, contexts: list[np.ndar
         elif column.storage_type is not StorageType.TEXT and name != schema.time_column:
             values, is_valid = read_numbers(sample[name])
             if column.storage_type is not StorageType.TIMESTAMP:
-                measure_units[name] = float(2.0 ** np.frexp(np.abs(values.astype(np.float64)).mean())[1])
+                measure_units[name] = 2.0 ** min(int(np.frexp(np.abs(values / (len(values) + 1)).sum())[1]), 1023)
             elif is_valid.any() and _compute_spread((values - times)[is_valid]) < _compute_spread(times) / 4:
                 lagged_columns.append(name)
                 continue
             ranks = compute_ranks(values[: len(contexts[0])])
             dependence = max(compute_correlation_ratio(labels, ranks) for labels in contexts)
             resolution = min((1.01 - dependence**2) ** -0.4, 4)
-            columns.append(_learn_number_bins(name, values[is_valid], name in summary.nullable_columns, resolution))
-    time_bounds, time_levels = _learn_time_bins(np.sort(times))
+            columns.append(
+                _learn_number_bins(name, values[is_valid], name in summary.nullable_columns, resolution, fine_count)
+            )
+    max_level = int(np.clip(np.log2(budget_bytes / _BUDGET_BYTES_PER_TIME_BIN), 7, _MAX_TIME_LEVEL))
+    time_bounds, time_levels = _learn_time_bins(np.sort(times), max_level)
     nullable = tuple(name for name in measure_units if name in summary.nullable_columns)
     return Encoding(
         tuple(columns), schema.time_column, time_bounds, time_levels, tuple(lagged_columns), measure_units, nullable
@@ -78,16 +83,19 @@ def _create_category(name: str, dictionary: pa.Array) -> ColumnEncoding:
     return ColumnEncoding(name, create_levels(edges), dictionary)
 
 
-def _learn_number_bins(name: str, sample: np.ndarray, is_nullable: bool, resolution: float) -> ColumnEncoding:
+def _learn_number_bins(
+    name: str, sample: np.ndarray, is_nullable: bool, resolution: float, fine_count: int
+) -> ColumnEncoding:
     """Bins are narrower in the tails and where the sum is concentrated. A frequent value has a bin of its own."""
     values, counts = np.unique(sample if len(sample) else np.zeros(1, sample.dtype), return_counts=True)
     shares = np.minimum(counts, 1 + (counts.sum() - counts.max()) / 8)
     magnitudes = shares * np.abs(values.astype(np.float64)) + TINY
     angles = np.arccos(np.clip(1 - 2 * shares.cumsum() / shares.sum(), -1, 1))
     masses = np.diff(angles, prepend=0) + magnitudes / magnitudes.sum()
-    frequent = values[counts * _FINE_BIN_COUNT >= counts.sum()]
+    frequent = values[counts * fine_count >= counts.sum()]
+    frequent = frequent[frequent < (np.finfo if values.dtype.kind == "f" else np.iinfo)(values.dtype).max]
     successors = np.nextafter(frequent, np.inf) if values.dtype.kind == "f" else frequent + 1
-    bounds = np.union1d(values[_cut_masses(masses, counts, _FINE_BIN_COUNT) % len(values)], successors)
+    bounds = np.union1d(values[_cut_masses(masses, counts, fine_count) % len(values)], successors)
     fine_bins = 1 + np.searchsorted(bounds, values, "right")
     occupied, indices = np.unique(fine_bins, return_inverse=True)
     masses, counts = np.bincount(indices, masses), np.bincount(indices, counts)
@@ -106,7 +114,7 @@ def _cut_masses(masses: np.ndarray, counts: np.ndarray, bin_count: float) -> np.
     return np.concatenate([1 + np.flatnonzero(np.diff(parts)), frequent, frequent + 1])
 
 
-def _learn_time_bins(times: np.ndarray) -> tuple[np.ndarray, Levels]:
+def _learn_time_bins(times: np.ndarray, max_level: int) -> tuple[np.ndarray, Levels]:
     """Level k divides every calendar bucket with more than 1.5 / 2^k of the rows, so levels follow bursts and gaps."""
     bounds, parent_sizes = [], []
     parents = np.zeros(len(times), np.int64)
@@ -121,7 +129,7 @@ def _learn_time_bins(times: np.ndarray) -> tuple[np.ndarray, Levels]:
         parents = is_first.cumsum()
     order = np.argsort(np.concatenate(bounds))
     all_bounds, sizes = np.concatenate(bounds)[order], np.concatenate(parent_sizes)[order]
-    limits = 1.5 * len(times) / 2 ** np.arange(_MAX_TIME_LEVEL + 1)
+    limits = 1.5 * len(times) / 2 ** np.arange(max_level + 1)
     limits = limits[limits >= min(_MIN_TIME_BIN_SAMPLE_SIZE, limits[0])]
     all_bounds, sizes = all_bounds[sizes > limits[-1]], sizes[sizes > limits[-1]]
     edges = [np.concatenate([[0], 1 + np.flatnonzero(sizes > limit), [len(sizes) + 1]]) for limit in limits]

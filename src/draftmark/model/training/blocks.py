@@ -8,29 +8,22 @@ import numpy as np
 
 from draftmark.model.format.bins import create_time_grid
 from draftmark.model.format.model import TOTALS
-from draftmark.model.format.structure import Structure
 from draftmark.model.training.density_sums import (
     DensitySums,
     add_density_rows,
     allocate_density_sums,
     exchange_density_sums,
 )
+from draftmark.model.training.packed_rows import pack_rows
 from draftmark.model.training.plan import MAX_FLOAT32_COUNT, Plan
 from draftmark.model.training.range_coder import Coder
 from draftmark.model.training.row_encoding import EncodedRows, sort_rows
 from draftmark.model.training.tier_exchange import exchange_tier_counts, exchange_tier_sums
-from draftmark.model.training.tier_sums import Geometry, RowArrays, TierSums, add_tier_rows, allocate_tier_sums
-from draftmark.model.training.trees import route_rows
+from draftmark.model.training.tier_sums import Geometry, TierSums, add_tier_rows, allocate_tier_sums, create_slot_maps
 
 DENSITY_FAMILY = -1
 BlockId = tuple[int, int]  # (family, tier), or (DENSITY_FAMILY, tree).
 Block = DensitySums | TierSums
-
-
-def find_leaves(structure: Structure, top_bins: np.ndarray) -> np.ndarray:
-    """Return the leaf node of [row, tree]."""
-    features = structure.feature_columns, structure.feature_values
-    return np.column_stack([route_rows(top_bins, *features, tree) for tree in structure.trees])
 
 
 class BlockLayout:
@@ -47,28 +40,41 @@ class BlockLayout:
             Geometry(self._grid, encoding.bin_parents, family.slot_starts, split_nodes) for family in plan.families
         ]
 
-    def sum_blocks(self, rows: EncodedRows | None) -> Iterator[tuple[BlockId, Block]]:
-        """Yield every block with the sums of `rows`, or with zeros."""
+    def allocate_blocks(self, family_index: int | None = None) -> Iterator[tuple[BlockId, Block]]:
+        """Yield the zeroed blocks of one family, or of all."""
+        structure, families = self._plan.structure, self._plan.families
+        if family_index is None:
+            for index in range(DENSITY_FAMILY, len(families)):
+                yield from self.allocate_blocks(index)
+        elif family_index == DENSITY_FAMILY:
+            for index, tree in enumerate(structure.trees):
+                yield (family_index, index), allocate_density_sums(structure, tree)
+        else:
+            tiers = families[family_index].tiers
+            for index in np.flatnonzero(tiers["bucket_counts"][:, TOTALS]).tolist():
+                yield (family_index, index), allocate_tier_sums(tiers[index], len(structure.trees))
+
+    def sum_blocks(self, parts: list[EncodedRows], keys: list[np.ndarray]) -> Iterator[tuple[BlockId, Block]]:
+        """Yield every block with the sums of `parts`, which it clears. `keys` is [part][family, row]."""
+        if not parts:
+            yield from self.allocate_blocks()
+            return
         structure = self._plan.structure
-        if rows is not None:
-            arrays = RowArrays(rows.top_bins, rows.time_bins, rows.weights, find_leaves(structure, rows.top_bins))
-            time_buckets = self._grid.parents[structure.component_time_level].take(rows.time_bins)
-        for index, tree in enumerate(structure.trees):
-            density_sums = allocate_density_sums(structure, tree)
-            if rows is not None:
-                components = (np.cumsum(tree.children == 0) - 1).astype(np.int32).take(arrays.leaves[:, index])
-                order, starts = sort_rows(components, len(density_sums.histograms))
-                add_density_rows(structure.layout, rows.top_bins, time_buckets, order, starts, density_sums)
-            yield (DENSITY_FAMILY, index), density_sums
-        for family_index, family in enumerate(self._plan.families):
-            if rows is not None:
-                keys = family.find_keys(structure.encoding, rows, family.reported_key_count)
-                order, starts = sort_rows(keys, family.reported_key_count + 1)
-            for index in np.flatnonzero(family.tiers["bucket_counts"][:, TOTALS]).tolist():
-                sums = allocate_tier_sums(family.tiers[index], len(structure.trees))
-                if rows is not None:
-                    add_tier_rows(family.tiers[index], self._geometries[family_index], arrays, order, starts, sums)
-                yield (family_index, index), sums
+        rows, time_order, leaves = pack_rows(structure, parts)
+        parts.clear()
+        time_buckets = self._grid.parents[structure.component_time_level]
+        for (_, index), block in self.allocate_blocks(DENSITY_FAMILY):
+            components = np.cumsum(structure.trees[index].children == 0, dtype=np.int32) - 1
+            order, starts = sort_rows(components.take(leaves[index]), components[-1] + 1, time_order)
+            add_density_rows(structure.layout, rows, time_buckets, order, starts, block)
+            yield (DENSITY_FAMILY, index), block
+        for family_index, (family, geometry) in enumerate(zip(self._plan.families, self._geometries, strict=True)):
+            row_keys = np.concatenate([part_keys[family_index] for part_keys in keys])
+            order, starts = sort_rows(row_keys, family.host_key_count + 1, time_order)
+            for (_, index), block in self.allocate_blocks(family_index):
+                tier = family.tiers[index]
+                add_tier_rows(tier, geometry, create_slot_maps(tier, geometry), rows, order, starts, block)
+                yield (family_index, index), block
 
     def exchange_block(self, coder: Coder, block_id: BlockId, block: Block) -> None:
         """Encode or decode `block` in place. Afterwards, the sender's equals the receiver's."""
@@ -81,7 +87,9 @@ class BlockLayout:
         family, geometry = plan.families[family_index], self._geometries[family_index]
         tier, host_share = family.tiers[index], grid.row_counts[0] / plan.families[0].sizes.mean_row_counts[0]
         expected_row_count = host_share * family.sizes.mean_row_counts[index]
-        exchange_tier_counts(coder, tier, geometry, plan.predictions, expected_row_count, block)
+        exchange_tier_counts(
+            coder, tier, geometry, create_slot_maps(tier, geometry), plan.predictions, expected_row_count, block
+        )
         predictors = family.key_moments, plan.predictions
         exchange_tier_sums(coder, tier, family.slot_starts, *predictors, plan.rounding_ratio, block)
 
@@ -102,7 +110,7 @@ class BlockTotals:
             if block_id in self.blocks:
                 add_to_block(self.blocks[block_id], block)
             else:
-                self.blocks[block_id] = block._make(sums.astype(np.float32) for sums in block) if is_small else block
+                self.blocks[block_id] = type(block)(*(sums.astype(np.float32) for sums in block)) if is_small else block
 
 
 def add_to_block(target: Block, addend: Block) -> None:

@@ -7,6 +7,7 @@ import numpy as np
 from draftmark.model.format.model import CORRELATION_SCALE, HISTOGRAM_SCALE, Density
 from draftmark.model.format.structure import HistogramLayout, Structure, Tree
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
+from draftmark.model.training.packed_rows import PackedRows, prefetch_record
 from draftmark.model.training.range_coder import Coder, exchange_partition, exchange_real
 
 _COUNT_KIND, _HISTOGRAM_KIND, _PRODUCT_KIND = 13, 14, 15
@@ -47,38 +48,48 @@ def _compute_score_moments(layout: HistogramLayout, histogram: np.ndarray, momen
 @compile_kernel
 def add_density_rows(
     layout: HistogramLayout,
-    top_bins: np.ndarray,
+    rows: PackedRows,
     time_buckets: np.ndarray,
     order: np.ndarray,
     starts: np.ndarray,
     sums: DensitySums,
 ) -> None:
-    """`order[starts[component] : starts[component + 1]]` are the rows of each component."""
+    """Fill `sums`, which are zero. `order[starts[component] : starts[component + 1]]` are each component's rows."""
     size = len(layout.scores)
     moments, centered = np.empty((2, size)), np.empty((size, _BATCH_SIZE), np.float32)
     for component in range(len(sums.histograms)):
-        rows, histogram = order[starts[component] : starts[component + 1]], sums.histograms[component]
-        bins = np.empty((len(rows), size), np.uint16)
-        for index, row in enumerate(rows):  # Few operations a row, so that cache misses overlap.
-            sums.time_counts[component, time_buckets[row]] += 1
-            bins[index, 0] = top_bins[row, 0]
-        for index, row in enumerate(rows):
+        first, row_count = starts[component], starts[component + 1] - starts[component]
+        histogram, bins = sums.histograms[component], np.empty((row_count, size), np.uint16)
+        for index in range(row_count):
+            prefetch_record(rows, order, first + index, size + 1)
+            row = order[np.uint64(first + index)]
+            sums.time_counts[component, time_buckets[rows.bins[row, np.uint64(size)]]] += 1
             for column in range(size):
-                bins[index, column] = layout.parents[column, top_bins[row, column]]
-                histogram[np.uint64(layout.starts[column] + bins[index, column])] += 1
-        _compute_score_moments(layout, histogram, moments)
-        for start in range(0, len(rows), _BATCH_SIZE):
-            batch_size, pair = min(_BATCH_SIZE, len(rows) - start), 0
-            for first in range(size):
-                for index in range(batch_size):
-                    score = layout.scores[first, bins[start + index, first]]
-                    centered[first, index] = 0 if np.isnan(score) else score - moments[0, first]
-                for second in range(first):
-                    total = np.float32(0)
-                    for index in range(batch_size):
-                        total += centered[first, index] * centered[second, index]
-                    sums.products[component, pair] += total + batch_size * moments[0, first] * moments[0, second]
-                    pair += 1
+                bins[index, column] = histogram_bin = layout.parents[column, rows.bins[row, column]]
+                histogram[np.uint64(layout.starts[column] + histogram_bin)] += 1
+        if row_count:
+            _compute_score_moments(layout, histogram, moments)
+        for start in range(0, row_count, _BATCH_SIZE):
+            _add_products(layout, bins[start : start + _BATCH_SIZE], moments[0], centered, sums.products[component])
+
+
+@compile_inline
+def _add_products(
+    layout: HistogramLayout, bins: np.ndarray, means: np.ndarray, centered: np.ndarray, products: np.ndarray
+) -> None:
+    """Add the products of the scores of `bins` [row, column]. `centered` is scratch space."""
+    pair = 0
+    for first in range(len(means)):
+        mean = np.float32(means[first])
+        for index in range(len(bins)):
+            score = layout.scores[first, bins[index, first]] - mean
+            centered[first, index] = np.float32(0) if np.isnan(score) else score
+        for second in range(first):
+            total = np.float32(0)
+            for index in range(len(bins)):
+                total += centered[first, index] * centered[second, index]
+            products[pair] += total + len(bins) * means[first] * means[second]
+            pair += 1
 
 
 @compile_kernel

@@ -52,6 +52,11 @@ class FamilyPlan(FamilyKeys):
     def reported_key_count(self) -> int:
         return count_reported_keys(self.tiers)
 
+    @property
+    def host_key_count(self) -> int:
+        """The first keys, which are all that hosts need to know."""
+        return max(self.reported_key_count, self.exact_key_count)
+
 
 @dataclass(frozen=True)
 class Plan:
@@ -65,7 +70,7 @@ class Plan:
         """Return the plan without the parts that only the merger reads."""
         families = []
         for family in self.families:
-            key_count = max(family.reported_key_count, family.exact_key_count)
+            key_count = family.host_key_count
             key_codes = {name: codes[:key_count].astype(np.int32) for name, codes in family.key_codes.items()}
             families.append(replace(family, key_codes=key_codes, attributes={}, row_counts=np.empty(0)))
         return replace(self, families=families)

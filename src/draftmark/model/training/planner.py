@@ -46,7 +46,7 @@ def create_plan(
     times = read_times(summary.sample, schema.time_column)
     contexts = [(200 * compute_ranks(times[:DEPENDENCE_SAMPLE_SIZE])).astype(np.int32)]
     contexts += [summary.sample_columns[name].to_numpy()[:DEPENDENCE_SAMPLE_SIZE] for name in schema.group_columns]
-    encoding = _complete_encoding(learn_encoding(schema, summary, contexts), summary)
+    encoding = _complete_encoding(learn_encoding(schema, summary, contexts, limits.budget_bytes), summary)
     sample, sample_bytes = _encode_sample(encoding, summary.sample, _SAMPLE_SHARE * limits.budget_bytes)
     resolved = _find_attributes(summary, schema.group_columns[:2])
     is_filtered = np.array([column.name not in resolved for column in encoding.columns])
@@ -124,7 +124,7 @@ def _count_exact_keys(all_keys: list[FamilyKeys], limits: WindowLimits, key_byte
     row_counts = np.concatenate([sizes.mean_row_counts for sizes in singles])
     order = np.argsort(-row_counts)
     total_bytes = key_bytes * np.concatenate([sizes.key_counts for sizes in singles])[order].cumsum()
-    tier_count = max(np.count_nonzero(total_bytes <= min(max_bytes, limits.max_exact_total_bytes)), 1)
+    tier_count = max(int(np.searchsorted(total_bytes, min(max_bytes, limits.max_exact_total_bytes))), 1)
     min_row_count = row_counts[order[tier_count - 1]]
     counts = []
     for keys in all_keys:

@@ -1,7 +1,7 @@
 """The second message of a host: every additive parameter of its rows."""
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
@@ -16,7 +16,7 @@ from draftmark.model.training.blocks import Block, BlockId, BlockLayout, BlockTo
 from draftmark.model.training.outliers import remove_outliers
 from draftmark.model.training.plan import Plan
 from draftmark.model.training.range_coder import DECODE, ENCODE, create_coder, finish_encoding, start_stream
-from draftmark.model.training.row_encoding import EncodedRows, RowEncoder, concatenate_rows
+from draftmark.model.training.row_encoding import EncodedRows, RowEncoder
 from draftmark.model.training.tier_sums import add_key_totals
 from draftmark.schema import TableSchema
 
@@ -41,25 +41,30 @@ class RowSummer:
     def __init__(self, schema: TableSchema, plan: Plan) -> None:
         self._schema, self._plan, encoding = schema, plan, plan.structure.encoding
         self._encoder, self._totals = RowEncoder(encoding), BlockTotals(plan)
-        self._pending: list[EncodedRows] = []
+        self._pending_rows: list[EncodedRows] = []
+        self._pending_keys: list[np.ndarray] = []
         self._row_count = 0
         self.statistics = self._encoder.statistics
         self.column_summaries: list[ColumnSummary] = []
-        # [family][key, weight]. The last key collects the rows of all the keys without exact totals.
-        self.key_totals = [np.zeros((family.exact_key_count + 1, encoding.weight_count)) for family in plan.families]
+        self._family_starts = np.cumsum([0, *(family.exact_key_count for family in plan.families)])
+        self._key_totals = np.zeros((self._family_starts[-1], encoding.weight_count))
 
     def add_batch(self, batch: Batch) -> None:
-        if count_bytes(self._pending) > _MAX_PENDING_BYTES:
+        if count_bytes([self._pending_rows, self._pending_keys]) > _MAX_PENDING_BYTES:
             for block_id, block in self._sum_pending_rows():
                 self._totals.add_block(block_id, block)
         parts = [(self.column_summaries, self._row_count), (batch.summarize_columns(), batch.row_count)]
         self.column_summaries = merge_summaries(self._schema, parts)
         self._row_count += batch.row_count
         rows, weights = self._encoder.encode_batch(pa.record_batch(batch.arrays))
-        self._pending.append(rows)
-        for family, totals in zip(self._plan.families, self.key_totals, strict=True):
-            if family.exact_key_count:
-                add_key_totals(family.find_keys(self._plan.structure.encoding, rows, len(totals) - 1), weights, totals)
+        encoding = self._plan.structure.encoding
+        keys = np.array([family.find_keys(encoding, rows, family.host_key_count) for family in self._plan.families])
+        add_key_totals(keys, self._family_starts, weights, self._key_totals)
+        self._pending_rows.append(replace(rows, fine_bins=[]))
+        self._pending_keys.append(keys)
+
+    def get_exact_totals(self) -> list[np.ndarray]:
+        return np.split(self._key_totals.T, self._family_starts[1:-1], axis=1)
 
     def finish_blocks(self) -> Iterator[tuple[BlockId, Block]]:
         for block_id, block in self._sum_pending_rows():
@@ -68,8 +73,8 @@ class RowSummer:
             yield block_id, block
 
     def _sum_pending_rows(self) -> Iterator[tuple[BlockId, Block]]:
-        rows, self._pending = concatenate_rows(self._pending) if self._pending else None, []
-        return BlockLayout(self._plan, self.statistics[-1].counts).sum_blocks(rows)
+        keys, self._pending_keys = self._pending_keys, []
+        return BlockLayout(self._plan, self.statistics[-1].counts).sum_blocks(self._pending_rows, keys)
 
 
 def report_rows(schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], seed: int) -> Report:
@@ -81,7 +86,7 @@ def report_rows(schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], see
         seed,
         summer.column_summaries,
         summer.statistics,
-        [totals[:-1].T for totals in summer.key_totals],
+        summer.get_exact_totals(),
         list(encode_blocks(plan, summer.statistics[-1].counts, summer.finish_blocks(), seed)),
         build_delta(schema, outliers, 1.0, 0) if outliers else b"",
     )
@@ -101,7 +106,7 @@ def encode_blocks(
 
 def decode_blocks(plan: Plan, report: Report) -> Iterator[tuple[BlockId, Block]]:
     layout, coder = BlockLayout(plan, report.statistics[-1].counts), create_coder(DECODE, report.seed)
-    for (block_id, block), content in zip(layout.sum_blocks(None), report.coded_blocks, strict=True):
+    for (block_id, block), content in zip(layout.allocate_blocks(), report.coded_blocks, strict=True):
         coder = start_stream(coder, content)
         layout.exchange_block(coder, block_id, block)
         yield block_id, block

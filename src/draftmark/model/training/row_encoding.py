@@ -9,6 +9,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.structure import ColumnEncoding, Encoding
 from draftmark.model.simd.lanes import LANE_COUNT, compile_kernel
+from draftmark.model.training.bin_search import add_bin_values, create_bin_search, search_bins
 from draftmark.model.training.categories import encode_category
 
 PLACEHOLDER_COLUMN = ""  # The all-NULL category of a table that has no other column to encode.
@@ -54,6 +55,9 @@ class RowEncoder:
     def __init__(self, encoding: Encoding) -> None:
         self._encoding = encoding
         self._top_bins = [column.levels.map_fine_bins(-1) for column in encoding.columns]
+        bounds = enumerate(column.bounds for column in encoding.columns)
+        self._searches = {index: create_bin_search(item) for index, item in bounds if item is not None}
+        self._time_search = create_bin_search(encoding.time_bounds)
         self.statistics = [_allocate_statistics(column.levels.edges[-1], column.bounds) for column in encoding.columns]
         self.statistics.append(_allocate_statistics(len(encoding.time_bounds) + 1, encoding.time_bounds))
 
@@ -68,24 +72,17 @@ class RowEncoder:
                 fine_bins = np.zeros(len(rows), np.int32) if is_placeholder else _read_codes(column, rows)
                 statistics.counts[:] += np.bincount(fine_bins, minlength=len(statistics.counts))
             else:
-                values, is_valid = read_numbers(rows[column.name])
-                fine_bins = (_search_bounds(column.bounds, values) + np.uint16(1)) * is_valid
-                unit = encoding.measure_units.get(column.name, 1.0)
-                _add_values(fine_bins, values, unit, statistics)
-                if column.name in encoding.measure_units:
-                    _, valid_weight, sum_weight = encoding.measure_weights[column.name]
-                    np.divide(values, unit, out=weights[sum_weight])
-                    if valid_weight:
-                        weights[valid_weight] = is_valid
+                fine_bins = self._encode_numbers(index, rows[column.name], weights)
             all_fine_bins.append(fine_bins)
             self._top_bins[index].take(fine_bins, out=top_bins[index], mode="clip")
         weights[0] = 1
         times = read_times(rows, encoding.time_column)
-        time_bins = _search_bounds(encoding.time_bounds, times)
-        _add_values(time_bins, times, np.inf, self.statistics[-1])  # Sums of times are not needed, so they stay 0.
+        time_bins = np.zeros(len(rows), np.uint16)
+        search_bins(self._time_search, times, time_bins)
+        add_bin_values(time_bins, times, np.empty(0), self.statistics[-1])
         encoded = EncodedRows(
             all_fine_bins,
-            np.empty(top_bins.shape[::-1], np.uint16),
+            np.zeros(top_bins.shape[::-1], np.uint16),
             time_bins,
             np.zeros((len(rows), len(weights) + -len(weights) % LANE_COUNT), np.float32),
         )
@@ -93,13 +90,29 @@ class RowEncoder:
         _transpose_matrix(weights, encoded.weights)
         return encoded, weights
 
+    def _encode_numbers(self, index: int, array: pa.Array, weights: np.ndarray) -> np.ndarray:
+        """Return the fine bins of the column `index`. If it is a measure, fill its `weights`."""
+        encoding, name = self._encoding, self._encoding.columns[index].name
+        values, is_valid = read_numbers(array)
+        fine_bins, scaled_values = np.zeros(len(values), np.uint16), np.empty(0)
+        search_bins(self._searches[index], values, fine_bins)
+        fine_bins += 1
+        fine_bins *= is_valid
+        if name in encoding.measure_units:
+            _, valid_weight, sum_weight = encoding.measure_weights[name]
+            scaled_values = np.divide(values, encoding.measure_units[name], out=weights[sum_weight])
+            if valid_weight:
+                weights[valid_weight] = is_valid
+        add_bin_values(fine_bins, values, scaled_values, self.statistics[index])
+        return fine_bins
+
 
 def encode_rows(encoding: Encoding, rows: pa.RecordBatch) -> EncodedRows:
     encoder, step = RowEncoder(encoding), _SLICE_VALUE_COUNT // rows.num_columns
-    return concatenate_rows([encoder.encode_batch(rows.slice(start, step))[0] for start in range(0, len(rows), step)])
+    return _concatenate_rows([encoder.encode_batch(rows.slice(start, step))[0] for start in range(0, len(rows), step)])
 
 
-def concatenate_rows(parts: list[EncodedRows]) -> EncodedRows:
+def _concatenate_rows(parts: list[EncodedRows]) -> EncodedRows:
     if len(parts) == 1:
         return parts[0]
     return EncodedRows(
@@ -110,10 +123,11 @@ def concatenate_rows(parts: list[EncodedRows]) -> EncodedRows:
     )
 
 
-def sort_rows(labels: np.ndarray, label_count: int) -> tuple[np.ndarray, np.ndarray]:
-    """Return the row indices in the stable order of `labels`, and each label's start among them."""
-    starts, order = np.zeros(label_count + 2, np.int64), np.empty(len(labels), np.uint32)
-    _sort_labels(labels.astype(np.int32, copy=False), order, starts)
+def sort_rows(labels: np.ndarray, label_count: int, indices: np.ndarray | None = None) -> tuple[np.ndarray, np.ndarray]:
+    """Return the stable order of `labels`, or of `labels[indices]`, and each label's start within it."""
+    starts, order = np.zeros(label_count + 2, np.int64), np.zeros(len(labels), np.uint32)
+    indices = np.arange(len(labels), dtype=np.uint32) if indices is None else indices
+    _sort_labels(labels.astype(np.int32, copy=False), indices, order, starts)
     return order, starts[:-1]
 
 
@@ -126,41 +140,15 @@ def _allocate_statistics(bin_count: int, bounds: np.ndarray | None) -> FineBins:
 
 
 @compile_kernel
-def _sort_labels(labels: np.ndarray, order: np.ndarray, starts: np.ndarray) -> None:
+def _sort_labels(labels: np.ndarray, indices: np.ndarray, order: np.ndarray, starts: np.ndarray) -> None:
     for label in labels:
         starts[np.uint32(label + 2)] += 1
     for index in range(1, len(starts)):
         starts[index] += starts[index - 1]
-    for row, label in enumerate(labels):
+    for row, index in enumerate(indices):
+        label = labels[index]
         order[np.uint64(starts[np.uint32(label + 1)])] = row
         starts[np.uint32(label + 1)] += 1
-
-
-@compile_kernel
-def _add_values(bins: np.ndarray, values: np.ndarray, unit: float, statistics: FineBins) -> None:
-    counts, minima, maxima, sums, squares = statistics
-    for row, index in enumerate(bins):
-        value = values[row]
-        counts[index] += 1
-        sums[index] += value / unit
-        squares[index] += (value / unit) ** 2
-        minima[index], maxima[index] = min(minima[index], value), max(maxima[index], value)
-
-
-@compile_kernel
-def _search_bounds(bounds: np.ndarray, values: np.ndarray) -> np.ndarray:
-    """Return the number of `bounds` at or below each value. A batch's searches advance together, so loads overlap."""
-    bins, indices = np.zeros(len(values), np.uint16), np.empty(_BATCH_SIZE, np.uint32)
-    for start in range(0, len(values) if len(bounds) else 0, _BATCH_SIZE):
-        batch, length = values[start : start + _BATCH_SIZE], len(bounds)
-        indices[:] = 0
-        while length > 1:
-            half, length = np.uint32(length // 2), length - length // 2
-            for row in range(len(batch)):
-                indices[row] += half * np.uint32(bounds[indices[row] + half] <= batch[row])
-        for row in range(len(batch)):
-            bins[start + row] = indices[row] + (bounds[indices[row]] <= batch[row])
-    return bins
 
 
 @compile_kernel

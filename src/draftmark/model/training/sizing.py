@@ -1,6 +1,6 @@
 """The byte budget of a window, and the limits of its training that follow from the budget and the hosts."""
 
-from dataclasses import dataclass
+import msgspec
 
 from draftmark.schema import TableSchema
 
@@ -30,8 +30,7 @@ def compute_budget_bytes(schema: TableSchema, row_count: int, is_settled: bool) 
     return int(min(max(share * raw_bytes, floor_bytes), MAX_WINDOW_BYTES))
 
 
-@dataclass(frozen=True)
-class WindowLimits:
+class WindowLimits(msgspec.Struct, frozen=True):
     budget_bytes: float
     host_count: int
     sample_rate: float

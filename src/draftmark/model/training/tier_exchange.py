@@ -11,7 +11,7 @@ from draftmark.model.format.model import (
     TOTALS_ROUNDING_SHARE,
     find_parent,
 )
-from draftmark.model.simd.lanes import compile_inline, compile_kernel
+from draftmark.model.simd.lanes import Record, compile_inline, compile_kernel
 from draftmark.model.training.predictions import KeyMoments, SlotPredictions
 from draftmark.model.training.range_coder import (
     Coder,
@@ -20,7 +20,7 @@ from draftmark.model.training.range_coder import (
     exchange_partition,
     exchange_real,
 )
-from draftmark.model.training.tier_sums import Geometry, TierSums, map_top_bins
+from draftmark.model.training.tier_sums import Geometry, SlotMaps, TierSums
 
 # The coder's kinds: a grid's number for its counts, that plus _SUM_KINDS for its sums, and these.
 _SUM_KINDS, _KEY_KIND, _NODE_KIND, _ZERO_KIND, _VALID_KIND = 4, 9, 10, 11, 12
@@ -30,8 +30,9 @@ _PRIOR_ROW_COUNT = 12
 @compile_kernel
 def exchange_tier_counts(
     coder: Coder,
-    tier: np.void,
+    tier: Record,
     geometry: Geometry,
+    maps: SlotMaps,
     predictions: SlotPredictions,
     expected_row_count: float,
     sums: TierSums,
@@ -42,8 +43,7 @@ def exchange_tier_counts(
     time_priors = grid.row_counts[grid.starts[tier.time_levels[ARRIVALS]] :][: tier.bucket_counts[ARRIVALS]]
     coarse_shares, profile_shares = np.zeros(sums.counts.shape[2]), np.zeros(starts[profile_level, -1])
     child_starts = np.full(len(coarse_shares) + 1, len(profile_shares))
-    coarse_slots, profile_slots = map_top_bins(geometry, coarse_level), map_top_bins(geometry, profile_level)
-    columns = np.flatnonzero(np.diff(starts[0]) * tier.bucket_counts[PROFILE])
+    columns, coarse_slots, profile_slots, _ = maps
     for column in columns:
         coarse_offset = predictions.starts[coarse_level, column] - starts[coarse_level, column]
         fine_offset = predictions.starts[profile_level, column] - starts[profile_level, column]
@@ -102,7 +102,7 @@ def _exchange_nodes(
 @compile_kernel
 def exchange_tier_sums(
     coder: Coder,
-    tier: np.void,
+    tier: Record,
     slot_starts: np.ndarray,
     key_moments: KeyMoments,
     predictions: SlotPredictions,

@@ -6,9 +6,12 @@ import numpy as np
 
 from draftmark.model.format.bins import TimeGrid
 from draftmark.model.format.model import ARRIVALS, COUNTS, PROFILE, SERIES, TOTALS
-from draftmark.model.simd.lanes import LANE_COUNT, add_lanes, compile_kernel
+from draftmark.model.simd.lanes import LANE_COUNT, Record, add_lanes, allocate_aligned, compile_inline, compile_kernel
+from draftmark.model.training.packed_rows import PackedRows, prefetch_record
 
-_BATCH_SIZE = 64
+_MAX_RUN_LENGTH = 4096  # A run is summed in float32.
+_MIN_RUN_ROWS_PER_SLOT = 3
+_TOTALS_BLOCK_SIZE = 128
 
 
 class TierSums(NamedTuple):
@@ -22,13 +25,6 @@ class TierSums(NamedTuple):
     node_counts: np.ndarray  # [key, tree, node]
 
 
-class RowArrays(NamedTuple):
-    top_bins: np.ndarray  # [row, column]
-    time_bins: np.ndarray
-    weights: np.ndarray
-    leaves: np.ndarray  # [row, tree]
-
-
 class Geometry(NamedTuple):
     time_grid: TimeGrid  # With the row counts of the host.
     bin_parents: np.ndarray
@@ -36,80 +32,165 @@ class Geometry(NamedTuple):
     split_nodes: np.ndarray  # [tree, split - 1], or -1 past the tree's last split.
 
 
-def allocate_tier_sums(tier: np.void, tree_count: int) -> TierSums:
+class SlotMaps(NamedTuple):
+    columns: np.ndarray  # Those with slots.
+    coarse_slots: np.ndarray  # [column, top bin]
+    profile_slots: np.ndarray  # [column, top bin]
+    parents: np.ndarray  # [profile slot]: the coarse slot.
+
+
+def create_slot_maps(tier: Record, geometry: Geometry) -> SlotMaps:
+    coarse_slots, profile_slots = (
+        geometry.bin_parents[level] + geometry.slot_starts[level, :-1, None].astype(np.uint32)
+        for level in tier["bin_levels"][SERIES:]
+    )
+    columns = np.flatnonzero(np.diff(geometry.slot_starts[0]) * tier["bucket_counts"][PROFILE]).astype(np.uint32)
+    parents = np.zeros(tier["bucket_counts"][PROFILE] * tier["slot_counts"][PROFILE], np.uint32)
+    parents[profile_slots[columns]] = coarse_slots[columns]
+    return SlotMaps(columns, coarse_slots, profile_slots, parents)
+
+
+def allocate_tier_sums(tier: Record, tree_count: int) -> TierSums:
     key_count, buckets, slots = tier["key_count"], tier["bucket_counts"], tier["slot_counts"]
     total_width, width = (count + -count % LANE_COUNT for count in tier["weight_counts"][[TOTALS, SERIES]])
     width = width if tier["weight_counts"][SERIES] > 1 else 1
     return TierSums(
         np.zeros((key_count, buckets[ARRIVALS])),
-        np.zeros((key_count, buckets[TOTALS], total_width)),
+        allocate_aligned((key_count, buckets[TOTALS], total_width)),
         np.zeros((key_count, buckets[COUNTS], slots[COUNTS])),
-        np.zeros((key_count, buckets[SERIES], slots[SERIES], width)),
-        np.zeros((key_count, buckets[PROFILE] * slots[PROFILE], width)),
+        allocate_aligned((key_count, buckets[SERIES], slots[SERIES], width)),
+        allocate_aligned((key_count, buckets[PROFILE] * slots[PROFILE], width)),
         np.zeros((key_count, tree_count, 2 * tier["reported_split_count"] + 1)),
     )
 
 
 @compile_kernel
 def add_tier_rows(
-    tier: np.void, geometry: Geometry, rows: RowArrays, order: np.ndarray, starts: np.ndarray, sums: TierSums
+    tier: Record,
+    geometry: Geometry,
+    maps: SlotMaps,
+    rows: PackedRows,
+    order: np.ndarray,
+    starts: np.ndarray,
+    sums: TierSums,
 ) -> None:
-    """`order[starts[key] : starts[key + 1]]` are the rows of each key of the family."""
+    """`order[starts[key] : starts[key + 1]]` are the rows of each key of the family, in time order.
+
+    A run is a sequence of one key's rows within one time bucket of COUNTS.
+    """
     buckets, levels = geometry.time_grid.parents, tier.time_levels
-    columns = np.flatnonzero(np.diff(geometry.slot_starts[0]) * tier.bucket_counts[PROFILE]).astype(np.uint32)
-    coarse_slots = map_top_bins(geometry, tier.bin_levels[SERIES])
-    profile_slots = map_top_bins(geometry, tier.bin_levels[PROFILE])
     ancestors = _find_ancestors(geometry.split_nodes, tier.reported_split_count)
-    arrivals, totals, counts, series, profile, node_counts = sums
-    total_width, width, slot_count = totals.shape[2], series.shape[3], series.shape[2]
-    weights = np.empty((_BATCH_SIZE, total_width), np.float32)
-    top_bins = np.empty((_BATCH_SIZE, rows.top_bins.shape[1]), np.uint16)
-    time_bins, flat_counts = np.empty(_BATCH_SIZE, np.uint16), counts.ravel()
-    flat_series, flat_profile = series.ravel(), profile.ravel()
+    run_sums = np.zeros(sums.profile.shape[1:], np.float32)
     for key in range(tier.key_count):
-        stop = starts[tier.first_key + key + 1]
-        for start in range(starts[tier.first_key + key], stop, _BATCH_SIZE):
-            batch_size = min(_BATCH_SIZE, stop - start)
-            for index in range(batch_size):  # This loop has few dependent operations, so its cache misses overlap.
-                row = order[start + index]
-                time_bins[index], weights[index, 0] = rows.time_bins[row], rows.weights[row, total_width - 1]
-                top_bins[index, 0] = rows.top_bins[row, 0] + rows.leaves[row, 0]
-            for index in range(batch_size):
-                row, time_bin = np.int64(order[start + index]), time_bins[index]
-                arrivals[key, buckets[levels[ARRIVALS], time_bin]] += 1
-                cell = key * totals.shape[1] + buckets[levels[TOTALS], time_bin]
-                for lane in range(0, total_width, LANE_COUNT):
-                    add_lanes(totals, cell * total_width + lane, rows.weights, row * total_width + lane, 1)
-                for tree in range(len(ancestors)):
-                    node_counts[key, tree, ancestors[tree, rows.leaves[row, tree]]] += 1
-                counts_start = (key * counts.shape[1] + buckets[levels[COUNTS], time_bin]) * slot_count
-                series_start = (key * series.shape[1] + buckets[levels[SERIES], time_bin]) * slot_count
-                for column in columns:
-                    top_bin = rows.top_bins[row, column]
-                    flat_counts[np.uint64(counts_start + coarse_slots[column, top_bin])] += 1
-                    series_index = (series_start + coarse_slots[column, top_bin]) * width
-                    profile_index = (key * profile.shape[1] + profile_slots[column, top_bin]) * width
-                    if width == 1:
-                        flat_series[series_index] += 1
-                        flat_profile[profile_index] += 1
-                        continue
-                    for lane in range(0, width, LANE_COUNT):
-                        add_lanes(series, series_index + lane, rows.weights, row * width + lane, 1)
-                        add_lanes(profile, profile_index + lane, rows.weights, row * width + lane, 1)
+        start, stop = starts[tier.first_key + key], starts[tier.first_key + key + 1]
+        while start < stop:
+            time_bin = rows.bins[order[start], rows.time_field]
+            run_stop = _add_run_totals(tier, buckets, ancestors, rows, order, start, stop, key, sums)
+            slot_count, run = sums.counts.shape[2], order[start:run_stop]
+            first_cells = (
+                (key * sums.counts.shape[1] + buckets[levels[COUNTS], time_bin]) * slot_count,
+                (key * sums.series.shape[1] + buckets[levels[SERIES], time_bin]) * slot_count,
+                key * sums.profile.shape[1],
+            )
+            if run_sums.shape[1] > 1 and len(run) * len(maps.columns) > _MIN_RUN_ROWS_PER_SLOT * len(run_sums):
+                _add_long_run(maps, rows, run, first_cells, run_sums, sums)
+            else:
+                _add_short_run(maps, rows, run, first_cells, sums)
+            start = run_stop
         for tree in range(len(ancestors)):
+            counts = sums.node_counts[key, tree]
             for split in range(tier.reported_split_count, 0, -1):
-                node = geometry.split_nodes[tree, split - 1]
-                if node >= 0:
-                    node_counts[key, tree, node] = node_counts[key, tree, 2 * split - 1 : 2 * split + 1].sum()
+                if geometry.split_nodes[tree, split - 1] >= 0:
+                    counts[geometry.split_nodes[tree, split - 1]] = counts[2 * split - 1] + counts[2 * split]
 
 
-@compile_kernel
-def map_top_bins(geometry: Geometry, level: int) -> np.ndarray:
-    """Return the slot of `level` for [column, top bin]."""
-    slots = geometry.bin_parents[level].astype(np.int32)
-    for column in range(len(slots)):
-        slots[column] += np.int32(geometry.slot_starts[level, column])
-    return slots
+@compile_inline
+def _add_weights(target: np.ndarray, cell: int, source: np.ndarray, source_index: int) -> None:
+    """Add to one cell of `target`, whose last axis is the weight, from a flat index of `source`."""
+    for lane in range(0, target.shape[-1], LANE_COUNT):
+        add_lanes(target, cell * target.shape[-1] + lane, source, source_index + lane, 1)
+
+
+@compile_inline
+def _locate_weights(rows: PackedRows, row: int) -> int:
+    return row * rows.weights.shape[1] + rows.first_weight
+
+
+@compile_inline
+def _add_run_totals(
+    tier: Record,
+    buckets: np.ndarray,
+    ancestors: np.ndarray,
+    rows: PackedRows,
+    order: np.ndarray,
+    start: int,
+    stop: int,
+    key: int,
+    sums: TierSums,
+) -> int:
+    """Add the run that begins at `order[start]` to the grids without slots, and return its end."""
+    levels, time_field = tier.time_levels, np.uint64(rows.time_field)
+    arrival_buckets, total_buckets, run_buckets = (
+        buckets[levels[ARRIVALS]],
+        buckets[levels[TOTALS]],
+        buckets[levels[COUNTS]],
+    )
+    arrivals, node_counts = sums.arrivals[key], sums.node_counts[key]
+    run_bucket, stop = run_buckets[rows.bins[order[start], time_field]], min(stop, start + _MAX_RUN_LENGTH)
+    for index in range(start, stop):
+        prefetch_record(rows, order, index, rows.bins.shape[1])
+        row = order[np.uint64(index)]
+        time_bin = rows.bins[row, time_field]
+        if run_buckets[time_bin] != run_bucket:
+            return index
+        arrivals[arrival_buckets[time_bin]] += 1
+        cell = key * sums.totals.shape[1] + total_buckets[time_bin]
+        _add_weights(sums.totals, cell, rows.weights, _locate_weights(rows, row))
+        for tree in range(len(ancestors) if tier.reported_split_count else 0):
+            node_counts[tree, ancestors[tree, rows.bins[row, np.uint64(rows.time_field + 1 + tree)]]] += 1
+    return stop
+
+
+@compile_inline
+def _add_short_run(
+    maps: SlotMaps, rows: PackedRows, run: np.ndarray, first_cells: tuple[int, int, int], sums: TierSums
+) -> None:
+    """The row counts of SERIES may be omitted, since the coding derives them from COUNTS."""
+    counts_cell, series_cell, profile_cell = first_cells
+    for row in run:
+        source_index = _locate_weights(rows, row)
+        for column in maps.columns:
+            top_bin = rows.bins[row, column]
+            coarse_slot, profile_slot = maps.coarse_slots[column, top_bin], maps.profile_slots[column, top_bin]
+            sums.counts.flat[counts_cell + coarse_slot] += 1
+            if sums.profile.shape[2] == 1:
+                sums.profile.flat[profile_cell + profile_slot] += 1
+            else:
+                _add_weights(sums.series, series_cell + coarse_slot, rows.weights, source_index)
+                _add_weights(sums.profile, profile_cell + profile_slot, rows.weights, source_index)
+
+
+@compile_inline
+def _add_long_run(
+    maps: SlotMaps,
+    rows: PackedRows,
+    run: np.ndarray,
+    first_cells: tuple[int, int, int],
+    run_sums: np.ndarray,
+    sums: TierSums,
+) -> None:
+    """Sum the run by profile slot, and then add each slot to all three grids. `run_sums` is zero before and after."""
+    counts_cell, series_cell, profile_cell = first_cells
+    for row in run:
+        for column in maps.columns:
+            slot = maps.profile_slots[column, rows.bins[row, column]]
+            _add_weights(run_sums, slot, rows.weights, _locate_weights(rows, row))
+    for slot, parent in enumerate(maps.parents):
+        if run_sums[slot, 0]:
+            sums.counts.flat[counts_cell + parent] += run_sums[slot, 0]
+            _add_weights(sums.series, series_cell + parent, run_sums, slot * run_sums.shape[1])
+            _add_weights(sums.profile, profile_cell + slot, run_sums, slot * run_sums.shape[1])
+            run_sums[slot] = 0
 
 
 @compile_kernel
@@ -124,8 +205,19 @@ def _find_ancestors(split_nodes: np.ndarray, split_count: int) -> np.ndarray:
 
 
 @compile_kernel
-def add_key_totals(keys: np.ndarray, weights: np.ndarray, totals: np.ndarray) -> None:
-    """Add the float64 `weights` [weight, row] to `totals` [key, weight]."""
-    for row, key in enumerate(keys):
+def add_key_totals(keys: np.ndarray, family_starts: np.ndarray, weights: np.ndarray, totals: np.ndarray) -> None:
+    """Add the float64 `weights` [weight, row] to `totals` [key of any family, weight], skipping later `keys`.
+
+    `keys` is [family, row].
+    """
+    block = np.empty((_TOTALS_BLOCK_SIZE, len(weights)))
+    for start in range(0, keys.shape[1], len(block)):
+        size = min(len(block), keys.shape[1] - start)
         for weight in range(len(weights)):
-            totals[np.uint32(key), weight] += weights[weight, row]
+            for index in range(size):
+                block[index, weight] = weights[weight, np.uint64(start + index)]
+        for index in range(size):
+            for family in range(len(keys)):
+                key = family_starts[family] + keys[family, np.uint64(start + index)]
+                for weight in range(len(weights) if key < family_starts[family + 1] else 0):
+                    totals[np.uint64(key), weight] += block[index, weight]

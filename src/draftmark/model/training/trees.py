@@ -12,6 +12,7 @@ from draftmark.model.training.row_encoding import EncodedRows, sort_rows
 
 TREE_COUNT = 4
 
+_MIN_FULL_BUDGET_BYTES = 6e6  # Smaller windows are frequent, and each tree costs them 70 ns a row.
 _MAX_COMPONENT_COUNT = 3000
 _MIN_SPLIT_ROW_COUNT = 48
 _MAX_SEARCH_ROW_COUNT = 8000
@@ -36,14 +37,15 @@ def learn_structure(
     time_sizes = encoding.time_levels.sizes
     time_level = int(np.flatnonzero(time_sizes <= np.clip(layout.starts[-1] / 3, 1, 200))[-1])
     component_bytes = _count_component_bytes(layout, time_sizes[time_level])
-    component_count = int(np.clip(budget_bytes / TREE_COUNT / component_bytes, 1, _MAX_COMPONENT_COUNT))
+    tree_count = TREE_COUNT if budget_bytes >= _MIN_FULL_BUDGET_BYTES else 2
+    component_count = int(np.clip(budget_bytes / tree_count / component_bytes, 1, _MAX_COMPONENT_COUNT))
     values = np.ascontiguousarray(feature_values[np.arange(len(feature_columns)), top_bins[:, feature_columns]])
     magnitudes = np.abs(sample.weights[:, : 1 + len(encoding.measure_units)])
     importances = 1 + (magnitudes / (magnitudes.mean(0, dtype=np.float64) + TINY)).mean(1)
     dependence = np.max([measure_dependence(feature_columns, feature_values, top_bins, item) for item in contexts], 0)
     is_relevant_pair = np.outer(is_filtered, is_filtered) & ~np.eye(column_count, dtype=bool)
     trees, priorities, errors = [], np.ones(column_count), np.full((column_count, column_count), np.inf)
-    for _ in range(TREE_COUNT):
+    for _ in range(tree_count):
         weights = (priorities * (0.02 + is_filtered))[feature_columns]
         pair_weights = np.outer(weights, weights) * (feature_columns[:, None] != feature_columns)
         variance_weights = weights * (_VARIANCE_WEIGHT + _CONTEXT_WEIGHT * dependence[feature_columns] ** 2)
