@@ -30,6 +30,7 @@ _SMALL_KEY_PIECE_SHARE = 1.0
 _SMALL_KEY_PIECE_BYTES = 1e6
 # The whole table is on every shard, so past this size its pieces get only a quarter of that share.
 _SMALL_PIECES_BYTES = 32e6
+_MIN_SHAPE_SHARE = 0.25
 _KEY_OVERHEAD_BYTES = 24
 _SIZE_CLASSES_PER_DOUBLING = 4
 
@@ -137,11 +138,14 @@ def assign_tiers(
     allowances[0] *= 8  # Totals and time series, a third of all queries, read only this key.
     budget_bytes = min(compute_budget_bytes(raw_bytes[0], is_settled), max_bytes)
     available_bytes = max(budget_bytes - _KEY_OVERHEAD_BYTES * len(row_counts), budget_bytes / 2)
+    lowest_bytes = record_bytes[lowest].sum()
+    # However many keys need totals, the largest ones keep their shapes.
+    available_bytes = max(available_bytes + lowest_bytes / 2, lowest_bytes + _MIN_SHAPE_SHARE * budget_bytes)
     key_tiers, low, high = lowest, -50.0, 30.0
     for _ in range(17):
         exponent = (low + high) / 2
         candidate = np.clip(np.searchsorted(record_bytes, allowances * 2**exponent, "right") - 1, lowest, highest)
-        if record_bytes[candidate].sum() - record_bytes[lowest].sum() / 2 <= available_bytes:
+        if record_bytes[candidate].sum() <= available_bytes:
             key_tiers, low = candidate, exponent
         else:
             high = exponent
