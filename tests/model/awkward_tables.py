@@ -157,22 +157,27 @@ def generate_clusters(random):
 
 def generate_correlated_drift(random):
     """Correlated features that follow the time of day and a counter, in keys of every size."""
-    hours, factors = np.sort(random.uniform(0, 72, ROW_COUNT)), random.normal(0, 1, (4, ROW_COUNT))
+    hours, factors = np.sort(random.uniform(0, 72, ROW_COUNT)), random.normal(0, 1, (6, ROW_COUNT))
     features = {
         "sequence": hours + 5 * factors[0],
         "load": np.exp(np.sin(hours / 4) + 0.5 * factors[1]),
         "queue": random.poisson(np.exp(1 + np.sin(hours / 4) + 0.3 * factors[2])),
-        "margin": factors[1] * factors[2] + factors[3] + hours / 50,
+        "margin": factors[1] + factors[2] + 2 * factors[3] + hours / 20,
     }
 
-    def draw_query(filter_count):
-        names = random.choice(list(features), filter_count, replace=False)
+    smooth_names = ["margin", "length", "width"]
+    features |= {"length": np.exp(0.3 * factors[3] + factors[4] + hours / 72), "width": factors[5] + hours / 72}
+
+    def draw_query(filter_count, candidates=tuple(features), has_time_range=True):
+        names = random.choice(candidates, filter_count, replace=False)
         filters = [f"{name} {random.choice(['<', '>='])} {random.choice(features[name])}" for name in names]
-        time_range = format_hours(random.uniform(0, 50), random.uniform(2, 30))
+        time_range = format_hours(random.uniform(0, 50), random.uniform(2, 30)) if has_time_range else "TRUE"
         return format_query(random.choice(list(features)), time_range, *filters, key=random.choice([None, "account"]))
 
     classes = {f"filters_{count}": lambda count=count: draw_query(count) for count in range(4)}
-    return {"ts": convert_hours(hours), "account": draw_zipf(random, 100, ROW_COUNT)} | features, classes
+    classes["smooth_triple"] = lambda: draw_query(3, smooth_names)
+    classes["whole_time"] = lambda: draw_query(random.integers(2, 4), smooth_names, has_time_range=False)
+    return {"ts": convert_hours(hours), "account": draw_zipf(random, 150, ROW_COUNT, 1.2)} | features, classes
 
 
 AWKWARD_TABLES = {

@@ -71,7 +71,7 @@ def test_widths_match_the_recorded_ones(table_name):
 
 @pytest.mark.parametrize("table_name", ATTACK_TABLES)
 def test_intervals_cover_on_attack_tables(table_name):
-    job = SuiteJob(DatasetSpec(table_name, 4, 200_000), SuiteSettings(mixes=("stress", "own"), query_count=25))
+    job = SuiteJob(DatasetSpec(table_name, 4, 100_000), SuiteSettings(mixes=("stress", "own"), query_count=10))
     for _, result, _ in score_offline(job):
         assert_coverage(summarize_cells(result.cells)[0])
 

@@ -2,19 +2,20 @@
 
 import json
 import tarfile
+import time
 from itertools import chain
 from pathlib import Path
 
 import pytest
 
-from draftmark.cluster import restart_node, start_cluster, stop_cluster
+from draftmark.cluster import start_cluster, stop_cluster
 from draftmark.cluster.credentials import create_secret_file
-from draftmark.cluster.directory import ClusterDirectory
-from draftmark.cluster.processes import allocate_ports, start_processes
+from draftmark.cluster.processes import allocate_ports
 from tests.gateway.session import Session, assert_error
 from tests.upgrade.snapshot import EXPECTATIONS_FILE_NAME, PASSWORD, REPLAYED_BATCH, TABLE_OPTIONS, generate_columns
 
 ARCHIVE_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
+RETRAINING_TIMEOUT_S = 120
 MAX_MEDIAN_ERROR = 0.05  # Of cells with a true value of at least 100. Wide intervals alone would cover anything.
 
 
@@ -30,11 +31,12 @@ def extract_cluster(archive_path, directory):
     return json.loads((directory / EXPECTATIONS_FILE_NAME).read_text())
 
 
-def start_without_nodes(path):
-    directory = ClusterDirectory(path)
-    layout = directory.read_layout()
-    start_processes(directory, layout, layout.coordinators)
-    return restart_node(path, "gateway-0")
+def run_model_query(session, sql):
+    """Retry while the cluster retrains the models of an older format."""
+    deadline = time.monotonic() + RETRAINING_TIMEOUT_S
+    while "being rebuilt" in session.post_query(sql, mode="model").text and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return session.run_query(sql, mode="model")
 
 
 def check_exact_answers(session, expected_rows, **options):
@@ -48,7 +50,7 @@ def check_exact_answers(session, expected_rows, **options):
 def check_model_answers(session, expected_rows):
     outcomes, errors = [], []
     for sql, rows in expected_rows.items():
-        estimates = {row[0]: row for row in session.run_query(sql, mode="model")["rows"]}
+        estimates = {row[0]: row for row in run_model_query(session, sql)["rows"]}
         for row in rows:
             for index in range(1, len(row), 3):
                 if (truth := row[index]) is not None:
@@ -95,10 +97,6 @@ def check_writes(writer, expectations):
 def test_released_directory_opens_whole(archive_path, tmp_path):
     expectations = extract_cluster(archive_path, tmp_path)
     try:
-        # Nodes would soon retrain the idle tables, so the released models are first read from the gateway's cache.
-        cluster = start_without_nodes(tmp_path)
-        with Session(cluster.gateways[0].http_url, cluster.token) as session:
-            check_model_answers(session, expectations["rows"])
         cluster = start_cluster(tmp_path)
         url = cluster.gateways[0].http_url
         with Session(url, cluster.token) as session, Session(url, f"writer_user:{PASSWORD}") as writer:

@@ -25,7 +25,6 @@ CODE_ERROR = 1.4
 _LEVEL_TOLERANCE = 1e-15  # Two inlined copies of decode_cdf may differ by a few units in the last place.
 _TAIL_VARIATION = 1.2  # In an outermost cell, the rate's slope is extrapolated and may be off by more than itself.
 _FAR_TAIL_VARIATION = 0.25  # Over the root of the cut: rates change fastest toward the far end of a tail.
-_MIN_TAIL_CUT = 1e-3  # Bounds the growth of that term.
 _CURVATURE_VARIATION = 0.8  # The slope is fitted, so most of the remaining error follows the change of slope.
 _SLOPE_VARIATION = 0.1  # The fitted slope itself errs by about this share.
 _MAX_ROUGHNESS = 4.0  # Beyond this, bound_cut_error already allows any split of the cell.
@@ -113,7 +112,7 @@ def _interpolate_cell(
     lower, upper = _gather_neighbor(cells, cell, -1, first, count), _gather_neighbor(cells, cell, 1, first, count)
     left, right = mass * _measure_step(lower, own), mass * _measure_step(own, upper)
     base, largest = max(min(rate, 1 - rate), 1e-9), max(max(0.0, abs(left)), abs(right))
-    tail_variation = largest * (_TAIL_VARIATION + _FAR_TAIL_VARIATION / math.sqrt(cut + _MIN_TAIL_CUT))
+    tail_variation = largest * (_TAIL_VARIATION + _FAR_TAIL_VARIATION / math.sqrt(cut))
     tail_variation += select_value(math.isnan(left) & math.isnan(right), base, 0.0)
     left_bend = _measure_bend(left, mass * _measure_step(_gather_neighbor(cells, cell, -2, first, count), lower))
     right_bend = _measure_bend(right, mass * _measure_step(upper, _gather_neighbor(cells, cell, 2, first, count)))
