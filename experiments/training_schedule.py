@@ -11,6 +11,7 @@ import click
 import msgspec
 import numpy as np
 
+from draftmark.bench.datasets import create_generator
 from draftmark.controller import training_policy
 from draftmark.controller.training_policy import JobKind, TrainingJob, TrainingPolicy
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
@@ -19,7 +20,8 @@ from draftmark.storage.model_files import FileReference
 
 _TICK_S = 2
 TICK_ROW_COUNT = 4_000_000
-_RAW_ROW_BYTES = 64
+_SCHEMA = create_generator("freight", 1, TICK_ROW_COUNT).schema
+_RAW_ROW_BYTES = _SCHEMA.raw_row_bytes
 _TRAINED_ROWS_PER_CORE_S = 1_200_000
 # Measured on freight: (rows, wire bytes over file bytes) of windows, and the sizes of a delta over its raw bytes.
 _WIRE_RATIOS = ((20e6, 0.337), (130e6, 0.45), (1e9, 0.47))
@@ -83,7 +85,7 @@ def simulate_ingest(cluster, tick_count):
                 jobs.append(_RunningJob(job, row_count * _RAW_ROW_BYTES * _DELTA_FILE_SHARE, 0, _TICK_S))
                 totals["wire_bytes"] += row_count * _RAW_ROW_BYTES * _DELTA_WIRE_SHARE
                 continue
-            size_bytes = compute_budget_bytes(row_count * _RAW_ROW_BYTES, job.output_kind is ModelKind.SETTLED)
+            size_bytes = compute_budget_bytes(_SCHEMA, row_count, job.output_kind is ModelKind.SETTLED)
             duration_s = cluster.fixed_job_s + size_bytes / cluster.model_bytes_per_s
             jobs.append(_RunningJob(job, size_bytes, row_count, duration_s))
             totals["wire_bytes"] += size_bytes * _interpolate_by_rows(_WIRE_RATIOS, row_count)

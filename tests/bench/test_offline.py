@@ -91,6 +91,7 @@ def test_shards_partition_the_rows_evenly(placement):
         ModelState("settled", 3),
         ModelState("streaming", 3, window_count=2, tick_count=2),
         ModelState("deltas", 3, tick_count=7),
+        ModelState("scheduled", 1),
     ],
 )
 def test_offline_models_cover_every_row_and_answer_every_class(state):

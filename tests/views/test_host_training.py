@@ -8,6 +8,8 @@ from draftmark.controller.replica_placement import ReplicaPlanner
 from draftmark.controller.training_policy import JobKind
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.training.window_training import ReportRequest, SummaryRequest
+from draftmark.model.wire.wire_format import decompress_message
 from draftmark.node import piece_collector, shard_trainer
 from draftmark.node.shard_groups import group_sources
 from draftmark.sql.aggregation import Aggregation, And, Measure
@@ -28,7 +30,8 @@ def count_values(view, schema):
         (32, 1, 10**9, [3]),
         (200, 8, 20_000_000, [8]),
         (200, 200, 20_000_000, range(67, 90)),
-        (200, 200, 10**9, [200]),
+        (200, 200, 10**9, range(67, 90)),
+        (200, 200, 10**11, [200]),
     ],
 )
 def test_groups_cover_each_shard_once_and_stay_on_one_host(node_count, host_count, row_count, expected_counts):
@@ -43,7 +46,11 @@ def test_groups_cover_each_shard_once_and_stay_on_one_host(node_count, host_coun
     assert all(len({hosts[source.node_id] for source in group}) == 1 for group in groups)
 
 
-@pytest.mark.parametrize("failing_round", [None, "sketch", "piece"])
+def get_round(request):
+    return type(decompress_message(request.message, SummaryRequest | ReportRequest)[0])
+
+
+@pytest.mark.parametrize("failing_round", [None, SummaryRequest, ReportRequest])
 def test_each_host_trains_one_piece_and_a_failed_group_is_retrained_by_shard(tmp_path, monkeypatch, failing_round):
     monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 10**12)
     monkeypatch.setattr(shard_trainer, "_OUTPUT_CHUNK_BYTES", 1000)
@@ -57,7 +64,7 @@ def test_each_host_trains_one_piece_and_a_failed_group_is_retrained_by_shard(tmp
     async def fail_after_first_chunk(trainer, request, content):
         await write_output(trainer, request, content)
         is_group = len(getattr(request, "sources", ())) > 1
-        if is_group and not failures and failing_round == ("piece" if request.layout else "sketch"):
+        if is_group and not failures and failing_round is get_round(request):
             failures.append(request)
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "injected failure")
 
@@ -76,7 +83,7 @@ def test_each_host_trains_one_piece_and_a_failed_group_is_retrained_by_shard(tmp
 
     asyncio.run(scenario())
     assert len(failures) == (failing_round is not None)
-    assert any(len(request.sources) > 1 and request.layout for request in requests)
+    assert any(len(request.sources) > 1 and get_round(request) is ReportRequest for request in requests)
     for failure in failures:
         retried = [each.sources[0].rows for each in requests if len(each.sources) == 1]
         assert all(source.rows in retried for source in failure.sources)

@@ -3,7 +3,7 @@
 import math
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -16,10 +16,13 @@ import pyarrow as pa
 
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.placement import ShardedRows
+from draftmark.bench.simulated_cluster import group_shards, schedule_models
+from draftmark.controller.view import ModelKind
 from draftmark.model.delta import build_delta, choose_sample_rate, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.training.sizing import choose_limits, compute_budget_bytes
 from draftmark.model.training.window_training import WindowMerger, answer_request
+from draftmark.model.wire.wire_format import CHUNK_BYTES, encode_chunk
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 
 _Result = TypeVar("_Result")
@@ -28,7 +31,15 @@ _MAX_TICK_ROW_COUNT = 4_000_000  # Two seconds at 2M rows/s.
 _MIN_TICKS_PER_TABLE = 250
 
 
-StateName = Literal["settled", "streaming", "deltas"]
+StateName = Literal["settled", "streaming", "deltas", "scheduled"]
+InputKind = Literal["settled", "background", "delta"]
+
+_INPUT_KINDS: dict[ModelKind, InputKind] = {
+    ModelKind.SETTLED: "settled",
+    ModelKind.WINDOW: "background",
+    ModelKind.DELTA: "delta",
+}
+_SENDING_STAGES = ("build_delta", "summary", "plan", "report")
 
 
 @dataclass(frozen=True)
@@ -36,7 +47,8 @@ class ModelState:
     """How a table's rows are divided among models. Each shard stands for one host.
 
     A settled table has fully trained windows. A streaming one has background windows, then `tick_count` deltas. In
-    the state "deltas", training has not started, and `tick_count` deltas hold all rows.
+    the state "deltas", training has not started, and `tick_count` deltas hold all rows. A "scheduled" table has the
+    windows and deltas that the training policy leaves when each host takes 4,000 rows/s.
     """
 
     name: StateName = "settled"
@@ -49,7 +61,7 @@ class ModelState:
 class ModelInput:
     """The rows of one model, by host."""
 
-    kind: Literal["settled", "background", "delta"]
+    kind: InputKind
     shards: ShardedRows
 
 
@@ -70,6 +82,8 @@ class OfflineModels:
     message_bytes: Counter[str] = field(default_factory=Counter)
     cpu_ns: Counter[str] = field(default_factory=Counter)
     stage_row_counts: Counter[str] = field(default_factory=Counter)
+    # By the kind and row count of a model: their number, raw bytes, and bytes sent in each stage and to a gateway.
+    levels: dict[tuple[str, int], Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
 
     def open_model_set(self) -> ModelSet:
         return ModelSet(self.generator.schema, [open_model(file) for file in self.files])
@@ -90,9 +104,15 @@ class OfflineModels:
             }
             for stage, row_count in self.stage_row_counts.items()
         ]
-        sent_bytes = sum(self.message_bytes[stage] for stage in ("summary", "plan", "report", "build_delta"))
+        sent_bytes = sum(self.message_bytes[stage] for stage in _SENDING_STAGES)
+        levels = [
+            {"kind": kind, "rows": row_count, "models": sizes["models"]}
+            | {name: 100 * sizes[name] / sizes["raw"] for name in (*_SENDING_STAGES, "sent", "file", "to_gateway")}
+            for (kind, row_count), sizes in self.levels.items()
+        ]
         return {
             "training stages": stages,
+            "levels, in percent of their raw bytes": levels,
             "raw_bytes": raw_bytes,
             "model_bytes": model_bytes,
             "model_percent_of_raw": 100 * model_bytes / raw_bytes,
@@ -104,6 +124,13 @@ class OfflineModels:
 
 def split_rows(generator: RowGenerator, state: ModelState, pool: ThreadPoolExecutor) -> Iterator[ModelInput]:
     row_count = generator.total_row_count
+    if state.name == "scheduled":
+        stop = 0
+        for model in schedule_models(row_count, state.shard_count):
+            start, stop = stop, stop + model.rows.row_count
+            shards = ShardedRows(generator, range(start, stop), state.shard_count, pool)
+            yield ModelInput(_INPUT_KINDS[model.kind], shards)
+        return
     tick_row_count = max(1, min(_MAX_TICK_ROW_COUNT, row_count // max(_MIN_TICKS_PER_TABLE, 2 * state.tick_count)))
     window_row_count = row_count - (state.tick_count * tick_row_count if state.name == "streaming" else 0)
     if state.name == "deltas":
@@ -137,7 +164,18 @@ def _train_models(generator: RowGenerator, inputs: Iterable[ModelInput], pool: T
     for item in inputs:
         builder = _ModelBuilder(models, item.shards, pool)
         is_delta = item.kind == "delta" or choose_sample_rate(len(item.shards.rows)) == 1
-        models.files.append(builder.build_delta() if is_delta else builder.train_window(item.kind == "settled"))
+        earlier_bytes, row_count = models.message_bytes.copy(), len(item.shards.rows)
+        file = builder.build_delta() if is_delta else builder.train_window(item.kind == "settled")
+        models.files.append(file)
+        sent_bytes = {stage: models.message_bytes[stage] - earlier_bytes[stage] for stage in _SENDING_STAGES}
+        models.levels[item.kind, row_count].update(
+            sent_bytes,
+            models=1,
+            raw=row_count * generator.schema.raw_row_bytes,
+            sent=sum(sent_bytes.values()),
+            file=len(file),
+            to_gateway=sum(len(encode_chunk(memoryview(file), offset)) for offset in range(0, len(file), CHUNK_BYTES)),
+        )
     return models
 
 
@@ -154,22 +192,25 @@ class _ModelBuilder:
         self._stages: set[str] = set()
 
     def train_window(self, is_settled: bool) -> bytes:
-        row_count, shard_ids = len(self._rows), self._shards.shard_ids
+        row_count = len(self._rows)
+        groups = group_shards(self._schema, self._shards.shard_ids, len(self._shards.row_counts), row_count)
         budget_bytes = compute_budget_bytes(self._schema, row_count, is_settled)
-        merger = WindowMerger(self._schema, choose_limits(self._schema, row_count, budget_bytes, len(shard_ids)))
+        merger = WindowMerger(
+            self._schema, choose_limits(self._schema, row_count, budget_bytes, len(groups), is_settled)
+        )
 
-        def ask_shard(stage: str, request: bytes, shard_id: int) -> bytes:
-            chunks = self._read_shard(shard_id, stage)
-            return self._run_stage(stage, answer_request, request, chunks, self._derive_seed(shard_id))
+        def ask_host(stage: str, request: bytes, shard_ids: list[int]) -> bytes:
+            chunks = (chunk for shard_id in shard_ids for chunk in self._read_shard(shard_id, stage))
+            return self._run_stage(stage, answer_request, request, chunks, self._derive_seed(shard_ids[0]))
 
-        def report_shard(shard_id: int) -> None:
-            self._run_stage("merge_reports", merger.add_report, ask_shard("report", plan, shard_id))
+        def report_host(shard_ids: list[int]) -> None:
+            self._run_stage("merge_reports", merger.add_report, ask_host("report", plan, shard_ids))
 
-        for summary in self._pool.map(partial(ask_shard, "summary", merger.request_summaries()), shard_ids):
+        for summary in self._pool.map(partial(ask_host, "summary", merger.request_summaries()), groups):
             self._run_stage("merge_summaries", merger.add_summary, summary)
         plan = self._run_stage("plan", merger.request_reports)
-        self._models.message_bytes["plan"] += len(plan) * (len(shard_ids) - 1)
-        list(self._pool.map(report_shard, shard_ids))
+        self._models.message_bytes["plan"] += len(plan) * (len(groups) - 1)
+        list(self._pool.map(report_host, groups))
         return self._run_stage("build_model", merger.build_model)
 
     def build_delta(self) -> bytes:

@@ -45,7 +45,7 @@ def _generate_mixes(generator: RowGenerator, mixes: tuple[str, ...], query_count
 
 @bench.command("accuracy")
 @click.option("--shards", "shard_count", type=click.IntRange(1, 2**16), default=32)
-@click.option("--state", type=click.Choice(["settled", "streaming"]), default="settled")
+@click.option("--state", type=click.Choice(["settled", "streaming", "scheduled"]), default="settled")
 @click.option("--windows", "window_count", type=POSITIVE_INTEGER, help="[default: 1 settled, 4 streaming]")
 @click.option("--ticks", "tick_count", type=click.IntRange(0, 500), default=10, help="Delta models, when streaming.")
 @click.option("--mode", type=click.Choice(["model", "auto"]), default="model", help="With a cluster only.")

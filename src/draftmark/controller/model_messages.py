@@ -53,7 +53,7 @@ class SendRowsRequest(msgspec.Struct, frozen=True):
 
 
 class TrainPieceRequest(msgspec.Struct, frozen=True):
-    """The task's output is the sketch or the piece of all `sources` together; nothing if they have no rows."""
+    """The task's output is the summary or the report of all `sources` together; nothing if they have no rows."""
 
     task_id: str
     output_address: str

@@ -88,6 +88,7 @@ class Trainer:
         self._suspects = suspects
         self._small_job_slots = asyncio.Semaphore(_MAX_PARALLEL_SMALL_JOB_COUNT)
         self._connected_node_ids: set[str] = set()  # Their last first-level job succeeded.
+        self._host_count = 1
         self._max_exact_row_count = bisect.bisect(range(1, 1 << 40), False, key=lambda n: choose_sample_rate(n) < 1)
 
     async def close(self) -> None:
@@ -139,6 +140,7 @@ class Trainer:
         upcoming = (model for table in manifest.tables.values() for model in table.upcoming_models)
         digests = {model.file.digest for model in upcoming if model.file}
         self._announced_at_s = {key: value for key, value in self._announced_at_s.items() if key in digests}
+        self._host_count = len({node.host_id for node in self._context.topology.nodes.values()})
         budget = ModelBudget(self._context.topology.settings.model_budget_bytes, schemas, manifest)
         oversize_bytes = budget.compute_oversize_bytes()
         planned = [
@@ -202,7 +204,13 @@ class Trainer:
         retries = self._tables[schema.table_id].retries
         row_limits = {kind: each.get_max_row_count(time.monotonic()) for kind, each in retries.items()}
         return TrainingPolicy(
-            table.models, cut, schema.retention_us, self._max_exact_row_count, oversize_bytes, row_limits
+            table.models,
+            cut,
+            schema.retention_us,
+            self._max_exact_row_count,
+            oversize_bytes,
+            row_limits,
+            self._host_count,
         )
 
     def _awaits_first_level(self, job: TrainingJob) -> bool:

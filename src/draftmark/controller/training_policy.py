@@ -10,6 +10,9 @@ from typing import NamedTuple
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, join_ranges
 
 FIRST_LEVEL_INTERVAL_US = 10_000_000
+# Every host's messages have a fixed size per window, so on many hosts the first level waits for rows, up to a limit.
+FIRST_LEVEL_ROWS_PER_HOST = 200_000
+MAX_FIRST_LEVEL_US_PER_HOST = 250_000
 IDLE_INTERVAL_US = 30_000_000
 # Settling joins models up to this size. A larger window is always trained as a settled one, so it is left as it is.
 MAX_SETTLE_ROW_COUNT = 8_000_000_000
@@ -19,6 +22,7 @@ MAX_WINDOW_COUNT = 16  # Windows that can no longer merge because of the retenti
 MAX_MERGE_GROWTH = 6.5
 MIN_MERGE_GROWTH = 2.5
 GROWTH_REFERENCE_ROW_COUNT = 20_000_000
+GROWTH_REFERENCE_HOST_COUNT = 40  # With more hosts, a level costs more traffic, so the growth stays high for longer.
 GROWTH_EXPONENT = 0.2
 MAX_INPUT_RATIO = 16  # Of a merge's largest input to its newest, so that recent rows stay in small, precise windows.
 COALESCE_GROWTH = 2.5
@@ -79,10 +83,10 @@ class _Merge(NamedTuple):
         """It bounds how often a row is retrained, whatever the sizes of the windows."""
         return self.row_count / self.largest_row_count
 
-    @property
-    def readiness(self) -> float:
-        """The growth over the required growth."""
-        required_growth = MAX_MERGE_GROWTH * (GROWTH_REFERENCE_ROW_COUNT / self.largest_row_count) ** GROWTH_EXPONENT
+    def compute_readiness(self, host_count: int) -> float:
+        """Return the growth over the required growth."""
+        reference_row_count = GROWTH_REFERENCE_ROW_COUNT * max(host_count / GROWTH_REFERENCE_HOST_COUNT, 1) ** 2
+        required_growth = MAX_MERGE_GROWTH * (reference_row_count / self.largest_row_count) ** GROWTH_EXPONENT
         return self.growth / min(max(required_growth, MIN_MERGE_GROWTH), MAX_MERGE_GROWTH)
 
     @property
@@ -98,6 +102,7 @@ class TrainingPolicy:
     max_exact_row_count: int  # A run of at most this many rows is kept whole, so training it gains nothing.
     oversize_bytes: float = math.inf  # A larger window is retrained, so that it fits the model budget.
     max_row_counts: Mapping[JobKind, float] = field(default_factory=dict)  # Of the kinds whose larger jobs failed.
+    host_count: int = 1
 
     def plan_optimize(self, optimize_tick: int) -> list[TrainingJob]:
         """Return the jobs that remain until the published rows through `optimize_tick` are in settled windows."""
@@ -147,8 +152,10 @@ class TrainingPolicy:
     def _plan_first_level(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
         for run in self._find_trainable_runs(busy, lambda model: model.kind is ModelKind.DELTA):
             for group in self._split_run(run, JobKind.FIRST_LEVEL):
+                is_full = _count_rows(group) >= FIRST_LEVEL_ROWS_PER_HOST * self.host_count
+                delay_us = max(FIRST_LEVEL_INTERVAL_US, 0 if is_full else MAX_FIRST_LEVEL_US_PER_HOST * self.host_count)
                 # The start of a coalesced delta, unlike its end, keeps the age of its oldest rows.
-                is_due = self.cut.tick - group[0].rows.start.tick >= FIRST_LEVEL_INTERVAL_US
+                is_due = self.cut.tick - group[0].rows.start.tick >= delay_us
                 is_final = group[-1] is not self.models[-1]
                 if is_due and (is_final or _count_rows(group) > self.max_exact_row_count):
                     yield TrainingJob(JobKind.FIRST_LEVEL, group, ModelKind.WINDOW)
@@ -166,8 +173,8 @@ class TrainingPolicy:
         runs = self._find_trainable_runs(busy, lambda model: model.kind is not ModelKind.DELTA)
         merges = [merge for run in runs for merge in self._list_merges(run, JobKind.MERGE)]
         balanced = [merge for merge in merges if merge.is_balanced]
-        best = max(balanced, key=lambda merge: merge.readiness, default=None)
-        if best is None or best.readiness < 1:
+        best = max(balanced, key=lambda merge: merge.compute_readiness(self.host_count), default=None)
+        if best is None or best.compute_readiness(self.host_count) < 1:
             if len({model.rows.end.tick for merge in merges for model in merge.inputs}) <= MAX_WINDOW_COUNT:
                 return
             if best is None or best.growth < 2:

@@ -125,13 +125,16 @@ class ModelBuilder:
         collector = PieceCollector(self._context, self._receiver, self._distributor.suspects, request, memory_bytes)
         # This host's slot count stands for every host's. It sets only the number of reports.
         groups = collector.plan_groups(count_training_slots())
-        merger = WindowMerger(request.schema, choose_limits(request.schema, request.row_count, max_bytes, len(groups)))
+        is_settled = request.kind is ModelKind.SETTLED
+        limits = choose_limits(request.schema, request.row_count, max_bytes, len(groups), is_settled)
+        merger = WindowMerger(request.schema, limits)
 
         async def run_round(create_request: Callable[[], bytes], add_answer: Callable[[bytes], None]) -> None:
             message = await self._compute(request, create_request)
             handle_answer = functools.partial(self._compute, request, add_answer)
             tasks = (collector.train_group(group, message, handle_answer) for group in groups)
-            await gather_bounded(tasks, _MAX_PARALLEL_GROUP_COUNT)
+            # Each running task holds a copy of the message.
+            await gather_bounded(tasks, min(1 + memory_bytes // (8 * len(message)), _MAX_PARALLEL_GROUP_COUNT))
 
         await run_round(merger.request_summaries, merger.add_summary)
         await run_round(merger.request_reports, merger.add_report)

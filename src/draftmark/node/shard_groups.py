@@ -13,6 +13,7 @@ Group = tuple[RowSource, ...]  # The first source's node trains.
 Candidates = Sequence[Sequence[RowSource]]  # The replicas of each shard, the preferred one first.
 
 _MIN_GROUP_ROW_COUNT = 2_500_000
+_MIN_SPREAD_HOST_ROW_COUNT = 50_000_000  # With fewer rows on a host, its piece is over 1% of their raw bytes.
 _MAX_SPREAD_HOST_COUNT = 64  # Up to this many hosts, spreading the work matters more than fewer pieces.
 
 
@@ -23,7 +24,7 @@ def group_sources(
     sources_by_host: dict[str, list[RowSource]] = defaultdict(list)
     for preferred, *_ in candidates:
         sources_by_host[hosts[preferred.node_id]].append(preferred)
-    if len(sources_by_host) > max(_MAX_SPREAD_HOST_COUNT, row_count / _MIN_GROUP_ROW_COUNT):
+    if len(sources_by_host) > max(_MAX_SPREAD_HOST_COUNT, row_count / _MIN_SPREAD_HOST_ROW_COUNT):
         sources_by_host = _cover_with_few_hosts(candidates, hosts)
     groups: list[Group] = []
     for sources in sources_by_host.values():

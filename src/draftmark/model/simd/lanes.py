@@ -17,7 +17,8 @@ CACHE_LINE_BYTES = 64
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "fastmath": {"reassoc", "contract", "nsz"}}
 compile_kernel = create_kernel_decorator(**_OPTIONS)
 # These cannot allocate, and so count no references.
-compile_inline = numba.njit(forceinline=True, _nrt=False, no_cpython_wrapper=True, no_cfunc_wrapper=True, **_OPTIONS)
+_INLINE_OPTIONS: Any = _OPTIONS | {"_nrt": False, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+compile_inline: Any = numba.njit(forceinline=True, **_INLINE_OPTIONS)
 compile_intrinsic: Any = numba.extending.intrinsic
 Record = Any  # An item of a structured array. In kernels, its fields are attributes.
 

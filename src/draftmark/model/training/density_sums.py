@@ -99,7 +99,7 @@ def exchange_density_sums(
     """Exchange `sums` in place. Components go in depth-first order, so the previous ones predict each histogram."""
     counts, moments = sums.time_counts.sum(1), np.empty((2, len(layout.scores)))
     exchange_partition(coder, _COUNT_KIND, counts, time_counts.sum(), np.ones(len(counts)))
-    components, recent, stack = np.cumsum(tree.children == 0) - 1, np.zeros(layout.starts[-1]), [0]
+    components, recent, stack = np.cumsum(tree.children == 0) - 1, np.zeros(layout.starts[-1]), [np.int64(0)]
     while stack:
         node = stack.pop()
         if tree.children[node]:

@@ -46,7 +46,7 @@ def create_plan(
     times = read_times(summary.sample, schema.time_column)
     contexts = [(200 * compute_ranks(times[:DEPENDENCE_SAMPLE_SIZE])).astype(np.int32)]
     contexts += [summary.sample_columns[name].to_numpy()[:DEPENDENCE_SAMPLE_SIZE] for name in schema.group_columns]
-    encoding = _complete_encoding(learn_encoding(schema, summary, contexts, limits.budget_bytes), summary)
+    encoding = _complete_encoding(learn_encoding(schema, summary, contexts, limits.bin_budget_bytes), summary)
     sample, sample_bytes = _encode_sample(encoding, summary.sample, _SAMPLE_SHARE * limits.budget_bytes)
     resolved = _find_attributes(summary, schema.group_columns[:2])
     is_filtered = np.array([column.name not in resolved for column in encoding.columns])

@@ -93,7 +93,7 @@ def exchange_count(coder: Coder, kind: int, context: int, count: float, total: f
     center = np.rint(expected)
     sign = 1 if expected >= center else -1
     # The exponent and first mantissa bit of the variance.
-    magnitude = (np.float32(expected * (1 - share)).view(np.int32) >> 22) - 2 * 120
+    magnitude = int(np.float32(expected * (1 - share)).view(np.int32) >> 22) - 2 * 120
     context = 32 * context + min(max(magnitude, 0), 31)
     return center + sign * _exchange_integer(coder, kind, context, sign * int(count - center))
 

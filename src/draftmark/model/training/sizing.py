@@ -12,13 +12,20 @@ _FULL_SHARE_ROW_COUNT = 100_000_000  # A larger window's bytes grow with the nex
 _LARGE_WINDOW_EXPONENT = 0.4
 _SMALL_WINDOW_SHARE, _SMALL_WINDOW_BYTES, _MIN_WINDOW_BYTES = 0.25, 4_000_000, 256_000
 
+# A report takes about 4% of the model's bytes, whatever its rows. So a model is limited to a ratio of one host's raw
+# bytes: at most 1 for a background window, and less for a small one, which is soon merged.
+_SETTLED_HOST_RATIO = 2.0
+_FULL_RATIO_HOST_BYTES, _HOST_RATIO_EXPONENT = 250_000_000, 0.4
+_BIN_BUDGET_HOST_RATIO = 0.08
+_MIN_LIMITED_BYTES = 10_000_000
+
 _BUDGET_BYTES_PER_SAMPLED_ROW = 80
 _MAX_SAMPLE_RATE = 0.03
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_BYTES = 50_000, 200_000_000
 _PAIR_LIST_SHARE, _MIN_PAIR_LIMIT = 0.15, 500_000
 _DICTIONARY_SHARE, _MIN_DICTIONARY_LIMIT_BYTES = 0.03, 500_000
-_MAX_POOLED_HOST_COUNT = 40  # Up to this many hosts, precision matters more than traffic.
-_FINE_ROUNDING_RATIO, _COARSE_ROUNDING_RATIO = 0.01, 0.1
+MAX_PRECISE_HOST_COUNT = 32  # Up to this many hosts, precision matters more than traffic.
+_FINE_ROUNDING_RATIO, _COARSE_ROUNDING_RATIO = 0.01, 0.25
 _EXACT_TOTALS_TRAFFIC_SHARE = 0.003
 
 
@@ -32,6 +39,7 @@ def compute_budget_bytes(schema: TableSchema, row_count: int, is_settled: bool) 
 
 class WindowLimits(msgspec.Struct, frozen=True):
     budget_bytes: float
+    bin_budget_bytes: float  # Sets the number of fine bins, which every host receives and reports.
     host_count: int
     sample_rate: float
     max_pair_count: int  # Of the listed pairs of group values.
@@ -40,19 +48,25 @@ class WindowLimits(msgspec.Struct, frozen=True):
     max_exact_total_bytes: float  # In the report of one host.
 
 
-def choose_limits(schema: TableSchema, row_count: int, budget_bytes: float, host_count: int) -> WindowLimits:
+def choose_limits(
+    schema: TableSchema, row_count: int, max_bytes: float, host_count: int, is_settled: bool = True
+) -> WindowLimits:
+    """`host_count` hosts send a summary and a report each."""
+    has_few_hosts, host_bytes = host_count <= MAX_PRECISE_HOST_COUNT, row_count * schema.raw_row_bytes / host_count
+    ratio = _SETTLED_HOST_RATIO if is_settled else min(host_bytes / _FULL_RATIO_HOST_BYTES, 1) ** _HOST_RATIO_EXPONENT
+    budget_bytes = min(max_bytes, max(ratio * host_bytes, _MIN_LIMITED_BYTES))
     sample_size = min(
         budget_bytes / _BUDGET_BYTES_PER_SAMPLED_ROW,
         _MAX_SAMPLE_RATE * row_count,
         _MAX_SAMPLE_BYTES / schema.raw_row_bytes,
     )
-    is_pooled, host_bytes = host_count <= _MAX_POOLED_HOST_COUNT, row_count * schema.raw_row_bytes / host_count
     return WindowLimits(
         budget_bytes,
+        budget_bytes if has_few_hosts else min(budget_bytes, _BIN_BUDGET_HOST_RATIO * host_bytes),
         host_count,
         min(max(sample_size, _MIN_SAMPLE_SIZE) / row_count, 1.0),
         int(max(_PAIR_LIST_SHARE * budget_bytes / KEY_BYTES, _MIN_PAIR_LIMIT)),
         int(max(_DICTIONARY_SHARE * budget_bytes, _MIN_DICTIONARY_LIMIT_BYTES)),
-        _FINE_ROUNDING_RATIO if is_pooled else _COARSE_ROUNDING_RATIO,
-        float("inf") if is_pooled else _EXACT_TOTALS_TRAFFIC_SHARE * host_bytes,
+        _FINE_ROUNDING_RATIO if has_few_hosts else _COARSE_ROUNDING_RATIO,
+        float("inf") if has_few_hosts else _EXACT_TOTALS_TRAFFIC_SHARE * host_bytes,
     )

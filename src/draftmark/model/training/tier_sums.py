@@ -92,7 +92,7 @@ def add_tier_rows(
                 (key * sums.series.shape[1] + buckets[levels[SERIES], time_bin]) * slot_count,
                 key * sums.profile.shape[1],
             )
-            if run_sums.shape[1] > 1 and len(run) * len(maps.columns) > _MIN_RUN_ROWS_PER_SLOT * len(run_sums):
+            if sums.profile.shape[2] > 1 and len(run) * len(maps.columns) > _MIN_RUN_ROWS_PER_SLOT * len(run_sums):
                 _add_long_run(maps, rows, run, first_cells, run_sums, sums)
             else:
                 _add_short_run(maps, rows, run, first_cells, sums)

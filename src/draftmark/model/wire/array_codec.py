@@ -48,7 +48,7 @@ def decode_array(coded: CodedArray, output: np.ndarray, decompressor: zstandard.
         np.cumsum((unsigned >> 1) ^ -(unsigned & 1), dtype=unsigned.dtype, out=unsigned)
     integers += coded.base
     if coded.scale:
-        special_indices = np.flatnonzero(integers == coded.special_code) if coded.special_code is not None else []
+        special_indices = np.flatnonzero(coded.special_code is not None and integers == coded.special_code)
         integers.view(np.float64)[:] = integers / coded.scale
         integers[special_indices] = coded.special_bits
 
