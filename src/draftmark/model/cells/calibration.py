@@ -8,15 +8,24 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.cells.groups import add_cell, compute_mean_and_variance, compute_row_squares, set_moments
+from draftmark.model.cells.cell import Cell, add_cell
+from draftmark.model.cells.groups import compute_mean_and_variance, compute_row_squares, set_moments
 from draftmark.model.cells.integration import Integral, integrate_key
-from draftmark.model.cells.marginals import EDGE, Request, read_marginals
+from draftmark.model.cells.marginals import EDGE, OVERALL, read_marginals
 from draftmark.model.cells.regression import FIT, fit_cell, sum_supersets
-from draftmark.model.cells.scaling import MIN_CALIBRATED_ROW_COUNT
-from draftmark.model.cells.windows import MIXTURE, Window, allocate_window, sum_marginals, sum_totals
+from draftmark.model.cells.request import Request
+from draftmark.model.cells.time_slices import (
+    MIXTURE,
+    TimeSlice,
+    allocate_time_slice,
+    sum_arrivals,
+    sum_marginals,
+    sum_totals,
+)
 from draftmark.model.format.model import COUNT, COUNTS, MOMENT_COUNT, SERIES, SQUARE, SUM, TOTALS, VALID
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
 
+_MIN_TWO_TREE_ROW_COUNT = 300
 _MIN_ENTRY_COUNT = 64
 _ROWS_PER_ENTRY = 12
 _FLOAT16_ERROR = 2e-4
@@ -56,14 +65,17 @@ def calibrate_keys(
     shape, max_bucket_count = (1 << size - 1, MOMENT_COUNT), 0
     for tier in request.marginals.tiers:
         max_bucket_count = max(max_bucket_count, tier.bucket_counts[COUNTS])
-    key_values, table_patterns = np.empty((2, shape[0] * shape[1])), np.empty((2, groups.shape[1] + 1, *shape))
+    key_values, table_patterns = (
+        np.empty((2, shape[0] * shape[1])),
+        np.empty((2, len(integrals[0].time_values), *shape)),
+    )
     for tree in range(tree_count):
         for index, value in enumerate(integrals[tree].time_values.ravel()):
             table_patterns[tree].ravel()[index] = value
     workspace = _Workspace(
         np.array(features),
         np.empty((SERIES + 1, size, MOMENT_COUNT, max_bucket_count | 7), np.float32),
-        np.zeros((size, 3)),
+        np.zeros(size, OVERALL),
         np.empty((2, 3)),
         np.empty(size),
         key_values,
@@ -76,7 +88,7 @@ def calibrate_keys(
         np.empty((2, 3)),
     )
     arguments = request, keys, pass_counts, integrals, tree_count, key_groups, groups
-    _calibrate_keys(*arguments, allocate_window(request), workspace)
+    _calibrate_keys(*arguments, allocate_time_slice(request.grid.parents.shape[1], size), workspace)
 
 
 @compile_inline
@@ -88,22 +100,24 @@ def _calibrate_keys(
     max_tree_count: int,
     key_groups: np.ndarray,
     groups: np.ndarray,
-    window: Window,
+    time_slice: TimeSlice,
     work: _Workspace,
 ) -> None:
-    tiers, tier_index, size = request.marginals.tiers, 0, len(request.filters.columns)
+    tiers, tier_index, size = request.marginals.tiers, np.int64(0), len(request.filters.columns)
     min_variance = 1e-8 * integrals[0].split_values[0, SQUARE]  # Above the rounding of float32.
     table_squares = compute_row_squares(integrals[0].split_values[0, -MOMENT_COUNT:])
+    table_variance = compute_mean_and_variance(integrals[0].split_values[0])[1]
     for tree in range(max_tree_count):
-        for time_group in range(groups.shape[1] + 1):
-            _convert_to_patterns(work.table_patterns[tree, time_group], min_variance)
+        patterns = work.table_patterns[tree]
+        for time_group in range(len(patterns) - 1, -1, -1):
+            _convert_to_patterns(patterns[time_group], patterns[-1], time_group == len(patterns) - 1, min_variance)
     for position, key in enumerate(keys):
         while key >= tiers[tier_index].first_key + tiers[tier_index].key_count:
             tier_index += 1
         tier = tiers[tier_index]
         has_sums = tier.weight_counts[SERIES] > 1
         features = work.features[: len(work.features) if has_sums else len(work.features) // size + size - 1]
-        tree_count = max_tree_count if pass_counts[position] >= MIN_CALIBRATED_ROW_COUNT / 4 else 1
+        tree_count = max_tree_count if pass_counts[position] >= _MIN_TWO_TREE_ROW_COUNT else 1
         entry_count = _MIN_ENTRY_COUNT + int(pass_counts[position] / _ROWS_PER_ENTRY) * (size > 2 or not has_sums)
         read_marginals(request, tier, key, work.sums, work.tables, work.overall)
         for tree in range(tree_count):
@@ -112,33 +126,59 @@ def _calibrate_keys(
             )
             for index in range(size):
                 work.row_variances[index] = compute_mean_and_variance(work.key_patterns[tree, 1 << index >> 1])[1]
-            _convert_to_patterns(work.key_patterns[tree], min_variance)
+            _convert_to_patterns(work.key_patterns[tree], work.table_patterns[tree, -1], np.bool_(False), min_variance)
         for time_group in range(groups.shape[1]):
-            length, count, _, max_count = sum_totals(request, tier, key, time_group, work.row_variances[0], window)
-            if max_count == 0:
+            arrivals = sum_arrivals(request, tier_index, key, time_group, time_slice)
+            if arrivals.max_count == 0:
                 continue
-            sum_marginals(request, tier, work.tables, work.row_variances, length, count, window)
-            if min(window.means[COUNTS, :, COUNT]) == 0:
+            count, variances = arrivals.count, work.row_variances
+            totals = sum_totals(request, tier, key, time_group, arrivals, variances[0], table_variance, time_slice)
+            limits = sum_marginals(
+                request,
+                tier,
+                time_group,
+                work.tables,
+                work.overall,
+                variances,
+                table_variance,
+                arrivals,
+                totals.length,
+                time_slice,
+            )
+            if limits[1] == 0:
                 continue
             for tree in range(tree_count):
                 patterns = work.table_patterns[tree]
-                _follow_table(work.key_patterns[tree], patterns[-1], patterns[time_group], work.table)
-                fit_cell(request, window, features, count, work.table, work.scales, work.factor, work.fits[tree])
+                _follow_table(
+                    work.key_patterns[tree], patterns[-1], patterns[min(time_group, len(patterns) - 1)], work.table
+                )
+                fit_cell(request, time_slice, features, count, work.table, work.scales, work.factor, work.fits[tree])
                 work.fits[tree].misfit = integrals[tree].misfit
             _blend_fits(work.fits[0], work.fits[tree_count - 1])
-            _compute_errors(request, window, work, key, count, has_sums, table_squares)
-            group = groups[key_groups[position], time_group]
-            add_cell(group, count, work.fits[0].rates, work.errors)
-            group.max_count += max_count
+            _compute_errors(request, time_slice, work, key, count, has_sums, table_squares)
+            rates, noises, biases = work.fits[0].rates, work.errors[0], work.errors[1]
+            errors = (noises[0], noises[1], noises[2]), (biases[0], biases[1], biases[2])
+            mean, variance = compute_mean_and_variance(rates)
+            cell = Cell(count * rates[COUNT], *limits, rates[VALID] / rates[COUNT], mean, variance, *errors)
+            add_cell(request, totals, time_group, cell, groups[key_groups[position], time_group])
 
 
 @compile_inline
-def _convert_to_patterns(table: np.ndarray, min_variance: float) -> None:
-    """Convert subsets to patterns in place. Each gets a positive share, so that raking can reach any marginals."""
-    fallback = compute_mean_and_variance(table[0]) if table[0, VALID] > 1e-6 else (0.0, 1.0)
+def _convert_to_patterns(table: np.ndarray, fallbacks: np.ndarray, is_root: bool, min_variance: float) -> None:
+    """Convert subsets to patterns in place. Each gets a positive share, so that raking can reach any marginals.
+
+    A pattern whose values are mostly rounding error takes them from the patterns `fallbacks`, or if `is_root`, from
+    all rows.
+    """
+    overall = compute_mean_and_variance(table[0])
     sum_supersets(table, -1)
-    for moments in table:
-        mean, variance = compute_mean_and_variance(moments) if moments[VALID] > 1e-5 else fallback
+    for pattern in range(len(table)):
+        moments = table[pattern]
+        mean, variance = compute_mean_and_variance(moments)
+        if is_root and moments[VALID] < (1e-12 if pattern == len(table) - 1 else 1e-5):
+            mean, variance = overall
+        elif not is_root and moments[VALID] < 1e-5:
+            mean, variance = compute_mean_and_variance(fallbacks[pattern])
         valid_count = max(moments[VALID], 1e-7)
         set_moments(moments, max(moments[COUNT], valid_count), valid_count, mean, variance + min_variance)
 
@@ -167,6 +207,7 @@ def _blend_fits(fit: np.void, other: np.void) -> None:
     error = fit.misfit + fit.shifts[COUNT] / 4 + 1e-12
     weight = error / (error + other.misfit + other.shifts[COUNT] / 4 + 1e-12)
     fit.misfit += weight * (other.misfit - fit.misfit)
+    fit.interaction += weight * (other.interaction - fit.interaction)
     for index in range(3):
         fit.disagreements[index] = 2 * np.sqrt(weight * (1 - weight)) * (other.rates[index] - fit.rates[index])
         fit.residuals[index] += weight * (other.residuals[index] - fit.residuals[index])
@@ -179,7 +220,7 @@ def _blend_fits(fit: np.void, other: np.void) -> None:
 @compile_inline
 def _compute_errors(
     request: Request,
-    window: Window,
+    time_slice: TimeSlice,
     work: _Workspace,
     key: int,
     count: float,
@@ -192,11 +233,12 @@ def _compute_errors(
     product, drift, edge_share, edge_change, bin_error, edge_variance = 1.0, 0.0, 0.0, 0.0, 0.0, 0.0
     largest, second_largest = 1.0, 1.0
     for index in range(1, len(columns)):
-        passing_count, overall_edge, uncertain_count = work.overall[index]
+        overall = work.overall[index]
+        passing_count, overall_edge, uncertain_count = overall.passing[COUNT], overall.edge, overall.uncertain_count
         share, overall_share = table[1 << index >> 1, COUNT], passing_count / key_row_count
         product, middle, sensitivity = product * share, (share + overall_share) / 2, table[-1, COUNT] / share
         drift += (share - overall_share) ** 2 / (middle * (1.003 - middle))
-        edge = sensitivity * window.means[COUNTS, index, EDGE]
+        edge = sensitivity * time_slice.means[COUNTS, index, EDGE]
         edge_share += edge
         edge_change += abs(edge - sensitivity * overall_edge / key_row_count)
         bin_error += edge * uncertain_count / (overall_edge + TINY)
@@ -228,5 +270,6 @@ def _compute_errors(
         if len(columns) > 2 or (aggregate and not has_sums):
             shift = residual * (fit.shifts[aggregate] + constants.min_shift**2) + fit.corrections[aggregate]
             bias += (constants.shift * (dependence + constants.min_dependence)) ** 2 * shift
+            bias += constants.interaction**2 * residual * max(fit.interaction - 2 * largest / count, 0)
             bias += constants.misfit**2 * residual * fit.misfit + (constants.disagreement * gap) ** 2
         work.errors[1, aggregate] = abs(bias) * count**2

@@ -2,129 +2,151 @@
 
 import numpy as np
 
-from draftmark.model.format.bins import FineBins
-from draftmark.model.format.model import COUNT, MOMENT_COUNT, SQUARE, SUM, VALID
-from draftmark.model.simd.lanes import TINY, compile_kernel
-
-CERTAIN = MOMENT_COUNT  # After the sampled rows' moments: the number of them that certainly pass.
+from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE
+from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
+from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
 
 # The factors by which the error model may be too narrow for a whole query, and their prior probabilities.
 _SCALES = np.array([1, 1.5, 2.2, 3.3, 5, 8, 13, 22, 40])
 _PRIORS = _SCALES**-3 / (_SCALES**-3).sum()
+_PRIOR_SQUARE = float(_PRIORS @ _SCALES**2)
 _MAX_TESTED_GROUP_COUNT = 256
+_MIN_TESTED_VARIANCE_RATIO = 1e-3
+_CONTRADICTION_CHI_SQUARE = 14
 _MIN_TESTED_SAMPLE_SIZE = 20
 _LARGE_SAMPLE_SIZE = 100
 _OUTLIER_CHI_SQUARE = 7
 _LIKELY_VARIANCE_SHARE = 0.35  # The error model bounds awkward cases, so a typical error is smaller.
 
 
-@compile_kernel
-def multiply_shares(weights: np.ndarray, bins: np.ndarray, shares: np.ndarray) -> None:
-    for row in range(len(weights)):
-        weights[row] *= shares[bins[row]]
+# What the sample says about one group. `size` is the expected number of sampled rows.
+_EVIDENCE = np.dtype([(name, "f8") for name in ("residual", "sample_variance", "observed_variance", "size")])
 
 
 @compile_kernel
-def append_digits(ids: np.ndarray, base: int, codes: np.ndarray, rows: np.ndarray) -> None:
-    for index, row in enumerate(rows):
-        ids[index] = ids[index] * base + codes[row]
+def combine_evidence(aggregate: int, groups: np.ndarray, estimates: np.ndarray, variances: np.ndarray) -> None:
+    """Replace the `estimates` and `variances` of `groups` with their posteriors, given the sampled rows.
 
-
-@compile_kernel
-def select_rows(weights: np.ndarray, bounds: np.ndarray, segment_groups: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Return the rows with a positive weight within `bounds[segment, (first, stop)]`, and their time groups."""
-    rows, time_groups, count = np.empty(len(weights) + 1, np.uint32), np.empty(len(weights), np.uint32), 0
-    for segment, group in enumerate(segment_groups):
-        first_count = count
-        for row in range(np.uint64(bounds[segment, 0]), np.uint64(bounds[segment, 1])):
-            rows[np.uint64(count)] = row
-            count += weights[row] > 0
-        time_groups[first_count:count] = group
-    return rows[:count], time_groups[:count]
-
-
-@compile_kernel
-def add_sampled_rows(
-    rows: np.ndarray,
-    weights: np.ndarray,
-    measure_bins: np.ndarray | None,
-    statistics: FineBins | None,
-    row_groups: np.ndarray,
-    time_groups: np.ndarray,
-    observed: np.ndarray,
-) -> None:
-    """Add to `observed[group, time group, moment or CERTAIN]`. A row's value is the mean of its fine bin."""
-    if statistics is not None:
-        means, squares = statistics.sums / (statistics.counts + TINY), statistics.squares / (statistics.counts + TINY)
-    for index, row in enumerate(rows):
-        group, time_group, weight = np.uint32(row_groups[index]), time_groups[index], weights[row]
-        observed[group, time_group, COUNT] += weight
-        observed[group, time_group, CERTAIN] += weight == 1
-        if statistics is not None and measure_bins is not None:
-            observed[group, time_group, VALID] += weight * (measure_bins[row] > 0)
-            observed[group, time_group, SUM] += weight * means[measure_bins[row]]
-            observed[group, time_group, SQUARE] += weight * squares[measure_bins[row]]
-
-
-@compile_kernel
-def combine_evidence(
-    estimates: np.ndarray, variances: np.ndarray, residuals: np.ndarray, sample_variances: np.ndarray, sizes: np.ndarray
-) -> None:
-    """Replace `estimates` and `variances` with their posteriors, given the sample's estimates less them, `residuals`.
-
-    `sizes` are the expected numbers of sampled rows. Small and large groups err for different reasons.
+    Groups of different sizes err for different reasons, so three size classes are tested separately.
     """
-    for is_large in (False, True):
-        groups = np.flatnonzero(((sizes >= _LARGE_SAMPLE_SIZE) == is_large) & (variances > 0))
-        _combine_groups(groups, estimates, variances, residuals, sample_variances, sizes)
+    evidence, members, counts = np.empty(len(groups), _EVIDENCE), np.empty((3, len(groups)), np.uint32), [0, 0, 0]
+    for index in range(len(groups)):
+        if variances[index] > 0 and groups[index].sample_variance > 0:
+            variances[index] += _compare_sample(aggregate, groups[index], estimates[index], evidence[index])
+            size = evidence[index].size
+            size_class = (size >= _MIN_TESTED_SAMPLE_SIZE) + (size >= _LARGE_SAMPLE_SIZE)
+            members[size_class, counts[size_class]] = index
+            counts[size_class] += 1
+    for size_class, count in enumerate(counts):
+        indices = members[size_class, :count]
+        if size_class:
+            tested = indices[:_MAX_TESTED_GROUP_COUNT]
+            square = _fit_scale(tested, variances, evidence)
+            _, common_error, common_variance = _fit_common_error(tested, variances, evidence, square)
+        else:
+            square, common_error, common_variance = _measure_dispersion(indices, variances, evidence), 0.0, 1.0
+        for index in indices:
+            loading = np.sqrt(variances[index] * (square - 1) / 2) if square > 1 else 0.0
+            change, variances[index] = _update_group(
+                evidence[index], variances[index], loading, common_error, common_variance
+            )
+            estimates[index] += change
 
 
-@compile_kernel
-def _combine_groups(
-    groups: np.ndarray,
-    estimates: np.ndarray,
-    variances: np.ndarray,
-    residuals: np.ndarray,
-    sample_variances: np.ndarray,
-    sizes: np.ndarray,
-) -> None:
-    """The errors of `groups` share an unknown scale. Half of their variance beyond scale 1 is common to all."""
-    is_tested = (sizes[groups] >= _MIN_TESTED_SAMPLE_SIZE) & (variances[groups] > 1e-3 * sample_variances[groups])
-    tested, log_weights = groups[is_tested][:_MAX_TESTED_GROUP_COUNT], np.log(_PRIORS)
-    for index, scale in enumerate(_SCALES):
-        log_weights[index] += _fit_common_error(tested, variances, residuals, sample_variances, scale**2)[0]
-    weights = np.exp(log_weights - log_weights.max())
-    square = max((weights * _SCALES**2).sum() / weights.sum() / (_PRIORS * _SCALES**2).sum(), 1)
-    _, common_error, common_variance = _fit_common_error(tested, variances, residuals, sample_variances, square)
-    for group in groups:
-        loading, sample_variance = np.sqrt(variances[group] * (square - 1) / 2), sample_variances[group]
-        variance, residual = variances[group] + loading**2, residuals[group] - loading * common_error
+@compile_inline
+def _compare_sample(aggregate: int, group: np.void, estimate: float, evidence: np.void) -> float:
+    """Write `evidence`. Return a further variance of an average whose count the sample contradicts."""
+    sums, sampled = group.sums, group.sampled
+    count = max(sums[COUNT] - group.independent_count, 1e-9 * sums[COUNT]) + TINY
+    weight, inverse = max(group.sample_variance / count, 1), 1 / (sums[COUNT] + TINY)
+    sampled_count = max(sampled[COUNT] - group.independent_count, 0)
+    count_variance = weight * (count + sampled_count + weight) / 2
+    if aggregate == COUNT_AGGREGATE:
+        evidence.residual, evidence.size = sampled_count - count, count / weight
+        evidence.sample_variance, evidence.observed_variance = count_variance, weight * sampled_count
+        return 0.0
+    mixture_share, center = count * inverse, estimate if aggregate == AVG_AGGREGATE else 0.0
+    mean = sums[SUM] / (sums[VALID] + TINY)
+    # Independent estimates have no variation in SQUARE, and their rows are in no sample.
+    offset = (1 - mixture_share) * sums[VALID] * (mean - center) ** 2
+    square = abs(sums[SQUARE] - center * (2 * sums[SUM] - center * sums[VALID]) - offset)
+    sampled_square = abs(sampled[SQUARE] - center * (2 * sampled[SUM] - center * sampled[VALID]) - offset)
+    evidence.size, evidence.observed_variance = mixture_share * sums[VALID] / weight, weight * sampled_square
+    if aggregate != AVG_AGGREGATE:
+        evidence.residual = sampled[SUM] - sums[SUM]
+        evidence.sample_variance = weight * (max(square, sampled_square) + square * weight / count) + TINY
+        return 0.0
+    inverse = 1 / max(sampled[VALID], weight)
+    evidence.residual = (sampled[SUM] - center * sampled[VALID]) * inverse
+    evidence.size = min(evidence.size, sampled[VALID] / weight)
+    expected_square = square * (sampled[VALID] + weight) / (sums[VALID] + TINY)
+    evidence.sample_variance = weight * max(expected_square, sampled_square) * inverse**2 + TINY
+    evidence.observed_variance *= inverse**2
+    excess = (sampled_count - count) ** 2 - _CONTRADICTION_CHI_SQUARE * count_variance
+    return square / (sums[VALID] + TINY) * excess / (sums[COUNT] + sampled[COUNT]) ** 2 if excess > 0 else 0.0
+
+
+@compile_inline
+def _update_group(
+    evidence: np.void, own_variance: float, loading: float, common_error: float, common_variance: float
+) -> tuple[float, float]:
+    """Return the change of a group's estimate, and its new variance. It has `loading` times the common error."""
+    variance, sample_variance = own_variance + loading**2, evidence.sample_variance
+    residual, is_outlier = evidence.residual - loading * common_error, False
+    if residual**2 > _OUTLIER_CHI_SQUARE * sample_variance:
         # The more precise the model is, the likelier it is that an outlier is the sample's.
-        threshold = (
-            _OUTLIER_CHI_SQUARE + 2 * np.log1p(sample_variance / variance)
-            if residual**2 > _OUTLIER_CHI_SQUARE * sample_variance
-            else np.inf
-        )
+        threshold = _OUTLIER_CHI_SQUARE + 2 * np.log1p(sample_variance / variance)
         is_outlier = residual**2 > threshold * (variance + sample_variance)
-        variance += is_outlier * residual**2
-        likely_variance = variance - (1 - _LIKELY_VARIANCE_SHARE) * variances[group]
-        is_used = is_outlier or sizes[group] >= _MIN_TESTED_SAMPLE_SIZE
-        gain = is_used * likely_variance / (likely_variance + sample_variance)
-        estimates[group] += loading * common_error + gain * residual
-        variances[group] = (1 - gain) ** 2 * (variance + loading**2 * common_variance)
-        variances[group] += (gain**2 + 2 * is_outlier) * sample_variance
+    if not is_outlier and evidence.size < _MIN_TESTED_SAMPLE_SIZE:
+        return 0.0, variance + loading**2 * common_variance
+    variance += is_outlier * residual**2
+    likely_variance = variance - (1 - _LIKELY_VARIANCE_SHARE) * own_variance
+    gain = 1 / (1 + sample_variance / likely_variance)
+    variance = (1 - gain) ** 2 * (variance + loading**2 * common_variance)
+    return loading * common_error + gain * residual, variance + (gain**2 + 2 * is_outlier) * sample_variance
 
 
-@compile_kernel
+@compile_inline
+def _measure_dispersion(indices: np.ndarray, variances: np.ndarray, evidence: np.ndarray) -> float:
+    """Return the squared scale of the errors of groups with few sampled rows, from the pairs of rows in one group."""
+    excess, information = 0.0, TINY
+    for index in indices:
+        item = evidence[index]
+        weight = variances[index] / (variances[index] + item.sample_variance) ** 2
+        excess += weight * (item.residual**2 - item.observed_variance)
+        information += weight * variances[index]
+    square = excess / information / _LIKELY_VARIANCE_SHARE
+    is_significant = square > 1 and excess**2 / (2 * information) > 2 + 2 * np.log(square)
+    return square if is_significant else 1.0
+
+
+@compile_inline
+def _fit_scale(indices: np.ndarray, variances: np.ndarray, evidence: np.ndarray) -> float:
+    """Return the posterior mean of the squared scale that the errors of the groups share, over its prior mean."""
+    best, total, weighted_total = -np.inf, 0.0, 0.0
+    for index, scale in enumerate(_SCALES):
+        likelihood = _fit_common_error(indices, variances, evidence, scale**2)[0]
+        decay, best = np.exp(min(best - likelihood, 0)), max(best, likelihood)
+        weight = _PRIORS[index] * np.exp(likelihood - best)
+        total, weighted_total = decay * total + weight, decay * weighted_total + weight * scale**2
+    square = weighted_total / total / _PRIOR_SQUARE
+    return square if square > 1 else 1.0
+
+
+@compile_inline
 def _fit_common_error(
-    groups: np.ndarray, variances: np.ndarray, residuals: np.ndarray, sample_variances: np.ndarray, square: float
+    indices: np.ndarray, variances: np.ndarray, evidence: np.ndarray, square: float
 ) -> tuple[float, float, float]:
-    """Return the log likelihood at the squared scale `square`, and the common error's posterior mean and variance."""
+    """Return the log likelihood at the squared scale `square`, and the common error's posterior mean and variance.
+
+    Half of the groups' variance beyond scale 1 is common to all of them.
+    """
     deviance, projection, precision = 0.0, 0.0, 1.0
-    for group in groups:
-        excess = variances[group] * (square - 1) / 2
-        variance = variances[group] + excess + sample_variances[group]
-        deviance += np.log(variance) + residuals[group] ** 2 / variance
-        projection += np.sqrt(excess) * residuals[group] / variance
-        precision += excess / variance
+    for index in indices:
+        item, excess = evidence[index], variances[index] * (square - 1) / 2
+        if variances[index] > _MIN_TESTED_VARIANCE_RATIO * item.sample_variance:
+            variance = variances[index] + excess + item.sample_variance
+            deviance += np.log(variance) + item.residual**2 / variance
+            projection += np.sqrt(excess) * item.residual / variance
+            precision += excess / variance
     return -(deviance - projection**2 / precision + np.log(precision)) / 2, projection / precision, 1 / precision

@@ -1,16 +1,24 @@
 """Translates the conditions on encoded columns into the share of each bin that passes."""
 
-from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.format.bins import FineBins
-from draftmark.model.format.model import COUNT, MOMENT_COUNT, PROFILE, SQUARE, SUM, VALID, Model
-from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
+from draftmark.model.format.bins import FineBins, Levels
+from draftmark.model.format.model import COUNT, MOMENT_COUNT, PROFILE, SQUARE, SUM, VALID, Marginals, Model
+from draftmark.model.simd.lanes import TINY, compile_kernel, decode_float16
 
 # `edge` is the first fine bin, `count` has the table's rows, and `shares` the passing shares of COUNT, VALID and SUM.
-FILTER_BIN = np.dtype([("edge", "f4"), ("count", "f4"), ("shares", "f4", 3)])
+# The share of COUNT is 0 or 1 only if that is certain.
+FILTER_BIN = np.dtype([("edge", "i4"), ("count", "f4"), ("shares", "f4", 3)])
+
+# The columns of PreparedFilters.cuts. All but the first are relative to the table's passing rows. An edge is the sum of
+# n * s * (1 - s) over the bins that the filter cuts at the share s.
+PASS_SHARE, FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PROFILE_EDGE = range(4)
+
+_MIN_CUT_SHARE = 0.02
+_MIN_CUT_RISK = 0.09  # A fine bin may have only a few distinct values.
+_NO_SHARES = np.empty(0, np.float32)
 
 
 class Filters(NamedTuple):
@@ -19,40 +27,52 @@ class Filters(NamedTuple):
     is_category: np.ndarray  # [filter]
     bins: np.ndarray  # FILTER_BIN [filter, bin of any level]
     level_starts: np.ndarray  # [filter, level + 1], into `bins`.
+    value_range: tuple[float, float]  # Of the measure, in its unit.
+    passing_range: tuple[float, float]  # The same within the measure's own filter.
+    passes_null: bool  # Whether the measure of a passing row can be NULL.
 
 
-@dataclass
-class PreparedFilters:
+class Factors(NamedTuple):
+    """Each of the `columns` has its `function_counts` next rows of `functions[function, histogram bin]`."""
+
+    columns: np.ndarray
+    functions: np.ndarray
+    function_counts: np.ndarray
+
+
+class PreparedFilters(NamedTuple):
     filters: Filters
-    factors: tuple[np.ndarray, np.ndarray, np.ndarray]  # The last arguments of `integrate_splits`.
-    fine_bin_variance: float  # Relative to the squared passing rows.
+    factors: Factors
+    cuts: np.ndarray  # [filter, 4]
 
 
-@compile_inline
-def compute_share_below(minimum: float, maximum: float, value: float) -> float:
-    """Return the share of a fine bin below `value`. It is 0 or 1 only if that is certain."""
-    if minimum < value <= maximum:
-        return 0.001 + 0.998 * (value - minimum) / (maximum - minimum)
-    return 1.0 * (value > maximum)
+def compute_range_shares(bins: FineBins, ranges: np.ndarray) -> np.ndarray:
+    """Return the share of each fine bin in the half-open `ranges`. A range from minus infinity includes NULL."""
+    step = float(bins.minima.dtype.kind == "i")
+    return _compute_range_shares(bins.minima.astype(np.float64), bins.maxima.astype(np.float64), step, ranges)
 
 
 @compile_kernel
-def compute_range_shares(bins: FineBins, ranges: np.ndarray) -> np.ndarray:
-    """Return the share of each fine bin in `ranges`. A range from minus infinity includes NULL."""
-    shares = np.zeros(len(bins.counts), np.float32)
+def _compute_range_shares(minima: np.ndarray, maxima: np.ndarray, step: float, ranges: np.ndarray) -> np.ndarray:
+    shares = np.zeros(len(minima), np.float32)
     for low, high in ranges:
-        for index in range(1, len(shares)):
-            minimum, maximum = np.float64(bins.minima[index]), np.float64(bins.maxima[index])
-            shares[index] += compute_share_below(minimum, maximum, high) - compute_share_below(minimum, maximum, low)
         shares[0] += low == -np.inf
-    for index, share in enumerate(shares):  # A bin may have only a few distinct values.
-        shares[index] = min(max(share, 0.1), 0.9) if 0 < share < 1 else share
+        for index in range(1, len(shares)):
+            minimum, maximum = minima[index], maxima[index]
+            if minimum > maximum or maximum < low or minimum >= high:
+                continue
+            if low <= minimum and maximum < high:
+                shares[index] = 1
+            else:  # Halving prevents overflow.
+                length = min(high, maximum + step) / 2 - max(low, minimum) / 2
+                share = shares[index] + length / max((maximum + step) / 2 - minimum / 2, 1e-320)
+                shares[index] = min(max(share, _MIN_CUT_SHARE), 1 - _MIN_CUT_SHARE)
     return shares
 
 
 def prepare_filters(model: Model, measure: str | None, pass_shares: dict[int, np.ndarray]) -> PreparedFilters:
     """`pass_shares` has the share of each fine bin, by column index."""
-    encoding, layout = model.structure.encoding, model.structure.layout
+    encoding, layout, table = model.structure.encoding, model.structure.layout, model.families[0].marginals
     measure_column = -1 if measure is None else encoding.column_indices[measure]
     weights = (0, 0, 0) if measure is None else encoding.measure_weights[measure]
     # The measure's column comes first, so that its filter and its moments are adjacent among the integrated values.
@@ -60,85 +80,118 @@ def prepare_filters(model: Model, measure: str | None, pass_shares: dict[int, np
     columns = list(dict.fromkeys([first_column, *pass_shares]))
     filter_columns = [column for column in columns if column in pass_shares]
     all_levels = [encoding.columns[column].levels for column in filter_columns]
-    bins = np.empty((len(all_levels) + 1, max((len(levels.edges) for levels in all_levels), default=0)), FILTER_BIN)
-    functions, variance = [], 0.0
+    bins = np.empty((len(all_levels), max((len(levels.edges) for levels in all_levels), default=0)), FILTER_BIN)
+    functions, cuts = [], np.empty((len(filter_columns), 4))
     for column in columns:
-        levels, counts = encoding.columns[column].levels, model.fine_bins[column].counts
-        means, shares = _compute_measure_means(model, weights, measure_column, column), pass_shares.get(column)
-        if shares is not None:
-            variance += _write_filter_bins(levels.edges, counts, shares, means, bins[filter_columns.index(column)])
-        edges = levels.get_edges(layout.levels[column])
-        functions.append(
-            _average_functions(edges, counts, shares, means[: MOMENT_COUNT if column == first_column else 1])
-        )
+        levels, statistics = encoding.columns[column].levels, model.fine_bins[column]
+        moments, shares = (statistics.counts, statistics.sums, statistics.squares), pass_shares.get(column, _NO_SHARES)
+        sums, variance = _sum_bins(levels, moments, shares, table, column, weights, column == measure_column)
+        level, moment_count = layout.levels[column], MOMENT_COUNT if column == first_column else 1
+        start, stop = levels.starts[level : level + 2]
+        functions.append(_average_functions(sums[start : stop - 1], moment_count, len(shares) > 0, layout.scores))
+        if len(shares):
+            index, cut_levels = filter_columns.index(column), (level, table.tiers["bin_levels"][0, PROFILE])
+            _write_filter_bins(levels, sums, variance, cut_levels, bins[index], cuts[index])
+    own_shares = pass_shares.get(measure_column)
+    value_range = _find_value_range(model, measure, True)
     filters = Filters(
         weights,
         np.array([measure_column, *filter_columns]),
         np.array([encoding.columns[column].dictionary is not None for column in filter_columns], bool),
         bins,
         np.array([levels.starts for levels in all_levels] or [[0]]),
+        value_range,
+        value_range if own_shares is None else _find_value_range(model, measure, own_shares[1:] > 0),
+        weights[VALID] > 0 and (own_shares is None or bool(own_shares[0])),
     )
-    factors = (
-        np.array(columns[::-1]),
-        np.concatenate(functions[::-1]),
-        np.array([len(item) for item in functions[::-1]]),
-    )
-    return PreparedFilters(filters, factors, variance)
+    functions.reverse()
+    factors = Factors(np.array(columns[::-1]), np.concatenate(functions), np.array([len(item) for item in functions]))
+    return PreparedFilters(filters, factors, cuts)
 
 
-def _compute_measure_means(model: Model, weights: tuple[int, int, int], measure_column: int, column: int) -> np.ndarray:
-    """Return the table's mean [moment, fine bin of `column`]. Only the measure's own bins have SQUARE."""
-    bins, marginals = model.fine_bins[column], model.families[0].marginals
-    if measure_column in (column, -1):
-        means = np.ones((MOMENT_COUNT, len(bins.counts)))
-        if column == measure_column:
-            means[VALID, 0], means[SUM], means[SQUARE] = 0, bins.sums, bins.squares
-            means[SUM:] /= bins.counts + TINY
-        return means
-    level, offset = marginals.tiers["bin_levels"][0, PROFILE], marginals.tiers["offsets"][0, PROFILE]
-    starts = marginals.slot_starts[level]
-    profile = marginals.slot_sums[offset:].view(np.float16).reshape(-1, starts[-1])
-    sums = profile[weights, starts[column] : starts[column + 1]] * marginals.scales[0, weights, None].astype(np.float64)
-    edges = model.structure.encoding.columns[column].levels.get_edges(level)
-    return (sums / (sums[COUNT] + TINY)).repeat(edges[1:] - edges[:-1], 1)
+def _find_value_range(model: Model, measure: str | None, is_selected: np.ndarray | bool) -> tuple[float, float]:
+    """Return the range of `measure` in its unit, over the selected fine bins from 1 on; (1, -1) if they are empty."""
+    if measure is None:
+        return 1.0, 1.0
+    encoding = model.structure.encoding
+    bins, unit = model.fine_bins[encoding.column_indices[measure]], encoding.measure_units[measure]
+    if not len(indices := ((bins.counts[1:] > 0) & is_selected).nonzero()[0]):
+        return 1.0, -1.0
+    return float(bins.minima[1 + indices[0]]) / unit, float(bins.maxima[1 + indices[-1]]) / unit
 
 
 @compile_kernel
-def _average_functions(
-    edges: np.ndarray, counts: np.ndarray, shares: np.ndarray | None, means: np.ndarray
-) -> np.ndarray:
+def _sum_bins(
+    levels: Levels,
+    fine_moments: tuple[np.ndarray, np.ndarray, np.ndarray],
+    shares: np.ndarray,
+    table: Marginals,
+    column: int,
+    weights: tuple[int, int, int],
+    is_measure: bool,
+) -> tuple[np.ndarray, float]:
+    """Return the table's sums [bin of any level, (all, passing), moment], and the variance of cutting fine bins.
+
+    Within a bin of the table's profile, the measure's mean is taken as constant unless `column` is the measure.
+    """
+    (counts, totals, squares), (edges, starts, _), tier = fine_moments, levels, table.tiers[0]
+    sums, parents, variance = np.zeros((len(edges), 2, MOMENT_COUNT)), starts[:-1].copy(), 0.0
+    for top_bin in range(starts[-2], starts[-1] - 1):
+        for level in range(len(parents)):
+            parents[level] += edges[parents[level] + 1] <= edges[top_bin]
+        for fine in range(np.uint64(edges[top_bin]), np.uint64(edges[top_bin + 1])):
+            share = np.float64(shares[fine]) if len(shares) else 1.0
+            sums[top_bin, 0, COUNT] += counts[fine]
+            sums[top_bin, 1, COUNT] += counts[fine] * share
+            if 0 < share < 1:
+                variance += counts[fine] ** 2 * max(share * (1 - share), _MIN_CUT_RISK)
+            for side in range(2 if is_measure and fine else 0):
+                sums[top_bin, side, VALID] += counts[fine] * (share if side else 1)
+                sums[top_bin, side, SUM] += totals[fine] * (share if side else 1)
+                sums[top_bin, side, SQUARE] += squares[fine] * (share if side else 1)
+        level = tier.bin_levels[PROFILE]
+        offset = tier.offsets[PROFILE] + table.slot_starts[level, column] + parents[level] - starts[level]
+        count = np.float64(decode_float16(table.slot_sums[offset])) * table.scales[0, 0]
+        for moment in range(VALID, 0 if is_measure else MOMENT_COUNT):
+            weight = weights[min(moment, SUM)]
+            total = np.float64(decode_float16(table.slot_sums[offset + weight * tier.slot_counts[PROFILE]]))
+            for side in range(2):
+                sums[top_bin, side, moment] = sums[top_bin, side, COUNT] * total * table.scales[0, weight]
+                sums[top_bin, side, moment] /= count + TINY
+        for parent in parents[:-1]:
+            for side in range(2):
+                for moment in range(MOMENT_COUNT):
+                    sums[parent, side, moment] += sums[top_bin, side, moment]
+    return sums, variance
+
+
+@compile_kernel
+def _average_functions(sums: np.ndarray, moment_count: int, has_filter: bool, scores: np.ndarray) -> np.ndarray:
     """Return [function, histogram bin]: the means of the moments, and then of the moments of the passing rows."""
-    functions = np.zeros((len(means) * (1 if shares is None else 2), 128))
-    for index in range(len(edges) - 1):
-        for moment in range(len(means)):
-            count, total, passing = TINY, 0.0, 0.0
-            for fine in range(np.uint64(edges[index]), np.uint64(edges[index + 1])):
-                count += counts[fine]
-                total += counts[fine] * means[moment, fine]
-                if shares is not None:
-                    passing += counts[fine] * means[moment, fine] * shares[fine]
-            functions[moment, index] = 1 if moment == COUNT or count < 0.5 else total / count
-            if shares is not None:
-                functions[len(means) + moment, index] = passing / count
+    functions = np.zeros((moment_count * (1 + has_filter), scores.shape[1]))
+    for index in range(len(sums)):
+        for function in range(len(functions)):
+            total = sums[index, function // moment_count, function % moment_count]
+            functions[function, index] = total / (sums[index, 0, COUNT] + TINY) if function else 1
     return functions
 
 
 @compile_kernel
 def _write_filter_bins(
-    edges: np.ndarray, counts: np.ndarray, shares: np.ndarray, means: np.ndarray, bins: np.ndarray
-) -> float:
-    """Sum the fine bins into the `bins` of all levels, and return the relative variance of the cut fine bins."""
-    totals, passing, variance = np.zeros((len(counts) + 1, 3)), np.zeros((len(counts) + 1, 3)), 0.0
-    for fine in range(len(counts)):
-        variance += counts[fine] ** 2 * shares[fine] * (1 - shares[fine])
-        for moment in range(3):
-            totals[fine + 1, moment] = totals[fine, moment] + counts[fine] * means[moment, fine]
-            passing[fine + 1, moment] = passing[fine, moment] + counts[fine] * means[moment, fine] * shares[fine]
-    for index, low in enumerate(edges):
-        item, high = bins[index], edges[min(index + 1, len(edges) - 1)]
-        item.edge, item.count = low, totals[high, COUNT] - totals[low, COUNT] + TINY
-        for moment in range(3):
-            share = (passing[high, moment] - passing[low, moment]) / (totals[high, moment] - totals[low, moment] + TINY)
-            is_usable = moment == COUNT or (0 < share < 1 and 0 < item.shares[COUNT] < 1)
-            item.shares[moment] = share if is_usable else item.shares[COUNT]
-    return variance / (passing[-1, COUNT] + 1) ** 2
+    levels: Levels, sums: np.ndarray, variance: float, cut_levels: tuple[int, int], bins: np.ndarray, cuts: np.ndarray
+) -> None:
+    """Convert the results of `_sum_bins`. `cut_levels` are those of the histograms and of the table's profile."""
+    for index, edge in enumerate(levels.edges):
+        item, count, passing_count = bins[index], sums[index, 0, COUNT], sums[index, 1, COUNT]
+        item.edge, item.count = edge, count + TINY
+        item.shares[COUNT] = min(passing_count / (count + TINY), 1 - 1e-6 * (passing_count < count))
+        for moment in (VALID, SUM):
+            share = sums[index, 1, moment] / (sums[index, 0, moment] + TINY)
+            item.shares[moment] = share if 0 <= share <= 1 and sums[index, 0, moment] else item.shares[COUNT]
+    for position, level in enumerate(cut_levels):
+        count, passing_count, edge_count = TINY, TINY, 0.0
+        for index in range(levels.starts[level], levels.starts[level + 1]):
+            count, passing_count = count + sums[index, 0, COUNT], passing_count + sums[index, 1, COUNT]
+            edge_count += sums[index, 1, COUNT] * (1 - bins[index].shares[COUNT])
+        cuts[PASS_SHARE], cuts[FINE_BIN_DEVIATION] = passing_count / count, np.sqrt(variance) / passing_count
+        cuts[HISTOGRAM_EDGE + position] = edge_count / passing_count

@@ -1,4 +1,6 @@
-"""Sums cells into groups."""
+"""The additive state of a group, to which every cell, sampled row and independent estimate contributes."""
+
+from typing import NamedTuple
 
 import numpy as np
 
@@ -8,19 +10,30 @@ from draftmark.model.simd.lanes import TINY, compile_inline
 # AVG is linearized as SUM - mean * VALID.
 COUNT_AGGREGATE, SUM_AGGREGATE, AVG_AGGREGATE, AGGREGATE_COUNT = range(4)
 
+Triple = tuple[float, float, float]  # By aggregate, or by moment without SQUARE.
+
 GROUP = np.dtype(
     [
         ("sums", "f8", MOMENT_COUNT),
+        ("lows", "f8", SQUARE),  # The hard limits of the first three sums.
+        ("highs", "f8", SQUARE),
         ("variances", "f8", AGGREGATE_COUNT),
         ("biases", "f8", AGGREGATE_COUNT),  # Standard deviations.
         # An error in a cell's count moves the group's AVG. These sum the cells' count variances and count biases, each
         # times the cell's mean and times its square.
         ("weighted_variances", "f8", 2),
         ("weighted_biases", "f8", 2),
-        ("min_count", "f8"),
-        ("max_count", "f8"),
+        ("sample_variance", "f8"),  # Of sampled[COUNT], if the cells' counts are right.
+        ("independent_count", "f8"),  # The rows that do not come from a mixture.
+        ("sampled", "f8", MOMENT_COUNT),  # As `sums`, with the samples' estimates in place of the mixtures'.
+        ("certain_counts", "f8", 2),  # The sampled rows that certainly pass, and those of them that have a value.
     ]
 )
+
+
+class ScaledMeasure(NamedTuple):
+    column: str | None  # None counts rows.
+    unit: float = 1.0  # Of the sums in a GROUP. A power of two keeps them exact.
 
 
 @compile_inline
@@ -38,25 +51,34 @@ def set_moments(moments: np.ndarray, count: float, valid_count: float, mean: flo
 
 
 @compile_inline
-def compute_row_squares(moments: np.ndarray) -> tuple[float, float, float]:
-    """Return the mean square of one row's contribution to each aggregate."""
-    inverse = 1 / (moments[COUNT] + TINY)
-    return (
-        1.0,
-        abs(moments[SQUARE]) * inverse,
-        abs(moments[SQUARE] - moments[SUM] ** 2 / (moments[VALID] + TINY)) * inverse,
-    )
+def add_moments(moments: np.ndarray, count: float, valid_count: float, total: float, square: float) -> None:
+    moments[COUNT] += count
+    moments[VALID] += valid_count
+    moments[SUM] += total
+    moments[SQUARE] += square
 
 
 @compile_inline
-def add_cell(group: np.void, row_count: float, rates: np.ndarray, errors: np.ndarray) -> None:
-    """`rates` are the passing rows' moments per `row_count`. `errors` is [(variance, squared bias), aggregate]."""
-    mean = rates[SUM] / (rates[VALID] + TINY)
-    for moment in range(MOMENT_COUNT):
-        group.sums[moment] += row_count * rates[moment]
-    for aggregate in range(AGGREGATE_COUNT):
-        group.variances[aggregate] += errors[0, aggregate]
-        group.biases[aggregate] += np.sqrt(errors[1, aggregate])
-    for index, factor in enumerate((mean, mean**2)):
-        group.weighted_variances[index] += errors[0, COUNT_AGGREGATE] * factor
-        group.weighted_biases[index] += np.sqrt(errors[1, COUNT_AGGREGATE]) * factor
+def add_triple(target: np.ndarray, values: Triple) -> None:
+    target[0] += values[0]
+    target[1] += values[1]
+    target[2] += values[2]
+
+
+@compile_inline
+def compute_row_squares(moments: np.ndarray) -> Triple:
+    """Return the mean square of one row's contribution to each aggregate."""
+    inverse = 1 / (moments[COUNT] + TINY)
+    centered = moments[SQUARE] - moments[SUM] ** 2 / (moments[VALID] + TINY)
+    return 1.0, abs(moments[SQUARE]) * inverse, abs(centered) * inverse
+
+
+@compile_inline
+def add_errors(group: np.void, mean: float, variances: Triple, biases: Triple) -> None:
+    """Add the errors of a part of `group` whose values have the `mean`."""
+    add_triple(group.variances, variances)
+    add_triple(group.biases, biases)
+    group.weighted_variances[0] += variances[COUNT_AGGREGATE] * mean
+    group.weighted_variances[1] += variances[COUNT_AGGREGATE] * mean**2
+    group.weighted_biases[0] += biases[COUNT_AGGREGATE] * mean
+    group.weighted_biases[1] += biases[COUNT_AGGREGATE] * mean**2

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from draftmark.model.cells.filters import Factors
 from draftmark.model.cells.time_groups import TimeGroups
 from draftmark.model.format.bins import TimeGrid
 from draftmark.model.format.model import CORRELATION_SCALE, HISTOGRAM_SCALE, ComponentWeights, Density
@@ -17,20 +18,18 @@ class Integral(NamedTuple):
 
     weights: ComponentWeights
     split_values: np.ndarray  # [split, value], from `integrate_splits`.
-    time_values: np.ndarray  # [time group + 1, value]: the whole table's. The last row is over all time.
+    time_values: np.ndarray  # [time group + 1, value]: the table's. The last row, over all time, may be the only one.
     misfit: float
 
 
 @compile_kernel
-def integrate_splits(
-    density: Density, layout: HistogramLayout, columns: np.ndarray, functions: np.ndarray, function_counts: np.ndarray
-) -> np.ndarray:
+def integrate_splits(density: Density, layout: HistogramLayout, factors: Factors) -> np.ndarray:
     """Return [split, value]: the means of all products of one function per column, left child less right child.
 
-    Row 0 has the means of the whole table. Each of the `columns` has its `function_counts` next rows of
-    `functions[function, bin]`, and the last column's function varies fastest among the values. Within a component, a
-    value is the product of the functions' means, plus one correlation term per pair of columns.
+    Row 0 has the means of the whole table. The last column's function varies fastest among the values. Within a
+    component, a value is the product of the functions' means, plus one correlation term per pair of columns.
     """
+    columns, functions, function_counts = factors
     size, start = density.centers.shape[1], 0
     values = products = np.ones((1, size), np.float32)
     covariances = np.zeros((len(columns), 1, size), np.float32)  # Of the values with the later columns' scores.

@@ -1,75 +1,172 @@
 """Converts the sums and errors of groups to intervals."""
 
+from statistics import NormalDist
+
 import numpy as np
 
+from draftmark.model.cells.constants import DEFAULT_CONSTANTS, ErrorConstants
 from draftmark.model.cells.evidence import combine_evidence
-from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, SUM_AGGREGATE, compute_row_squares
+from draftmark.model.cells.groups import (
+    AVG_AGGREGATE,
+    COUNT_AGGREGATE,
+    SUM_AGGREGATE,
+    add_errors,
+    add_moments,
+)
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
 
+_MIN_ROUNDING_COUNT = 128  # Roundings of float64 that any sum may have: in reading values and in merging totals.
+_MAX_ROUNDING_COUNT = 1 << 22  # Longer chains of additions do not round in one direction.
+_MIN_UNCANCELLED_SHARE = 1e-3  # A sum of doubles that keeps this share of its magnitudes is as precise as a scan's.
+_MIN_DEVIATION_SHARE = 1e-9  # Of the range between the hard limits, so that only an exact answer has no width.
+# The claim that a group has rows must hold for every group, not at a rate.
+_PRESENCE_DEVIATION_COUNT, _MIN_PRESENCE_COUNT, _MAX_MISSED_SAMPLE_SIZE = 6, 1000, 5
+
+
+def add_independent_estimates(
+    groups: np.ndarray, estimates: np.ndarray, variances: np.ndarray, lows: np.ndarray, highs: np.ndarray
+) -> None:
+    """Add estimates that do not come from a mixture to the one-dimensional `groups`.
+
+    `estimates` and its hard limits are [group, (COUNT, VALID, SUM)]. `variances` is [group, aggregate]; that of AVG is
+    the variance of SUM - mean * VALID, with the mean of these rows.
+    """
+    _add_independent_estimates(groups, np.array([estimates, variances, lows, highs], np.float64))
+
 
 @compile_kernel
+def _add_independent_estimates(groups: np.ndarray, values: np.ndarray) -> None:
+    for index in range(len(groups)):
+        group, sums, variances = groups[index], values[0, index], values[1, index]
+        mean = sums[SUM] / (sums[VALID] + TINY)
+        add_moments(group.sums, sums[COUNT], sums[VALID], sums[SUM], mean * sums[SUM])
+        add_moments(group.sampled, sums[COUNT], sums[VALID], sums[SUM], mean * sums[SUM])
+        add_errors(group, mean, (variances[0], variances[1], variances[2]), (0.0, 0.0, 0.0))
+        group.independent_count += sums[COUNT]
+        for moment in range(SQUARE):
+            group.lows[moment] += values[2, index, moment]
+            group.highs[moment] += values[3, index, moment]
+
+
+@compile_kernel
+def find_certain_groups(groups: np.ndarray, moment: int) -> np.ndarray:
+    """Return the mask of the `groups` that have a row, if `moment` is COUNT, or a value, if it is VALID.
+
+    Hard limits or a sampled row prove it. Where the sample is too sparse for that, a precise estimate suffices.
+    """
+    is_certain = np.empty(len(groups), np.bool_)
+    for index in range(len(groups)):
+        group = groups[index]
+        count, variance = _estimate_aggregate(np.int64(COUNT_AGGREGATE), group)
+        is_precise = group.sums[moment] ** 2 > max(_MIN_PRESENCE_COUNT**2, _PRESENCE_DEVIATION_COUNT**2 * variance)
+        is_sparse = count * group.sums[moment] < _MAX_MISSED_SAMPLE_SIZE * group.sample_variance
+        is_plausible = is_sparse or 2 * group.sampled[moment] > group.sums[moment]
+        is_certain[index] = group.lows[moment] + group.certain_counts[moment] > 0 or (is_precise and is_plausible)
+    return is_certain
+
+
 def bound_aggregate(
     aggregate: int,
     groups: np.ndarray,
-    relative_variances: np.ndarray,
-    observed: np.ndarray,
-    sample_rate: float,
-    quantile: float,
+    confidence: float,
+    widening: float,
     value_range: tuple[float, float],
+    constants: ErrorConstants = DEFAULT_CONSTANTS,
+    integer_step: float = 0.0,
 ) -> np.ndarray:
-    """Return [(estimate, low, high), group]. `relative_variances` are those of each group's count, from cut fine bins.
+    """Return [(estimate, low, high), group] for the one-dimensional `groups`.
 
-    `observed` has the moments of each group's sampled rows. A `sample_rate` of 0 ignores them.
+    `value_range` has the measure's limits in the groups' unit. `integer_step` is 1 in that unit, or 0 for doubles.
     """
-    result, (variances, residuals, sample_variances, sizes) = np.empty((3, len(groups))), np.empty((4, len(groups)))
-    estimates, inverse_rate = result[0], 1 / (sample_rate + 1e-12)
+    quantile = NormalDist().inv_cdf((1 + confidence) / 2)
+    # The constants are calibrated at 0.95, and errors have heavier tails than a normal distribution.
+    quantile *= widening * max(quantile / 1.96, 1) ** (constants.tail_exponent - 1)
+    estimates, variances = _estimate_groups(aggregate, groups)
+    if constants.evidence:
+        combine_evidence(aggregate, groups, estimates, variances)
+    limits = float(value_range[0]), float(value_range[1]), float(integer_step)
+    return _bound_groups(aggregate, groups, estimates, variances, quantile, constants.skew, limits)
+
+
+@compile_kernel
+def _estimate_groups(aggregate: int, groups: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    estimates, variances = np.empty(len(groups)), np.empty(len(groups))
     for index in range(len(groups)):
-        estimates[index], variances[index] = _compute_variance(aggregate, groups[index], relative_variances[index])
-        total, square = _summarize_sample(aggregate, groups[index], observed[index], inverse_rate)
-        residuals[index], sample_variances[index] = total - estimates[index], square * inverse_rate + TINY
-        sizes[index] = groups[index].sums[COUNT if aggregate == COUNT_AGGREGATE else VALID] * sample_rate
-    if sample_rate:
-        combine_evidence(estimates, variances, residuals, sample_variances, sizes)
-    for index in range(len(groups)):
-        group, center, radius = groups[index], estimates[index], quantile * np.sqrt(variances[index])
-        low, high = min(value_range[0], 0) * group.max_count, max(value_range[1], 0) * group.max_count
-        if aggregate == COUNT_AGGREGATE:
-            low, high = group.min_count, group.max_count
-        elif aggregate == AVG_AGGREGATE:
-            inverse, (low, high) = 1 / (group.sums[VALID] + TINY), value_range
-            center, radius = (group.sums[SUM] + center) * inverse, (radius + TINY**0.5) * inverse
-        center = min(max(center, low), high)
-        result[0, index], result[1, index], result[2, index] = (
-            center,
-            max(center - radius, low),
-            min(center + radius, high),
-        )
-    return result
+        estimates[index], variances[index] = _estimate_aggregate(aggregate, groups[index])
+    return estimates, variances
 
 
 @compile_inline
-def _compute_variance(aggregate: int, group: np.void, relative_variance: float) -> tuple[float, float]:
-    """Return the model's estimate and its variance."""
-    sums, variance, bias = group.sums, group.variances[aggregate], group.biases[aggregate]
-    variance += relative_variance * sums[COUNT] ** 2 * compute_row_squares(sums)[aggregate]
+def _estimate_aggregate(aggregate: int, group: np.void) -> tuple[float, float]:
+    """Return the estimate and its variance, without the sample."""
+    sums, variance = group.sums, group.variances[aggregate] + group.biases[aggregate] ** 2
     if aggregate != AVG_AGGREGATE:
-        return sums[SUM if aggregate == SUM_AGGREGATE else COUNT], variance + bias**2
-    mean, count_variance, count_bias = sums[SUM] / (sums[VALID] + TINY), group.variances[0], group.biases[0]
+        return sums[SUM if aggregate == SUM_AGGREGATE else COUNT], variance
+    inverse, count_variance, count_bias = 1 / (sums[VALID] + 1e-60), group.variances[0], group.biases[0]
+    mean = sums[SUM] * inverse
     variance += abs(group.weighted_variances[1] - mean * (2 * group.weighted_variances[0] - mean * count_variance))
     variance += count_bias * abs(group.weighted_biases[1] - mean * (2 * group.weighted_biases[0] - mean * count_bias))
-    return 0.0, variance + bias**2
+    # The mean of a group that may have far fewer rows than estimated varies as that of those few.
+    low_share = 1 - np.sqrt(count_variance + count_bias**2) / (sums[COUNT] + TINY)
+    low_count = max(low_share * sums[VALID], group.lows[VALID], 1)
+    row_variance = abs(sums[SQUARE] * inverse - mean**2)
+    return mean, variance * inverse**2 + row_variance * max(1 / low_count - inverse, 0)
 
 
 @compile_inline
-def _summarize_sample(aggregate: int, group: np.void, observed: np.ndarray, inverse_rate: float) -> tuple[float, float]:
-    """Return the sample's estimate, and the sum of squares of the group's rows, by the model or the sample."""
-    sums, row_square = group.sums, compute_row_squares(group.sums)[aggregate]
-    if aggregate == COUNT_AGGREGATE:
-        return observed[COUNT] * inverse_rate, (sums[COUNT] + (observed[COUNT] + 1) * inverse_rate) / 2
-    mean = sums[SUM] / (sums[VALID] + TINY) if aggregate == AVG_AGGREGATE else 0.0
-    total, square = (
-        observed[SUM] - mean * observed[VALID],
-        observed[SQUARE] - mean * (2 * observed[SUM] - mean * observed[VALID]),
+def _bound_rounding(group: np.void, integer_step: float) -> float:
+    """Return the error of adding in float64, or 0 if the sum is exact or as precise as a scan's."""
+    magnitude = np.sqrt(abs(group.sums[SQUARE]) * group.sums[VALID])
+    if integer_step:
+        is_exact = magnitude < 2.0**53 * integer_step
+    else:
+        is_exact = abs(group.sums[SUM]) >= _MIN_UNCANCELLED_SHARE * magnitude
+    return (
+        0.0 if is_exact else magnitude * 2.0**-53 * min(group.highs[VALID] + _MIN_ROUNDING_COUNT, _MAX_ROUNDING_COUNT)
     )
-    return total * inverse_rate, max(row_square * sums[COUNT], square * inverse_rate) + row_square * inverse_rate
+
+
+@compile_inline
+def _limit_aggregate(aggregate: int, group: np.void, limits: tuple[float, float, float]) -> tuple[float, float]:
+    """Return the hard limits. Those of an average hold if the group has a value."""
+    if aggregate == COUNT_AGGREGATE:
+        return group.lows[COUNT], group.highs[COUNT]
+    minimum, maximum, integer_step = limits
+    rounding = _bound_rounding(group, integer_step) if integer_step or minimum < 0 < maximum else 0.0
+    low, high = group.lows[SUM] - rounding, group.highs[SUM] + rounding
+    if aggregate == SUM_AGGREGATE:
+        return low, high
+    min_count, max_count = max(group.lows[VALID], 1), max(group.highs[VALID], 1)
+    low, high = low / (max_count if low > 0 else min_count), high / (min_count if high > 0 else max_count)
+    return min(max(low, minimum), maximum), max(min(high, maximum), minimum)
+
+
+@compile_kernel
+def _bound_groups(
+    aggregate: int,
+    groups: np.ndarray,
+    estimates: np.ndarray,
+    variances: np.ndarray,
+    quantile: float,
+    skew: float,
+    limits: tuple[float, float, float],
+) -> np.ndarray:
+    result, (minimum, maximum, _) = np.empty((3, len(groups))), limits
+    for index in range(len(groups)):
+        (low, high), valid_count = _limit_aggregate(aggregate, groups[index], limits), groups[index].sums[VALID]
+        center = min(max(estimates[index], low), high)
+        radius = quantile * (np.sqrt(variances[index]) + _MIN_DEVIATION_SHARE * (high - low)) + 1e-300
+        # An estimate near the smallest possible value errs further upward than downward, and the reverse.
+        below, above = center, np.inf
+        if aggregate == AVG_AGGREGATE:
+            below, above = center - minimum, maximum - center
+        elif aggregate == SUM_AGGREGATE:
+            below = abs(center - min(minimum, 0) * valid_count) if maximum > 0 else np.inf
+            above = abs(max(maximum, 0) * valid_count - center) if minimum < 0 else np.inf
+        lower = center - radius * (1 + skew * radius / (above + radius))
+        upper = center + radius * (1 + skew * radius / (below + radius))
+        # An infinite variance gives NaN, which these comparisons replace with the hard limits.
+        result[0, index] = center
+        result[1, index], result[2, index] = lower if lower > low else low, upper if upper < high else high
+    return result

@@ -3,8 +3,8 @@
 import numpy as np
 
 from draftmark.model.cells.groups import compute_mean_and_variance, set_moments
-from draftmark.model.cells.marginals import Request
-from draftmark.model.cells.windows import MIXTURE, Window
+from draftmark.model.cells.request import Request
+from draftmark.model.cells.time_slices import MIXTURE, TimeSlice
 from draftmark.model.format.model import (
     ARRIVALS,
     COUNT,
@@ -13,7 +13,6 @@ from draftmark.model.format.model import (
     SERIES,
     SQUARE,
     SUM,
-    TOTALS_ROUNDING_SHARE,
     VALID,
 )
 from draftmark.model.simd.lanes import TINY, compile_inline
@@ -26,6 +25,7 @@ FIT = np.dtype(
         ("variances", "f8", 3),  # [aggregate]: from the errors of the features.
         ("shifts", "f8", 3),  # [aggregate]: the squared standardized error of the mixture in the marginals.
         ("corrections", "f8", 3),  # [aggregate]: the squared change of the rate that the filters' exact counts caused.
+        ("interaction", "f8"),  # As `shifts`, in the dependence between the measure and the other columns' filters.
         ("misfit", "f8"),
     ]
 )
@@ -38,7 +38,7 @@ _RIDGE = 0.003  # Keeps the standardized shift of a nearly constant feature fini
 @compile_inline
 def fit_cell(
     request: Request,
-    window: Window,
+    time_slice: TimeSlice,
     features: np.ndarray,
     row_count: float,
     table: np.ndarray,
@@ -47,9 +47,9 @@ def fit_cell(
     fit: np.void,
 ) -> None:
     """Write `fit` from the patterns in `table`, which become raked subsets. `scales` and `factor` are scratch space."""
-    _rake_patterns(table, window.means, scales)
-    _factor_products(table, features, window.means, factor)
-    _regress_answers(request, window, features, row_count, table, factor, fit)
+    _rake_patterns(table, time_slice.means, scales)
+    _factor_products(table, features, time_slice.means, factor)
+    _regress_answers(request, time_slice, features, row_count, table, factor, fit)
 
 
 @compile_inline
@@ -115,7 +115,7 @@ def _factor_products(table: np.ndarray, features: np.ndarray, means: np.ndarray,
 @compile_inline
 def _regress_answers(
     request: Request,
-    window: Window,
+    time_slice: TimeSlice,
     features: np.ndarray,
     row_count: float,
     table: np.ndarray,
@@ -126,6 +126,7 @@ def _regress_answers(
     rounding_rows = request.constants.rounding**2 * request.rounding_ratio * row_count
     for aggregate, residual in enumerate((table[-1, COUNT], table[-1, SQUARE], table[-1, VALID] * variance)):
         rate, feature_variance, explained, weighted_shift, sum_shift, correction = 0.0, 0.0, TINY, 0.0, 0.0, 0.0
+        interaction, interaction_count = 0.0, TINY
         for column in range(count):
             (index, moment, grid), answers, values = (
                 features[column],
@@ -137,22 +138,27 @@ def _regress_answers(
             is_damped = grid == SERIES and moment == SUM > aggregate  # An outlying sum says little about a count.
             rate += answers[aggregate] * values[grid] / (1 + 9 * values[grid] ** 2 if is_damped else 1)
             residual -= square
-            cut_rows = window.cut_rows[grid if column else ARRIVALS, index]
+            cut_rows = time_slice.cut_rows[grid if column else ARRIVALS, index]
             if grid == SERIES:
-                cut_rows = np.sqrt(cut_rows * window.cut_rows[grid, 0])
+                cut_rows = np.sqrt(cut_rows * time_slice.cut_rows[grid, 0])
             if moment == SUM:
                 row_variance = subset[VALID] * compute_mean_and_variance(subset)[1]
                 amplification = min(row_variance * inverse_variance, 100)
-                cut_rows += rounding_rows * amplification * (1 if index else TOTALS_ROUNDING_SHARE)
+                cut_rows += rounding_rows * amplification * (index > 0)
             else:
                 row_variance = abs(subset[moment] * (1.001 - subset[moment] / (subset[COUNT] if moment else 1)))
-            feature_variance += square * (cut_rows + window.cut_variances[grid, index, moment] / (row_variance + TINY))
+            feature_variance += square * (
+                cut_rows + time_slice.cut_variances[grid, index, moment] / (row_variance + TINY)
+            )
             if index:
                 ridge = _RIDGE * subset[_PRODUCT_MOMENTS[moment, moment]] * inverse_variance
                 shift = min(((values[grid] - values[MIXTURE]) / (1 + ridge)) ** 2, 2)
                 explained, weighted_shift = explained + square, weighted_shift + square * shift
                 sum_shift += shift * (moment > COUNT)
                 correction += square * shift * (moment == COUNT)
+                if moment == SUM and request.filters.columns[index] != request.filters.columns[0]:
+                    interaction, interaction_count = interaction + shift, interaction_count + 1
+        fit.interaction = interaction / interaction_count
         fit.rates[aggregate], fit.residuals[aggregate], fit.corrections[aggregate] = rate, abs(residual), correction
         fit.variances[aggregate], fit.shifts[aggregate] = feature_variance, weighted_shift / explained + sum_shift
     valid_rate = max(fit.rates[VALID], 0.1 * table[-1, VALID])

@@ -1,17 +1,19 @@
 """Translates conditions and a grouping on time into the selected share of each time bucket."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.cells.filters import compute_share_below
 from draftmark.model.format.bins import FineBins, TimeGrid
 from draftmark.model.format.model import Model
-from draftmark.model.simd.lanes import TINY, compile_kernel
+from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
 
 # The columns of TimeGroups.sums.
 ROWS, CUT_VARIANCE, LAG_RISK, LAG_VARIANCE = range(4)
+
+WHOLE_SHARE = 1 - 1e-6  # A bucket with a smaller selected share is cut.
 
 _OUTLIER_CHI_SQUARE = 12
 
@@ -25,6 +27,8 @@ class TimeGroups(NamedTuple):
     spans: np.ndarray  # [level, (first, last + 1)]: of all groups.
     sums: np.ndarray  # [group, 4]
     is_periodic: bool  # Whether a group has many separate segments, as the hour of the day has.
+    is_whole: bool  # Whether one group has all the model's rows. It then has no entries.
+    lag_dependence: np.ndarray  # As in Model, over the filtered lagged columns; empty without one.
 
 
 @dataclass
@@ -45,18 +49,54 @@ def cut_segments(ranges: np.ndarray, edges: np.ndarray, bucket_groups: np.ndarra
     return TimeSegments(points[indices[order, None] + (0, 1)], groups[order], group_count)
 
 
-def locate_time_groups(model: Model, segments: TimeSegments, lag_mask: np.ndarray | None) -> TimeGroups:
-    """`lag_mask` marks the sampled rows that pass the conditions on lagged columns, which weight each fine time bin."""
+def select_all_time(model: Model) -> TimeGroups:
+    starts, sums = np.zeros((1, 2), np.int64), np.array([[model.time_grid.row_counts[0], 0, 0, 0]])
+    return TimeGroups(starts, np.empty(0, np.uint16), np.empty(0), starts, sums, False, True, np.empty(0))
+
+
+def locate_time_groups(
+    model: Model, segments: TimeSegments, lag_mask: np.ndarray | None, lagged_columns: Sequence[str]
+) -> TimeGroups:
+    """`lag_mask` marks the sampled rows that pass the conditions on `lagged_columns`, which weight each fine bin."""
+    if lag_mask is None and segments.group_count == len(segments.ranges) == 1:
+        low, high = segments.ranges[0]
+        if low <= model.time_bins.minima.min() and model.time_bins.maxima.max() < high:
+            return select_all_time(model)
+    dependence = np.empty(0)
     lag_shares, starts = np.ones(len(model.time_bins.counts)), model.sample.bin_starts
     if lag_mask is not None:
-        passing = np.searchsorted(np.flatnonzero(lag_mask), starts)
+        squares = (model.lag_dependence[name] ** 2 for name in lagged_columns)
+        dependence = np.sqrt(sum(squares, np.zeros(len(model.fine_bins))))
+        passing_counts = _count_marked_rows(lag_mask, starts)
         fallbacks = lag_mask.take(starts[:-1], mode="clip")
-        lag_shares = ((np.diff(passing) + 1e-3 * fallbacks) / (np.diff(starts) + 1e-3)).clip(1e-7, 1 - 1e-7)
+        lag_shares = ((passing_counts + 1e-3 * fallbacks) / (np.diff(starts) + 1e-3)).clip(1e-7, 1 - 1e-7)
     bins = model.time_grid, model.time_bins, model.structure.encoding.time_bounds, model.time_roughness
     arrays = _share_buckets(
         *bins, model.sample.times, starts, segments.ranges, segments.groups, segments.group_count, lag_shares
     )
-    return TimeGroups(*arrays, len(segments.groups) > 2 * segments.group_count)
+    return TimeGroups(*arrays, len(segments.groups) > 2 * segments.group_count, False, dependence)
+
+
+@compile_kernel
+def _count_marked_rows(mask: np.ndarray, starts: np.ndarray) -> np.ndarray:
+    counts = np.empty(len(starts) - 1)
+    for index in range(len(counts)):
+        count = 0
+        for row in range(np.uint64(starts[index]), np.uint64(starts[index + 1])):
+            count += mask[row]
+        counts[index] = count
+    return counts
+
+
+@compile_inline
+def _compute_share(minimum: int, maximum: int, low: int, high: int) -> float:
+    """Return the share of a fine bin in the range from `low` to below `high`. It is 0 or 1 only if that is certain."""
+    if maximum < low or minimum >= high:
+        return 0.0
+    if low <= minimum and maximum < high:
+        return 1.0
+    share = (min(high, maximum) - max(low, minimum)) / (maximum - minimum)
+    return 0.001 * (low <= minimum or maximum < high) + 0.998 * share + 1e-12
 
 
 @compile_kernel
@@ -99,21 +139,18 @@ def _share_buckets(
     buckets, rows, sums = np.empty(capacity, np.uint16), np.empty(capacity), np.zeros((group_count, 4))
     for segment, group in enumerate(groups):
         for index in range(first_bins[segment], last_bins[segment] + 1):
-            minimum, maximum, count, lag_share = (
-                bins.minima[index],
-                bins.maxima[index],
-                bins.counts[index],
-                lag_shares[index],
-            )
-            share = compute_share_below(minimum, maximum, ranges[segment, 1])
-            share -= compute_share_below(minimum, maximum, ranges[segment, 0])
+            count, lag_share = bins.counts[index], lag_shares[index]
+            share = _compute_share(bins.minima[index], bins.maxima[index], ranges[segment, 0], ranges[segment, 1])
             if 0 < share < 1:
                 times = sample_times[sample_starts[index] : sample_starts[index + 1]]
                 share, variance = _correct_share(bins, index, share, roughness, times, ranges[segment])
                 sums[group, CUT_VARIANCE] += variance * (count * lag_share) ** 2
             if share * count > 0:
-                buckets[entry_count], rows[entry_count] = index, share * count * lag_share
-                entry_count += 1
+                if sums[group, ROWS] and buckets[entry_count - 1] == index:
+                    rows[entry_count - 1] = min(rows[entry_count - 1] + share * count * lag_share, 0.999 * count)
+                else:
+                    buckets[entry_count], rows[entry_count] = index, share * count * lag_share
+                    entry_count += 1
                 sums[group, ROWS] += share * count * lag_share
                 if lag_share < 1:
                     sums[group, LAG_RISK] += share * count * np.sqrt(max(lag_share * (1 - lag_share) - 1e-5, 0))
@@ -136,4 +173,4 @@ def _share_buckets(
         spans[level] = grid.parents[level, first_bins.min()] + 0, grid.parents[level, last_bins.max()] + 1
         for entry in range(starts[level, 0], starts[level, -1]):
             rows[entry] = min(rows[entry] / grid.row_counts[grid.starts[level] + buckets[entry]], 1)
-    return starts, buckets, rows, spans, sums
+    return starts, buckets[:entry_count], rows[:entry_count], spans, sums

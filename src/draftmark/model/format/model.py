@@ -74,6 +74,9 @@ class Marginals(NamedTuple):
     # and the same with each finer level's part divided by 4. The last column is the key's share of the table's rows.
     time_variances: np.ndarray
     cut_variances: np.ndarray
+    # The variance of dividing a key's ARRIVALS bucket like the table's rows, at the share s, over n^2 * s * (1 - s).
+    # It has a value for each tier, and then one for each of the first keys.
+    arrival_variances: np.ndarray
     # float16 [key with totals, weight]. Rounding adds at most Model.rounding_ratio times its square to the variance of
     # a sum, for each of the sum's rows; in TOTALS, only TOTALS_ROUNDING_SHARE of that. It is 0 for counts.
     rounding_deviations: np.ndarray
@@ -118,6 +121,9 @@ class Model:
     cluster_sizes: np.ndarray  # [column + 1]: how many rows repeat one value; last, how many arrive together.
     time_roughness: float  # The variance of interpolating a fine time bin at the share s, divided by s * (1 - s).
     lag_dependence: dict[str, np.ndarray]  # [column]: the root of the share of a lag's variance that it explains.
+    # [column, (explained, total), other column or last time]: the share of the other's variance that lies within the
+    # column's histogram bins, and the part of that share which the fine bins explain.
+    fine_dependence: np.ndarray
     rounding_ratio: float  # The variance of rounding in reports, relative to that of sampling.
 
 

@@ -101,7 +101,11 @@ class Grouping:
                 )
         segments = cut_segments(self._get_time_ranges(box), self._edges, self._bucket_groups, self.time_group_count)
         conjunction = Conjunction(
-            pass_shares, lagged_columns, lag_mask, segments, locate_time_groups(model, segments, lag_mask)
+            pass_shares,
+            lagged_columns,
+            lag_mask,
+            segments,
+            locate_time_groups(model, segments, lag_mask, lagged_columns),
         )
         sizes = {name: np.count_nonzero(masks[name]) if name in masks else size for name, size in self.sizes.items()}
         if (selection := select_keys(model, masks, sizes)) is None:

@@ -28,10 +28,16 @@ from draftmark.model.training.density_sums import DensitySums, build_density
 from draftmark.model.training.packed_rows import find_leaves
 from draftmark.model.training.plan import FamilyPlan, Plan, TrainingSample
 from draftmark.model.training.planner import DEPENDENCE_SAMPLE_SIZE
-from draftmark.model.training.row_encoding import EncodedRows, sort_rows
+from draftmark.model.training.row_encoding import sort_rows
 from draftmark.model.training.tier_sums import TierSums
 from draftmark.model.training.trees import measure_dependence
-from draftmark.model.training.variation import measure_cluster_sizes, measure_time_roughness, measure_time_variances
+from draftmark.model.training.variation import (
+    measure_arrival_variances,
+    measure_cluster_sizes,
+    measure_fine_dependence,
+    measure_time_roughness,
+    measure_time_variances,
+)
 
 
 class KeyTotals(NamedTuple):
@@ -54,7 +60,7 @@ def assemble_mixture(
     for index, tree in enumerate(structure.trees):
         sums = DensitySums(*(array.astype(np.float64) for array in blocks.pop((DENSITY_FAMILY, index))))
         densities.append(build_density(structure.layout, tree, sums))
-    assembler, families = _FamilyAssembler(structure, grid, densities, sample.rows), []
+    assembler, families = _FamilyAssembler(structure, grid, densities, sample), []
     for index, family in enumerate(plan.families):
         tier_count = np.count_nonzero(family.tiers["bucket_counts"][:, TOTALS])
         tier_sums = [cast(TierSums, blocks.pop((index, tier))) for tier in range(tier_count)]
@@ -71,6 +77,7 @@ def assemble_mixture(
         cluster_sizes,
         measure_time_roughness(time_bins, retained.times, retained.bin_starts),
         {name: _measure_lag_dependence(sample, *values) for name, values in sample.lagged_values.items()},
+        measure_fine_dependence(structure, sample.rows),
         plan.rounding_ratio,
     )
 
@@ -94,16 +101,18 @@ def _measure_lag_dependence(sample: TrainingSample, values: np.ndarray, is_valid
 
 
 class _FamilyAssembler:
-    def __init__(self, structure: Structure, grid: TimeGrid, densities: list[Density], sample: EncodedRows) -> None:
-        self._structure, self._grid, self._densities, self._sample = structure, grid, densities, sample
-        self._leaves = find_leaves(structure, sample.top_bins)
-        self._time_order = sort_rows(sample.time_bins, grid.parents.shape[1])[0]
+    def __init__(self, structure: Structure, grid: TimeGrid, densities: list[Density], sample: TrainingSample) -> None:
+        self._structure, self._grid, self._densities, self._sample = structure, grid, densities, sample.rows
+        self._leaves = find_leaves(structure, sample.rows.top_bins)
+        self._time_order = np.argsort(sample.times).astype(np.uint32)
 
     def assemble_family(self, plan: FamilyPlan, totals: KeyTotals, tier_sums: list[TierSums]) -> Family:
         structure, sample, key_count = self._structure, self._sample, plan.reported_key_count
-        keys = plan.find_keys(structure.encoding, sample, key_count)
-        order, starts = sort_rows(keys[self._time_order], key_count + 1)
-        order, starts = self._time_order[order], starts[:-1]
+        keys = plan.find_keys(structure.encoding, sample, len(totals.row_counts))
+        ranks, starts = sort_rows(keys[self._time_order], len(totals.row_counts) + 1)
+        time_bins = sample.time_bins[self._time_order]
+        arrival_variances = measure_arrival_variances(self._grid, plan.tiers, time_bins, ranks, starts[:-1])
+        order, starts = self._time_order[ranks], starts[: key_count + 1]
         measures = slice(1, 1 + len(structure.encoding.measure_units))
         for tier, sums in zip(plan.tiers, tier_sums, strict=False):
             if tier["first_key"] < plan.exact_key_count:
@@ -116,6 +125,7 @@ class _FamilyAssembler:
             totals.row_counts.astype(np.float32),
             *_pack_grids(plan.tiers, tier_sums, structure.encoding.weight_count),
             *measure_time_variances(self._grid, structure.scores, sample.top_bins, sample.time_bins, order, starts),
+            arrival_variances,
             deviations.view(np.uint16),
         )
         leaves = self._leaves.take(order, 1)

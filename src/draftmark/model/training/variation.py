@@ -4,10 +4,16 @@ import numpy as np
 
 from draftmark.model.format.bins import FineBins, TimeGrid
 from draftmark.model.format.model import ARRIVALS, COUNTS
+from draftmark.model.format.structure import Structure
 from draftmark.model.simd.lanes import TINY, compile_kernel
 from draftmark.model.training.plan import Plan
 from draftmark.model.training.reports import DENSITY_FAMILY, Block, BlockId
+from draftmark.model.training.row_encoding import EncodedRows
 
+_MIN_OWN_PAIR_COUNT = 100  # Of sampled rows that share a bucket, for a key to have its own arrival variance.
+_MAX_POOLED_PAIR_COUNT = 20_000  # The largest weight of one key in the variance of its tier.
+_PAIR_DEVIATION = 6 / 90**0.5  # Of the statistic of one pair, if arrivals follow the table's.
+_MAX_FINE_DEPENDENCE_PRODUCT_COUNT = 200_000_000
 _MIN_CLUSTER_KEY_ROW_COUNT = 500
 _MIN_CLUSTER_PAIR_COUNT = 100
 
@@ -70,6 +76,84 @@ def _correlate_pairs(
             products[level, size] -= weight * len(rows) * (len(rows) - 1)
             norms[level, size] += weight * len(rows) * (len(rows) - 1)
     return products / norms
+
+
+def measure_arrival_variances(
+    grid: TimeGrid, tiers: np.ndarray, time_bins: np.ndarray, ranks: np.ndarray, starts: np.ndarray
+) -> np.ndarray:
+    """Return Marginals.arrival_variances, from the Cramér-von Mises statistic of each key's rows within its buckets.
+
+    `time_bins` are those of the sampled rows in time order, and `ranks[starts[key] : starts[key + 1]]` index them.
+    """
+    pair_counts, sums = _sum_arrival_pairs(grid, tiers, np.searchsorted(time_bins, grid.first_bins), ranks, starts)
+    pair_counts += TINY
+    estimates, errors = sums / pair_counts, _PAIR_DEVIATION / np.sqrt(pair_counts)
+    weights = np.minimum(pair_counts, _MAX_POOLED_PAIR_COUNT)
+    total_weights, totals, noises = (
+        np.convolve(np.add.reduceat(values, tiers["first_key"]), np.ones(5))[2:-2]
+        for values in (weights, weights * estimates, (weights * errors) ** 2)
+    )
+    pooled = np.minimum((totals.clip(0) + np.sqrt(noises) / 2) / total_weights, 1)
+    own = estimates.clip(0) + errors / 2
+    own = np.where(estimates > 3 * errors, own, np.minimum(own + errors, pooled.repeat(tiers["key_count"])))
+    key_count = np.flatnonzero(pair_counts >= _MIN_OWN_PAIR_COUNT).max(initial=-1) + 1
+    return np.concatenate([pooled, np.minimum(own[:key_count], 1)]).astype(np.float32)
+
+
+@compile_kernel
+def _sum_arrival_pairs(
+    grid: TimeGrid, tiers: np.ndarray, first_ranks: np.ndarray, ranks: np.ndarray, starts: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return for each key the number of pairs of sampled rows in one bucket, and the sum of their statistics."""
+    pair_counts, sums = np.zeros(len(starts) - 1), np.zeros(len(starts) - 1)
+    for tier in tiers:
+        level = tier.time_levels[ARRIVALS] if tier.bucket_counts[ARRIVALS] else 0
+        edges = first_ranks[grid.starts[level] : grid.starts[level + 1]]
+        for key in range(tier.first_key, tier.first_key + tier.key_count):
+            bucket, count, squares = 0, 0, 0.0
+            for rank in ranks[starts[key] : starts[key + 1]]:
+                while bucket + 1 < len(edges) and edges[bucket + 1] <= rank:
+                    bucket, count, squares = bucket + 1, 0, 0.0
+                stop = edges[bucket + 1] if bucket + 1 < len(edges) else len(ranks)
+                position = (rank - edges[bucket] + 0.5) / (stop - edges[bucket])
+                sums[key] += count * (2 - 6 * position + 3 * position**2) + 3 * squares
+                pair_counts[key] += count
+                count, squares = count + 1, squares + position**2
+    return pair_counts, sums
+
+
+def measure_fine_dependence(structure: Structure, sample: EncodedRows) -> np.ndarray:
+    """Return Model.fine_dependence."""
+    size = len(structure.scores)
+    sample = sample.slice_rows(min(_MAX_FINE_DEPENDENCE_PRODUCT_COUNT // size**2, 200_000))
+    scores = np.nan_to_num(structure.scores, nan=-0.5)[np.arange(size), sample.top_bins]
+    scores = np.column_stack([scores, sample.time_bins / (sample.time_bins.max() + 1.0)])
+    scores = np.ascontiguousarray((scores - scores.mean(0)) / (scores.std(0) + 1e-6), np.float32)
+    result, row_count = np.zeros((size, 2, size + 1), np.float32), len(scores)
+    for column, fine_bins in enumerate(sample.fine_bins):
+        coarse, coarse_count = _explain_variance(structure.layout.parents[column, sample.top_bins[:, column]], scores)
+        fine, fine_count = _explain_variance(fine_bins, scores)
+        freedom, unexplained = fine_count - coarse_count, (1 - fine).clip(0) / max(row_count - fine_count, 1)
+        noise = unexplained * (freedom + 2 * np.sqrt(2 * freedom))
+        result[column] = (fine - coarse - noise).clip(0), (1 - coarse).clip(1e-6)
+        result[column, 0, column] = 0
+    return result
+
+
+def _explain_variance(bins: np.ndarray, scores: np.ndarray) -> tuple[np.ndarray, int]:
+    """Return the variance of the means of `scores[row, column]` in each row's bin, and the number of bins with rows."""
+    counts = np.bincount(bins)
+    sums = _sum_by_label((np.cumsum(counts > 0) - 1)[bins], np.count_nonzero(counts), scores)
+    return (sums**2 / counts[counts > 0, None]).sum(0) / len(bins), len(sums)
+
+
+@compile_kernel
+def _sum_by_label(labels: np.ndarray, label_count: int, values: np.ndarray) -> np.ndarray:
+    sums = np.zeros((label_count, values.shape[1]))
+    for row, label in enumerate(labels):
+        for column in range(values.shape[1]):
+            sums[label, column] += values[row, column]
+    return sums
 
 
 def measure_cluster_sizes(plan: Plan, grid: TimeGrid, blocks: dict[BlockId, Block]) -> np.ndarray:

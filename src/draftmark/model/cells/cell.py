@@ -1,0 +1,76 @@
+"""Limits a cell, which is one key in one time group, and adds it to its group."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from draftmark.model.cells.grid_access import bound_float32_error
+from draftmark.model.cells.groups import Triple, add_errors, add_moments, add_triple
+from draftmark.model.cells.request import Request
+from draftmark.model.cells.time_slices import Totals
+from draftmark.model.format.model import VALID
+from draftmark.model.simd.lanes import TINY, compile_inline
+
+_MAX_ROUNDING_DEVIATION_COUNT = 7
+
+
+class Cell(NamedTuple):
+    """The rows that pass all filters, with values in the model's unit."""
+
+    count: float
+    min_count: float
+    max_count: float
+    valid_share: float  # Of `count`.
+    mean: float
+    row_variance: float
+    variances: Triple  # [aggregate]
+    squared_biases: Triple
+
+
+@compile_inline
+def _limit_moments(request: Request, totals: Totals, cell: Cell) -> tuple[Triple, Triple]:
+    """Return the hard limits of COUNT, VALID and SUM."""
+    filters, (minimum, maximum) = request.filters, request.filters.passing_range
+    min_valid, max_valid, error = cell.min_count, cell.max_count, bound_float32_error(totals.count)
+    if filters.weights[VALID]:
+        min_valid = max(min_valid - filters.passes_null * (totals.count - totals.valid_count + error), 0)
+        max_valid = min(max_valid, totals.valid_count + error) if totals.length else max_valid
+        min_valid, max_valid = (min_valid, max_valid) if minimum <= maximum else (0.0, 0.0)
+    low, high = min(minimum * min_valid, minimum * max_valid), max(maximum * min_valid, maximum * max_valid)
+    if totals.length and low < high:  # The sum is that of the touched buckets, less that of their other values.
+        other_count, (minimum, maximum) = totals.valid_count + error - min_valid, filters.value_range
+        slack = _MAX_ROUNDING_DEVIATION_COUNT * np.sqrt(totals.rounding_variance) + 1e-5 * abs(totals.total)
+        low = max(low, totals.total - slack - max(maximum, 0) * other_count)
+        high = min(high, totals.total + slack - min(minimum, 0) * other_count)
+    return (cell.min_count, min_valid, low), (cell.max_count, max_valid, high)
+
+
+@compile_inline
+def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, group: np.void) -> None:
+    """`totals` has the length 0 and no valid rows if the key lacks that grid."""
+    (lows, highs), scale = _limit_moments(request, totals, cell), request.scale
+    count = min(max(cell.count, lows[0]), highs[0])
+    valid_count = min(max(cell.valid_share * count, lows[1], TINY), highs[1])
+    mean = min(max(cell.mean, request.filters.passing_range[0]), request.filters.passing_range[1])
+    total, mean = min(max(valid_count * mean, lows[2]), highs[2]) * scale, mean * scale
+    variation = valid_count * cell.row_variance * scale**2
+    add_moments(group.sums, count, valid_count, total, variation + total * mean)
+    add_triple(group.lows, (lows[0], lows[1], lows[2] * scale))
+    add_triple(group.highs, (highs[0], highs[1], highs[2] * scale))
+    group.sample_variance += count * request.sample_weight
+    count_scale, sum_scale = 1.0 * (lows[0] < highs[0]), scale**2 * (lows[2] < highs[2])
+    relative_variance = count_scale * request.shared_errors.count_variances[time_group]
+    mean_bias = variation * (relative_variance * count + request.shared_errors.mean_variance * valid_count)
+    sum_bias = mean_bias + relative_variance * count * abs(total * mean)
+    shared, own = request.constants.bias_correlation, 1 - request.constants.bias_correlation
+    variances = (
+        count_scale * (cell.variances[0] + own * cell.squared_biases[0]),
+        sum_scale * (cell.variances[1] + own * cell.squared_biases[1]),
+        sum_scale * (cell.variances[2] + own * cell.squared_biases[2]),
+    )
+    biases = (
+        np.sqrt(count_scale * shared * cell.squared_biases[0] + relative_variance * count**2),
+        np.sqrt(sum_scale * shared * cell.squared_biases[1] + sum_bias),
+        np.sqrt(sum_scale * shared * cell.squared_biases[2] + mean_bias),
+    )
+    add_errors(group, mean, variances, biases)

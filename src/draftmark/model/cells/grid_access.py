@@ -1,0 +1,48 @@
+"""Reads the grids of a family."""
+
+import numpy as np
+
+from draftmark.model.format.model import PROFILE, Marginals
+from draftmark.model.simd.lanes import compile_inline, decode_float16
+
+_MAX_FLOAT16_COUNT, _MAX_FLOAT32_COUNT = 2**11, 2**24
+
+
+@compile_inline
+def locate_values(tier: np.void, grid: int, key: int, weight: int, slot: int) -> int:
+    """Return the offset of the key's first bucket, in any grid but PROFILE."""
+    row = (weight * tier.slot_counts[grid] + slot) * tier.key_count + key - tier.first_key
+    return tier.offsets[grid] + row * tier.bucket_counts[grid]
+
+
+@compile_inline
+def read_profile(marginals: Marginals, tier: np.void, key: int, weight: int, slot: int) -> float:
+    offset = tier.offsets[PROFILE] + (weight * tier.key_count + key - tier.first_key) * tier.slot_counts[PROFILE]
+    return np.float64(decode_float16(marginals.slot_sums[np.uint64(offset + slot)])) * marginals.scales[key, weight]
+
+
+@compile_inline
+def add_buckets(target: np.ndarray, scale: float, source: np.ndarray) -> None:
+    """Add `scale` times the first float16 values of `source` to `target`."""
+    for bucket in range(len(target) if scale else 0):
+        target[bucket] += np.float32(scale) * decode_float16(source[bucket])
+
+
+@compile_inline
+def bound_float16_error(count: float) -> float:
+    """Return the largest error of `count`, a sum of row counts that are stored as float16."""
+    return 1e-3 * count if count >= _MAX_FLOAT16_COUNT else 0.0
+
+
+@compile_inline
+def bound_float32_error(count: float) -> float:
+    return 1e-5 * count if count >= _MAX_FLOAT32_COUNT else 0.0
+
+
+@compile_inline
+def find_position(values: np.ndarray, start: int, stop: int, value: int) -> int:
+    """Return the first index in the sorted `values[start:stop]` whose item is at least `value`, or `stop`."""
+    while start < stop:
+        middle = (start + stop) // 2
+        start, stop = (middle + 1, stop) if values[middle] < value else (start, middle)
+    return start

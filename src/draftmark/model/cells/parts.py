@@ -1,0 +1,189 @@
+"""Estimates the cells of one conjunction on the keys of one family: the entry point for one mixture model."""
+
+import math
+from itertools import combinations
+
+import numpy as np
+
+from draftmark.model.cells.calibration import calibrate_keys
+from draftmark.model.cells.constants import DEFAULT_CONSTANTS, ErrorConstants
+from draftmark.model.cells.filters import PROFILE_EDGE, PreparedFilters, prepare_filters
+from draftmark.model.cells.groups import GROUP, ScaledMeasure, add_moments, add_triple
+from draftmark.model.cells.integration import Integral, integrate_splits, integrate_time_groups
+from draftmark.model.cells.request import Request, SharedErrors
+from draftmark.model.cells.scaling import KeyMixtures, scale_keys
+from draftmark.model.cells.shared_errors import check_mixture, compute_bin_variances, compute_time_variances
+from draftmark.model.cells.table_trends import compute_table_trends
+from draftmark.model.cells.time_groups import ROWS, TimeGroups, select_all_time
+from draftmark.model.format.model import COUNT, MOMENT_COUNT, SUM, VALID, Family, Model
+from draftmark.model.simd.lanes import TINY, compile_kernel
+
+_CALIBRATION_LIMITS = (48, 2500)  # See scale_keys.
+_MAX_TARGETED_CELL_COUNT = 8
+_MIN_CHECKED_EDGE = 0.03  # With one filter, the table's profile answers for all but this share of the passing rows.
+_MEASURE_IMPORTANCE = 0.2  # In the choice of trees, relative to a filter.
+_OUTER_VALUES = np.array([*range(MOMENT_COUNT), *range(-MOMENT_COUNT, 0)])  # The empty and the full subset.
+
+
+def add_cells(
+    model: Model,
+    family: Family,
+    keys: np.ndarray,
+    pass_shares: dict[int, np.ndarray],
+    time_groups: TimeGroups,
+    measure: ScaledMeasure,
+    key_groups: np.ndarray,
+    groups: np.ndarray,
+    constants: ErrorConstants = DEFAULT_CONSTANTS,
+) -> None:
+    """Add the cells of the ascending `keys` to the GROUP array `groups[key_groups[position of key], time group]`.
+
+    `pass_shares` has the float32 passing share of each fine bin, by column index, for the conditions that the keys do
+    not resolve. A share is 0 or 1 only if that is certain.
+    """
+    pass_counts = {column: model.fine_bins[column].counts @ shares for column, shares in pass_shares.items()}
+    if not (len(keys) and all(pass_counts.values()) and time_groups.sums[:, ROWS].any()):
+        return
+    row_count, key_groups = model.time_grid.row_counts[0], key_groups.astype(np.int32, copy=False)
+    pass_shares = {column: shares for column, shares in pass_shares.items() if pass_counts[column] < row_count}
+    if time_groups.is_whole and not pass_shares:
+        exact_count = keys.searchsorted(family.exact_totals.shape[1])
+        _add_exact_cells(model, family, keys[:exact_count], measure, key_groups, groups)
+        keys, key_groups = keys[exact_count:], key_groups[exact_count:]
+    if len(keys):
+        _Part(model, family, pass_shares, time_groups, measure, constants).add_cells(keys, key_groups, groups)
+
+
+def _get_scale(model: Model, measure: ScaledMeasure) -> float:
+    return 1.0 if measure.column is None else model.structure.encoding.measure_units[measure.column] / measure.unit
+
+
+def _add_exact_cells(
+    model: Model, family: Family, keys: np.ndarray, measure: ScaledMeasure, key_groups: np.ndarray, groups: np.ndarray
+) -> None:
+    encoding, weights, variance = model.structure.encoding, (0, 0, 0), 0.0
+    if measure.column is not None:
+        bins = model.fine_bins[encoding.column_indices[measure.column]]
+        weights, count = encoding.measure_weights[measure.column], bins.counts[1:].sum() + TINY
+        variance = abs(bins.squares.sum() / count - (bins.sums.sum() / count) ** 2)
+    scale, sample_weight = _get_scale(model, measure), 1 / model.sample.rate
+    _add_exact_totals(family.exact_totals, keys, weights, scale, variance, sample_weight, key_groups, groups)
+
+
+@compile_kernel
+def _add_exact_totals(
+    totals: np.ndarray,
+    keys: np.ndarray,
+    weights: tuple[int, int, int],
+    scale: float,
+    row_variance: float,
+    sample_weight: float,
+    key_groups: np.ndarray,
+    groups: np.ndarray,
+) -> None:
+    for position, key in enumerate(keys):
+        sums = totals[weights[COUNT], key], totals[weights[VALID], key], scale * totals[weights[SUM], key]
+        group = groups[key_groups[position], 0]
+        add_moments(group.sums, *sums, sums[SUM] ** 2 / (sums[VALID] + TINY) + sums[VALID] * row_variance * scale**2)
+        add_triple(group.lows, sums)
+        add_triple(group.highs, sums)
+        group.sample_variance += sums[COUNT] * sample_weight
+
+
+class _Part:
+    def __init__(
+        self,
+        model: Model,
+        family: Family,
+        pass_shares: dict[int, np.ndarray],
+        time_groups: TimeGroups,
+        measure: ScaledMeasure,
+        constants: ErrorConstants,
+    ) -> None:
+        self._model, self._family, self._pass_shares = model, family, pass_shares
+        self._time_groups, self._measure, self._constants = time_groups, measure, constants
+        self._prepared = prepare_filters(model, measure.column, pass_shares)
+        self._columns = self._prepared.filters.columns[measure.column is None :].tolist()
+        # With one filter, the marginals determine the answer, and the mixture only its variance.
+        self._trees = _rank_trees(model, self._prepared)[: 2 if len(pass_shares) > 1 else 1]
+        layout, factors = model.structure.layout, self._prepared.factors
+        self._split_values = [integrate_splits(model.densities[tree], layout, factors) for tree in self._trees]
+
+    def add_cells(self, keys: np.ndarray, key_groups: np.ndarray, groups: np.ndarray) -> None:
+        family = self._family
+        request = self._create_request(len(keys) <= _MAX_TARGETED_CELL_COUNT and groups.shape[1] == 1)
+        dependence = math.hypot(*family.dependence[self._columns])
+        outer_values = self._split_values[0].take(_OUTER_VALUES, 1)
+        mixtures = KeyMixtures(family.component_weights[self._trees[0]], outer_values, dependence)
+        pass_counts = scale_keys(request, keys, mixtures, _CALIBRATION_LIMITS, key_groups, groups)
+        if len(large := (pass_counts >= 0).nonzero()[0]):
+            self._calibrate_keys(request, family, keys[large], pass_counts[large], key_groups[large], groups)
+
+    def _create_request(self, is_targeted: bool) -> Request:
+        model, time_groups, constants, filters = self._model, self._time_groups, self._constants, self._prepared.filters
+        table, marginals = model.families[0].marginals, self._family.marginals
+        key_columns = [model.structure.encoding.column_indices[name] for name in self._family.key_codes]
+        request = Request(
+            marginals,
+            model.time_grid,
+            filters,
+            time_groups,
+            compute_table_trends(table, marginals, model.time_grid, filters, time_groups),
+            SharedErrors(np.zeros(1), 0.0),
+            constants,
+            model.cluster_sizes,
+            model.rounding_ratio,
+            1 / model.sample.rate,
+            _get_scale(model, self._measure),
+            is_targeted,
+        )
+        share = abs(float(self._split_values[0][0, -MOMENT_COUNT]))
+        selecting_columns = key_columns + [-1] * (not time_groups.is_whole)
+        bin_variances = compute_bin_variances(model, self._prepared, share, selecting_columns, constants)
+        count_variance, mean_variance = (
+            variance + constants.mixture_check**2 * observed
+            for variance, observed in zip(bin_variances, self._check_mixture(request), strict=True)
+        )
+        variances = compute_time_variances(model, time_groups, self._columns + key_columns, constants)
+        return request._replace(shared_errors=SharedErrors(variances + count_variance, float(mean_variance)))
+
+    def _check_mixture(self, request: Request) -> tuple[float, float]:
+        model, cuts = self._model, self._prepared.cuts
+        if len(cuts) < 2 and (len(set(self._columns)) < 2 or cuts[0, PROFILE_EDGE] < _MIN_CHECKED_EDGE):
+            return 0.0, 0.0
+        table, groups = model.families[0], np.zeros((1, 1), GROUP)
+        request = request._replace(marginals=table.marginals, time_groups=select_all_time(model))
+        self._calibrate_keys(request, table, np.zeros(1, np.int64), np.full(1, 1e6), np.zeros(1, np.int32), groups)
+        return check_mixture(model, self._pass_shares, self._measure, groups[0, 0])
+
+    def _calibrate_keys(
+        self,
+        request: Request,
+        family: Family,
+        keys: np.ndarray,
+        pass_counts: np.ndarray,
+        key_groups: np.ndarray,
+        groups: np.ndarray,
+    ) -> None:
+        model, time_groups, integrals = self._model, request.time_groups, []
+        for tree, values in zip(self._trees, self._split_values, strict=True):
+            if len(self._pass_shares) > 1 and not time_groups.is_whole:
+                level = model.structure.component_time_level
+                time_values = integrate_time_groups(model.densities[tree], model.time_grid, level, time_groups, values)
+            else:
+                time_values = values[:1].astype(np.float64)
+            misfit = _compute_misfit(model, self._prepared, tree)
+            integrals.append(Integral(family.component_weights[tree], values, time_values, misfit))
+        calibrate_keys(request, keys, pass_counts, (integrals[0], integrals[-1]), len(integrals), key_groups, groups)
+
+
+def _compute_misfit(model: Model, prepared: PreparedFilters, tree: int) -> float:
+    """Return the squared dependence among the query's columns that the components of `tree` omit."""
+    measure, *columns = prepared.filters.columns.tolist()
+    importances = ({measure: _MEASURE_IMPORTANCE} if measure >= 0 else {}) | dict.fromkeys(columns, 1.0)
+    misfits = model.structure.trees[tree].misfits
+    return 2.0 * sum(importances[a] * importances[b] * misfits.item(a, b) for a, b in combinations(importances, 2))
+
+
+def _rank_trees(model: Model, prepared: PreparedFilters) -> list[int]:
+    return sorted(range(len(model.densities)), key=lambda tree: _compute_misfit(model, prepared, tree))

@@ -1,0 +1,36 @@
+"""The inputs of the kernels that estimate cells."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from draftmark.model.cells.constants import ErrorConstants
+from draftmark.model.cells.filters import Filters
+from draftmark.model.cells.table_trends import TableTrends
+from draftmark.model.cells.time_groups import TimeGroups
+from draftmark.model.format.bins import TimeGrid
+from draftmark.model.format.model import Marginals
+
+
+class SharedErrors(NamedTuple):
+    """The squared biases that all cells of a request share."""
+
+    count_variances: np.ndarray  # [time group]: of a cell's passing rows, divided by their square.
+    mean_variance: float  # Of the mean of its values, divided by their variance.
+
+
+class Request(NamedTuple):
+    """One conjunction of conditions, and one measure, on one family."""
+
+    marginals: Marginals
+    grid: TimeGrid
+    filters: Filters
+    time_groups: TimeGroups
+    trends: TableTrends
+    shared_errors: SharedErrors
+    constants: ErrorConstants
+    cluster_sizes: np.ndarray
+    rounding_ratio: float
+    sample_weight: float  # The rows that one sampled row stands for.
+    scale: float  # The model's unit of the measure, divided by that of the groups.
+    is_targeted: bool  # Whether it has so few cells that it may be aimed at an anomaly.

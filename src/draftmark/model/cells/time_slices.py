@@ -1,0 +1,396 @@
+"""Sums a key's grids over one time group, with the variance of dividing the buckets that it cuts.
+
+The table's rows divide each cut bucket of the key's ARRIVALS, and those divide the buckets of the coarser grids.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from draftmark.model.cells.grid_access import bound_float16_error, bound_float32_error, find_position, locate_values
+from draftmark.model.cells.marginals import CERTAIN, CUT, EDGE, get_count_limits
+from draftmark.model.cells.request import Request
+from draftmark.model.cells.table_trends import MEAN_SERIES, VALID_SERIES, follow_share
+from draftmark.model.cells.time_groups import WHOLE_SHARE
+from draftmark.model.format.model import (
+    ARRIVALS,
+    COUNT,
+    COUNTS,
+    MOMENT_COUNT,
+    SERIES,
+    SQUARE,
+    SUM,
+    TOTALS,
+    TOTALS_ROUNDING_SHARE,
+    VALID,
+    find_parent,
+)
+from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel, decode_float16
+
+MIXTURE = SERIES + 1  # Beside the grids, the source of the marginals that the mixture expects.
+
+_MAX_TARGETED_BUCKET_COUNT = 4
+_SIGNIFICANT_CHI_SQUARE = 4
+_FLOAT32_ERROR = 3e-7
+
+
+class TimeSlice(NamedTuple):
+    """The rows of one key in one time group."""
+
+    buckets: np.ndarray  # The selected buckets of the current grid.
+    row_counts: np.ndarray  # The key's selected rows in each.
+    means: np.ndarray  # [source, 1 + filter, moment]
+    cut_rows: np.ndarray  # [grid, 1 + filter]: the variance of the slice's sum, divided by that of one row.
+    cut_variances: np.ndarray  # [grid, 1 + filter, moment]: a further variance of the slice's sum.
+
+
+class Arrivals(NamedTuple):
+    length: int  # The number of selected buckets.
+    count: float
+    min_count: float
+    max_count: float
+    variance: float  # Of `count`.
+
+
+class Totals(NamedTuple):
+    """The sums of the entire TOTALS buckets that a slice touches."""
+
+    length: int
+    count: float
+    valid_count: float
+    total: float
+    rounding_variance: float  # Of `total`.
+
+
+@compile_kernel
+def allocate_time_slice(bucket_count: int, size: int) -> TimeSlice:
+    """`size` is 1 plus the number of filters."""
+    means, cut_variances = np.zeros((MIXTURE + 1, size, MOMENT_COUNT)), np.zeros((MIXTURE, size, MOMENT_COUNT))
+    buckets, row_counts = np.empty(bucket_count, np.int64), np.empty(bucket_count)
+    return TimeSlice(buckets, row_counts, means, np.zeros((MIXTURE, size)), cut_variances)
+
+
+@compile_inline
+def get_arrival_variance(request: Request, tier_index: int, key: int) -> float:
+    variances, tier_count = request.marginals.arrival_variances, len(request.marginals.tiers)
+    return np.float64(variances[tier_count + key if tier_count + key < len(variances) else tier_index])
+
+
+@compile_inline
+def _compute_variation(request: Request, level: int, share: float, time_variance: float, cut_variance: float) -> float:
+    """Return the variance of the `share` of a bucket, divided by its squared rows and by the variance of one row."""
+    variance, spans = min(share, 1 - share) ** 2 * time_variance, request.time_groups.spans
+    if request.time_groups.is_periodic:  # Every bucket may err in the same direction.
+        return variance * (spans[level, 1] - spans[level, 0])
+    return min(variance, share * (1 - share) / 2 * cut_variance)
+
+
+@compile_inline
+def _count_cut_rows(request: Request, tier: np.void, grid: int, index: int, count: float, share: float) -> float:
+    """Return the variance, in rows of `filters.columns[index]`, of taking the `share` of a bucket of `count` rows."""
+    level, column, constants = tier.time_levels[grid], request.filters.columns[index], request.constants
+    if grid == SERIES:
+        variances = request.marginals.time_variances[level, column], request.marginals.cut_variances[level, column]
+    else:
+        variances = request.trends.time_variances[level, index], request.trends.cut_variances[level, index]
+    scale = constants.series_variation if grid == SERIES else constants.time_variation
+    noise = constants.noise**2 * request.cluster_sizes[column] * count * share * (1 - share)
+    return noise + (scale * count) ** 2 * _compute_variation(request, level, share, *variances)
+
+
+@compile_inline
+def _compute_trend_variance(
+    request: Request, sums: np.ndarray, counts: np.ndarray, bucket: int, share: float, length: int, row_variance: float
+) -> float:
+    """Return the variance of the `share` of `sums[bucket]`, from how far its mean is from those of its neighbors.
+
+    `sums` ends with the last bucket. A negative `row_variance` stands for that of a proportion, times its magnitude.
+    """
+    count, square = np.float64(counts[bucket]) + TINY, 0.0
+    for neighbor in (bucket - 1, bucket + 1):
+        if 0 <= neighbor < len(sums) and counts[neighbor] > 0:
+            pooled = (sums[bucket] + sums[neighbor]) / (count + counts[neighbor])
+            variance = row_variance if row_variance >= 0 else -row_variance * abs(pooled * (1 - pooled))
+            noise = variance * (1 / count + 1 / counts[neighbor])
+            difference = sums[bucket] / count - np.float64(sums[neighbor]) / counts[neighbor]
+            square = max(square, difference**2 - _SIGNIFICANT_CHI_SQUARE * noise)
+    if square == 0:
+        return 0.0
+    if row_variance < 0:  # No part of a bucket has more rows than the whole.
+        square = min(square, (4 * min(sums[bucket], count - sums[bucket]) / count) ** 2)
+    scale = request.constants.trend * share * (1 - share)
+    if request.is_targeted and length <= _MAX_TARGETED_BUCKET_COUNT:
+        scale = max(scale, request.constants.anomaly * np.sqrt(1 - share))
+    return (scale * count) ** 2 * square
+
+
+@compile_inline
+def _coarsen_slice(request: Request, tier: np.void, grid: int, length: int, time_slice: TimeSlice) -> int:
+    """Convert the `length` selected buckets from the previous grid to `grid`, and return their new number."""
+    if tier.time_levels[grid] == tier.time_levels[grid - 1]:
+        return length
+    buckets, row_counts, new_length = time_slice.buckets, time_slice.row_counts, 0
+    for index in range(length):
+        bucket = find_parent(tier, request.grid, grid - 1, buckets[index], grid)
+        if new_length and buckets[new_length - 1] == bucket:
+            row_counts[new_length - 1] += row_counts[index]
+        else:
+            buckets[new_length], row_counts[new_length] = bucket, row_counts[index]
+            new_length += 1
+    return new_length
+
+
+@compile_inline
+def _find_cut_entry(request: Request, level: int, group: int, bucket: int) -> int:
+    """Return the entry of `bucket` in the time groups, or -1 if they select nearly all the table's rows in it."""
+    groups = request.time_groups
+    entry = find_position(groups.buckets, groups.starts[level, group], groups.starts[level, group + 1] - 1, bucket)
+    return entry if groups.shares[entry] < WHOLE_SHARE else -1
+
+
+@compile_inline
+def sum_arrivals(request: Request, tier_index: int, key: int, group: int, time_slice: TimeSlice) -> Arrivals:
+    """Select the key's ARRIVALS buckets in the time group."""
+    groups, tier, constants = request.time_groups, request.marginals.tiers[tier_index], request.constants
+    if groups.is_whole:
+        count = np.float64(request.marginals.row_counts[key])
+        return Arrivals(0, count, count - bound_float32_error(count), count + bound_float32_error(count), 0.0)
+    level, cluster_size = tier.time_levels[ARRIVALS], request.cluster_sizes[-1]
+    arrivals = request.marginals.totals[locate_values(tier, ARRIVALS, key, 0, 0) :][: tier.bucket_counts[ARRIVALS]]
+    if not len(arrivals):
+        arrivals, level = request.marginals.row_counts[key : key + 1], 0
+    table_counts = request.grid.row_counts[request.grid.starts[level] :]
+    first, stop = groups.starts[level, group], groups.starts[level, group + 1]
+    length, row_count, min_count, max_count, variance = 0, 0.0, 0.0, 0.0, 0.0
+    for entry in range(np.uint64(first), np.uint64(stop)):
+        bucket, share = groups.buckets[entry], groups.shares[entry]
+        count = np.float64(arrivals[bucket])
+        if count == 0:
+            continue
+        time_slice.buckets[length], time_slice.row_counts[length] = bucket, share * count
+        length, row_count = length + 1, row_count + share * count
+        min_count += (count - bound_float32_error(count)) * (share == 1)
+        max_count += count + bound_float32_error(count)
+        if share < WHOLE_SHARE:
+            risk = share * (1 - share) * abs(1 - count / table_counts[bucket])
+            variation = risk * get_arrival_variance(request, tier_index, key)
+            if groups.is_periodic:
+                variation += _compute_variation(request, level, share, request.marginals.time_variances[level, -1], 0.0)
+            variance += constants.noise**2 * cluster_size * count * risk
+            variance += (constants.arrival_variation * count) ** 2 * variation
+            variance += _compute_trend_variance(
+                request, arrivals, table_counts, np.int64(bucket), share, stop - first, -cluster_size
+            )
+    return Arrivals(length, row_count, min_count, max_count, variance)
+
+
+@compile_inline
+def _count_edge_rows(request: Request, arrivals: Arrivals, index: int) -> float:
+    """The rows by which the count errs are at the slice's ends, whose values differ from its mean."""
+    time_variance = request.marginals.time_variances[0, request.filters.columns[index]]
+    return request.constants.edge_values**2 * arrivals.variance * time_variance
+
+
+@compile_inline
+def sum_totals(
+    request: Request,
+    tier: np.void,
+    key: int,
+    group: int,
+    arrivals: Arrivals,
+    row_variance: float,
+    table_variance: float,
+    time_slice: TimeSlice,
+) -> Totals:
+    """Continue `sum_arrivals` with TOTALS. The two variances are the measure's, in the key and in the table."""
+    values, size, weights = request.marginals.totals, tier.bucket_counts[TOTALS], request.filters.weights
+    counts = values[locate_values(tier, TOTALS, key, weights[COUNT], 0) :][:size]
+    valid_counts = values[locate_values(tier, TOTALS, key, weights[VALID], 0) :][:size]
+    sums = values[locate_values(tier, TOTALS, key, weights[SUM], 0) :][:size]
+    grid, variances = np.int64(TOTALS), (row_variance, table_variance)
+    length = size if request.time_groups.is_whole else _coarsen_slice(request, tier, grid, arrivals.length, time_slice)
+    count, valid_count, total, rounded_count = _sum_measure(
+        request, tier, grid, group, (counts, valid_counts, sums), arrivals, length, variances, time_slice
+    )
+    deviation = np.float64(decode_float16(request.marginals.rounding_deviations[key, weights[SUM]]))
+    rounding = request.rounding_ratio * TOTALS_ROUNDING_SHARE * deviation**2
+    time_slice.cut_variances[TOTALS, 0, SUM] += request.constants.rounding**2 * rounding * rounded_count
+    time_slice.cut_rows[ARRIVALS, 0] = arrivals.variance
+    return Totals(length, count, valid_count, total, rounding * count)
+
+
+@compile_inline
+def _sum_measure(
+    request: Request,
+    tier: np.void,
+    grid: int,
+    group: int,
+    moments: tuple[np.ndarray, np.ndarray, np.ndarray],
+    arrivals: Arrivals,
+    length: int,
+    row_variances: tuple[float, float],
+    time_slice: TimeSlice,
+) -> tuple[float, float, float, float]:
+    """Sum the `moments[moment][bucket]` of all the key's rows at the time level of `grid`.
+
+    Return the sums of the entire touched buckets, and the rows whose rounding the slice's sum has.
+    """
+    (counts, valid_counts, sums), (row_variance, table_variance) = moments, row_variances
+    is_whole, weights, constants = request.time_groups.is_whole, request.filters.weights, request.constants
+    all_count, all_valid_count, all_total, rounded_count = 0.0, 0.0, 0.0, 0.0
+    valid_count, total, cut_rows, valid_variance, variance, valid_change, change = 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0
+    for index in range(length):
+        bucket = index if is_whole else time_slice.buckets[index]
+        count, bucket_valid_count = np.float64(counts[bucket]), np.float64(valid_counts[bucket])
+        share = 1.0 if is_whole else time_slice.row_counts[index] / count
+        all_count, all_valid_count = all_count + count, all_valid_count + bucket_valid_count
+        all_total, rounded_count = all_total + sums[bucket], rounded_count + share**2 * count * (sums[bucket] != 0)
+        valid_count, total = valid_count + share * bucket_valid_count, total + share * sums[bucket]
+        if share >= WHOLE_SHARE or not weights[SUM]:
+            continue
+        cut_rows += _count_cut_rows(request, tier, grid, np.int64(0), count, share)
+        variance += _compute_trend_variance(request, sums, valid_counts, bucket, share, length, row_variance)
+        entry, added_count = _find_cut_entry(request, tier.time_levels[grid], group, bucket), 0.0
+        if entry >= 0:
+            rates = request.trends.rates[entry]
+            if weights[VALID]:
+                valid_variance += _compute_trend_variance(request, valid_counts, counts, bucket, share, length, -1.0)
+                valid_share = follow_share(bucket_valid_count / count, rates[VALID_SERIES])
+                added_count = share * (count * valid_share - bucket_valid_count)
+                valid_change += added_count
+                total += added_count * sums[bucket] / (bucket_valid_count + TINY)
+            shift = (rates[MEAN_SERIES, 0] - rates[MEAN_SERIES, 1]) * np.sqrt(row_variance / table_variance)
+            change += (share * bucket_valid_count + added_count) * shift * (sums[bucket] != 0)
+    means, variances, inverse = time_slice.means[grid, 0], time_slice.cut_variances[grid, 0], 1 / arrivals.count
+    means[COUNT], means[VALID], means[SUM] = 1, (valid_count + valid_change) * inverse, (total + change) * inverse
+    variances[VALID] = valid_variance + (constants.table_trend * valid_change) ** 2
+    variances[SUM] = variance + (constants.table_trend * change) ** 2 + (_FLOAT32_ERROR * total) ** 2
+    time_slice.cut_rows[grid, 0] = cut_rows + _count_edge_rows(request, arrivals, np.int64(0))
+    return all_count, all_valid_count, all_total, rounded_count
+
+
+@compile_inline
+def sum_marginals(
+    request: Request,
+    tier: np.void,
+    group: int,
+    tables: np.ndarray,
+    overall: np.ndarray,
+    row_variances: np.ndarray,
+    table_variance: float,
+    arrivals: Arrivals,
+    length: int,
+    time_slice: TimeSlice,
+) -> tuple[float, float]:
+    """Continue `sum_totals` with COUNTS and SERIES, and return the hard limits of the rows that pass all filters.
+
+    `tables` and `overall` are from `read_marginals`. `row_variances[1 + filter]` is the measure's, in passing rows.
+    """
+    min_count, max_count, means = arrivals.min_count, arrivals.max_count, time_slice.means
+    is_whole, size = request.time_groups.is_whole, len(request.filters.columns)
+    length = 0 if is_whole else _coarsen_slice(request, tier, np.int64(COUNTS), length, time_slice)
+    if is_whole or tier.time_levels[COUNTS] == tier.time_levels[TOTALS]:
+        for moment in range(SQUARE):
+            means[COUNTS, 0, moment] = means[TOTALS, 0, moment]
+    else:
+        table, stop = tables[COUNTS, 0], tier.bucket_counts[COUNTS]
+        moments, variances = (
+            (table[COUNT][:stop], table[VALID][:stop], table[SUM][:stop]),
+            (row_variances[0], table_variance),
+        )
+        _sum_measure(request, tier, np.int64(COUNTS), group, moments, arrivals, length, variances, time_slice)
+    for index in range(1, size):
+        passing, failing = get_count_limits(overall[index])
+        if is_whole:
+            means[COUNTS, index, COUNT] = overall[index].passing[COUNT] / arrivals.count
+            means[COUNTS, index, EDGE] = overall[index].edge / arrivals.count
+        else:
+            limits = _sum_counts(request, tier, group, index, tables[COUNTS], arrivals, length, time_slice)
+            passing, failing = min(passing, limits[0]), min(failing, limits[1])
+        min_count, max_count = min_count - failing, min(max_count, passing)
+    length = 0 if is_whole else _coarsen_slice(request, tier, np.int64(SERIES), length, time_slice)
+    for index in range(size if request.filters.weights[SUM] else 0):
+        if is_whole:
+            for moment in range(SQUARE):
+                mean = overall[index].passing[moment] / arrivals.count
+                means[SERIES, index, moment] = mean if index else means[TOTALS, 0, moment]
+        else:
+            _sum_series(request, tier, index, tables[SERIES], row_variances[index], arrivals.count, length, time_slice)
+    return max(min_count, 0), max_count
+
+
+@compile_inline
+def _sum_counts(
+    request: Request,
+    tier: np.void,
+    group: int,
+    index: int,
+    tables: np.ndarray,
+    arrivals: Arrivals,
+    length: int,
+    time_slice: TimeSlice,
+) -> tuple[float, float]:
+    """Sum COUNTS for one filter. Return the most rows that can pass it, and the most that can fail it."""
+    table, counts, passing = tables[index], tables[0, COUNT], tables[index, COUNT][: tier.bucket_counts[COUNTS]]
+    cluster_size = request.cluster_sizes[request.filters.columns[index]]
+    total, edge, cut_rows, variance, change, all_count, certain_count, cut_count = (
+        0.0,
+        0.0,
+        0.0,
+        0.0,
+        0.0,
+        0.0,
+        0.0,
+        0.0,
+    )
+    for position in range(length):
+        bucket = time_slice.buckets[position]
+        count = np.float64(counts[bucket])
+        share = time_slice.row_counts[position] / count
+        total, edge, all_count = total + share * passing[bucket], edge + share * table[EDGE, bucket], all_count + count
+        certain_count, cut_count = certain_count + table[CERTAIN, bucket], cut_count + table[CUT, bucket]
+        if share < WHOLE_SHARE:
+            cut_rows += _count_cut_rows(request, tier, np.int64(COUNTS), index, count, share)
+            variance += _compute_trend_variance(request, passing, counts, bucket, share, length, -cluster_size)
+            entry = _find_cut_entry(request, tier.time_levels[COUNTS], group, bucket)
+            if entry >= 0:
+                rate = follow_share(passing[bucket] / count, request.trends.rates[entry, index])
+                change += share * (count * rate - passing[bucket])
+    time_slice.means[COUNTS, index, COUNT] = (total + change) / arrivals.count
+    time_slice.means[COUNTS, index, EDGE] = edge / arrivals.count
+    time_slice.cut_rows[COUNTS, index] = cut_rows + _count_edge_rows(request, arrivals, index)
+    time_slice.cut_variances[COUNTS, index, COUNT] = variance + (request.constants.table_trend * change) ** 2
+    error = bound_float16_error(certain_count + cut_count) + bound_float32_error(all_count)
+    return certain_count + cut_count + error * (total > 0), all_count - certain_count + error
+
+
+@compile_inline
+def _sum_series(
+    request: Request,
+    tier: np.void,
+    index: int,
+    tables: np.ndarray,
+    row_variance: float,
+    row_count: float,
+    length: int,
+    time_slice: TimeSlice,
+) -> None:
+    table, cluster_size = tables[index], request.cluster_sizes[request.filters.columns[index]]
+    means, variances, cut_rows = time_slice.means[SERIES, index], time_slice.cut_variances[SERIES, index], 0.0
+    for moment in range(SQUARE):
+        means[moment] = variances[moment] = 0
+    for position in range(length):
+        bucket = time_slice.buckets[position]
+        count = np.float64(tables[0, COUNT, bucket])
+        share = time_slice.row_counts[position] / count
+        for moment in range(SQUARE):
+            means[moment] += share / row_count * table[moment, bucket]
+        if share >= WHOLE_SHARE:
+            continue
+        cut_rows += _count_cut_rows(request, tier, np.int64(SERIES), index, count, share)
+        for moment in range(VALID if request.filters.weights[VALID] else SUM, SQUARE if index else 0):
+            sums, variance = table[moment][: tier.bucket_counts[SERIES]], row_variance if moment == SUM else -1.0
+            variances[moment] += _compute_trend_variance(
+                request, sums, table[moment - 1], bucket, share, length, cluster_size * variance
+            )
+    time_slice.cut_rows[SERIES, index] = cut_rows
