@@ -23,7 +23,7 @@ from draftmark.model.cells.time_slices import (
     sum_totals,
 )
 from draftmark.model.format.model import COUNT, COUNTS, MOMENT_COUNT, SERIES, SQUARE, SUM, TOTALS, VALID
-from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
+from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
 
 _MIN_TWO_TREE_ROW_COUNT = 300
 _MIN_ENTRY_COUNT = 64
@@ -202,7 +202,7 @@ def _follow_table(key_patterns: np.ndarray, before: np.ndarray, after: np.ndarra
 
 
 @compile_inline
-def _blend_fits(fit: np.void, other: np.void) -> None:
+def _blend_fits(fit: Record, other: Record) -> None:
     """Average `other` into `fit`, weighting each by the inverse of its tree's squared error."""
     error = fit.misfit + fit.shifts[COUNT] / 4 + 1e-12
     weight = error / (error + other.misfit + other.shifts[COUNT] / 4 + 1e-12)

@@ -9,7 +9,7 @@ from draftmark.model.cells.groups import Triple, add_errors, add_moments, add_tr
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_slices import Totals
 from draftmark.model.format.model import VALID
-from draftmark.model.simd.lanes import TINY, compile_inline
+from draftmark.model.simd.lanes import TINY, Record, compile_inline
 
 _MAX_ROUNDING_DEVIATION_COUNT = 7
 
@@ -46,7 +46,7 @@ def _limit_moments(request: Request, totals: Totals, cell: Cell) -> tuple[Triple
 
 
 @compile_inline
-def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, group: np.void) -> None:
+def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, group: Record) -> None:
     """`totals` has the length 0 and no valid rows if the key lacks that grid."""
     (lows, highs), scale = _limit_moments(request, totals, cell), request.scale
     count = min(max(cell.count, lows[0]), highs[0])

@@ -4,7 +4,7 @@ import numpy as np
 
 from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
-from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
+from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
 
 # The factors by which the error model may be too narrow for a whole query, and their prior probabilities.
 _SCALES = np.array([1, 1.5, 2.2, 3.3, 5, 8, 13, 22, 40])
@@ -54,7 +54,7 @@ def combine_evidence(aggregate: int, groups: np.ndarray, estimates: np.ndarray, 
 
 
 @compile_inline
-def _compare_sample(aggregate: int, group: np.void, estimate: float, evidence: np.void) -> float:
+def _compare_sample(aggregate: int, group: Record, estimate: float, evidence: Record) -> float:
     """Write `evidence`. Return a further variance of an average whose count the sample contradicts."""
     sums, sampled = group.sums, group.sampled
     count = max(sums[COUNT] - group.independent_count, 1e-9 * sums[COUNT]) + TINY
@@ -88,7 +88,7 @@ def _compare_sample(aggregate: int, group: np.void, estimate: float, evidence: n
 
 @compile_inline
 def _update_group(
-    evidence: np.void, own_variance: float, loading: float, common_error: float, common_variance: float
+    evidence: Record, own_variance: float, loading: float, common_error: float, common_variance: float
 ) -> tuple[float, float]:
     """Return the change of a group's estimate, and its new variance. It has `loading` times the common error."""
     variance, sample_variance = own_variance + loading**2, evidence.sample_variance

@@ -99,7 +99,7 @@ def prepare_filters(model: Model, measure: str | None, pass_shares: dict[int, np
         np.array([measure_column, *filter_columns]),
         np.array([encoding.columns[column].dictionary is not None for column in filter_columns], bool),
         bins,
-        np.array([levels.starts for levels in all_levels] or [[0]]),
+        np.array([levels.starts for levels in all_levels], np.int64, ndmin=2),
         value_range,
         value_range if own_shares is None else _find_value_range(model, measure, own_shares[1:] > 0),
         weights[VALID] > 0 and (own_shares is None or bool(own_shares[0])),

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.format.model import COUNT, MOMENT_COUNT, SQUARE, SUM, VALID
-from draftmark.model.simd.lanes import TINY, compile_inline
+from draftmark.model.simd.lanes import TINY, Record, compile_inline
 
 # AVG is linearized as SUM - mean * VALID.
 COUNT_AGGREGATE, SUM_AGGREGATE, AVG_AGGREGATE, AGGREGATE_COUNT = range(4)
@@ -74,7 +74,7 @@ def compute_row_squares(moments: np.ndarray) -> Triple:
 
 
 @compile_inline
-def add_errors(group: np.void, mean: float, variances: Triple, biases: Triple) -> None:
+def add_errors(group: Record, mean: float, variances: Triple, biases: Triple) -> None:
     """Add the errors of a part of `group` whose values have the `mean`."""
     add_triple(group.variances, variances)
     add_triple(group.biases, biases)

@@ -14,7 +14,7 @@ from draftmark.model.cells.groups import (
     add_moments,
 )
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
-from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
+from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
 
 _MIN_ROUNDING_COUNT = 128  # Roundings of float64 that any sum may have: in reading values and in merging totals.
 _MAX_ROUNDING_COUNT = 1 << 22  # Longer chains of additions do not round in one direction.
@@ -98,7 +98,7 @@ def _estimate_groups(aggregate: int, groups: np.ndarray) -> tuple[np.ndarray, np
 
 
 @compile_inline
-def _estimate_aggregate(aggregate: int, group: np.void) -> tuple[float, float]:
+def _estimate_aggregate(aggregate: int, group: Record) -> tuple[float, float]:
     """Return the estimate and its variance, without the sample."""
     sums, variance = group.sums, group.variances[aggregate] + group.biases[aggregate] ** 2
     if aggregate != AVG_AGGREGATE:
@@ -115,7 +115,7 @@ def _estimate_aggregate(aggregate: int, group: np.void) -> tuple[float, float]:
 
 
 @compile_inline
-def _bound_rounding(group: np.void, integer_step: float) -> float:
+def _bound_rounding(group: Record, integer_step: float) -> float:
     """Return the error of adding in float64, or 0 if the sum is exact or as precise as a scan's."""
     magnitude = np.sqrt(abs(group.sums[SQUARE]) * group.sums[VALID])
     if integer_step:
@@ -128,7 +128,7 @@ def _bound_rounding(group: np.void, integer_step: float) -> float:
 
 
 @compile_inline
-def _limit_aggregate(aggregate: int, group: np.void, limits: tuple[float, float, float]) -> tuple[float, float]:
+def _limit_aggregate(aggregate: int, group: Record, limits: tuple[float, float, float]) -> tuple[float, float]:
     """Return the hard limits. Those of an average hold if the group has a value."""
     if aggregate == COUNT_AGGREGATE:
         return group.lows[COUNT], group.highs[COUNT]

@@ -5,7 +5,7 @@ import numpy as np
 from draftmark.model.cells.grid_access import add_buckets, bound_float16_error, locate_values, read_profile
 from draftmark.model.cells.request import Request
 from draftmark.model.format.model import COUNT, COUNTS, PROFILE, SERIES, SQUARE, TOTALS, find_parent
-from draftmark.model.simd.lanes import TINY, compile_inline
+from draftmark.model.simd.lanes import TINY, Record, compile_inline
 
 # The grid COUNTS has these in place of a filter's other moments: the rows of the coarse bins that pass entirely, the
 # rows of those that it cuts, and the sum of n * s * (1 - s) over the bins that it cuts at the share s.
@@ -25,7 +25,7 @@ OVERALL = np.dtype(
 
 @compile_inline
 def read_marginals(
-    request: Request, tier: np.void, key: int, sums: np.ndarray, tables: np.ndarray, overall: np.ndarray
+    request: Request, tier: Record, key: int, sums: np.ndarray, tables: np.ndarray, overall: np.ndarray
 ) -> None:
     """Write the key's `overall[1 + filter]`, and its `tables[grid, 1 + filter, moment, bucket]` of COUNTS and SERIES.
 
@@ -61,21 +61,21 @@ def read_marginals(
 
 
 @compile_inline
-def clear_overall(overall: np.void) -> None:
+def clear_overall(overall: Record) -> None:
     overall.edge = overall.uncertain_count = overall.max_passing_count = overall.max_failing_count = 0
     for moment in range(SQUARE):
         overall.passing[moment] = 0
 
 
 @compile_inline
-def get_count_limits(overall: np.void) -> tuple[float, float]:
+def get_count_limits(overall: Record) -> tuple[float, float]:
     """Return the most rows that can pass the filter, and the most that can fail it."""
     passing, failing = overall.max_passing_count, overall.max_failing_count
     return passing + bound_float16_error(passing), failing + bound_float16_error(failing)
 
 
 @compile_inline
-def _find_span(request: Request, tier: np.void, grid: int) -> tuple[int, int]:
+def _find_span(request: Request, tier: Record, grid: int) -> tuple[int, int]:
     """Return the range of the buckets that the query touches, and of their two neighbors."""
     spans, level = request.time_groups.spans, tier.time_levels[grid]
     return max(spans[level, 0] - 1, 0), min(spans[level, 1] + 1, tier.bucket_counts[grid])
@@ -84,7 +84,7 @@ def _find_span(request: Request, tier: np.void, grid: int) -> tuple[int, int]:
 @compile_inline
 def _add_slot(
     request: Request,
-    tier: np.void,
+    tier: Record,
     key: int,
     index: int,
     slot: int,
@@ -116,14 +116,14 @@ def _add_slot(
 @compile_inline
 def sum_profile(
     request: Request,
-    tier: np.void,
+    tier: Record,
     key: int,
     index: int,
     position: int,
     high: int,
     moment_count: int,
     sums: np.ndarray,
-    overall: np.void,
+    overall: Record,
 ) -> int:
     """Sum the profile's bins from `position` up to the fine bin `high`, and return the next position.
 

@@ -15,7 +15,7 @@ from draftmark.model.format.model import (
     SUM,
     VALID,
 )
-from draftmark.model.simd.lanes import TINY, compile_inline
+from draftmark.model.simd.lanes import TINY, Record, compile_inline
 
 FIT = np.dtype(
     [
@@ -44,7 +44,7 @@ def fit_cell(
     table: np.ndarray,
     scales: np.ndarray,
     factor: np.ndarray,
-    fit: np.void,
+    fit: Record,
 ) -> None:
     """Write `fit` from the patterns in `table`, which become raked subsets. `scales` and `factor` are scratch space."""
     _rake_patterns(table, time_slice.means, scales)
@@ -120,7 +120,7 @@ def _regress_answers(
     row_count: float,
     table: np.ndarray,
     factor: np.ndarray,
-    fit: np.void,
+    fit: Record,
 ) -> None:
     (mean, variance), count = compute_mean_and_variance(table[-1]), len(features)
     rounding_rows = request.constants.rounding**2 * request.rounding_ratio * row_count

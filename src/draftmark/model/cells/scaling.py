@@ -13,7 +13,7 @@ from draftmark.model.cells.table_trends import follow_share
 from draftmark.model.cells.time_groups import ROWS, WHOLE_SHARE
 from draftmark.model.cells.time_slices import Arrivals, TimeSlice, Totals, allocate_time_slice, sum_arrivals, sum_totals
 from draftmark.model.format.model import COUNT, MOMENT_COUNT, PROFILE, SUM, TOTALS, VALID, ComponentWeights
-from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
+from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
 
 _ENTRY_COUNT = 32
 _MIN_RESIDUAL = 1e-3  # Of the variance per row, where the mixture expects nearly none or nearly all of them to pass.
@@ -133,7 +133,7 @@ def _scale_keys(
 
 @compile_inline
 def _compute_key_rates(
-    request: Request, tier: np.void, key: int, mixtures: KeyMixtures, has_profile: bool, work: _Workspace
+    request: Request, tier: Record, key: int, mixtures: KeyMixtures, has_profile: bool, work: _Workspace
 ) -> _KeyRates:
     values, overall, row_count = work.values, work.overall[0], request.marginals.row_counts[key] + TINY
     integrate_key(mixtures.weights, key, _ENTRY_COUNT, mixtures.split_values, values)

@@ -10,7 +10,7 @@ from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, ScaledM
 from draftmark.model.cells.sampled_rows import BLOCK_SIZE, get_sampled_bins, multiply_shares, read_sampled_measure
 from draftmark.model.cells.time_groups import CUT_VARIANCE, LAG_RISK, LAG_VARIANCE, ROWS, TimeGroups
 from draftmark.model.format.model import SUM, Model
-from draftmark.model.simd.lanes import TINY, compile_kernel
+from draftmark.model.simd.lanes import TINY, Record, compile_kernel
 
 _MAX_CHECKED_ROW_COUNT = 160_000
 _OUTLIER_CHI_SQUARE = 8  # Of a residual that is as likely a flaw of the mixture as noise of the sample.
@@ -51,7 +51,7 @@ def compute_bin_variances(
 
 
 def check_mixture(
-    model: Model, pass_shares: dict[int, np.ndarray], measure: ScaledMeasure, table: np.void
+    model: Model, pass_shares: dict[int, np.ndarray], measure: ScaledMeasure, table: Record
 ) -> tuple[float, float]:
     """Compare `table`, the GROUP of all passing rows of any key and time, with the sample.
 

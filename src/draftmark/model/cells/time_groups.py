@@ -131,7 +131,7 @@ def _share_buckets(
     groups: np.ndarray,
     group_count: int,
     lag_shares: np.ndarray,
-) -> tuple[np.ndarray, ...]:
+) -> tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray, np.ndarray]:
     first_bins, last_bins = np.searchsorted(bounds, ranges[:, 0], "right"), np.searchsorted(bounds, ranges[:, 1])
     level_count, entry_count = len(grid.parents), 0
     capacity = level_count * (last_bins - first_bins + 1).sum()

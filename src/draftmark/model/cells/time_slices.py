@@ -25,7 +25,7 @@ from draftmark.model.format.model import (
     VALID,
     find_parent,
 )
-from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel, decode_float16
+from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel, decode_float16
 
 MIXTURE = SERIES + 1  # Beside the grids, the source of the marginals that the mixture expects.
 
@@ -86,7 +86,7 @@ def _compute_variation(request: Request, level: int, share: float, time_variance
 
 
 @compile_inline
-def _count_cut_rows(request: Request, tier: np.void, grid: int, index: int, count: float, share: float) -> float:
+def _count_cut_rows(request: Request, tier: Record, grid: int, index: int, count: float, share: float) -> float:
     """Return the variance, in rows of `filters.columns[index]`, of taking the `share` of a bucket of `count` rows."""
     level, column, constants = tier.time_levels[grid], request.filters.columns[index], request.constants
     if grid == SERIES:
@@ -125,7 +125,7 @@ def _compute_trend_variance(
 
 
 @compile_inline
-def _coarsen_slice(request: Request, tier: np.void, grid: int, length: int, time_slice: TimeSlice) -> int:
+def _coarsen_slice(request: Request, tier: Record, grid: int, length: int, time_slice: TimeSlice) -> int:
     """Convert the `length` selected buckets from the previous grid to `grid`, and return their new number."""
     if tier.time_levels[grid] == tier.time_levels[grid - 1]:
         return length
@@ -194,7 +194,7 @@ def _count_edge_rows(request: Request, arrivals: Arrivals, index: int) -> float:
 @compile_inline
 def sum_totals(
     request: Request,
-    tier: np.void,
+    tier: Record,
     key: int,
     group: int,
     arrivals: Arrivals,
@@ -222,7 +222,7 @@ def sum_totals(
 @compile_inline
 def _sum_measure(
     request: Request,
-    tier: np.void,
+    tier: Record,
     grid: int,
     group: int,
     moments: tuple[np.ndarray, np.ndarray, np.ndarray],
@@ -272,7 +272,7 @@ def _sum_measure(
 @compile_inline
 def sum_marginals(
     request: Request,
-    tier: np.void,
+    tier: Record,
     group: int,
     tables: np.ndarray,
     overall: np.ndarray,
@@ -322,7 +322,7 @@ def sum_marginals(
 @compile_inline
 def _sum_counts(
     request: Request,
-    tier: np.void,
+    tier: Record,
     group: int,
     index: int,
     tables: np.ndarray,
@@ -367,7 +367,7 @@ def _sum_counts(
 @compile_inline
 def _sum_series(
     request: Request,
-    tier: np.void,
+    tier: Record,
     index: int,
     tables: np.ndarray,
     row_variance: float,

@@ -5,7 +5,7 @@ import heapq
 import numpy as np
 
 from draftmark.model.format.model import ComponentWeights, Density
-from draftmark.model.simd.lanes import compile_kernel
+from draftmark.model.simd.lanes import Record, compile_kernel
 
 _MIN_NODE_ROW_COUNT = 12
 _MIN_CHI_SQUARE = 5  # A sampled split that differs less from the table's is taken for noise.
@@ -13,7 +13,7 @@ _MIN_CHI_SQUARE = 5  # A sampled split that differs less from the table's is tak
 
 @compile_kernel
 def write_component_weights(
-    tier: np.void,
+    tier: Record,
     density: Density,
     node_counts: np.ndarray,
     sampled_leaves: np.ndarray,
