@@ -3,17 +3,17 @@
 from dataclasses import replace
 
 import numpy as np
+from draftmark.model.leaf_model import LeafHeader
 from draftmark.model.leaf_training.piece_codec import PieceHeader
 from draftmark.model.leaf_training.sketch import decode_sketch, encode_sketch
+from draftmark.model.tiers import TOTALS_TIER
+from draftmark.model.time_grid import PROFILE_ERROR, PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS
 from msgspec.structs import replace as replace_fields
 
 from draftmark.model.columns import get_time_index
 from draftmark.model.container import compress_message, decompress_message, pack_arrays, unpack_arrays
-from draftmark.model.leaf_model import LeafHeader
 from draftmark.model.model_set import open_model
 from draftmark.model.point_model import PointHeader
-from draftmark.model.tiers import TOTALS_TIER
-from draftmark.model.time_grid import PROFILE_ERROR, PROFILE_FIRST, PROFILE_LAST, PROFILE_ROWS
 
 _FLOAT32_EXPONENT_UNIT = 1 << 7  # In the upper 16 bits.
 

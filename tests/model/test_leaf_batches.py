@@ -3,8 +3,8 @@
 from functools import cache
 
 import pytest
-
 from draftmark.model.leaves import workspace
+
 from draftmark.model.model_set import ModelSet
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TextCondition, TimeBucketKey
 from tests.model.model_helpers import (

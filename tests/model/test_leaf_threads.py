@@ -4,8 +4,8 @@ from unittest import mock
 
 import numpy as np
 import pytest
-
 from draftmark.model.leaves import leaf_threads
+
 from draftmark.sql.aggregation import Aggregation, ColumnKey, TopGroups
 from tests.model.model_helpers import list_groups
 from tests.model.test_top_groups import MEASURES, PREDICATES, TOP_COUNT, build_model_set

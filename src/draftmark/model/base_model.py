@@ -1,17 +1,18 @@
 """What leaf models and point models have in common."""
 
-from collections.abc import Hashable
 from functools import cached_property
-from typing import Any
 
 import msgspec
+import pyarrow as pa
 
-from draftmark.model.columns import NULL_VALUE, ColumnSummary
+from draftmark.model.columns import UNLISTED_TEXT, ColumnSummary, list_value_ranges
 from draftmark.model.container import Arrays
 from draftmark.model.dictionaries import CodeMap
+from draftmark.model.key_tables import KeyTable
 from draftmark.model.keys import load_key_set
 from draftmark.model.weights import WeightSet
 from draftmark.schema import TableSchema
+from draftmark.storage_types import StorageType
 
 
 class ModelHeader(msgspec.Struct):
@@ -32,25 +33,28 @@ class Model:
         self.size_bytes = size_bytes
         self.keys = load_key_set(header.schema, arrays)
         self.weights = WeightSet(header.summaries)
-        self.code_maps: dict[str, CodeMap] = {}  # By group column, from the latest model set.
-        # What queries derive per (family, weight), shared by all model sets. No value may refer to a model.
-        self.query_cache: dict[Hashable, Any] = {}
+        self.code_maps: dict[str, CodeMap] = {}  # By category, from the latest model set.
 
     @cached_property
-    def extremes(self) -> list[tuple[float, float, float]]:
-        """The (lowest value including NULL, minimum, maximum) of each column, with codes for listed text."""
-        extremes = []
-        for summary in self.summaries:
-            minimum, maximum = summary.minimum, summary.maximum
-            if summary.text_counts:
-                minimum, maximum = 0.0, len(summary.text_counts) - 1.0
-            extremes.append((NULL_VALUE if summary.null_count else minimum, minimum, maximum))
-        return extremes
+    def dictionaries(self) -> dict[str, pa.Array]:
+        """The values of each category (a text column or a group column), by code. They may include UNLISTED_TEXT."""
+        raise NotImplementedError
 
     @cached_property
-    def text_orders(self) -> tuple[tuple[str, ...], ...]:
-        """The listed values of each column, by code."""
-        return tuple(tuple(summary.text_counts or ()) for summary in self.summaries)
+    def key_tables(self) -> list[KeyTable]:
+        """The keys of each family. The first family is the whole table."""
+        raise NotImplementedError
+
+    @cached_property
+    def truncated_columns(self) -> frozenset[str]:
+        """The text columns whose dictionaries omit values."""
+        texts = {name: values for name, values in self.dictionaries.items() if name not in self.schema.group_columns}
+        return frozenset(name for name, values in texts.items() if name and values.index(UNLISTED_TEXT).as_py() >= 0)
+
+    @cached_property
+    def value_ranges(self) -> dict[str, list[tuple[float, float]]]:
+        """Sorted half-open ranges that cover each numeric or timestamp column, NULL included."""
+        return {each.name: list_value_ranges(each) for each in self.summaries if each.type is not StorageType.TEXT}
 
     def describe_contents(self) -> str:
         raise NotImplementedError

@@ -1,5 +1,6 @@
 """The per-column summaries that every model carries."""
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 
@@ -12,6 +13,8 @@ from draftmark.storage_types import StorageType
 
 MAX_TEXT_CARDINALITY = 254
 NULL_VALUE = -np.inf
+LOWEST_NUMBER = float(np.finfo(np.float64).min)
+UNLISTED_TEXT = "\0unlisted"  # In a truncated dictionary, it stands for all the rare values.
 
 
 class ColumnSummary(msgspec.Struct, frozen=True):
@@ -74,6 +77,11 @@ def merge_summaries(schema: TableSchema, parts: Sequence[tuple[Sequence[ColumnSu
             )
         )
     return merged
+
+
+def list_value_ranges(summary: ColumnSummary) -> list[tuple[float, float]]:
+    numbers = [(summary.minimum, math.nextafter(summary.maximum, math.inf))] * (summary.minimum <= summary.maximum)
+    return [(NULL_VALUE, LOWEST_NUMBER)] * (summary.null_count > 0) + numbers
 
 
 def get_time_index(schema: TableSchema) -> int:

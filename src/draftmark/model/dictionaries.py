@@ -1,4 +1,4 @@
-"""Codes for the values of a group column that are the same in all models of a table.
+"""Codes for the values of a category that are the same in all models of a table.
 
 A dictionary only grows, so a model is encoded once and keeps its codes through all the model sets that contain it.
 """
@@ -6,12 +6,13 @@ A dictionary only grows, so a model is encoded once and keeps its codes through 
 import threading
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 import pyarrow as pa
 
 from draftmark.model.keys import merge_dictionaries
+
+NULL_CODE = 0
 
 _MAX_GROWTH = 2  # A dictionary that grew by this factor is replaced, which drops the values of deleted models.
 
@@ -20,7 +21,7 @@ class Dictionary:
     """Append-only and thread-safe. It refers to no model, and is freed with the last one that uses it."""
 
     def __init__(self, value_type: pa.DataType) -> None:
-        self.values = pa.array([], value_type)
+        self.values = pa.nulls(1, value_type)
         self._initial_size = 0
         self._lock = threading.Lock()
 
@@ -34,16 +35,12 @@ class Dictionary:
         return [CodeMap(self, np.array(codes, np.int32)) for codes in code_arrays]
 
 
-@dataclass(frozen=True, eq=False)
 class CodeMap:
-    dictionary: Dictionary
-    codes: np.ndarray  # The dictionary's code of each of one model's values.
-
-    @cached_property
-    def _indices(self) -> np.ndarray:
-        indices = np.full(self.codes.max(initial=-1) + 2, -1, np.int32)
-        indices[self.codes] = np.arange(len(self.codes), dtype=np.int32)
-        return indices
+    def __init__(self, dictionary: Dictionary, codes: np.ndarray) -> None:
+        self.dictionary = dictionary
+        self.codes = codes  # The dictionary's code of each of one model's values.
+        self._indices = np.full(codes.max(initial=-1) + 2, -1, np.int32)
+        self._indices[codes] = np.arange(len(codes), dtype=np.int32)
 
     def find_indices(self, codes: np.ndarray) -> np.ndarray:
         """Return the model's index of the value with each of `codes`, or -1 if the model lacks it."""
@@ -52,7 +49,7 @@ class CodeMap:
 
 @dataclass(frozen=True)
 class SharedDictionary:
-    """The values of one group column over a list of models. It may also hold values that none of them has."""
+    """The values of one category over a list of models. It may also hold values that none of them has."""
 
     values: pa.Array
     code_maps: list[CodeMap]

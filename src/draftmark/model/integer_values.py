@@ -30,6 +30,14 @@ def round_up_to_float(bound: float) -> float:
     return rounded if rounded >= bound else math.nextafter(rounded, math.inf)
 
 
+def convert_to_floats(values: np.ndarray) -> np.ndarray:
+    """Return a float64 copy of int64 or float64 `values`, rounded as models read them."""
+    if values.dtype.kind == "i":
+        is_large = (values >= MAX_EXACT_INTEGER) | (values <= -MAX_EXACT_INTEGER)
+        values = np.where(is_large, values & -ROUNDING_STEP, values)
+    return values.astype(np.float64)
+
+
 def has_rounded_values(values: np.ndarray) -> bool:
     """Return whether reading changes any of the int64 `values`."""
     values = values[(values >= MAX_EXACT_INTEGER) | (values <= -MAX_EXACT_INTEGER)]

@@ -1,19 +1,16 @@
 """A delta model: exact totals per key, and sampled points in order of event time."""
 
 from functools import cached_property
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
+import pyarrow as pa
 
 from draftmark.model.base_model import Model, ModelHeader
+from draftmark.model.columns import UNLISTED_TEXT
 from draftmark.model.container import Arrays, unpack_arrays
-
-
-class Points(NamedTuple):
-    values: np.ndarray
-    keys: np.ndarray  # Each point's key in one family; empty for the whole table.
-    multiplicities: np.ndarray
-    weight_table: np.ndarray
+from draftmark.model.key_tables import KeyTable
+from draftmark.storage_types import StorageType
 
 
 class PointHeader(ModelHeader, tag="points"):
@@ -33,9 +30,27 @@ class PointModel(Model):
         self.is_exact = not self.grains.any()
 
     @cached_property
-    def family_points(self) -> list[Points]:
-        key_arrays = [np.frombuffer(b"", np.int32), *self.point_keys]
-        return [Points(self.values, keys, self.multiplicities, self.weights.table) for keys in key_arrays]
+    def dictionaries(self) -> dict[str, pa.Array]:
+        """Outside the group columns, NULL is the last value."""
+        dictionaries = dict(zip(self.schema.group_columns, self.keys.dictionaries, strict=True))
+        for summary in self.summaries:
+            if summary.type is StorageType.TEXT and summary.name not in dictionaries:
+                texts = [UNLISTED_TEXT] if summary.text_counts is None else summary.text_counts
+                dictionaries[summary.name] = pa.array([*texts, *[None] * (summary.null_count > 0)], pa.string())
+        return dictionaries
+
+    @cached_property
+    def key_tables(self) -> list[KeyTable]:
+        """Exact points need no keys."""
+        if self.is_exact:
+            return []
+        names, starts = self.schema.group_columns, self.keys.family_starts
+        tables = [KeyTable({}, self.totals[0, :1])]
+        for name, start, stop in zip(names, starts[1:], starts[2:], strict=False):
+            tables.append(KeyTable({name: np.arange(stop - start, dtype=np.int32)}, self.totals[0, start:stop]))
+        if len(self.combination_counts):
+            tables.append(KeyTable(dict(zip(names, self.keys.combinations, strict=True)), self.combination_counts))
+        return tables
 
     def describe_contents(self) -> str:
         if self.is_exact:

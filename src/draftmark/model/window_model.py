@@ -1,11 +1,17 @@
 """A trained model: the mixture of a window's rows, and its outliers as exact points."""
 
+from functools import cached_property
+
 import numpy as np
+import pyarrow as pa
 
 from draftmark.model.base_model import Model, ModelHeader
 from draftmark.model.container import Arrays, unpack_arrays
+from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import Model as Mixture
 from draftmark.model.format.model import count_bytes
+from draftmark.model.integer_values import convert_to_floats
+from draftmark.model.key_tables import KeyTable
 from draftmark.model.point_model import open_point_model
 
 
@@ -24,6 +30,23 @@ class WindowModel(Model):
         self.mixture = header.mixture
         self.outliers = None if header.outliers is None else open_point_model(header.outliers)
         self.point_bytes = count_bytes([header.mixture.sample, header.outliers])
+
+    @cached_property
+    def dictionaries(self) -> dict[str, pa.Array]:
+        return self.mixture.structure.encoding.dictionaries
+
+    @cached_property
+    def key_tables(self) -> list[KeyTable]:
+        return [KeyTable(each.key_codes, each.marginals.row_counts, each.attributes) for each in self.mixture.families]
+
+    @cached_property
+    def number_bins(self) -> dict[str, FineBins]:
+        """The fine bins of each encoded column that is no category, with the float64 extremes that queries compare."""
+        return {
+            column.name: bins._replace(minima=convert_to_floats(bins.minima), maxima=convert_to_floats(bins.maxima))
+            for column, bins in zip(self.mixture.structure.encoding.columns, self.mixture.fine_bins, strict=True)
+            if column.dictionary is None
+        }
 
     def describe_contents(self) -> str:
         mixture = self.mixture

@@ -1,123 +1,164 @@
-"""The evaluation of one aggregation: its groups, and the partial results of each measure."""
+"""The evaluation of one aggregation: its groups, and the passes over the models that its measures need."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.partials import LIMIT_HIGH
-from draftmark.model.query.group_slots import has_group_slots
-from draftmark.model.query.integration import Integrator
-from draftmark.model.query.intervals import Operand, Scales, count_certain_rows
+from draftmark.model.cells.constants import ErrorConstants
+from draftmark.model.cells.groups import COUNT_AGGREGATE, SUM_AGGREGATE
+from draftmark.model.cells.intervals import bound_aggregate, find_certain_groups
+from draftmark.model.format.model import COUNT, VALID
+from draftmark.model.query.filter_plans import FilterPlan
+from draftmark.model.query.group_ids import build_id_table
+from draftmark.model.query.grouping import Grouping, check_group_count
+from draftmark.model.query.operands import Operand
 from draftmark.model.query.table_index import TableIndex
-from draftmark.model.query.top_groups import TopGroupSearch
-from draftmark.model.regions import Box
-from draftmark.model.weights import COUNT_WEIGHT, ZERO_WEIGHT, Weight
-from draftmark.query_budget import ModelForecast
-from draftmark.sql.aggregation import MAX_GROUP_COUNT, Aggregation, And, ColumnKey, Measure, Predicate
+from draftmark.model.query.top_groups import compute_limits, guess_threshold
+from draftmark.query_budget import ByteScope, charge_bytes
+from draftmark.sql.aggregation import MAX_GROUP_COUNT, Aggregation, And, Measure, Predicate, TopGroups
 from draftmark.sql.cell_limit import check_cell_count
 from draftmark.storage_types import StorageType
 
-# The limit on key groups times cells, whether or not they occur.
-_MAX_CANDIDATE_GROUPS = 50_000_000
-_NO_FILTER = And()
+NO_FILTER = And()
+
+_MIN_PRUNING_RATIO = 4  # Of the possible groups to the requested ones.
 
 
-@dataclass(frozen=True)
-class Integral:
-    """A measure's partial results."""
+class Settings(NamedTuple):
+    confidence: float
+    widening: float  # The factor of all error terms.
+    constants: ErrorConstants
 
-    boxes: list[Box]
-    partials: np.ndarray
+
+@dataclass
+class Pass:
+    """The sums of one operand under one filter. Results cover the `listed` groups."""
+
     operand: Operand
+    groups: np.ndarray  # GROUP
+    listed: np.ndarray
+    is_integer: bool
 
+    def bound_aggregate(self, aggregate: int, settings: Settings) -> np.ndarray:
+        """Return [(estimate, low, high), group]."""
+        _, unit, minimum, maximum, _ = self.operand
+        confidence, widening, constants = settings
+        value_range, step = (minimum / unit, maximum / unit), self.is_integer / unit
+        result = bound_aggregate(aggregate, self.groups, confidence, widening, value_range, constants, step)
+        result = result if len(self.listed) == len(self.groups) else result.take(self.listed, 1)
+        return result if aggregate == COUNT_AGGREGATE else result * unit
 
-def _check_group_count(group_count: int, limit: int) -> None:
-    if group_count > limit:
-        raise DraftmarkError(
-            ErrorCode.LIMIT_EXCEEDED,
-            f"the result may have more than {MAX_GROUP_COUNT:,} groups; use coarser groups or narrower filters",
-        )
+    def find_certain_groups(self, moment: int) -> np.ndarray:
+        return find_certain_groups(self.groups, moment).take(self.listed)
 
-
-def _build_operand(
-    index: TableIndex, measure: Measure, requested: Sequence[Weight | None], weights: list[Weight], boxes: list[Box]
-) -> Operand:
-    positive, negative, non_null = (ZERO_WEIGHT if weight is None else weights.index(weight) for weight in requested)
-    if measure.function == "count" or measure.column is None:
-        return Operand(positive, negative, non_null, is_integer=True)
-    is_integer = index.summaries[measure.column].type is not StorageType.DOUBLE
-    return Operand(positive, negative, non_null, is_integer, *index.get_value_range(measure.column, boxes))
-
-
-def _can_prune_groups(integrator: Integrator, aggregation: Aggregation, operands: list[Operand]) -> bool:
-    top = aggregation.top_groups
-    if not (top and 0 < 4 * top.group_count < integrator.key_groups.group_count and has_group_slots(integrator.slots)):
-        return False
-    operand, function = operands[top.measure_index], aggregation.measures[top.measure_index].function
-    if function == "sum" and operand.non_null > 0 and top.are_nulls_first:
-        return False  # Any small group may be NULL, and so come first.
-    return operand.positive != ZERO_WEIGHT and function in ("count", "sum")
+    def get_moment(self, field: str, moment: int) -> np.ndarray:
+        return self.groups[field][:, moment][self.listed]
 
 
 class Evaluation:
-    """`slots` are the groups that may hold a matching row; `keys`, `may_be_empty` and `integrals` describe them."""
+    """`listed` are the groups that may hold a matching row, as indices of [id in `table`, time group]."""
 
-    def __init__(self, index: TableIndex, aggregation: Aggregation, scales: Scales) -> None:
-        index.check_aggregation(aggregation)
-        measure_weights = [index.list_weights(measure) for measure in aggregation.measures]
-        weight_lists: dict[Predicate, list[Weight]] = {_NO_FILTER: [COUNT_WEIGHT]}
-        for measure, own_weights in zip(aggregation.measures, measure_weights, strict=True):
-            weights = weight_lists.setdefault(measure.filter, [COUNT_WEIGHT])
-            weights += [weight for weight in dict.fromkeys(own_weights) if weight and weight not in weights]
-        box_lists = {each: index.split_predicate(And((aggregation.predicate, each))) for each in weight_lists}
-        operands = [
-            _build_operand(index, measure, own_weights, weight_lists[measure.filter], box_lists[measure.filter])
-            for measure, own_weights in zip(aggregation.measures, measure_weights, strict=True)
-        ]
-        cell_space = index.build_cell_space(aggregation.group_keys, box_lists[_NO_FILTER])
-        grouped = [name for name in index.dictionaries if ColumnKey(name) in aggregation.group_keys]
-        all_boxes = [box for boxes in box_lists.values() for box in boxes]
-        key_groups = index.get_key_groups(grouped, all_boxes)
-        _check_group_count(key_groups.group_count * cell_space.cell_count, _MAX_CANDIDATE_GROUPS)
-        self.integrator = integrator = Integrator(index, key_groups, cell_space)
-
-        boxes, weights, search = box_lists[_NO_FILTER], weight_lists.pop(_NO_FILTER), None
-        if (
-            (top := aggregation.top_groups)
-            and not weight_lists
-            and _can_prune_groups(integrator, aggregation, operands)
-        ):
-            search = TopGroupSearch(integrator, boxes, weights, operands[top.measure_index], scales)
-            search.find_top_groups(top.group_count)
-        partials: dict[Predicate, np.ndarray] = {
-            _NO_FILTER: search.partials if search else integrator.integrate_boxes(boxes, weights)
-        }
-        slot_count = int(integrator.slots.slot_count[0])
-        _check_group_count(slot_count, MAX_GROUP_COUNT)
-        self.may_be_empty: np.ndarray | None = None
-        if not aggregation.group_keys:
-            self.slots = np.zeros(1, np.int64)
+    def __init__(self, index: TableIndex, aggregation: Aggregation, settings: Settings) -> None:
+        self.index, self.settings, self._predicate = index, settings, aggregation.predicate
+        for measure in aggregation.measures:
+            index.check_overflow(measure)
+        boxes = index.split_predicate(aggregation.predicate)
+        self.grouping = grouping = Grouping(index, aggregation.group_keys, boxes)
+        self._plan = FilterPlan(grouping, aggregation.predicate, boxes)
+        self._latest_plan: tuple[Predicate, FilterPlan] = NO_FILTER, self._plan
+        self._latest_pass: tuple[Predicate, Pass] | None = None
+        ids = self._plan.list_ids() if grouping.strides else [np.zeros(1, np.int64)]
+        self.table = build_id_table(ids, grouping.id_count)
+        check_group_count(len(self.table.ids) * grouping.time_group_count)
+        self.listed = np.zeros(1, np.int64)
+        if (top := aggregation.top_groups) and self._can_prune_groups(top, aggregation.measures[top.measure_index]):
+            self._first_pass = self._find_top_groups(top.group_count, aggregation)
         else:
-            slots = search.is_complete.nonzero()[0] if search else np.arange(slot_count)
-            self.slots = slots[partials[_NO_FILTER][:, 0, LIMIT_HIGH][slots] > 0.5]
-            self.may_be_empty = count_certain_rows(partials[_NO_FILTER], self.slots, 0, scales) < 1
-        check_cell_count(len(self.slots), len(aggregation.measures))
-        forecast = ModelForecast(len(weight_lists), f"{len(weight_lists)} filtered aggregates")
-        for each, weights in weight_lists.items():
-            partials[each] = integrator.integrate_boxes(box_lists[each], weights)
-            forecast.finish_step()
-        _check_group_count(int(integrator.slots.slot_count[0]), MAX_GROUP_COUNT)
-        self.integrals = [
-            Integral(box_lists[measure.filter], partials[measure.filter], operand)
-            for measure, operand in zip(aggregation.measures, operands, strict=True)
-        ]
+            self._first_pass = self._run_pass(self._plan, self._choose_first_operand(aggregation.measures))
+        self.may_be_empty: np.ndarray | None = None
+        if aggregation.group_keys:
+            self._first_pass.listed = self.listed = (self._first_pass.groups["highs"][:, COUNT] > 0.5).nonzero()[0]
+            self.may_be_empty = ~self._first_pass.find_certain_groups(COUNT)
+        check_group_count(len(self.listed), MAX_GROUP_COUNT)
+        check_cell_count(len(self.listed), len(aggregation.measures))
+        indices, self.time_groups = np.divmod(self.listed, grouping.time_group_count)
+        self.ids = self.table.ids.take(indices)
+        self.keys = grouping.decode_keys(self.ids, self.time_groups)
 
-        groups = cells = integrator.slots.group_of_slot[self.slots]
-        if grouped and len(grouped) < len(aggregation.group_keys):
-            groups, cells = np.divmod(groups, cell_space.cell_count)
-        self.keys = tuple(
-            key_groups.get_labels(key.column, groups) if key.column in grouped else cell_space.get_labels(key, cells)
-            for key in aggregation.group_keys
+    def get_plan(self, measure_filter: Predicate) -> FilterPlan:
+        """Besides those without a filter, only the latest plan and pass are kept."""
+        if measure_filter == NO_FILTER:
+            return self._plan
+        if self._latest_plan[0] != measure_filter:
+            self._latest_plan = measure_filter, self._create_plan(measure_filter, None)
+        return self._latest_plan[1]
+
+    def sum_column(self, measure_filter: Predicate, column: str | None) -> Pass:
+        """Return a pass over `column`, or for None any pass that counts all matching rows."""
+        plan = self.get_plan(measure_filter)
+        for own_filter, own_pass in filter(None, ((NO_FILTER, self._first_pass), self._latest_pass)):
+            own_column = own_pass.operand.column
+            if own_filter == measure_filter and (
+                own_column == column or (not column and plan.has_measure(own_column or ""))
+            ):
+                return own_pass
+        if self._latest_pass:
+            charge_bytes(-self._latest_pass[1].groups.nbytes, "the groups")
+        operand = plan.create_operand(column) if column else Operand()
+        self._latest_pass = measure_filter, self._run_pass(plan, operand)
+        return self._latest_pass[1]
+
+    def count_values(self, measure_filter: Predicate, column: str | None) -> Pass:
+        """Return a pass whose COUNT is that of the values of `column`, or of the rows for None."""
+        if column is None or not self.index.summaries[column].null_count:
+            return self.sum_column(measure_filter, None)
+        with ByteScope():
+            return self._run_pass(self._create_plan(measure_filter, column), Operand(column, counts_values=True))
+
+    def is_summed(self, measure: Measure) -> bool:
+        """Return whether `measure` comes from a pass over its column. Mixtures have no sums of a group column."""
+        return measure.function in ("sum", "avg") and not (
+            measure.column in self.index.dictionaries and self.get_plan(measure.filter).mixtures
         )
+
+    def _create_plan(self, measure_filter: Predicate, counted_column: str | None) -> FilterPlan:
+        predicate = And((self._predicate, measure_filter))
+        return FilterPlan(self.grouping, predicate, self.index.split_predicate(predicate), counted_column)
+
+    def _run_pass(self, plan: FilterPlan, operand: Operand) -> Pass:
+        is_integer = not operand.column or self.index.summaries[operand.column].type is not StorageType.DOUBLE
+        return Pass(operand, plan.sum_groups(self.table, operand, self.settings.constants), self.listed, is_integer)
+
+    def _choose_first_operand(self, measures: tuple[Measure, ...]) -> Operand:
+        """The first pass finds the groups, and also serves a measure if it can."""
+        for measure in measures:
+            is_candidate = measure.function in ("sum", "avg") and measure.filter == NO_FILTER
+            if is_candidate and measure.column and self._plan.has_measure(measure.column):
+                return self._plan.create_operand(measure.column)
+        return Operand()
+
+    def _can_prune_groups(self, top: TopGroups, measure: Measure) -> bool:
+        if not 0 < _MIN_PRUNING_RATIO * top.group_count < len(self.table.ids) or measure.filter != NO_FILTER:
+            return False
+        has_nulls = bool(measure.column and self.index.summaries[measure.column].null_count)
+        if measure.function == "sum":  # Any small group may be NULL, and so come first.
+            return self._plan.has_measure(measure.column or "") and not (has_nulls and top.are_nulls_first)
+        return measure.function == "count" and not has_nulls
+
+    def _find_top_groups(self, top_count: int, aggregation: Aggregation) -> Pass:
+        """Reduce `table` to the ids whose hard limit reaches the lower bounds of `top_count` groups."""
+        assert aggregation.top_groups
+        measure, all_ids = aggregation.measures[aggregation.top_groups.measure_index], self.table.ids
+        operand, is_sum = self._choose_first_operand((measure, *aggregation.measures)), measure.function == "sum"
+        limits = compute_limits(self._plan, self.table, operand if is_sum else Operand())
+        threshold = guess_threshold(self._plan, limits, top_count) / self.grouping.time_group_count
+        while True:
+            self.table = build_id_table([all_ids[limits >= threshold]], self.grouping.id_count)
+            result = self._run_pass(self._plan, operand)
+            result.listed = find_certain_groups(result.groups, VALID if is_sum else COUNT).nonzero()[0]
+            lows = result.bound_aggregate(SUM_AGGREGATE if is_sum else COUNT_AGGREGATE, self.settings)[1]
+            threshold = np.partition(lows, -top_count)[-top_count] if len(lows) >= top_count else -np.inf
+            if np.count_nonzero(limits >= threshold) <= len(self.table.ids):
+                return result
+            threshold -= 0.05 * abs(threshold)  # The next round's bounds differ a little, since groups share evidence.

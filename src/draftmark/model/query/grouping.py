@@ -1,131 +1,90 @@
-"""Divides an aggregation into parts, each a conjunction on the keys of one family, and numbers their groups."""
+"""The groups of a query. Each is a time group and a group id, whose digits are the other grouped columns."""
 
-import math
-from dataclasses import dataclass, field
-from itertools import product
+from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.cells.filters import compute_range_shares
-from draftmark.model.cells.time_groups import TimeGroups, TimeSegments, cut_segments, locate_time_groups
-from draftmark.model.format.model import Family, Model
-from draftmark.model.query.selection import MAX_ENUMERATED_GROUP_COUNT, select_keys
-from draftmark.model.regions import ALL_VALUES, Box, RangeSet, split_predicate
-from draftmark.scan.predicates import collect_columns
-from draftmark.sql.aggregation import ColumnKey, GroupKey, Predicate
-from draftmark.sql.buckets import compute_bucket_edges
+from draftmark.model.integer_values import MAX_EXACT_INTEGER
+from draftmark.model.query.arrow_arrays import take_values
+from draftmark.model.query.axes import Axis, build_numeric_axis
+from draftmark.model.query.regions import ALL_VALUES, Box
+from draftmark.model.query.table_index import TableIndex, build_exact_error
+from draftmark.sql.aggregation import MAX_GROUP_COUNT, ColumnKey, GroupKey
+from draftmark.storage_types import StorageType
+
+MAX_CANDIDATE_GROUP_COUNT = 2 * MAX_GROUP_COUNT  # Of listed ids times time groups, whether or not they occur together.
+
+_MIN_IDENTIFIER_VALUE_COUNT = 255
+_MAX_UNRESOLVED_SHARE = 0.05  # With more of its rows in wide bins, an integer column is taken for an identifier.
 
 
-@dataclass
-class Conjunction:
-    pass_shares: dict[int, np.ndarray]  # Of each fine bin, by column index.
-    lagged_columns: list[str]
-    lag_mask: np.ndarray | None
-    segments: TimeSegments
-    time_groups: TimeGroups
-    parts: list["Part"] = field(default_factory=list)
-
-
-@dataclass
-class Part:
-    family: Family
-    keys: np.ndarray
-    pass_shares: dict[int, np.ndarray]  # Of the conditions that the keys do not resolve.
-    group_ids: np.ndarray  # [key]: the codes of the grouped categories, as the digits of one number.
-
-
-def refuse_query(reason: str) -> DraftmarkError:
-    return DraftmarkError(ErrorCode.NEEDS_EXACT, f"{reason}; use mode 'exact'")
+def check_group_count(group_count: int, limit: int = MAX_CANDIDATE_GROUP_COUNT) -> None:
+    if group_count > limit:
+        raise DraftmarkError(
+            ErrorCode.LIMIT_EXCEEDED,
+            f"the result may have more than {MAX_GROUP_COUNT:,} groups; use coarser groups or narrower filters",
+        )
 
 
 class Grouping:
-    """Groups are [combination of categories, time group]."""
+    """A column's digit is its stride times a category's shared code, or times a number's position on its axis."""
 
-    def __init__(self, model: Model, keys: tuple[GroupKey, ...], predicate: Predicate) -> None:
-        self._model, self._encoding, self._keys = model, model.structure.encoding, keys
-        dictionaries, time_column = self._encoding.dictionaries, self._encoding.time_column
-        self.sizes = {
-            key.column: len(dictionaries[key.column])
-            for key in keys
-            if key == ColumnKey(key.column) and key.column in dictionaries
-        }
-        time_keys = [key for key in keys if key.column == time_column and not isinstance(key, ColumnKey)]
-        if len(time_keys) > 1 or len(time_keys) + len(self.sizes) < len(keys):
-            raise refuse_query("models group only by categories and by one function of the time column")
-        self.id_count = math.prod(self.sizes.values())
-        self.boxes = self.split_predicate(predicate)
-        low, high = int(model.time_bins.minima[0]), int(model.time_bins.maxima[-1])
-        self._edges, labels = np.array([low, high + 1]), np.zeros(1, np.int64)
-        self._labels, self._bucket_groups = labels, labels
-        if time_keys and self.boxes:
-            ranges = np.concatenate([self._get_time_ranges(box) for box in self.boxes]).clip(low, high + 1)
-            self._edges, labels = compute_bucket_edges(time_keys[0], ranges.min(), max(ranges.max() - 1, ranges.min()))
-            self._labels, self._bucket_groups = np.unique(labels, return_inverse=True)
-        self.time_group_count = len(self._labels)
+    def __init__(self, index: TableIndex, keys: Sequence[GroupKey], boxes: Sequence[Box]) -> None:
+        self.index, self._keys = index, keys
+        self.axes: dict[str, Axis] = {}
+        self.time_axis: Axis | None = None
+        self.strides: dict[str, int] = {}
+        self.id_count = 1
+        for name in dict.fromkeys(key.column for key in keys):
+            own_keys = [key for key in keys if key.column == name]
+            if name == index.schema.time_column:
+                self.time_axis = self._build_axis(name, own_keys, boxes)
+                continue
+            if name not in index.dictionaries:
+                self.axes[name] = self._build_axis(name, own_keys, boxes)
+            elif not all(isinstance(key, ColumnKey) for key in own_keys):
+                raise build_exact_error(f'models do not divide group column "{name}" into buckets')
+            self.strides[name] = self.id_count
+            self.id_count *= self._get_size(name)
+        check_group_count(self.id_count, 2**63 - 1)
+        self.time_group_count = 1
+        if self.time_axis:
+            self.time_group_count = self.time_axis.size - 1  # The time column has no NULL.
 
-    def split_predicate(self, predicate: Predicate) -> list[Box]:
-        encoding = self._encoding
-        for name in collect_columns(predicate) - {
-            *encoding.column_indices,
-            *encoding.lagged_columns,
-            encoding.time_column,
-        }:
-            raise refuse_query(f'column "{name}" has too many values to be modelled')
-        return split_predicate(predicate, encoding.dictionaries.get)
+    def decode_keys(self, ids: np.ndarray, time_groups: np.ndarray) -> tuple[pa.Array, ...]:
+        return tuple(self._decode_key(key, ids, time_groups) for key in self._keys)
 
-    def decode_keys(self, group_ids: np.ndarray, time_groups: np.ndarray) -> tuple[pa.Array, ...]:
-        codes = dict(zip(self.sizes, np.unravel_index(group_ids, [*self.sizes.values(), 1]), strict=False))
-        dictionaries = self._encoding.dictionaries
-        return tuple(
-            dictionaries[key.column].take(codes[key.column])
-            if key.column in codes
-            else pa.array(self._labels[time_groups])
-            for key in self._keys
-        )
+    def get_positions(self, name: str, ids: np.ndarray) -> np.ndarray:
+        return ids // self.strides[name] % self._get_size(name) if len(self.strides) > 1 else ids
 
-    def plan_conjunction(self, box: Box) -> Conjunction:
-        model, indices = self._model, self._encoding.column_indices
-        masks = {name: values for name, values in box.items() if isinstance(values, np.ndarray)}
-        pass_shares = {indices[name]: mask.astype(np.float32) for name, mask in masks.items()}
-        lagged_columns, lag_mask = [name for name in box if name in self._encoding.lagged_columns], None
-        for name, values in box.items():
-            if name in lagged_columns:
-                column = model.sample.columns[name]
-                mask = np.logical_or.reduce([(column >= low) & (column < high) for low, high in values.ranges])
-                lag_mask = mask if lag_mask is None else lag_mask & mask
-            elif isinstance(values, RangeSet) and name in indices:
-                pass_shares[indices[name]] = compute_range_shares(
-                    model.fine_bins[indices[name]], np.array(values.ranges)
-                )
-        segments = cut_segments(self._get_time_ranges(box), self._edges, self._bucket_groups, self.time_group_count)
-        conjunction = Conjunction(
-            pass_shares,
-            lagged_columns,
-            lag_mask,
-            segments,
-            locate_time_groups(model, segments, lag_mask, lagged_columns),
-        )
-        sizes = {name: np.count_nonzero(masks[name]) if name in masks else size for name, size in self.sizes.items()}
-        if (selection := select_keys(model, masks, sizes)) is None:
-            raise refuse_query(f"the grouping has over {MAX_ENUMERATED_GROUP_COUNT} values that no key determines")
-        family, keys, enumerated = selection.family, selection.keys, selection.enumerated_columns
-        resolved = {indices[name] for name in masks if name in family.attributes}
-        shares = {column: values for column, values in pass_shares.items() if column not in resolved}
-        for values in product(
-            *(np.flatnonzero(masks[name]) if name in masks else range(sizes[name]) for name in enumerated)
-        ):
-            codes, group_ids = dict(zip(enumerated, values, strict=True)), np.zeros(len(keys), np.int64)
-            for name, size in self.sizes.items():
-                group_ids = group_ids * size + (codes[name] if name in codes else family.get_codes(name, keys))
-            indicators = {
-                indices[name]: np.eye(1, self.sizes[name], code, np.float32)[0] for name, code in codes.items()
-            }
-            conjunction.parts.append(Part(family, keys, shares | indicators, group_ids))
-        return conjunction
+    def _decode_key(self, key: GroupKey, ids: np.ndarray, time_groups: np.ndarray) -> pa.Array:
+        if self.time_axis and key.column not in self.strides:
+            return self.time_axis.get_labels(key, time_groups)
+        positions = self.get_positions(key.column, ids)
+        if key.column in self.axes:
+            return self.axes[key.column].get_labels(key, positions)
+        return take_values(self.index.dictionaries[key.column], positions)
 
-    def _get_time_ranges(self, box: Box) -> np.ndarray:
-        return (
-            np.array(box.get(self._encoding.time_column, ALL_VALUES).ranges).clip(-(2.0**62), 2.0**62).astype(np.int64)
-        )
+    def _get_size(self, name: str) -> int:
+        return self.axes[name].size if name in self.axes else len(self.index.dictionaries[name])
+
+    def _build_axis(self, name: str, keys: list[GroupKey], boxes: Sequence[Box]) -> Axis:
+        summary = self.index.summaries[name]
+        is_integer = summary.type is StorageType.BIGINT
+        if is_integer and max(summary.maximum, -summary.minimum) >= MAX_EXACT_INTEGER:
+            raise build_exact_error(f'models do not group by column "{name}", which has values beyond 2^53')
+        axis = build_numeric_axis(keys, summary, [box.get(name, ALL_VALUES) for box in boxes])
+        if is_integer and ColumnKey(name) in keys and axis.size >= _MIN_IDENTIFIER_VALUE_COUNT:
+            self._check_resolution(name)
+        return axis
+
+    def _check_resolution(self, name: str) -> None:
+        """Refuse groups of single values that bins do not resolve: an id's rows would be spread over its neighbors."""
+        all_bins = [window.model.number_bins.get(name) for window in self.index.windows]
+        row_count = sum(bins.counts @ (bins.minima < bins.maxima) for bins in all_bins if bins)
+        if row_count > _MAX_UNRESOLVED_SHARE * self.index.row_count:
+            raise build_exact_error(
+                f'column "{name}" is not a group column, and has too many distinct values for models to group by it'
+            )

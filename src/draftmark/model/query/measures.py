@@ -1,125 +1,121 @@
 """The interval of each kind of measure, as Arrow arrays."""
 
-from collections.abc import Sequence
-
 import numpy as np
 import pyarrow as pa
 
-from draftmark.model.arrow_arrays import build_validity, wrap_values
+from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, SUM_AGGREGATE
 from draftmark.model.columns import NULL_VALUE
-from draftmark.model.leaves.distributions import bound_deviations, bound_quantiles, count_integrations
-from draftmark.model.partials import ESTIMATE, LIMIT_HIGH
-from draftmark.model.query.evaluation import Evaluation, Integral
-from draftmark.model.query.intervals import Scales, bound_averages, bound_counts, bound_sums, count_certain_rows
-from draftmark.model.query.table_index import TableIndex, build_exact_error
-from draftmark.model.regions import RangeSet, intersect_boxes
-from draftmark.model.weights import COUNT_WEIGHT, ZERO_WEIGHT
-from draftmark.query_budget import ByteScope, ModelForecast, charge_bytes
-from draftmark.sql.aggregation import And, Interval, Measure
+from draftmark.model.format.model import COUNT, VALID
+from draftmark.model.jit import compile_hot_kernel
+from draftmark.model.query.arrow_arrays import build_validity, wrap_values
+from draftmark.model.query.evaluation import NO_FILTER, Evaluation, Pass
+from draftmark.model.query.point_measures import bound_point_measure
+from draftmark.model.query.regions import RangeSet
+from draftmark.query_budget import ByteScope
+from draftmark.sql.aggregation import Interval, Measure
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
-_THRESHOLD_COPY_COUNT = 2  # The counts of a threshold are kept, and copied when another is inserted.
+AGGREGATES = {"count": COUNT_AGGREGATE, "sum": SUM_AGGREGATE, "avg": AVG_AGGREGATE}
+
 _MIN_VALUE_SHARE = 0.01  # The estimate is NULL if it has no value, and under this share of its rows have one.
+_INTEGER_TOLERANCE = 1e-6
 
 
-def create_forecast(measures: Sequence[Measure], evaluation: Evaluation) -> ModelForecast:
-    """Return the forecast of the integrations that the distributions of `measures` need."""
-    step_count = sum(
-        count_integrations(integral.operand.maximum - integral.operand.minimum, integral.operand.is_integer)
-        for measure, integral in zip(measures, evaluation.integrals, strict=True)
-        if measure.function not in ("count", "sum", "avg")
+@compile_hot_kernel
+def _round_to_integers(result: np.ndarray) -> None:
+    """Round the bounds of [(estimate, low, high), group] outward, since zero width claims an exact value."""
+    for group in range(result.shape[1]):
+        estimate, low, high = np.rint(result[0, group]), result[1, group], result[2, group]
+        tolerance = _INTEGER_TOLERANCE if high - low > 0.5 else 0.0
+        result[0, group] = estimate
+        result[1, group] = estimate if low == high else min(np.floor(low + tolerance), estimate)
+        result[2, group] = estimate if low == high else max(np.ceil(high - tolerance), estimate)
+
+
+def _find_exact_value_counts(evaluation: Evaluation, measure: Measure) -> np.ndarray | None:
+    """Return the exact COUNT of a nullable column, if the totals of whole keys have it."""
+    name = measure.column
+    if not (name and evaluation.index.summaries[name].null_count):
+        return None
+    plan = evaluation.get_plan(measure.filter)
+    if not (plan.mixtures and plan.has_measure(name) and all(window.matches_whole_keys for window in plan.windows)):
+        return None
+    sums = evaluation.sum_column(measure.filter, name)
+    counts = sums.get_moment("lows", VALID)
+    return np.array([counts] * 3) if np.array_equal(counts, sums.get_moment("highs", VALID)) else None
+
+
+def _bound_count(evaluation: Evaluation, measure: Measure) -> Interval:
+    if (result := _find_exact_value_counts(evaluation, measure)) is None:
+        counts = evaluation.count_values(measure.filter, measure.column)
+        result = counts.bound_aggregate(COUNT_AGGREGATE, evaluation.settings)
+    _round_to_integers(result)
+    if evaluation.may_be_empty is not None:
+        has_rows = ~evaluation.may_be_empty
+        result[1] *= has_rows
+        if measure.column is None and measure.filter == NO_FILTER:
+            np.maximum(result, has_rows, out=result)
+            result[2] += (result[2] == 1) & has_rows & (counts.get_moment("highs", COUNT) > 1.5)
+    return Interval(*[wrap_values(values, pa.int64()) for values in result.astype(np.int64)])
+
+
+def _has_value_in_every_row(evaluation: Evaluation, measure: Measure) -> bool:
+    value_sets = (box.get(measure.column or "") for box in evaluation.get_plan(measure.filter).boxes)
+    return measure.filter == NO_FILTER and (
+        not evaluation.index.summaries[measure.column or ""].null_count
+        or all(isinstance(each, RangeSet) and each.ranges[0][0] > NULL_VALUE for each in value_sets)
     )
-    return ModelForecast(step_count, f"MIN, MAX, STDDEV or percentiles of {len(evaluation.slots):,} groups")
 
 
-def _bound_distribution(
-    index: TableIndex,
-    evaluation: Evaluation,
-    measure: Measure,
-    integral: Integral,
-    scales: Scales,
-    forecast: ModelForecast,
-) -> np.ndarray:
-    name, slots = measure.column or "", evaluation.slots
-    if name in index.dictionaries or index.summaries[name].type is StorageType.TEXT:
-        raise build_exact_error(
-            f'models do not give {measure.function.upper()} of text column or group column "{name}"'
-        )
-    index.check_precision(name)
-
-    def count_values(low: float, high: float) -> np.ndarray:
-        boxes = [intersect_boxes(box, {name: RangeSet([(low, high)])}) for box in integral.boxes]
-        with ByteScope():
-            partials = evaluation.integrator.integrate_boxes([box for box in boxes if box is not None], [COUNT_WEIGHT])
-            counts = bound_counts(partials, slots, 0, scales)
-        charge_bytes(_THRESHOLD_COPY_COUNT * counts.nbytes, "the groups")
-        forecast.finish_step()
-        return counts
-
-    operand = integral.operand
-    total = bound_counts(integral.partials, slots, operand.non_null, scales)
-    value_range = operand.minimum, operand.maximum
+def _find_possible_nulls(evaluation: Evaluation, measure: Measure, counts: Pass, moment: int) -> np.ndarray | None:
+    """Return the mask of the groups that may have rows, but too few values. `moment` of `counts` counts the values."""
     if measure.function == "stddev":
-        means = bound_averages(integral.partials, slots, operand, scales)
-        return bound_deviations(count_values, total, value_range, operand.is_integer, means)
-    fraction = {"min": 0.0, "max": 1.0}.get(measure.function, measure.fraction)
-    if fraction in (0, 1) and not evaluation.keys and integral.boxes == [{}]:
-        return np.full((3, 1), value_range[int(fraction)])
-    return bound_quantiles(count_values, total, value_range, operand.is_integer, fraction)
+        known_counts = np.maximum(counts.get_moment("lows", moment), counts.get_moment("certain_counts", moment))
+        return known_counts < 2
+    if evaluation.keys and _has_value_in_every_row(evaluation, measure):
+        return None
+    return ~counts.find_certain_groups(moment)
 
 
-def _find_possible_nulls(
-    evaluation: Evaluation, measure: Measure, integral: Integral, min_count: int, scales: Scales
-) -> np.ndarray | None:
-    """Return the mask of the groups that may have rows, but fewer than `min_count` values."""
-    weight = integral.operand.non_null
-    if evaluation.keys and min_count == 1 and measure.filter == And():
-        value_sets = (box.get(measure.column or "") for box in integral.boxes)
-        if weight == 0 or all(isinstance(each, RangeSet) and each.ranges[0][0] > NULL_VALUE for each in value_sets):
-            return None
-    return count_certain_rows(integral.partials, evaluation.slots, weight, scales) < min_count
-
-
-def bound_measure(
-    index: TableIndex,
-    evaluation: Evaluation,
-    measure: Measure,
-    integral: Integral,
-    scales: Scales,
-    forecast: ModelForecast,
-) -> Interval:
-    slots, function, partials, operand = evaluation.slots, measure.function, integral.partials, integral.operand
-    if function == "count":
-        result = bound_counts(partials, slots, operand.non_null, scales).astype(np.int64)
-        if evaluation.may_be_empty is not None:
-            result[1] *= ~evaluation.may_be_empty
-        return Interval(*[wrap_values(values, pa.int64()) for values in result])
-    summary = index.summaries[measure.column or ""]
-    if function in ("min", "max") and summary.extents and not evaluation.keys and integral.boxes == [{}]:
-        extreme = pa.array(
-            [summary.extents[0][0] if function == "min" else summary.extents[-1][1]], ARROW_TYPES[summary.type]
-        )
-        return Interval(extreme, extreme, extreme)
-    if function in ("sum", "avg"):
-        result = (bound_sums if function == "sum" else bound_averages)(partials, slots, operand, scales)
+def bound_measure(evaluation: Evaluation, measure: Measure) -> Interval:
+    function, name = measure.function, measure.column
+    if function == "count" or name is None:
+        return _bound_count(evaluation, measure)
+    summary = evaluation.index.summaries[name]
+    is_whole_table = not evaluation.keys and evaluation.get_plan(measure.filter).boxes == [{}]
+    if function in ("min", "max") and summary.extents and is_whole_table:
+        value = summary.extents[0][0] if function == "min" else summary.extents[-1][1]
+        return Interval(*[pa.array([value], ARROW_TYPES[summary.type])] * 3)
+    if evaluation.is_summed(measure):
+        counts, moment = evaluation.sum_column(measure.filter, name), VALID
+        result = counts.bound_aggregate(AGGREGATES[function], evaluation.settings)
     else:
+        counts, moment = evaluation.count_values(measure.filter, name), COUNT
         with ByteScope():
-            result = _bound_distribution(index, evaluation, measure, integral, scales, forecast)
+            result = bound_point_measure(
+                evaluation, measure, counts.bound_aggregate(COUNT_AGGREGATE, evaluation.settings)
+            )
     value_type = pa.float64()
-    if operand.is_integer and function in ("sum", "min", "max") and np.abs(result).max(initial=0) < 2.0**63:
-        result, value_type = np.rint(result).astype(np.int64), ARROW_TYPES[summary.type]
-    if operand.non_null == ZERO_WEIGHT:
-        return Interval(*[pa.nulls(len(slots), value_type)] * 3)
-    min_count = 1 + (function == "stddev")
-    has_bounds = partials[:, operand.non_null, LIMIT_HIGH][slots] > min_count - 0.5
-    estimate, low, high = np.ascontiguousarray(result)
-    has_estimate, may_be_null = has_bounds, _find_possible_nulls(evaluation, measure, integral, min_count, scales)
+    if summary.type is not StorageType.DOUBLE and function in ("sum", "min", "max"):
+        _round_to_integers(result)
+        if np.abs(result).max(initial=0) < 2.0**63:
+            result, value_type = result.astype(np.int64), ARROW_TYPES[summary.type]
+    return _mark_nulls(evaluation, measure, counts, moment, result, value_type)
+
+
+def _mark_nulls(
+    evaluation: Evaluation, measure: Measure, counts: Pass, moment: int, result: np.ndarray, value_type: pa.DataType
+) -> Interval:
+    has_estimate = has_bounds = counts.get_moment("highs", moment) > 0.5 + (measure.function == "stddev")
+    (estimate, low, high), may_be_null = result, _find_possible_nulls(evaluation, measure, counts, moment)
     if may_be_null is not None:
         may_be_null &= has_bounds
-        if function != "sum" and may_be_null.any():
-            row_counts, value_counts = (partials[:, weight, ESTIMATE][slots] for weight in (0, operand.non_null))
-            row_counts = row_counts if evaluation.keys else np.maximum(row_counts, 1)
-            has_estimate = has_bounds & (value_counts >= np.minimum(_MIN_VALUE_SHARE * row_counts, 0.5))
+        if measure.function != "sum" and may_be_null.any():
+            rows = counts if moment == VALID else evaluation.sum_column(measure.filter, None)
+            row_counts = np.maximum(rows.get_moment("sums", COUNT), not evaluation.keys)
+            has_estimate = has_bounds & (
+                counts.get_moment("sums", moment) >= np.minimum(_MIN_VALUE_SHARE * row_counts, 0.5)
+            )
             has_bounds = has_bounds & ~(may_be_null & has_estimate & (low == high))  # Zero width would mean exact.
     validity = build_validity(has_bounds)
     bounds = wrap_values(low, value_type, validity), wrap_values(high, value_type, validity)

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-UNLISTED_TEXT = "\0unlisted"  # In a truncated dictionary, it stands for all the rare values.
+from draftmark.model.columns import UNLISTED_TEXT
 
 _MAX_COMPLETE_SIZE = 65_536
 _MAX_TRUNCATED_SIZE = 8192

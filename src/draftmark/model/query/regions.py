@@ -7,13 +7,12 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.columns import NULL_VALUE
+from draftmark.model.columns import LOWEST_NUMBER, NULL_VALUE
 from draftmark.model.integer_values import round_up_to_float
 from draftmark.scan.predicates import match_values
 from draftmark.sql.aggregation import And, Or, Predicate, RangeCondition
 
 MAX_BOX_COUNT = 256
-LOWEST_NUMBER = float(np.finfo(np.float64).min)
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,6 +39,8 @@ class RangeSet:
 
 
 ALL_VALUES = RangeSet([(NULL_VALUE, np.inf)])
+ALL_NUMBERS = RangeSet([(LOWEST_NUMBER, np.inf)])
+ONLY_NULL = ~ALL_NUMBERS
 
 # A column with a dictionary (text, or a group column) has a boolean mask over it. Both kinds support &, ~ and any().
 ValueSet = RangeSet | np.ndarray

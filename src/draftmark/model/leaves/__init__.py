@@ -1,1 +1,0 @@
-"""The kernel that integrates a region over the leaves of trained models."""

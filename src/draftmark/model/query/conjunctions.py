@@ -1,0 +1,166 @@
+"""A box of a query in the form that all models share, and what remains of it in one model."""
+
+from bisect import bisect_right
+from typing import Generic, TypeVar
+
+import numpy as np
+
+from draftmark.model.base_model import Model
+from draftmark.model.cells.time_groups import TimeSegments, cut_segments
+from draftmark.model.dictionaries import NULL_CODE
+from draftmark.model.key_tables import KeyTable
+from draftmark.model.query.group_ids import REJECTED, add_digits
+from draftmark.model.query.grouping import Grouping, check_group_count
+from draftmark.model.query.regions import ALL_VALUES, ONLY_NULL, Box, RangeSet
+from draftmark.model.query.table_index import IndexedModel, check_listed_texts
+from draftmark.sql.aggregation import Predicate
+
+_MAX_TIME_US = 2.0**62
+
+_Model = TypeVar("_Model", bound=Model, covariant=True)
+
+
+def _convert_times(times: object) -> np.ndarray:
+    return np.minimum(np.maximum(np.asarray(times), -_MAX_TIME_US), _MAX_TIME_US).astype(np.int64)
+
+
+ALL_TIME = TimeSegments(_convert_times(ALL_VALUES.ranges), np.zeros(1, np.int64), 1)
+
+
+class Conjunction:
+    """`box` is a part of `predicate`."""
+
+    def __init__(self, grouping: Grouping, box: Box, predicate: Predicate) -> None:
+        self.grouping, self.box, self.predicate = grouping, box, predicate
+        self._time_column = grouping.index.schema.time_column or ""
+        self.masks = {name: values for name, values in box.items() if isinstance(values, np.ndarray)}
+        self.ranges = {name: values for name, values in box.items() if isinstance(values, RangeSet)}
+        self.accepted_codes = {name: mask.nonzero()[0] for name, mask in self.masks.items()}
+        time_ranges = _convert_times(self.ranges.pop(self._time_column, ALL_VALUES).ranges)
+        if axis := grouping.time_axis:
+            edges = _convert_times(axis.edges[1:])
+            self.segments = cut_segments(time_ranges, edges, axis.positions[1:], grouping.time_group_count)
+        else:
+            self.segments = TimeSegments(time_ranges, np.zeros(len(time_ranges), np.int64), 1)
+        order = self.segments.ranges[:, 0].argsort(kind="stable")
+        self.sorted_ranges, self.sorted_groups = self.segments.ranges.take(order, 0), self.segments.groups.take(order)
+        self._starts, self._stops = self.sorted_ranges[:, 0].data, self.sorted_ranges[:, 1].data
+        # For each category that is grouped or filtered: the digit of each shared code, or REJECTED.
+        self.digits = {
+            name: self._compute_digits(name, len(values))
+            for name, values in grouping.index.dictionaries.items()
+            if name in self.masks or name in grouping.strides
+        }
+
+    def _compute_digits(self, name: str, size: int) -> np.ndarray:
+        stride = self.grouping.strides.get(name, 0)
+        if name not in self.masks:
+            return np.arange(size) * stride
+        digits = np.full(size, REJECTED)
+        digits[self.accepted_codes[name]] = self.accepted_codes[name] * stride
+        return digits
+
+    def find_segments(self, model: Model) -> tuple[slice, bool]:
+        """Return the sorted segments that overlap the model's times, and whether one of them holds all its rows."""
+        if not self._time_column:
+            return slice(0, 1), True
+        extents = model.summaries[self.grouping.index.column_indices[self._time_column]].extents
+        first_us, last_us = extents[0][0], extents[-1][1]
+        start, stop = bisect_right(self._stops, first_us), bisect_right(self._starts, last_us)
+        return slice(start, stop), start < stop and self._starts[start] <= first_us and last_us < self._stops[start]
+
+    def restrict_to(self, indexed: IndexedModel[_Model]) -> "Restriction[_Model] | None":
+        """Return None if no row of the model can match."""
+        segments, covers_time = self.find_segments(indexed.model)
+        if segments.start >= segments.stop:
+            return None
+        for name in indexed.model.truncated_columns.intersection(self.digits):
+            check_listed_texts(indexed.model, name, self.predicate, name in self.grouping.strides)
+        restriction = Restriction(self, indexed, segments, covers_time)
+        return restriction if restriction.simplify_conditions() else None
+
+
+class Restriction(Generic[_Model]):
+    """A conjunction in one model, without the conditions that all its rows pass. A column that it lacks is NULL."""
+
+    def __init__(
+        self, conjunction: Conjunction, indexed: IndexedModel[_Model], segments: slice, covers_time: bool
+    ) -> None:
+        self.conjunction, self.model, self.code_maps = conjunction, indexed.model, indexed.code_maps
+        self.segments, self.covers_time = segments, covers_time
+        self.codes: dict[str, np.ndarray] = {}  # The accepted codes of the model's own dictionaries.
+        self.ranges: dict[str, RangeSet] = {}
+        self.positions: dict[str, np.ndarray] = {}  # Those that are possible, of each grouped column with several.
+        self.base_id = 0  # The digits of the other grouped columns.
+
+    def simplify_conditions(self) -> bool:
+        """Fill the attributes. Return whether a row can match."""
+        conjunction, grouping = self.conjunction, self.conjunction.grouping
+        for name, shared_codes in conjunction.accepted_codes.items():
+            if code_map := self.code_maps.get(name):
+                codes = code_map.find_indices(shared_codes)
+                if not len(codes := codes[codes >= 0]):
+                    return False
+                if len(codes) < len(code_map.codes):
+                    self.codes[name] = codes
+            elif not conjunction.masks[name][NULL_CODE]:
+                return False
+        for name, values in conjunction.ranges.items():
+            stored = self._get_stored_values(name)
+            if not (common := stored & values).any():
+                return False
+            if common != stored:
+                self.ranges[name] = values
+        for name, stride in grouping.strides.items():
+            if len(positions := self._list_positions(name)) == 1:
+                self.base_id += int(positions[0]) * stride
+            else:
+                self.positions[name] = positions
+        return True
+
+    def get_values(self, name: str) -> RangeSet:
+        """Return the values that the matching rows can have in a numeric or timestamp column."""
+        values = self.conjunction.box.get(name)
+        return self._get_stored_values(name) & (values if isinstance(values, RangeSet) else ALL_VALUES)
+
+    def get_digits(self, name: str) -> np.ndarray:
+        """Return what each shared code of a category adds to `base_id`."""
+        digits = self.conjunction.digits[name]
+        is_in_base = name in self.conjunction.grouping.strides and name not in self.positions
+        return np.minimum(digits, 0) if is_in_base else digits
+
+    def select_keys(self, table: KeyTable) -> tuple[np.ndarray, np.ndarray]:
+        """Return the ascending keys that pass the conditions on the columns that they determine, and their ids."""
+        keys = table.list_candidates(self.codes)
+        ids, is_filtered = np.full(len(keys), self.base_id), False
+        for name, (key_column, mapping) in table.attributes.items():
+            if name in self.codes or name in self.positions:
+                codes = self.code_maps[name].codes
+                codes = codes if key_column == name else codes.take(mapping)
+                add_digits(ids, self.get_digits(name), codes, table.key_codes[key_column], keys)
+                is_filtered |= name in self.codes
+        if is_filtered and len(indices := (ids >= 0).nonzero()[0]) < len(keys):
+            return keys.take(indices), ids.take(indices)
+        return keys, ids
+
+    def list_id_offsets(self, table: KeyTable) -> np.ndarray:
+        """Return the possible sums of the digits that the keys of `table` do not determine."""
+        offsets = np.zeros(1, np.int64)
+        for name, positions in self.positions.items():
+            if name not in table.attributes:
+                check_group_count(len(offsets) * len(positions))
+                digits = positions * np.int64(self.conjunction.grouping.strides[name])
+                offsets = np.add.outer(offsets, digits).ravel()
+        return offsets
+
+    def _get_stored_values(self, name: str) -> RangeSet:
+        ranges = self.model.value_ranges.get(name)
+        return ONLY_NULL if ranges is None else RangeSet(ranges)
+
+    def _list_positions(self, name: str) -> np.ndarray:
+        if axis := self.conjunction.grouping.axes.get(name):
+            return axis.list_positions(self.get_values(name))
+        if name not in self.code_maps:
+            return np.array([NULL_CODE])
+        codes = self.code_maps[name].codes
+        return codes.take(self.codes[name]) if name in self.codes else codes

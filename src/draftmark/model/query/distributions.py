@@ -1,0 +1,140 @@
+"""MIN, MAX, percentiles and STDDEV, from one pass over the matching points. Intervals are design-based.
+
+Each function returns [(estimate, low, high), group].
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from draftmark.model.query.points import Points, PointValues
+from draftmark.sorting import sort_by_key
+
+_MAX_EXTRAPOLATED_SPACING_COUNT = 5  # After a longer gap in ranks, a group's values end before the column's do.
+_MIN_DEVIATION_POINT_COUNT = 8
+
+
+@dataclass
+class Distribution:
+    """The values of one column in each group."""
+
+    points: Points  # Without NULL.
+    values: PointValues
+    minima: np.ndarray  # [group]: hard limits.
+    maxima: np.ndarray
+    multiplicities: np.ndarray  # [group]: the most rows that one point stands for; 0 if all rows are points.
+    reference: tuple[np.ndarray, np.ndarray]  # The column's ascending values in any group, and their row counts.
+    noise_scale: float  # In standard deviations.
+
+    def sum_by_group(self, addends: np.ndarray) -> np.ndarray:
+        return np.bincount(self.points.groups, addends, len(self.minima)).astype(np.float64)
+
+
+def _find_ranks(distribution: Distribution, values: np.ndarray, ranks: np.ndarray) -> np.ndarray:
+    """Return each group's value at a fractional rank from 0 on, or the group's limit beyond its points."""
+    points, row_counts = distribution.points, distribution.sum_by_group(distribution.points.row_counts)
+    order = values.argsort()
+    group_order, starts = sort_by_key(points.groups.take(order).astype(np.int32), len(ranks))
+    order = order.take(group_order)
+    ends, values = np.append(0, points.row_counts.take(order).cumsum()), np.append(values.take(order), 0)
+
+    def read_rank(whole_ranks: np.ndarray) -> np.ndarray:
+        indices = ends[1:].searchsorted(ends.take(starts[:-1]) + whole_ranks + 0.5)
+        found = values.take(np.maximum(np.minimum(indices, starts[1:] - 1), starts[:-1]))
+        found = np.where(whole_ranks >= row_counts, distribution.maxima, found)
+        return np.where(whole_ranks < 0, distribution.minima, found)
+
+    below, above, fractions = read_rank(np.floor(ranks)), read_rank(np.ceil(ranks)), ranks % 1
+    return np.where(below == above, below, below * (1 - fractions) + above * fractions)
+
+
+def bound_percentiles(distribution: Distribution, fraction: float) -> np.ndarray:
+    """Bound the rank of percentile_cont(fraction), and read the values at those bounds (Woodruff's interval)."""
+    points, multiplicities = distribution.points, distribution.multiplicities
+    row_counts = distribution.sum_by_group(points.row_counts)
+    variances = distribution.sum_by_group(points.variances) + 2 * multiplicities**2
+    errors = distribution.noise_scale * np.sqrt(fraction * (1 - fraction) * variances) + multiplicities
+    ranks = fraction * np.maximum(row_counts - 1, 0)
+    pairs = zip(distribution.values[:3], (ranks, ranks - errors, ranks + errors), strict=True)
+    result = np.array([_find_ranks(distribution, *pair) for pair in pairs])
+    values, counts = distribution.reference
+    result[0, row_counts == 0] = np.interp(fraction * counts.sum(), counts.cumsum() - counts / 2, values)
+    return result.clip(distribution.minima, distribution.maxima)
+
+
+def bound_maxima(distribution: Distribution) -> np.ndarray:
+    """The bounds are certain: a matching row's value, and the hard limit."""
+    points, values = distribution.points, distribution.values
+    largest, lows = distribution.minima.copy(), distribution.minima.copy()
+    np.maximum.at(largest, points.groups, values.means)
+    np.maximum.at(lows, points.groups, np.where(points.certain_counts > 0, values.lows, -np.inf))
+    # In the ranks of the whole column, the unsampled rows reach one spacing of the points past the largest one.
+    reference, counts = distribution.reference
+    shares = (counts.cumsum() - counts / 2) / counts.sum()
+    row_counts = distribution.sum_by_group(points.row_counts)
+    rank_sums = distribution.sum_by_group(points.row_counts * np.interp(values.means, reference, shares))
+    top_ranks, multiplicities = np.interp(largest, reference, shares), np.maximum(distribution.multiplicities, 1)
+    divisors = np.maximum(row_counts, 1)
+    spacings = 2 * (top_ranks - rank_sums / divisors) * multiplicities / divisors
+    is_extrapolated = (multiplicities > 1) & (1 - top_ranks < _MAX_EXTRAPOLATED_SPACING_COUNT * spacings)
+    ranks = np.where(row_counts > 0, 1 - spacings / multiplicities, 1 - 1 / (1 + multiplicities / 2))
+    extrapolated = np.maximum(np.interp(ranks, shares, reference), largest)
+    estimates = np.where(is_extrapolated | (row_counts == 0), extrapolated, largest)
+    highs = np.where(distribution.multiplicities > 0, distribution.maxima, lows)
+    np.maximum.at(highs, points.groups, values.highs)
+    return np.array([estimates, lows, highs]).clip(distribution.minima, distribution.maxima)
+
+
+def bound_minima(distribution: Distribution) -> np.ndarray:
+    (means, lows, highs, deviations), (reference, counts) = distribution.values, distribution.reference
+    mirrored = Distribution(
+        distribution.points,
+        PointValues(-means, -highs, -lows, deviations),
+        -distribution.maxima,
+        -distribution.minima,
+        distribution.multiplicities,
+        (-reference[::-1], counts[::-1]),
+        distribution.noise_scale,
+    )
+    return 0.0 - bound_maxima(mirrored)[[0, 2, 1]]
+
+
+def _compute_tail_square(values: np.ndarray, counts: np.ndarray) -> float:
+    """Return the squared deviation of the typical row that the variance comes from."""
+    squares = (values - np.average(values, weights=counts)) ** 2
+    return float(squares @ (counts * squares / (counts @ squares))) if counts @ squares else 0.0
+
+
+def bound_deviations(distribution: Distribution) -> np.ndarray:
+    """The sample standard deviation. The upper bound allows for unsampled rows from the whole column's tails."""
+    points, values, scale = distribution.points, distribution.values, distribution.noise_scale
+    spans, multiplicities = distribution.maxima - distribution.minima, distribution.multiplicities
+    row_counts = distribution.sum_by_group(points.row_counts)
+    divisors = np.maximum(row_counts - 1, 1)
+    means = distribution.sum_by_group(points.row_counts * values.means) / np.maximum(row_counts, 1e-9)
+    squares = (values.means - means.take(points.groups)) ** 2
+    between = distribution.sum_by_group(points.row_counts * squares) / divisors
+    within = distribution.sum_by_group(points.row_counts * values.deviations**2) / divisors
+    ratios = squares / (between.take(points.groups) + 1e-300)
+    errors = scale * np.sqrt(distribution.sum_by_group(points.variances * (ratios - 1) ** 2)) / divisors
+    tails = scale**2 * _compute_tail_square(*distribution.reference) * multiplicities / divisors
+    lows = np.sqrt(between * np.maximum(1 - errors, 0)) - np.sqrt(within)
+    highs = np.sqrt(between + np.hypot(between * errors, np.sqrt(between) * np.sqrt(tails)) + tails) + np.sqrt(within)
+    is_sparse = row_counts < _MIN_DEVIATION_POINT_COUNT * multiplicities
+    result = np.array([np.sqrt(between + within), np.where(is_sparse, 0, lows), np.where(is_sparse, spans, highs)])
+    return result.clip(0, spans * 0.7072)  # Two rows at the extremes have the largest deviation.
+
+
+def bound_means(distribution: Distribution) -> np.ndarray:
+    """The values must be exact."""
+    points, values, scale = distribution.points, distribution.values.means, distribution.noise_scale
+    minima, maxima, row_counts = distribution.minima, distribution.maxima, distribution.sum_by_group(points.row_counts)
+    divisors = np.maximum(row_counts, 1e-9)
+    means = np.where(
+        row_counts > 0, distribution.sum_by_group(points.row_counts * values) / divisors, minima / 2 + maxima / 2
+    )
+    variances = distribution.sum_by_group(points.variances * (values - means.take(points.groups)) ** 2)
+    radii = scale * np.sqrt(variances + 2 * (distribution.multiplicities * (maxima - minima)) ** 2) / divisors
+    magnitudes = np.maximum(maxima, -minima)
+    rounding = 1e-12 * magnitudes * (magnitudes * np.maximum(row_counts, 1e3 * distribution.multiplicities) > 2**50)
+    return np.array([means, means - radii, means + radii]).clip(minima, maxima) + np.outer([0, -1, 1], rounding)

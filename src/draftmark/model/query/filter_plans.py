@@ -1,0 +1,126 @@
+"""One predicate in all models: which of them can match it, and how each adds its rows to the groups."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from draftmark.model.cells.constants import ErrorConstants
+from draftmark.model.cells.groups import GROUP
+from draftmark.model.dictionaries import NULL_CODE
+from draftmark.model.query.conjunctions import Conjunction
+from draftmark.model.query.delta_plans import DeltaPlan
+from draftmark.model.query.group_ids import IdTable
+from draftmark.model.query.grouping import Grouping, check_group_count
+from draftmark.model.query.operands import Operand
+from draftmark.model.query.points import Points, concatenate_points
+from draftmark.model.query.pools import SamplePool, WindowPool, pool_deltas
+from draftmark.model.query.regions import ALL_NUMBERS, Box, intersect_boxes
+from draftmark.model.query.window_plans import WindowPlan
+from draftmark.query_budget import charge_bytes, check_budget
+from draftmark.sql.aggregation import Predicate
+from draftmark.storage_types import StorageType
+
+# A mixture's work doubles with each filter, and each part is a call. Past these limits, windows use only their samples.
+_MAX_FILTER_COUNT = 8
+_MAX_PART_COUNT = 1024
+_MAX_UNIT_RATIO = 2.0**400  # Of a column's largest value to the unit, so that no sum of squares overflows.
+_POINT_BYTES = 200  # For each column of a collected point, with the copies that an aggregate makes.
+
+
+class FilterPlan:
+    """With a `counted_column`, the plan serves only to count that column's values."""
+
+    def __init__(
+        self, grouping: Grouping, predicate: Predicate, boxes: list[Box], counted_column: str | None = None
+    ) -> None:
+        self.boxes, self._grouping, self._index = boxes, grouping, grouping.index
+        self.windows: list[WindowPlan] = []
+        self.deltas: list[DeltaPlan] = []
+        # Each of those belongs to one of these.
+        self.mixtures: list[WindowPlan] = []
+        self.pools: list[SamplePool] = []
+        self.exact_deltas: list[DeltaPlan] = []
+        self._part_count = 0
+        for box in boxes:
+            check_budget()
+            conjunction = Conjunction(grouping, box, predicate)
+            self._plan_deltas(conjunction)
+            if counted_column is None:
+                self._plan_windows(conjunction)
+            elif window_box := intersect_boxes(box, self._exclude_null(counted_column)):
+                self._plan_windows(Conjunction(grouping, window_box, predicate))
+
+    def list_ids(self) -> list[np.ndarray]:
+        """Return the ids of all groups that may have a row."""
+        ids = [plan.list_ids().ravel() for plan in self.mixtures] + [pool.ids.ravel() for pool in self.pools]
+        return ids + [plan.matches[1] for plan in self.exact_deltas]
+
+    def find_value_range(self, name: str) -> tuple[float, float]:
+        """Return limits on the matching values of a numeric or timestamp column, or (0, 0) if there are none."""
+        plans: list[WindowPlan | DeltaPlan] = [*self.windows, *self.deltas]
+        ranges = [pair for plan in plans for pair in (plan.restriction.get_values(name) & ALL_NUMBERS).ranges]
+        if not ranges:
+            return 0.0, 0.0
+        maximum = math.nextafter(max(high for _, high in ranges), -math.inf)
+        is_integer = self._index.summaries[name].type is not StorageType.DOUBLE
+        return min(ranges)[0], float(math.floor(maximum)) if is_integer else maximum
+
+    def create_operand(self, name: str) -> Operand:
+        (minimum, maximum), summary = self.find_value_range(name), self._index.summaries[name]
+        units = (plan.model.mixture.structure.encoding.measure_units.get(name) for plan in self.windows)
+        unit = next(filter(None, units), max(maximum, -minimum) or 1.0)
+        unit = max(unit, max(summary.maximum, -summary.minimum) / _MAX_UNIT_RATIO, 1e-290)
+        return Operand(name, math.ldexp(0.5, math.frexp(unit)[1]), minimum, maximum)
+
+    def has_measure(self, name: str) -> bool:
+        """Return whether every mixture has sums of the column, so that a pass over it also counts all rows."""
+        return all(name in plan.model.mixture.structure.encoding.measure_units for plan in self.mixtures)
+
+    def sum_groups(self, table: IdTable, operand: Operand, constants: ErrorConstants) -> np.ndarray:
+        """Return the GROUP of each id in `table` and time group, flattened."""
+        groups = np.zeros((len(table.ids) + 1, self._grouping.time_group_count), GROUP)
+        charge_bytes(groups.nbytes, "the groups")  # No page of them has been touched yet.
+        for window in self.mixtures:
+            units = window.model.mixture.structure.encoding.measure_units
+            if operand.column is None or operand.counts_values or operand.column in units:
+                window.add_estimates(table, operand, groups, constants)
+        for pool in self.pools:
+            pool.add_estimates(table, operand, groups)
+        for delta in self.exact_deltas:
+            delta.add_exact_rows(table, operand, groups)
+        return groups[:-1].reshape(-1)
+
+    def collect_points(self, table: IdTable, names: Sequence[str]) -> tuple[Points, float]:
+        """Return the matching points, and the most rows that a point can stand for, or 0 if all rows are points."""
+        plans: list[WindowPlan | DeltaPlan] = [*self.windows, *self.deltas]
+        parts = []
+        for plan in plans:
+            parts.append(plan.collect_points(table, names))
+            charge_bytes(_POINT_BYTES * len(names) * len(parts[-1].groups), "the sampled rows")
+        multiplicities = [1 / plan.model.mixture.sample.rate for plan in self.windows if not plan.has_exact_bins(names)]
+        multiplicities += [plan.model.grains[0] for plan in self.deltas]
+        return concatenate_points(parts, names), max(multiplicities, default=0.0)
+
+    def _exclude_null(self, name: str) -> Box:
+        dictionary = self._index.dictionaries.get(name)
+        return {name: ALL_NUMBERS if dictionary is None else np.arange(len(dictionary)) != NULL_CODE}
+
+    def _plan_deltas(self, conjunction: Conjunction) -> None:
+        plans = [DeltaPlan(each) for delta in self._index.deltas if (each := conjunction.restrict_to(delta))]
+        self.deltas += plans
+        self.exact_deltas += [plan for plan in plans if plan.model.is_exact]
+        self.pools += pool_deltas([plan for plan in plans if not plan.model.is_exact])
+
+    def _plan_windows(self, conjunction: Conjunction) -> None:
+        for window in self._index.windows:
+            restriction = conjunction.restrict_to(window)
+            if restriction and (key_count := len((plan := WindowPlan(restriction)).selected_keys[0])):
+                check_group_count(key_count * plan.part_count, 16 * 2**20)
+                self.windows.append(plan)
+                is_affordable = plan.part_count == 1 or self._part_count + plan.part_count <= _MAX_PART_COUNT
+                if is_affordable and len(plan.filtered_columns) <= _MAX_FILTER_COUNT:
+                    self.mixtures.append(plan)
+                    self._part_count += plan.part_count
+                else:
+                    self.pools.append(WindowPool(plan))

@@ -1,0 +1,105 @@
+"""The rows of a window's sample that may match a conjunction, and their groups."""
+
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from draftmark.model.cells.sampled_rows import select_sampled_rows
+from draftmark.model.cells.time_groups import TimeSegments
+from draftmark.model.columns import NULL_VALUE
+from draftmark.model.integer_values import convert_to_floats
+from draftmark.model.query.conjunctions import Restriction
+from draftmark.model.query.group_ids import IdTable, add_digits
+from draftmark.model.query.operands import Operand
+from draftmark.model.query.point_scan import OBSERVED, SUMS_SHAPE, sum_values
+from draftmark.model.query.points import Points, PointValues, wrap_exact_values
+from draftmark.model.weights import POSITIVE
+from draftmark.model.window_model import WindowModel
+
+_GOLDEN_RATIO = 0.6180339887498949
+_ALMOST_CERTAIN = np.float32(0.999)
+
+
+class WindowFilters(NamedTuple):
+    pass_shares: dict[int, np.ndarray]  # Of each fine bin, by column index.
+    lagged_columns: tuple[str, ...]
+    lag_mask: np.ndarray | None  # The sampled rows that pass the conditions on `lagged_columns`.
+
+
+@np.errstate(all="ignore")  # Empty bins have no values, and the squares of the largest doubles overflow.
+def describe_bins(model: WindowModel, name: str) -> PointValues:
+    """Return the values in each fine bin of an encoded column of numbers."""
+    if name in model.dictionaries:
+        values = model.dictionaries[name]
+        numbers = convert_to_floats(values.fill_null(0).to_numpy())
+        return wrap_exact_values(np.where(values.is_valid().to_numpy(zero_copy_only=False), numbers, NULL_VALUE))
+    bins, unit = model.number_bins[name], model.mixture.structure.encoding.measure_units.get(name, 1.0)
+    counts, is_null = np.maximum(bins.counts, 1), bins.counts == 0
+    is_null[0] = True
+    lows, highs = np.where(is_null, NULL_VALUE, bins.minima), np.where(is_null, NULL_VALUE, bins.maxima)
+    deviations = unit * np.sqrt(np.abs(bins.squares / counts - (bins.sums / counts) ** 2))
+    means = np.fmin(np.fmax(unit * (bins.sums / counts), lows), highs)
+    return PointValues(means, lows, highs, np.where(is_null, 0, np.fmin(deviations, highs / 2 - lows / 2)))
+
+
+class WindowSample:
+    """`ids` has the digits of `grouped_columns` for each of the `selected` rows."""
+
+    def __init__(
+        self,
+        restriction: Restriction[WindowModel],
+        filters: WindowFilters,
+        segments: TimeSegments,
+        grouped_columns: Collection[str],
+    ) -> None:
+        self._model, self._sample = restriction.model, restriction.model.mixture.sample
+        self._time_group_count = segments.group_count
+        self.selected = select_sampled_rows(self._model.mixture, filters.pass_shares, segments, filters.lag_mask)
+        self.ids, grouping = np.full(len(self.selected.rows), restriction.base_id), restriction.conjunction.grouping
+        for name in grouped_columns:
+            if axis := grouping.axes.get(name):
+                values = self.read_values(name)
+                self.ids += grouping.strides[name] * axis.find_positions(self._spread_values(values))
+                is_cut = axis.edges.searchsorted(values.lows, "right") != axis.edges.searchsorted(values.highs, "right")
+                self.selected.weights[is_cut] *= _ALMOST_CERTAIN
+            else:
+                digits, codes = restriction.get_digits(name), restriction.code_maps[name].codes
+                add_digits(self.ids, digits, codes, self._sample.columns[name], self.selected.rows)
+
+    def read_values(self, name: str | None) -> PointValues:
+        encoding, rows = self._model.mixture.structure.encoding, self.selected.rows
+        if name in encoding.column_indices:
+            return describe_bins(self._model, name).take(self._sample.columns[name].take(rows))
+        if name in encoding.lagged_columns:
+            return wrap_exact_values(self._sample.columns[name].take(rows))
+        if name and name == encoding.time_column:
+            return wrap_exact_values(convert_to_floats(self._sample.times.take(rows)))
+        return wrap_exact_values(np.full(len(rows), NULL_VALUE))
+
+    def add_points(self, table: IdTable, operand: Operand, sums: np.ndarray) -> None:
+        """Fill the zeroed sums[index in `table`, time group, flat SUMS_SHAPE]."""
+        values, sums = self.read_values(operand.column).means / operand.unit, sums.reshape(-1, sums.shape[-1])
+        sum_values(self._find_groups(table), values, 1 / self._sample.rate, self.selected.weights, sums)
+        sums.reshape(-1, *SUMS_SHAPE)[:, OBSERVED, POSITIVE:] = 0  # The mean of a row's bin is no hard limit.
+
+    def collect_points(self, table: IdTable, names: Sequence[str]) -> Points:
+        groups, weights, multiplicity = self._find_groups(table), self.selected.weights, 1 / self._sample.rate
+        row_counts = weights * np.float64(multiplicity)
+        counts = row_counts, row_counts * (multiplicity - weights), (weights == 1).astype(np.float64)
+        if len(names) == 1 and names[0] in self._model.number_bins:
+            values = describe_bins(self._model, names[0])
+            if len(table.ids) * self._time_group_count * len(values.means) < len(groups):
+                items = groups * len(values.means) + self._sample.columns[names[0]].take(self.selected.rows)
+                sums = [np.bincount(items, addends) for addends in counts]
+                groups, bins = np.divmod(items := sums[0].nonzero()[0], len(values.means))
+                return Points._make([groups, *(each.take(items) for each in sums), {names[0]: values.take(bins)}])
+        return Points(groups, *counts, {name: self.read_values(name) for name in names})
+
+    def _find_groups(self, table: IdTable) -> np.ndarray:
+        return table.find_indices(self.ids) * np.int64(self._time_group_count) + self.selected.time_groups
+
+    def _spread_values(self, values: PointValues) -> np.ndarray:
+        """Return values that are evenly distributed within each bin."""
+        fractions = (self.selected.rows + 1) * _GOLDEN_RATIO % 1
+        return (values.lows * (1 - fractions) + values.highs * fractions).clip(values.lows, values.highs)
