@@ -1,48 +1,19 @@
-"""The accuracy of the product's leaves beside other summaries of the same size."""
+"""The accuracy of the product's models beside other summaries of the same size."""
 
 import asyncio
-from unittest import mock
 
 import click
-import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
-from draftmark.model.leaf_training import budget
 
 from draftmark.bench.accuracy import answer_from_models, execute_query
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.offline_models import ModelState, build_models
-from draftmark.bench.query import Query
 from draftmark.bench.query_mix import generate_queries
-from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, format_group_keys, load_truths
+from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, load_truths
 from draftmark.cli.bench_options import Report, output_report, pass_datasets
 from experiments.comparison import CONFIDENCE, compare_methods, score_answers
 from experiments.pair_models import PairModels
 from experiments.samples import Sample, measure_parquet_row_bytes
-
-_CORRECTED_LEAF_SHARE = 0.75
-# Below this relative half-width a sample has enough rows in the cell for its variance estimate to be usable.
-_MAX_SAMPLE_HALF_WIDTH = 0.3
-
-
-def correct_answer(query: Query, answer: pa.Table, sample_answer: pa.Table) -> pa.Table:
-    """Add the sampled residual (sample minus model) to each estimate, shrunk by the two inverse variances."""
-    positions = pc.index_in(
-        format_group_keys(answer.select(query.key_names)), format_group_keys(sample_answer.select(query.key_names))
-    )
-    columns = {name: answer[name] for name in query.key_names}
-    for index in range(len(query.aggregates)):
-        names = [f"value_{index}{suffix}" for suffix in ("", "_low", "_high")]
-        estimate, low, high = (answer[name].cast(pa.float64(), safe=False).to_numpy() for name in names)
-        sampled, sampled_low, _ = (sample_answer[name].take(positions).to_numpy() for name in names)
-        sampled_half_width = sampled - sampled_low
-        is_usable = (sampled_half_width > 0) & (sampled_half_width < _MAX_SAMPLE_HALF_WIDTH * np.abs(sampled))
-        variance = ((high - low) / 2) ** 2
-        gain = np.where(is_usable, variance / (variance + np.where(is_usable, sampled_half_width, 1) ** 2), 0)
-        corrected = estimate + gain * np.where(is_usable, sampled - estimate, 0)
-        bounds = [corrected + (bound - estimate) * np.sqrt(1 - gain) for bound in (low, high)]
-        columns |= dict(zip(names, (corrected, *bounds), strict=True))
-    return pa.table(columns)
 
 
 @click.command(context_settings={"show_default": True})
@@ -68,14 +39,10 @@ def compare_summaries(dataset: DatasetSpec, query_count: int, shard_count: int, 
         raw_bytes = generator.total_row_count * schema.raw_row_bytes
         sizes.append({"method": name, "bytes": int(size_bytes), "percent_of_raw": 100 * size_bytes / raw_bytes})
 
-    def answer_from_leaves() -> tuple[int, list[pa.Table]]:
-        models = build_models(generator, state, thread_count)
-        model_set = models.open_model_set()
-        answers = [answer_from_models(schema, model_set, query.sql, CONFIDENCE)[0] for query in queries]
-        return sum(map(len, models.files)), answers
-
-    budget_bytes, leaf_answers = answer_from_leaves()
-    add_method("leaves", budget_bytes, leaf_answers)
+    models = build_models(generator, state, thread_count)
+    model_set, budget_bytes = models.open_model_set(), sum(map(len, models.files))
+    answers = [answer_from_models(schema, model_set, query.sql, CONFIDENCE)[0] for query in queries]
+    add_method("models", budget_bytes, answers)
     parquet_row_bytes = measure_parquet_row_bytes(generator)
     for name, row_bytes, is_stratified in [
         ("uniform sample", schema.raw_row_bytes, False),
@@ -84,19 +51,6 @@ def compare_summaries(dataset: DatasetSpec, query_count: int, shard_count: int, 
     ]:
         sample = Sample(generator, budget_bytes / row_bytes, is_stratified, thread_count)
         add_method(name, sample.row_count * row_bytes, [sample.answer_query(query) for query in queries])
-
-    compute_budget_bytes = budget.compute_budget_bytes
-    with mock.patch.object(
-        budget, "compute_budget_bytes", lambda *args: _CORRECTED_LEAF_SHARE * compute_budget_bytes(*args)
-    ):
-        leaf_bytes, leaf_answers = answer_from_leaves()
-    sample_bytes = max(budget_bytes - leaf_bytes, (1 - _CORRECTED_LEAF_SHARE) * budget_bytes)
-    sample = Sample(generator, sample_bytes / parquet_row_bytes, True, thread_count)
-    corrected_answers = [
-        correct_answer(query, answer, sample.answer_query(query))
-        for query, answer in zip(queries, leaf_answers, strict=True)
-    ]
-    add_method("leaves + sampled residual", leaf_bytes + sample.row_count * parquet_row_bytes, corrected_answers)
 
     if all(
         name in generator.dictionaries and not generator.sample_rows(10_000)[name].null_count

@@ -5,12 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
-from draftmark.model.leaf_training.merger import WindowMerger
-from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.placement import ShardedRows
 from draftmark.model.model_set import ModelSet
+from draftmark.model.training.window_training import train_window
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Interval, Measure
 from experiments.comparison import CONFIDENCE
 
@@ -19,11 +18,7 @@ def train_shard_models(generator: RowGenerator, shard_count: int, thread_count: 
     schema = generator.schema
 
     def train_model(shard_id: int) -> bytes:
-        merger = WindowMerger(schema, is_settled=True)
-        merger.add_sketch(shard_id, sketch_rows(schema, shards.read_shard(shard_id)))
-        merger.plan_layout()
-        merger.add_piece(shard_id, fit_piece(schema, merger.get_layout(shard_id), shards.read_shard(shard_id)))
-        return merger.build_model()
+        return train_window(schema, [list(shards.read_shard(shard_id))])
 
     with ThreadPoolExecutor(thread_count) as pool:
         shards = ShardedRows(generator, range(generator.total_row_count), shard_count, pool)

@@ -96,7 +96,7 @@ def draw_aggregations(seed, count):
         yield Aggregation(And(tuple(operands)), tuple(keys), measures)
 
 
-STATES = ["leaves", "many_shards", "samples", "mixed"]
+STATES = ["window", "many_shards", "samples", "mixed"]
 
 
 @pytest.mark.parametrize("state", STATES)
@@ -128,7 +128,7 @@ def test_complete_points_answer_exactly():
 
 
 def test_large_cells_are_tight():
-    model_set, rows = build_state("leaves")
+    model_set, rows = build_state("window")
     window = RangeCondition("ts", ((START_US + 7 * HOUR_US + 12345, START_US + 39 * HOUR_US - 999),))
     predicate = And((window, RangeCondition("weight", ((60.0, 2000.0),))))
     aggregation = Aggregation(predicate, (), (Measure("count"), Measure("sum", "weight"), Measure("avg", "pieces")))
@@ -138,7 +138,7 @@ def test_large_cells_are_tight():
         assert high - low < 0.04 * value
 
 
-@pytest.mark.parametrize("state", ["leaves", "mixed"])
+@pytest.mark.parametrize("state", ["window", "mixed"])
 def test_pruning_keeps_the_top_groups(state):
     model_set, _ = build_state(state)
     measures = (Measure("count"), Measure("sum", "weight"))
@@ -152,7 +152,7 @@ def test_pruning_keeps_the_top_groups(state):
         assert results[0] == pytest.approx(results[1], rel=1e-12)  # The search adds the models in another order.
 
 
-@pytest.mark.parametrize("state", ["leaves", "mixed", "points"])
+@pytest.mark.parametrize("state", ["window", "mixed", "points"])
 def test_distribution_measures_cover(state):
     model_set, rows = build_state(state)
     measures = (
@@ -172,7 +172,7 @@ def test_distribution_measures_cover(state):
 
 
 def test_percentile_of_one_group_is_tight():
-    model_set, rows = build_state("leaves")
+    model_set, rows = build_state("window")
     aggregation = Aggregation(And(), (), (Measure("percentile", "weight", fraction=0.9), Measure("stddev", "pieces")))
     intervals = list_groups(model_set.estimate_groups(aggregation, 0.95))[()]
     for value, (_, low, high) in zip(compute_truth(SCHEMA, rows, aggregation)[()], intervals, strict=True):

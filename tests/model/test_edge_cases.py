@@ -4,8 +4,6 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
-from draftmark.model.leaf_training.merger import WindowMerger
-from draftmark.model.leaf_training.shard_fit import fit_piece, sketch_rows
 
 from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -147,21 +145,6 @@ def test_added_columns_are_null_in_older_models():
     assert estimate_groups(model_set, Measure("count"), predicate=RangeCondition("d", ((1.0, None),)))[()] == [
         (10,) * 3
     ]
-
-
-def test_merger_refuses_missing_and_duplicate_pieces():
-    rows = generate_rows(1, 5000)
-    merger = WindowMerger(SCHEMA, is_settled=True)
-    merger.add_sketch(7, sketch_rows(SCHEMA, [rows]))
-    merger.plan_layout()
-    piece = fit_piece(SCHEMA, merger.get_layout(7), [rows.slice(1)])
-    merger.add_piece(7, piece)
-    with pytest.raises(DraftmarkError, match=r"shards \[7\] are missing"):
-        merger.build_model()
-    with pytest.raises(DraftmarkError, match="duplicate"):
-        merger.add_piece(7, piece)
-    merger.add_piece(7, fit_piece(SCHEMA, merger.get_layout(7), [rows.slice(0, 1)]))
-    assert open_model(merger.build_model()).row_count == 5000
 
 
 def test_truncated_and_foreign_files_are_refused():

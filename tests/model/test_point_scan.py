@@ -24,7 +24,6 @@ from tests.model.model_helpers import (
     sample_model,
 )
 
-# Six weights of every kind, which take two vectors.
 MEASURES = (Measure("count"), Measure("sum", "margin"), Measure("sum", "pieces"))
 PREDICATES = [
     And(),
@@ -42,7 +41,7 @@ GROUP_KEYS = [
 ]
 
 
-@pytest.mark.parametrize("row_count", [1, 63, 64, 65, 257, 2000])
+@pytest.mark.parametrize("row_count", [1, 63, 511, 512, 513, 2000])
 def test_exact_points_give_the_exact_answer(row_count):
     rows = generate_rows(row_count, row_count)
     model_set = ModelSet(SCHEMA, [sample_model(SCHEMA, rows, 1.0)])

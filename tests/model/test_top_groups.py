@@ -6,7 +6,6 @@ import pyarrow.compute as pc
 import pytest
 
 from draftmark.model.model_set import ModelSet
-from draftmark.model.query import top_groups as search
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, Or, RangeCondition, TextCondition, TopGroups
 from tests.model.model_helpers import (
     HOUR_US,
@@ -59,8 +58,7 @@ def build_model_set(is_streaming):
 @pytest.mark.parametrize("is_streaming", [False, True])
 @pytest.mark.parametrize("measure_index", range(len(MEASURES)))
 @pytest.mark.parametrize("predicate_name", PREDICATES)
-def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is_streaming, monkeypatch):
-    monkeypatch.setattr(search, "_MIN_SCREENED_GROUPS", TOP_COUNT)
+def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is_streaming):
     complete, pruned = (
         list_groups(
             build_model_set(is_streaming).estimate_groups(

@@ -4,7 +4,6 @@ import random
 from itertools import chain
 
 import pytest
-from draftmark.model.leaf_model import LeafHeader
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.container import unpack_arrays

@@ -55,7 +55,7 @@ def _limit_values(evaluation: Evaluation, plan: FilterPlan, name: str) -> np.nda
 def _choose_reference(
     evaluation: Evaluation, plan: FilterPlan, name: str, points: Points
 ) -> tuple[np.ndarray, np.ndarray]:
-    """Return the `reference` of a Distribution: the largest window's bins, or the points, or for times a uniform one."""
+    """Return the `reference` of a Distribution: the largest window's bins, the points, or uniform times."""
     values, counts = points.columns[name].means, points.row_counts
     if plan.windows and (bins := plan.windows[0].model.number_bins.get(name)) and bins.counts[1:].any():
         values, counts = describe_bins(plan.windows[0].model, name).means, bins.counts
