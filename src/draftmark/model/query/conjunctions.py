@@ -93,6 +93,10 @@ class Restriction(Generic[_Model]):
         self.positions: dict[str, np.ndarray] = {}  # Those that are possible, of each grouped column with several.
         self.base_id = 0  # The digits of the other grouped columns.
 
+    @property
+    def first_time_group(self) -> int:
+        return self.conjunction.sorted_groups.item(self.segments.start)
+
     def simplify_conditions(self) -> bool:
         """Fill the attributes. Return whether a row can match."""
         conjunction, grouping = self.conjunction, self.conjunction.grouping

@@ -123,7 +123,7 @@ def pool_deltas(plans: Sequence[DeltaPlan]) -> list[DeltaPool]:
     for plan in plans:
         restriction, whole_group = plan.restriction, None
         if plan.matches_whole_keys:
-            whole_group = restriction.conjunction.sorted_groups[restriction.segments.start]
+            whole_group = restriction.first_time_group
         if len(plan.selected_keys[0]):
             pools[whole_group, *plan.key_table.key_codes, None, *restriction.positions].append(plan)
     return list(map(DeltaPool, pools.values()))

@@ -11,7 +11,7 @@ from draftmark.model.cells.filters import compute_range_shares
 from draftmark.model.cells.groups import ScaledMeasure
 from draftmark.model.cells.parts import add_cells
 from draftmark.model.cells.sampled_rows import add_sampled_rows
-from draftmark.model.cells.time_groups import TimeGroups, locate_time_groups
+from draftmark.model.cells.time_groups import TimeGroups, locate_time_groups, select_all_time
 from draftmark.model.query.conjunctions import ALL_TIME, Restriction
 from draftmark.model.query.group_ids import IdTable
 from draftmark.model.query.operands import Operand
@@ -61,12 +61,29 @@ class WindowPlan:
             keys, indices = all_keys, table.find_indices(ids + offset if offset else ids)
             if len(listed := (indices < len(table.ids)).nonzero()[0]) < len(keys):
                 keys, indices = keys.take(listed), indices.take(listed)
+            self._add_part(keys, filters, measure, indices, groups, constants)
+        if not (self.matches_whole_keys and all_keys[-1] < self.family.exact_totals.shape[1]):
+            add_sampled_rows(mixture, self.sample.selected, table.find_indices(self.sample.ids), measure, groups)
+
+    def _add_part(
+        self,
+        keys: np.ndarray,
+        filters: WindowFilters,
+        measure: ScaledMeasure,
+        indices: np.ndarray,
+        groups: np.ndarray,
+        constants: ErrorConstants,
+    ) -> None:
+        mixture = self.model.mixture
+        if self.restriction.covers_time and filters.lag_mask is None:
+            time_groups = select_all_time(mixture)
+            if groups.shape[1] > 1:
+                indices, groups = indices * groups.shape[1] + self.restriction.first_time_group, groups.reshape(-1, 1)
+        else:
             time_groups = (
                 self._time_groups if filters.lag_mask is self._filters.lag_mask else self._locate_times(filters)
             )
-            add_cells(mixture, self.family, keys, filters.pass_shares, time_groups, measure, indices, groups, constants)
-        if not (self.matches_whole_keys and all_keys[-1] < self.family.exact_totals.shape[1]):
-            add_sampled_rows(mixture, self.sample.selected, table.find_indices(self.sample.ids), measure, groups)
+        add_cells(mixture, self.family, keys, filters.pass_shares, time_groups, measure, indices, groups, constants)
 
     def has_exact_bins(self, names: Sequence[str]) -> bool:
         """Return whether the matching rows are in one group, and are whole fine bins of the only one of `names`."""
@@ -87,7 +104,7 @@ class WindowPlan:
         counts = self.model.mixture.fine_bins[column].counts * self._filters.pass_shares.get(column, 1)
         bins = counts.nonzero()[0]
         group = table.find_indices(np.array([restriction.base_id]))[0] * conjunction.grouping.time_group_count
-        groups = np.full(len(bins), group + conjunction.sorted_groups[restriction.segments.start])
+        groups = np.full(len(bins), group + restriction.first_time_group)
         columns = {names[0]: describe_bins(self.model, names[0]).take(bins)}
         return Points(groups, counts.take(bins), np.zeros(len(bins)), counts.take(bins), columns)
 
