@@ -3,10 +3,7 @@
 import asyncio
 import ctypes
 
-import psutil
-
-_CHECK_INTERVAL_S = 10.0
-_MIN_GROWTH_BYTES = 16 << 20
+_TRIM_INTERVAL_S = 15.0
 
 
 def trim_heap() -> None:
@@ -14,13 +11,7 @@ def trim_heap() -> None:
         malloc_trim(0)
 
 
-async def trim_heap_after_growth() -> None:
-    """Run until cancelled. A process that does not grow is not trimmed, so it faults in no pages again."""
-    process, trimmed_bytes = psutil.Process(), 0
+async def trim_heap_periodically() -> None:
     while True:
-        await asyncio.sleep(_CHECK_INTERVAL_S)
-        resident_bytes = process.memory_info().rss
-        trimmed_bytes = min(trimmed_bytes, resident_bytes)
-        if resident_bytes > trimmed_bytes + _MIN_GROWTH_BYTES:
-            await asyncio.to_thread(trim_heap)
-            trimmed_bytes = process.memory_info().rss
+        await asyncio.sleep(_TRIM_INTERVAL_S)
+        await asyncio.to_thread(trim_heap)

@@ -39,7 +39,7 @@ from draftmark.gateway.sources import Engines
 from draftmark.gateway.users import require_role, update_user
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
 from draftmark.gateway.warmup import warm_up_models
-from draftmark.heap import trim_heap_after_growth
+from draftmark.heap import trim_heap_periodically
 from draftmark.ingest.writer import BatchWriter
 from draftmark.query_budget import QueryBudget
 from draftmark.replication.client import ShardClient
@@ -98,7 +98,7 @@ class GatewayService:
                 auditor.run_audits,
                 self._health.run_samples,
                 self._health.members.run_checks,
-                trim_heap_after_growth,
+                trim_heap_periodically,
             ):
                 stack.callback(group.create_task(run()).cancel)
             await self._catalog.refresh(DEFAULT_DDL_TIMEOUT_S)
