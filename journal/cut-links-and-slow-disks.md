@@ -1,0 +1,59 @@
+# Cut links and slow disks
+
+## Problem
+
+On twelve real machines, a cut between the controller and one primary made every answer partial, a primary cut from the
+gateways acknowledged nothing for 33 s, and a paused replica took a scan from 2.4 to 17 s. Every heartbeat was healthy.
+
+## Reproducing it
+
+`tests/faults/conditions.py` forwards each server's outgoing connections inside that server, and holds the bytes of a cut
+direction. Network namespaces would drop real packets, but need privileges and an address per process. A socket filter cannot
+be attached to etcd's end. The emulation reproduced both link faults. It did not make a slow primary costly, even before any
+change: two followers commit without it, and the test's load is below 2 MiB/s.
+
+## Cut links
+
+| Option | Verdict |
+|---|---|
+| The primary hands over when clients complain | Not built. With one gateway cut from each replica no primary suits all, so it needs votes and damping. It does nothing for training or model files. |
+| Followers forward writes and ticks | Not built. It covers two methods of about twenty. |
+| The RPC client forwards any call through a third node | Chosen. No role moves, so none can flap. |
+
+A busy peer must not look like a cut link, so a detour starts only if a relay gets an answer and the direct link still gives
+none 0.5 s later. A dead node must not cause a storm: probes and forwarded calls start no searches themselves, failed searches
+back off to 8 s, and two of the three relays stay the same, which saves TLS handshakes.
+
+Five nodes, three gateways and etcd on one loaded 32-core host, about 15,000 rows/s, 36 s a fault, one run each:
+
+| Fault | Write before | after | Visible before | after | Partial before | after |
+|---|---|---|---|---|---|---|
+| Node to controller | 16.0 s | 0.1 s | 36.6 s | 2.8 s | 595 of 1,368 | 0 |
+| Node to all gateways | 36.3 s | 2.5 s | 1.1 s | 0.8 s | 0 | 0 |
+| Gateway to one etcd member | 0.2 s | 0.2 s | 0.6 s | 0.7 s | 0 | 0 |
+| A node's disk is slow | 0.2 s | 0.1 s | 0.8 s | 0.7 s | 0 | 0 |
+
+The later runs also include changes to the controller. The first version never found a relay: the response was wrapped twice,
+and probes hid the decoding error as a failure to connect.
+
+## Slow disks
+
+The old rule handed over after a 3 s stall, and gave the role back after 5 s of keeping up, which a disk at 20 IOPS manages
+between checkpoints. The node now judges its disk from the log's sync times, and followers report the verdict. A first
+version held it for 10 s in the node and 30 s more in the replica. That failed the simulator's 60 s convergence limit after a
+30 s stall; one hold of 20 s replaced both.
+
+The replica marker's two fsyncs, snapshot manifests, file deletions and reads of evicted entries for applying ran on the event
+loop, and now run in a disk executor. A replica therefore reports itself as trusted only once its marker is durable. Still on
+the loop, normally from the page cache: a primary's reads of old entries for a follower, batch archive lookups, and log lines.
+
+## Paused replicas
+
+A hedging delay that follows the expected scan time cannot be both short and rare. A ping tells a paused process from a busy
+one, so a call is also hedged after 0.75 s without an answer to one. An exact query that needs a new tick still waits for the
+election, 1.9 to 3.2 s.
+
+## Health
+
+Only nodes serve calls, so counting requests and responses there counts each message once, without registering gateways. For
+the same reason a process that takes a detour tells the node at its far end, which reports the link to any observer.
