@@ -8,9 +8,11 @@ from draftmark.controller.replica_placement import ReplicaPlanner
 from draftmark.controller.training_policy import JobKind
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.compact_delta import CompactDeltaBuilder
+from draftmark.model.delta import choose_sample_rate
 from draftmark.model.training.window_training import ReportRequest, SummaryRequest
 from draftmark.model.wire.wire_format import decompress_message
-from draftmark.node import piece_collector, shard_trainer
+from draftmark.node import model_builder, piece_collector, shard_trainer
 from draftmark.node.shard_groups import group_sources
 from draftmark.sql.aggregation import Aggregation, And, Measure
 from tests.views.harness import TIMEOUT_S, InProcessCluster
@@ -106,3 +108,22 @@ def test_bulk_optimize_starts_after_its_deltas_are_trained(tmp_path, monkeypatch
 
     asyncio.run(scenario())
     assert [job.kind for job in jobs] == [JobKind.FIRST_LEVEL, JobKind.OPTIMIZE]
+
+
+def test_many_hosts_send_compact_deltas_against_a_shared_reference(tmp_path, monkeypatch):
+    monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 10**12)
+    monkeypatch.setattr(model_builder, "needs_compact_deltas", lambda row_count, _: choose_sample_rate(row_count) < 1)
+    offers, build_delta = [], CompactDeltaBuilder.build_delta
+    monkeypatch.setattr(
+        CompactDeltaBuilder, "build_delta", lambda *arguments: offers.append(arguments[-1]) or build_delta(*arguments)
+    )
+
+    async def scenario():
+        async with InProcessCluster(tmp_path) as cluster:
+            schema = await cluster.create_table()
+            for row_count in range(60_000, 300_001, 60_000):
+                view = await cluster.acquire_view(await cluster.insert_rows(schema, 60_000))
+                assert count_values(view, schema) == row_count
+
+    asyncio.run(scenario())
+    assert any(offer.digest and not offer.content for offer in offers)

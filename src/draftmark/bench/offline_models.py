@@ -18,6 +18,7 @@ from draftmark.bench.generator import RowGenerator
 from draftmark.bench.placement import ShardedRows
 from draftmark.bench.simulated_cluster import group_shards, schedule_models
 from draftmark.controller.view import ModelKind
+from draftmark.model.compact_delta import CompactDeltaBuilder, KeyReference, needs_compact_deltas
 from draftmark.model.delta import build_delta, choose_sample_rate, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.training.sizing import choose_limits, compute_budget_bytes
@@ -82,6 +83,8 @@ class OfflineModels:
     message_bytes: Counter[str] = field(default_factory=Counter)
     cpu_ns: Counter[str] = field(default_factory=Counter)
     stage_row_counts: Counter[str] = field(default_factory=Counter)
+    key_reference: KeyReference = field(default_factory=KeyReference)
+    compact_builder: CompactDeltaBuilder = field(default_factory=CompactDeltaBuilder)
     # By the kind and row count of a model: their number, raw bytes, and bytes sent in each stage and to a gateway.
     levels: dict[tuple[str, int], Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
 
@@ -214,16 +217,22 @@ class _ModelBuilder:
         return self._run_stage("build_model", merger.build_model)
 
     def build_delta(self) -> bytes:
-        sample_rate = choose_sample_rate(len(self._rows))
+        models, shard_ids, row_count = self._models, self._shards.shard_ids, len(self._rows)
+        is_compact, reference = needs_compact_deltas(row_count, len(self._shards.row_counts)), models.key_reference
 
         def sample_shard(shard_id: int) -> bytes:
             chunks = self._read_shard(shard_id, "build_delta")
-            return self._run_stage(
-                "build_delta", build_delta, self._schema, chunks, sample_rate, self._derive_seed(shard_id)
-            )
+            arguments = self._schema, chunks, choose_sample_rate(row_count), self._derive_seed(shard_id)
+            build_compact = partial(models.compact_builder.build_delta, offer=reference.get_offer(shard_id))
+            return self._run_stage("build_delta", build_compact if is_compact else build_delta, *arguments)
 
-        deltas = list(self._pool.map(sample_shard, self._shards.shard_ids))
-        return self._run_stage("merge_deltas", merge_deltas, self._schema, deltas)
+        deltas = list(self._pool.map(sample_shard, shard_ids))
+        if not is_compact:
+            return self._run_stage("merge_deltas", merge_deltas, self._schema, deltas)
+        models.message_bytes["build_delta"] += sum(len(reference.get_offer(shard_id).content) for shard_id in shard_ids)
+        pairs = zip(shard_ids, deltas, strict=True)
+        file, models.key_reference = self._run_stage("merge_deltas", reference.merge_deltas, self._schema, pairs)
+        return file
 
     def _derive_seed(self, shard_id: int) -> int:
         return int(np.random.default_rng([self._models.generator.seed, self._rows.start, shard_id]).integers(2**63))

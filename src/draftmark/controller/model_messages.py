@@ -5,6 +5,7 @@ from enum import StrEnum
 import msgspec
 
 from draftmark.controller.view import ModelKind, ModelRecord, RowRange
+from draftmark.model.compact_delta import ReferenceOffer
 from draftmark.rpc import Empty, Method
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
@@ -28,6 +29,7 @@ class DeltaRequest(msgspec.Struct, frozen=True):
     rows: ShardRows
     sample_rate: float
     is_large: bool
+    offer: ReferenceOffer | None = None  # If given, the delta is a compact one.
 
 
 class TrainingQueue(StrEnum):

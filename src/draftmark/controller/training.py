@@ -140,7 +140,7 @@ class Trainer:
         upcoming = (model for table in manifest.tables.values() for model in table.upcoming_models)
         digests = {model.file.digest for model in upcoming if model.file}
         self._announced_at_s = {key: value for key, value in self._announced_at_s.items() if key in digests}
-        self._host_count = len({node.host_id for node in self._context.topology.nodes.values()})
+        self._host_count = self._context.topology.count_hosts()
         budget = ModelBudget(self._context.topology.settings.model_budget_bytes, schemas, manifest)
         oversize_bytes = budget.compute_oversize_bytes()
         planned = [

@@ -125,6 +125,9 @@ class Topology:
             self._nodes_by_address = {node.address: node for node in self.nodes.values()}
         return self._nodes_by_address.get(address)
 
+    def count_hosts(self) -> int:
+        return len({node.host_id for node in self.nodes.values()})
+
     def get_revision(self, key: str) -> int:
         """Return the revision of the cached record at `key` (0 if absent), for a compare-and-swap."""
         entry = self._snapshot.get(key)

@@ -3,7 +3,6 @@
 NULL reads as NULL_VALUE. Text reads as its code in `text_counts`, or as 0 without one.
 """
 
-from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -12,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.model.columns import MAX_TEXT_CARDINALITY, NULL_VALUE, ColumnSummary, limit_text_counts
+from draftmark.model.columns import NULL_VALUE, ColumnSummary, limit_text_counts
 from draftmark.model.integer_values import (
     MAX_EXACT_INTEGER,
     MIN_GAP_US,
@@ -52,7 +51,8 @@ class Batch:
         }
         self._buffers = np.array([*map(_describe_buffers, self.arrays.values()), (_ZERO, 0, 0, 0, 0, 0)], np.int64)
 
-    def summarize_columns(self) -> list[ColumnSummary]:
+    def summarize_columns(self, max_text_count: int) -> list[ColumnSummary]:
+        """List the values of the text columns that have at most `max_text_count`."""
         extremes = _find_extremes(Columns(self._buffers, np.zeros(0), self.row_count)).tolist()
         summaries = []
         for index, column in enumerate(self.schema.columns):
@@ -61,7 +61,8 @@ class Batch:
                 summary = ColumnSummary(column.name, column.storage_type, null_count, *extremes[index])
                 summaries.append(_add_integer_facts(summary, self.arrays[column.name]))
             else:
-                counts = None if column.name in self.schema.group_columns else self._count_texts(index, column.name)
+                is_listed = max_text_count and column.name not in self.schema.group_columns
+                counts = self._count_texts(index, column.name, max_text_count) if is_listed else None
                 summaries.append(ColumnSummary(column.name, column.storage_type, null_count, text_counts=counts))
         return summaries
 
@@ -75,17 +76,16 @@ class Batch:
                 lookups.append((codes.fill_null(0) if codes.null_count else codes).to_numpy())
         return Columns(buffers, np.concatenate(lookups), self.row_count)
 
-    def _count_texts(self, index: int, name: str) -> dict[str, int] | None:
+    def _count_texts(self, index: int, name: str, max_count: int) -> dict[str, int] | None:
         entry_counts = _count_entries(self._buffers, index, self.row_count)
         used = np.flatnonzero(entry_counts)
         texts = self.arrays[name].dictionary
         texts = texts if len(used) == len(texts) else texts.take(used)
-        if len(texts) > MAX_TEXT_CARDINALITY and len(pc.unique(texts)) > MAX_TEXT_CARDINALITY:
+        encoded = texts.dictionary_encode()
+        if len(encoded.dictionary) > max_count:
             return None
-        counts: Counter[str] = Counter()
-        for text, count in zip(texts.to_pylist(), entry_counts[used].tolist(), strict=True):
-            counts[text] += count
-        return limit_text_counts(counts)
+        counts = np.bincount(encoded.indices.to_numpy(), entry_counts[used]).astype(np.int64)
+        return limit_text_counts(dict(zip(encoded.dictionary.to_pylist(), counts.tolist(), strict=True)))
 
 
 def _add_integer_facts(summary: ColumnSummary, array: pa.Array) -> ColumnSummary:

@@ -2,7 +2,8 @@
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from operator import itemgetter
 
 import msgspec
 import numpy as np
@@ -11,7 +12,8 @@ from draftmark.model.integer_values import Extent, merge_extents
 from draftmark.schema import Column, TableSchema
 from draftmark.storage_types import StorageType
 
-MAX_TEXT_CARDINALITY = 254
+_MIN_TEXT_LIMIT, _MAX_TEXT_LENGTH = 254, 500_000  # More values than the first are listed only within this total length.
+MAX_TEXT_CARDINALITY = 8192
 NULL_VALUE = -np.inf
 LOWEST_NUMBER = float(np.finfo(np.float64).min)
 UNLISTED_TEXT = "\0unlisted"  # In a truncated dictionary, it stands for all the rare values.
@@ -37,10 +39,12 @@ class ColumnSummary(msgspec.Struct, frozen=True):
     is_rounded: bool = False
 
 
-def limit_text_counts(counts: Counter[str]) -> dict[str, int] | None:
-    if len(counts) > MAX_TEXT_CARDINALITY:
+def limit_text_counts(counts: Mapping[str, int]) -> dict[str, int] | None:
+    if len(counts) > MAX_TEXT_CARDINALITY or (
+        len(counts) > _MIN_TEXT_LIMIT and sum(map(len, counts)) > _MAX_TEXT_LENGTH
+    ):
         return None
-    return dict(sorted(counts.items(), key=lambda item: (-item[1], item[0])))
+    return dict(sorted(counts.items(), key=itemgetter(1), reverse=True))
 
 
 def get_summary(summaries: Sequence[ColumnSummary], index: int, column: Column, row_count: int) -> ColumnSummary:

@@ -10,7 +10,7 @@ Kernels trust the arrays' values, so every reader first verifies the file's dige
 import io
 import math
 import struct
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import lru_cache, partial
 from typing import Annotated, Any, Literal
 
@@ -26,15 +26,14 @@ MAGIC = b"DMMF"
 _PREFIX = struct.Struct("<4sIQQ")
 _ALIGNMENT = 64
 _COPY_BYTES = 1 << 20
-# The dtypes of the buffers that follow the validity bitmap.
-_ARROW_BUFFERS = {
-    pa.string(): (np.int32, np.uint8),
-    pa.int32(): (np.int32,),
-    pa.int64(): (np.int64,),
-    pa.timestamp("us"): (np.int64,),
-    pa.float64(): (np.float64,),
+_VALUE_TYPES = {
+    pa.string(): "<i4",
+    pa.int32(): "<i4",
+    pa.int64(): "<i8",
+    pa.timestamp("us"): "<i8",
+    pa.float64(): "<f8",
 }
-_ARROW_TYPES = {str(arrow_type): arrow_type for arrow_type in _ARROW_BUFFERS}
+_ARROW_TYPES = {str(arrow_type): arrow_type for arrow_type in _VALUE_TYPES}
 
 Arrays = dict[str, np.ndarray]
 _Shape = tuple[Annotated[int, msgspec.Meta(ge=0)], ...]
@@ -102,6 +101,23 @@ def locate_arrays(data: memoryview) -> tuple[msgspec.Raw, dict[str, tuple[int, n
     return index.header, locations
 
 
+def split_arrow_array(array: pa.Array) -> list[np.ndarray]:
+    """Return the validity bitmap, the values or the offsets of text, and the bytes of text. Unused ones are empty."""
+    validity, values, *text = pa.concat_arrays([array]).buffers()  # The copy has no offset and no unused bytes.
+    return [
+        np.frombuffer(validity if array.null_count else b"", np.uint8),
+        np.frombuffer(values, _VALUE_TYPES[array.type], len(array) + len(text)),
+        np.frombuffer(text[0] if text else b"", np.uint8),
+    ]
+
+
+def join_arrow_array(arrow_type: pa.DataType, parts: Sequence[np.ndarray]) -> pa.Array:
+    """Return the array that `split_arrow_array` split into `parts`, without a copy."""
+    validity, values, text = map(pa.py_buffer, parts)
+    is_text = arrow_type == pa.string()
+    return pa.Array.from_buffers(arrow_type, len(parts[1]) - is_text, [validity or None, values] + [text] * is_text)
+
+
 def _create_corruption_error(cause: Exception) -> DraftmarkError:
     return DraftmarkError(ErrorCode.CORRUPT_DATA, f"model data is damaged: {cause}")
 
@@ -123,15 +139,12 @@ def _encode_value(arrays: Arrays, value: Any) -> Any:
         arrays[name := str(len(arrays))] = value
         return name
     if isinstance(value, pa.Array):
-        validity, *buffers = pa.concat_arrays([value]).buffers()  # The copy has no offset and no unused bytes.
-        typed = [np.frombuffer(*pair) for pair in zip(buffers, _ARROW_BUFFERS[value.type], strict=True)]
-        return [str(value.type), len(value), np.frombuffer(validity, np.uint8) if value.null_count else None, *typed]
+        return [str(value.type), *split_arrow_array(value)]
     raise TypeError(f"a header cannot store a value of type {type(value).__name__}")
 
 
 def _decode_value(arrays: Arrays, value_type: type, stored: Any) -> Any:
     if value_type is np.ndarray:
         return arrays[stored]
-    type_name, length, *names = stored
-    buffers = [name and pa.py_buffer(arrays[name]) for name in names]
-    return pa.Array.from_buffers(_ARROW_TYPES[type_name], length, buffers)
+    type_name, *names = stored
+    return join_arrow_array(_ARROW_TYPES[type_name], [arrays[name] for name in names])

@@ -9,23 +9,25 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.batches import READ_BLOCK_ROWS, Batch, Columns, gather_rows, iterate_batches, read_values
-from draftmark.model.columns import NULL_VALUE, allocate_matrix, get_time_index, merge_summaries
+from draftmark.model.columns import MAX_TEXT_CARDINALITY, NULL_VALUE, allocate_matrix, get_time_index, merge_summaries
 from draftmark.model.container import Arrays, pack_arrays
 from draftmark.model.jit import compile_kernel
-from draftmark.model.keys import RowKeys, extract_keys, merge_key_sets, sum_by_key
+from draftmark.model.keys import KeySet, RowKeys, extract_keys, merge_key_sets, sum_by_key
 from draftmark.model.point_model import PointHeader, PointModel
 from draftmark.model.weights import POSITIVE, WeightSet, evaluate_weight
 from draftmark.model.wire.wire_format import compress_message, decompress_message
 from draftmark.schema import TableSchema
 
-_MIN_SAMPLE_RATE = 0.02
+MIN_SAMPLE_RATE = 0.02
 _MIN_POINT_COUNT = 8192
 _SUM_BLOCK_ROWS = 272
+# Text that is distinct in this share of this many rows has far more values than the merged delta could list.
+_IDENTIFIER_SHARE, _MIN_IDENTIFIER_ROW_COUNT = 0.98, 1024
 
 
 def choose_sample_rate(row_count: int) -> float:
     """Return the base inclusion probability for `row_count` rows over all shards; 1.0 keeps every row."""
-    return min(1.0, max(_MIN_SAMPLE_RATE, _MIN_POINT_COUNT / max(row_count, 1)))
+    return min(1.0, max(MIN_SAMPLE_RATE, _MIN_POINT_COUNT / max(row_count, 1)))
 
 
 @compile_kernel
@@ -69,7 +71,9 @@ def _raise_sizes(columns: Columns, weights: np.ndarray, grains: np.ndarray, size
 @np.errstate(over="ignore")  # Queries refuse the totals that can overflow.
 def _sample_batch(batch: Batch, sample_rate: float, random: np.random.Generator) -> tuple[PointHeader, Arrays]:
     """Draw a Poisson sample in which outliers are likelier, so that no point's contribution exceeds its grain."""
-    summaries = batch.summarize_columns()
+    can_detect_identifiers = sample_rate < 1 and batch.row_count >= _MIN_IDENTIFIER_ROW_COUNT
+    max_text_count = int(batch.row_count * (_IDENTIFIER_SHARE if can_detect_identifiers else 1))
+    summaries = batch.summarize_columns(min(max_text_count, MAX_TEXT_CARDINALITY))
     weights, columns = WeightSet(summaries), batch.get_columns(summaries)
     keys, row_keys = extract_keys(batch)
     totals = _sum_weights(columns, weights.table, row_keys, keys.first_combination)
@@ -88,7 +92,7 @@ def _sample_batch(batch: Batch, sample_rate: float, random: np.random.Generator)
         "grains": grains / sample_rate * (sample_rate < 1),
         "combination_counts": row_counts[keys.first_combination :],
         "values": values,
-        "point_keys": row_keys.tuple_keys[1:, row_keys.row_tuples[selected]],
+        "point_keys": row_keys.tuple_keys[1 : 1 + len(keys.dictionaries), row_keys.row_tuples[selected]],
         "multiplicities": (1 / np.minimum(sizes[selected], 1)).astype(np.float32),
     }
     return PointHeader(batch.schema, summaries, batch.row_count), keys.to_arrays() | arrays
@@ -103,7 +107,7 @@ def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[Po
     row_counts = np.zeros(keys.key_count, np.int64)
     point_count = sum(len(model.multiplicities) for model in models)
     values, multiplicities = allocate_matrix(schema, point_count), np.empty(point_count, np.float32)
-    point_keys = np.empty((len(keys.family_starts) - 2, point_count), np.int32)
+    point_keys = np.empty((len(keys.dictionaries), point_count), np.int32)
     stop = 0
     for model, key_map in zip(models, key_maps, strict=True):
         totals[:, key_map[: model.keys.first_combination]] += model.weights.select_rows(model.totals, weights)
@@ -119,9 +123,12 @@ def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[Po
                 code_map = np.array([NULL_VALUE] + [new_codes.get(text, 0) for text in source.text_counts])
                 column = code_map[np.maximum(column + 1, 0).astype(np.int64)]
             values[index, start:stop] = column
+    if not all(map(_has_key_totals, models)):
+        totals[1:, 1:] = np.nan
+        keys, row_counts = KeySet(keys.dictionaries, keys.combinations[:, :0]), row_counts[: keys.first_combination]
     order = np.argsort(values[get_time_index(schema)], kind="stable")
     arrays: Arrays = {
-        "point_keys": point_keys.take(order, axis=1),  # Next to the combinations, from which a transfer predicts it.
+        "point_keys": point_keys.take(order, axis=1),
         "totals": totals,
         "grains": grains,
         "combination_counts": row_counts[keys.first_combination :],
@@ -131,13 +138,24 @@ def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[Po
     return PointHeader(schema, summaries, sum(model.row_count for model in models)), keys.to_arrays() | arrays
 
 
-def build_delta(schema: TableSchema, chunks: Iterable[pa.Table], sample_rate: float, seed: int) -> bytes:
-    """Return one shard's delta. Intervals assume that `seed` differs between shards and between ticks."""
+def _has_key_totals(model: PointModel) -> bool:
+    """Return false if the model lacks its combinations or the sums of its keys, as a compact delta does."""
+    lacks_combinations = len(model.keys.dictionaries) > 1 and model.row_count and not len(model.combination_counts)
+    return not (lacks_combinations or np.isnan(model.totals[-1, -1]))
+
+
+def sample_rows(
+    schema: TableSchema, chunks: Iterable[pa.Table], sample_rate: float, seed: int
+) -> tuple[PointHeader, Arrays]:
+    """Return the point model of one shard. Intervals assume that `seed` differs between shards and between ticks."""
     random = np.random.default_rng(seed)
     samples = [_sample_batch(batch, sample_rate, random) for batch in iterate_batches(schema, chunks)]
-    if len(samples) != 1:
-        samples = [_merge_models(schema, [PointModel(*sample, 0) for sample in samples])]
-    return compress_message(*samples[0])
+    return samples[0] if len(samples) == 1 else _merge_models(schema, [PointModel(*sample, 0) for sample in samples])
+
+
+def build_delta(schema: TableSchema, chunks: Iterable[pa.Table], sample_rate: float, seed: int) -> bytes:
+    """Return the result of `sample_rows` as a message."""
+    return compress_message(*sample_rows(schema, chunks, sample_rate, seed))
 
 
 def merge_deltas(schema: TableSchema, deltas: Iterable[bytes]) -> bytes:

@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.model.batches import Batch
-from draftmark.model.container import Arrays
+from draftmark.model.container import Arrays, join_arrow_array, split_arrow_array
 from draftmark.model.jit import compile_helper, compile_kernel
 from draftmark.schema import TableSchema
 from draftmark.sorting import sort_by_key
@@ -45,7 +45,7 @@ class KeySet:
     def to_arrays(self) -> Arrays:
         arrays = {"combinations": self.combinations}
         for index, values in enumerate(self.dictionaries):
-            arrays[f"dictionary_{index}"] = np.frombuffer(pa.record_batch([values], ["value"]).serialize(), np.uint8)
+            arrays.update(zip(_name_dictionary_arrays(index), split_arrow_array(values), strict=True))
         return arrays
 
 
@@ -58,11 +58,15 @@ class RowKeys(NamedTuple):
 
 
 def load_key_set(schema: TableSchema, arrays: Arrays) -> KeySet:
-    dictionaries = []
-    for index, value_type in enumerate(get_value_types(schema)):
-        batch = pa.ipc.read_record_batch(pa.py_buffer(arrays[f"dictionary_{index}"]), pa.schema({"value": value_type}))
-        dictionaries.append(batch.column(0))
+    dictionaries = [
+        join_arrow_array(value_type, [arrays[name] for name in _name_dictionary_arrays(index)])
+        for index, value_type in enumerate(get_value_types(schema))
+    ]
     return KeySet(dictionaries, arrays["combinations"])
+
+
+def _name_dictionary_arrays(index: int) -> list[str]:
+    return [f"dictionary_{index}_{part}" for part in ("validity", "values", "text")]
 
 
 def get_value_types(schema: TableSchema) -> list[pa.DataType]:

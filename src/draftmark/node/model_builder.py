@@ -18,6 +18,7 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.heap import trim_heap
 from draftmark.model import container
+from draftmark.model.compact_delta import MAX_CACHED_REFERENCE_COUNT, KeyReference, needs_compact_deltas
 from draftmark.model.delta import choose_sample_rate, merge_deltas
 from draftmark.model.model_set import open_model
 from draftmark.model.training.sizing import choose_limits
@@ -67,12 +68,12 @@ class ModelBuilder:
         self._shard_client = ShardClient(context)
         self._executors = {queue: create_training_executor(_THREAD_COUNT) for queue in TrainingQueue}
         self._delta_executors = create_delta_executors()
+        self._key_references: dict[tuple[str, tuple[str, ...]], KeyReference] = {}  # By table id and group columns.
         self._reserved_bytes = 0  # The expected peak memory of the windows in progress.
 
     async def build_model(self, request: BuildModelRequest) -> ModelRecord:
         if request.max_bytes is None:
-            deltas = await (self._download_deltas(request) if request.delta_files else self._fetch_deltas(request))
-            content = await self._compute(request, merge_deltas, request.schema, deltas)
+            content = await self._build_points(request)
         else:
             with self._reserve_memory(request, request.max_bytes) as (max_bytes, memory_bytes):
                 content = await self._train_window(request, max_bytes, memory_bytes)
@@ -94,6 +95,20 @@ class ModelBuilder:
             if request.row_count >= _MIN_TRIMMED_ROW_COUNT:
                 asyncio.get_running_loop().call_later(_TRIM_DELAY_S, self._executors[request.queue].submit, _trim_heap)
 
+    async def _build_points(self, request: BuildModelRequest) -> bytes:
+        schema = request.schema
+        if request.delta_files:
+            return await self._compute(request, merge_deltas, schema, await self._download_deltas(request))
+        if not needs_compact_deltas(request.row_count, self._context.topology.count_hosts()):
+            deltas = await self._fetch_deltas(request, None)
+            return await self._compute(request, merge_deltas, schema, [delta for _, delta in deltas])
+        reference = self._key_references.pop(key := (schema.table_id, schema.group_columns), KeyReference())
+        deltas = await self._fetch_deltas(request, reference)
+        content, self._key_references[key] = await self._compute(request, reference.merge_deltas, schema, deltas)
+        if len(self._key_references) > MAX_CACHED_REFERENCE_COUNT:
+            del self._key_references[next(iter(self._key_references))]
+        return content
+
     async def _download_deltas(self, request: BuildModelRequest) -> list[bytes]:
         slots = asyncio.Semaphore(_MAX_PARALLEL_FILE_COUNT)
 
@@ -103,12 +118,17 @@ class ModelBuilder:
 
         return await gather_or_cancel(map(download, request.delta_files))
 
-    async def _fetch_deltas(self, request: BuildModelRequest) -> list[bytes]:
+    async def _fetch_deltas(
+        self, request: BuildModelRequest, reference: KeyReference | None
+    ) -> list[tuple[int, bytes]]:
+        """Return (shard id, delta) pairs. With a `reference`, the deltas are compact."""
         sample_rate, work_s = choose_sample_rate(request.row_count), request.row_count / _MIN_DELTA_ROWS_PER_S
         deadline_s = time.monotonic() + LAG_TIMEOUT_S + work_s
 
         async def fetch_delta(rows: ShardRows) -> bytes:
-            task = DeltaRequest(rows, sample_rate, request.is_large)
+            task = DeltaRequest(
+                rows, sample_rate, request.is_large, reference.get_offer(rows.shard_id) if reference else None
+            )
             while True:
                 try:
                     return await self._shard_client.call_replica(
@@ -119,7 +139,9 @@ class ModelBuilder:
                         raise
                 await asyncio.sleep(_RETRY_DELAY_S)
 
-        return list(filter(None, await gather_or_cancel(map(fetch_delta, request.list_shard_rows()))))
+        shard_rows = request.list_shard_rows()
+        deltas = await gather_or_cancel(map(fetch_delta, shard_rows))
+        return [(rows.shard_id, delta) for rows, delta in zip(shard_rows, deltas, strict=True) if delta]
 
     async def _train_window(self, request: BuildModelRequest, max_bytes: int, memory_bytes: int) -> bytes:
         collector = PieceCollector(self._context, self._receiver, self._distributor.suspects, request, memory_bytes)

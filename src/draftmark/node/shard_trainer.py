@@ -30,6 +30,7 @@ from draftmark.controller.model_messages import (
 from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task, write_task_output
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.compact_delta import CompactDeltaBuilder
 from draftmark.model.delta import build_delta
 from draftmark.model.training.window_training import answer_request
 from draftmark.node.replica_host import ReplicaHost
@@ -93,6 +94,7 @@ class ShardTrainer:
         self._read_executor = create_training_executor(len(TrainingQueue))
         self._delta_executors = create_delta_executors()
         self._delta_queue_length = 0
+        self._compact_builder = CompactDeltaBuilder()
 
     async def count_rows(self, request: CountRowsRequest) -> list[int]:
         store = self._host.get_store(request.shard_id)
@@ -103,12 +105,10 @@ class ShardTrainer:
     async def build_delta(self, request: DeltaRequest) -> bytes:
         if self._delta_queue_length >= _MAX_DELTA_QUEUE_LENGTH:
             raise DraftmarkError(ErrorCode.OVERLOADED, f"{_MAX_DELTA_QUEUE_LENGTH} deltas are queued on this node")
-        # Samples must be independent between shards and ticks, or their errors would not cancel.
-        seed = secrets.randbits(63)
         self._delta_queue_length += 1
         try:
             with closing(RowPipe(await self._open_rows(request.rows), has_writer=False)) as pipe:
-                build = functools.partial(build_delta, request.rows.schema, sample_rate=request.sample_rate, seed=seed)
+                build = functools.partial(self._sample_rows, request)
                 executor = self._delta_executors[request.is_large]
                 return await asyncio.get_running_loop().run_in_executor(executor, _model_rows, build, pipe)
         finally:
@@ -143,6 +143,13 @@ class ShardTrainer:
         ):
             await self._write_output(request, content)
         return Empty()
+
+    def _sample_rows(self, request: DeltaRequest, chunks: Iterator[pa.Table]) -> bytes:
+        # Samples must be independent between shards and ticks, or their errors would not cancel.
+        arguments = request.rows.schema, chunks, request.sample_rate, secrets.randbits(63)
+        return (
+            self._compact_builder.build_delta(*arguments, request.offer) if request.offer else build_delta(*arguments)
+        )
 
     async def _write_output(self, request: SendRowsRequest | TrainPieceRequest, content: bytes) -> None:
         await write_task_output(self._context.rpc_client, request.output_address, request.task_id, content)

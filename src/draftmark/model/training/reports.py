@@ -53,7 +53,7 @@ class RowSummer:
         if count_bytes([self._pending_rows, self._pending_keys]) > _MAX_PENDING_BYTES:
             for block_id, block in self._sum_pending_rows():
                 self._totals.add_block(block_id, block)
-        parts = [(self.column_summaries, self._row_count), (batch.summarize_columns(), batch.row_count)]
+        parts = [(self.column_summaries, self._row_count), (batch.summarize_columns(max_text_count=0), batch.row_count)]
         self.column_summaries = merge_summaries(self._schema, parts)
         self._row_count += batch.row_count
         rows, weights = self._encoder.encode_batch(pa.record_batch(batch.arrays))
