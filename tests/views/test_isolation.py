@@ -17,6 +17,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.served_view import TableModels
 from draftmark.model.batches import Batch
 from draftmark.model.keys import extract_keys
+from draftmark.model.training import categories
 from draftmark.node import model_builder
 from draftmark.node.model_builder import ModelBuilder
 from draftmark.schema import Column, TableSchema
@@ -188,13 +189,13 @@ def test_failing_job_gets_less_memory_each_time_and_is_reported_until_it_succeed
     monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 0)
     monkeypatch.setattr(job_retries, "_MAX_SMALL_JOB_BACKOFF_S", 0)
     monkeypatch.setattr(model_builder, "read_host_memory", lambda: HostMemory(4 * 10**9, 3 * 10**9))
-    memory_limits, create_merger = [], model_builder.WindowMerger
+    memory_limits, create_collector = [], model_builder.PieceCollector
 
-    def fail_merger(schema, is_settled, max_bytes, memory_bytes):
+    def fail_collector(context, receiver, suspects, request, memory_bytes):
         memory_limits.append(memory_bytes)
         raise MemoryError
 
-    monkeypatch.setattr(model_builder, "WindowMerger", fail_merger)
+    monkeypatch.setattr(model_builder, "PieceCollector", fail_collector)
 
     async def scenario(cluster):
         schema = await cluster.create_table()
@@ -208,19 +209,20 @@ def test_failing_job_gets_less_memory_each_time_and_is_reported_until_it_succeed
         problem = (await wait_until(lambda: read_statistics_in_state("stuck"))).training_problem
         assert "on node-" in problem and "MemoryError" in problem
         assert memory_limits[:3] == [1_800_000_000, 900_000_000, 450_000_000]
-        monkeypatch.setattr(model_builder, "WindowMerger", create_merger)
+        monkeypatch.setattr(model_builder, "PieceCollector", create_collector)
         assert (await wait_until(lambda: read_statistics_in_state("ok"))).window_count == 1
 
     run_scenario(tmp_path, scenario)
 
 
-def test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised(tmp_path):
+def test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised(tmp_path, monkeypatch):
+    monkeypatch.setattr(categories, "_MAX_COMPLETE_SIZE", 3000)
     by_lane = Aggregation(And(), (ColumnKey("lane"),), (Measure("count", None),))
 
     async def scenario(cluster):
         await admin.update_settings(cluster.context, {"max_table_key_count": 3000})
         schema = await cluster.create_table()
-        await cluster.insert_rows(schema, 20_000, lane_count=5000)
+        await cluster.insert_rows(schema, 20_000, lane_count=20_000)
         await wait_for_row_count(cluster.views, schema, 20_000)
         await cluster.restart_nodes(deletes_models=True)
         view = await cluster.acquire_view(await cluster.insert_rows(schema, 1))
@@ -232,7 +234,7 @@ def test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised(tmp_pat
             view.get_model_set(schema).estimate_groups(by_lane, 0.95)
         assert refusal.value.code is ErrorCode.NEEDS_EXACT
 
-        await admin.update_settings(cluster.context, {"max_table_key_count": 10_000})
+        await admin.update_settings(cluster.context, {"max_table_key_count": 30_000})
         await cluster.insert_rows(schema, 1)
         await wait_for_row_count(cluster.views, schema, 20_002)
         estimates = (await cluster.acquire_view()).get_model_set(schema).estimate_groups(by_lane, 0.95)

@@ -25,7 +25,7 @@ def group_sources(
     for preferred, *_ in candidates:
         sources_by_host[hosts[preferred.node_id]].append(preferred)
     if len(sources_by_host) > max(_MAX_SPREAD_HOST_COUNT, row_count / _MIN_SPREAD_HOST_ROW_COUNT):
-        sources_by_host = _cover_with_few_hosts(candidates, hosts)
+        sources_by_host, slot_count = _cover_with_few_hosts(candidates, hosts), 1
     groups: list[Group] = []
     for sources in sources_by_host.values():
         sources.sort(key=lambda source: source.node_id == controller_id)  # Its event loop paces the watermark.
