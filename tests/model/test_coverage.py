@@ -143,13 +143,16 @@ def test_pruning_keeps_the_top_groups(state):
     model_set, _ = build_state(state)
     measures = (Measure("count"), Measure("sum", "weight"))
     for index, drawn in enumerate(draw_aggregations(14, 40)):
-        results = []
-        for top_groups in (None, TopGroups(index % 2, 5)):
-            estimates = model_set.estimate_groups(
-                Aggregation(drawn.predicate, (ColumnKey("lane"),), measures, top_groups), 0.95
+        complete, pruned = (
+            list_groups(
+                model_set.estimate_groups(
+                    Aggregation(drawn.predicate, (ColumnKey("lane"),), measures, top_groups), 0.95
+                )
             )
-            results.append(sorted((cells[index % 2][0] for cells in list_groups(estimates).values()), reverse=True)[:5])
-        assert results[0] == pytest.approx(results[1], rel=1e-12)  # The search adds the models in another order.
+            for top_groups in (None, TopGroups(index % 2, 5))
+        )
+        estimates = {key: cells[index % 2][0] for key, cells in complete.items()}
+        assert set(sorted(estimates, key=estimates.get)[-5:]) <= pruned.keys()
 
 
 @pytest.mark.parametrize("state", ["window", "mixed", "points"])

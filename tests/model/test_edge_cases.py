@@ -112,7 +112,7 @@ def test_identifier_text_is_counted_but_not_filtered(build_model):
     schema, rows = create_table({"s": pa.array(NUMBERS.astype(str), mask=NUMBERS % 4 == 0)})
     model_set = ModelSet(schema, [build_model(schema, rows)])
     assert estimate_groups(model_set, Measure("count", "s"))[()] == [(15_000,) * 3]
-    with pytest.raises(DraftmarkError, match="more than 254 distinct values") as error:
+    with pytest.raises(DraftmarkError, match="too many distinct values") as error:
         estimate_groups(model_set, Measure("count"), predicate=TextCondition("s", "in", ("7",)))
     assert error.value.code is ErrorCode.NEEDS_EXACT
 
@@ -166,7 +166,7 @@ def test_outliers_do_not_widen_or_hide_the_other_rows(sentinel):
     schema, rows = create_table(columns, time_column="t", group_columns=("s",))
     model = train_model(schema, rows)
     model_set = ModelSet(schema, [model])
-    assert model.row_count == len(numbers) and 0 < model.point_bytes < model.size_bytes / 10
+    assert model.row_count == len(numbers) and 0 < model.outliers.point_bytes < model.size_bytes / 10
     measures = (Measure("count"), Measure("sum", "d"), Measure("avg", "d"), Measure("min", "d"), Measure("max", "d"))
     window = RangeCondition("t", ((START_US + 80_000 * 10**6 + 1, START_US + 190_000 * 10**6),))
     filters = [And((window, RangeCondition("i", ((2, 6),)))), RangeCondition("d", ((45.0, 1e6),))]

@@ -194,7 +194,7 @@ def test_text_with_many_values_is_refused_only_where_a_model_lacks_them(new_valu
     ):
         accepted = [template.format(f"ts < '{old_rows['ts'][-1].as_py()}'"), template.format("TRUE")]
         if new_value_count > 254:
-            table.assert_refusal(accepted.pop(), "more than 254 distinct values")
+            table.assert_refusal(accepted.pop(), "too many distinct values")
         for sql in accepted:
             assert list_misses(table.model_set, table.rows, table.plan_query(sql))[0] == []
 

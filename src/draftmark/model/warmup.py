@@ -4,11 +4,22 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.column_types import ColumnType
+from draftmark.model.cells.sampled_rows import multiply_shares
 from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.query.group_ids import add_digits
 from draftmark.model.training.window_training import train_window
 from draftmark.schema import Column, TableSchema
-from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition, TopGroups
+from draftmark.sql.aggregation import (
+    Aggregation,
+    And,
+    ColumnKey,
+    Measure,
+    NumericBucketKey,
+    RangeCondition,
+    TextCondition,
+    TopGroups,
+)
 
 
 def compile_kernels() -> None:
@@ -18,16 +29,42 @@ def compile_kernels() -> None:
         "a": ColumnType.BIGINT,
         "b": ColumnType.BIGINT,
         "x": ColumnType.DOUBLE,
+        "y": ColumnType.BIGINT,
         "label": ColumnType.TEXT,
     }
     columns = tuple(Column(name, column_type) for name, column_type in column_types.items())
     schema = TableSchema("warmup", columns, time_column="time", group_columns=("a", "b"))
     numbers = np.arange(256)
-    arrays = [numbers, numbers % 8, numbers % 3, numbers / 7, (numbers % 5).astype(str)]
+    arrays = [numbers, numbers % 8, numbers % 3, numbers / 7, numbers % 11, (numbers % 5).astype(str)]
     chunks = [pa.table(arrays, names=list(column_types)).cast(schema.to_arrow())]
     deltas = [merge_deltas(schema, [build_delta(schema, chunks, sample_rate, 0)]) for sample_rate in (0.5, 1.0)]
     model_set = ModelSet(schema, [open_model(model) for model in (train_window(schema, [chunks]), *deltas)])
-    measures = (Measure("sum", "x"), Measure("avg", "x"))
-    for group_keys in ((), (ColumnKey("a"),), (ColumnKey("a"), ColumnKey("b"))):
-        aggregation = Aggregation(RangeCondition("x", ((1.0, None),)), group_keys, measures, TopGroups(0, 1))
-        model_set.estimate_groups(aggregation, 0.95)
+    measures = (
+        Measure("sum", "x"),
+        Measure("count", None, RangeCondition("x", ((0.0, 1e-9),))),
+        Measure("percentile", "x"),
+    )
+    filters = (
+        RangeCondition("x", ((1.1, None),)),
+        TextCondition("label", "in", ("1", "2")),
+        RangeCondition("y", ((3, None),)),
+    )
+    predicates = (
+        And(),
+        filters[0],
+        And((*filters, RangeCondition("time", ((9, None),)))),
+        RangeCondition("a", ((1, 2),)),
+    )
+    for group_keys in ((), (ColumnKey("a"),), (ColumnKey("a"), ColumnKey("b")), (NumericBucketKey("x", 0.03),)):
+        for predicate in predicates:
+            model_set.estimate_groups(Aggregation(predicate, group_keys, measures, TopGroups(0, 1)), 0.95)
+    _compile_code_types()
+
+
+def _compile_code_types() -> None:
+    """Models store codes in the smallest type that holds them."""
+    for dtype in (np.uint8, np.uint16, np.uint32, np.int32):
+        codes = np.frombuffer(b"", dtype)
+        multiply_shares(np.zeros(0, np.float32), codes, np.zeros(0, np.float32), 1)
+        for indices in (np.zeros(0, np.int64), np.zeros(0, np.uint32)):
+            add_digits(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.int32), codes, indices)

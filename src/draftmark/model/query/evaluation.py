@@ -73,7 +73,7 @@ class Evaluation:
         check_group_count(len(self.table.ids) * grouping.time_group_count)
         self.listed = np.zeros(1, np.int64)
         if (top := aggregation.top_groups) and self._can_prune_groups(top, aggregation.measures[top.measure_index]):
-            self._first_pass = self._find_top_groups(top.group_count, aggregation)
+            self._find_top_groups(top, aggregation.measures)
         else:
             self._first_pass = self._run_pass(self._plan, self._choose_first_operand(aggregation.measures))
         self.may_be_empty: np.ndarray | None = None
@@ -144,21 +144,21 @@ class Evaluation:
         has_nulls = bool(measure.column and self.index.summaries[measure.column].null_count)
         if measure.function == "sum":  # Any small group may be NULL, and so come first.
             return self._plan.has_measure(measure.column or "") and not (has_nulls and top.are_nulls_first)
-        return measure.function == "count" and not has_nulls
+        return measure.function == "count"
 
-    def _find_top_groups(self, top_count: int, aggregation: Aggregation) -> Pass:
-        """Reduce `table` to the ids whose hard limit reaches the lower bounds of `top_count` groups."""
-        assert aggregation.top_groups
-        measure, all_ids = aggregation.measures[aggregation.top_groups.measure_index], self.table.ids
-        operand, is_sum = self._choose_first_operand((measure, *aggregation.measures)), measure.function == "sum"
+    def _find_top_groups(self, top: TopGroups, measures: tuple[Measure, ...]) -> None:
+        """Reduce `table` to the ids whose hard limit reaches the top groups' lower bounds, and run the first pass."""
+        measure, all_ids, top_count = measures[top.measure_index], self.table.ids, top.group_count
+        operand, is_sum = self._choose_first_operand((measure, *measures)), measure.function == "sum"
         limits = compute_limits(self._plan, self.table, operand if is_sum else Operand())
         threshold = guess_threshold(self._plan, limits, top_count) / self.grouping.time_group_count
         while True:
             self.table = build_id_table([all_ids[limits >= threshold]], self.grouping.id_count)
-            result = self._run_pass(self._plan, operand)
-            result.listed = find_certain_groups(result.groups, VALID if is_sum else COUNT).nonzero()[0]
-            lows = result.bound_aggregate(SUM_AGGREGATE if is_sum else COUNT_AGGREGATE, self.settings)[1]
+            self._first_pass = self._run_pass(self._plan, operand)
+            ranked = self._first_pass if is_sum else self.count_values(NO_FILTER, measure.column)
+            ranked.listed = find_certain_groups(ranked.groups, VALID if is_sum else COUNT).nonzero()[0]
+            lows = ranked.bound_aggregate(SUM_AGGREGATE if is_sum else COUNT_AGGREGATE, self.settings)[1]
             threshold = np.partition(lows, -top_count)[-top_count] if len(lows) >= top_count else -np.inf
             if np.count_nonzero(limits >= threshold) <= len(self.table.ids):
-                return result
+                return
             threshold -= 0.05 * abs(threshold)  # The next round's bounds differ a little, since groups share evidence.

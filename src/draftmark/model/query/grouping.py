@@ -17,6 +17,7 @@ from draftmark.storage_types import StorageType
 MAX_CANDIDATE_GROUP_COUNT = 2 * MAX_GROUP_COUNT  # Of listed ids times time groups, whether or not they occur together.
 
 _MIN_IDENTIFIER_VALUE_COUNT = 255
+_MIN_WIDE_BIN_SPAN = 8
 _MAX_UNRESOLVED_SHARE = 0.05  # With more of its rows in wide bins, an integer column is taken for an identifier.
 
 
@@ -83,7 +84,7 @@ class Grouping:
     def _check_resolution(self, name: str) -> None:
         """Refuse groups of single values that bins do not resolve: an id's rows would be spread over its neighbors."""
         all_bins = [window.model.number_bins.get(name) for window in self.index.windows]
-        row_count = sum(bins.counts @ (bins.minima < bins.maxima) for bins in all_bins if bins)
+        row_count = sum(bins.counts @ (bins.maxima - bins.minima >= _MIN_WIDE_BIN_SPAN) for bins in all_bins if bins)
         if row_count > _MAX_UNRESOLVED_SHARE * self.index.row_count:
             raise build_exact_error(
                 f'column "{name}" is not a group column, and has too many distinct values for models to group by it'

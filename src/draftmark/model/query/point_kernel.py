@@ -67,6 +67,12 @@ def add_exact_points(indices: np.ndarray, time_groups: np.ndarray, values: np.nd
 
 
 @compile_hot_kernel
+def add_exact_count(row_count: float, index: int, groups: np.ndarray) -> None:
+    sums = row_count, row_count, row_count
+    _add_estimate(groups[index], sums, row_count, sums, sums)
+
+
+@compile_hot_kernel
 def add_totals(source: np.ndarray, keys: np.ndarray, strata: np.ndarray, kind: int, totals: np.ndarray) -> None:
     for index in range(len(keys)):
         totals[np.uint32(strata[index]), kind] += source[np.uint64(keys[index])]

@@ -83,7 +83,7 @@ def _select_block(scan: Scan, first: int, flags: np.ndarray, points: np.ndarray,
             else:
                 code = count_not_above(scan.bounds[start:stop], scan.values[row, points[index]])
             ids[index] = add_digit(ids[index], scan.digits[np.uint64(offset + code)])
-    return np.int64(count)
+    return np.int64(count)  # type: ignore[return-value]
 
 
 @compile_helper

@@ -25,6 +25,10 @@ from draftmark.query_budget import check_budget
 _NO_FILTERS = WindowFilters({}, (), None)
 
 
+def _has_cut_bins(filters: WindowFilters) -> bool:
+    return any(shares @ (1 - shares) for shares in filters.pass_shares.values())
+
+
 class WindowPlan:
     def __init__(self, restriction: Restriction[WindowModel]) -> None:
         self.restriction, self.model = restriction, restriction.model
@@ -56,14 +60,30 @@ class WindowPlan:
     def add_estimates(self, table: IdTable, operand: Operand, groups: np.ndarray, constants: ErrorConstants) -> None:
         mixture, (all_keys, ids) = self.model.mixture, self.selected_keys
         measure = ScaledMeasure(None if operand.counts_values else operand.column, operand.unit)
+        if measure.column is None and self._add_bin_counts(table, groups):
+            return
         for offset, filters in self._iterate_parts():
-            check_budget()
             keys, indices = all_keys, table.find_indices(ids + offset if offset else ids)
             if len(listed := (indices < len(table.ids)).nonzero()[0]) < len(keys):
                 keys, indices = keys.take(listed), indices.take(listed)
             self._add_part(keys, filters, measure, indices, groups, constants)
         if not (self.matches_whole_keys and all_keys[-1] < self.family.exact_totals.shape[1]):
             add_sampled_rows(mixture, self.sample.selected, table.find_indices(self.sample.ids), measure, groups)
+
+    def _add_bin_counts(self, table: IdTable, groups: np.ndarray) -> bool:
+        """Add exact counts and return True, if each part is a set of whole fine bins of one column."""
+        if self.key_table.key_codes or len(self.filtered_columns) != 1 or not self.restriction.covers_time:
+            return False
+        row_counts = {}
+        for offset, filters in self._iterate_parts():
+            if filters.lagged_columns or _has_cut_bins(filters):
+                return False
+            ((column, shares),) = filters.pass_shares.items()
+            row_counts[self.restriction.base_id + offset] = self.model.mixture.fine_bins[column].counts @ shares
+        indices = table.find_indices(np.array(list(row_counts))) * groups.shape[1] + self.restriction.first_time_group
+        for index, row_count in zip(indices.tolist(), row_counts.values(), strict=True):
+            add_exact_count(row_count, index, groups.reshape(-1))
+        return True
 
     def _add_part(
         self,
@@ -93,7 +113,7 @@ class WindowPlan:
             and names[0] in self._encoding.column_indices
             and restriction.covers_time
             and not (restriction.positions or restriction.codes or restriction.ranges.keys() - names)
-            and not any((shares % 1).any() for shares in self._filters.pass_shares.values())
+            and not _has_cut_bins(self._filters)
         )
 
     def collect_points(self, table: IdTable, names: Sequence[str]) -> Points:
@@ -126,6 +146,7 @@ class WindowPlan:
         restriction, grouping = self.restriction, self.restriction.conjunction.grouping
         names = [name for name in restriction.positions if name in self.filtered_columns]
         for positions in product(*(restriction.positions[name].tolist() for name in names)):
+            check_budget()
             offset, filters = 0, self._filters
             for name, position in zip(names, positions, strict=True):
                 offset += position * grouping.strides[name]
