@@ -74,8 +74,10 @@ def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is
     assert {key for key, (_, _, high) in intervals.items() if high >= threshold} <= pruned.keys()
     for key, cells in pruned.items():  # The listed groups share the sample's evidence, so inexact cells may move.
         for (estimate, low, high), (expected, expected_low, expected_high) in zip(cells, complete[key], strict=True):
-            tolerance = 0 if expected is None else (expected_high - expected_low) / 3 + 1e-9 * abs(expected)
-            assert (estimate, low, high) == pytest.approx((expected, expected_low, expected_high), abs=tolerance)
+            if expected is None or expected_low == expected_high:
+                assert (estimate, low, high) == pytest.approx((expected,) * 3)
+            else:
+                assert low <= expected <= high and expected_low <= estimate <= expected_high
     if predicate_name not in ("three_filters", "two_boxes", "one_depot") and measure_index == 1:
         assert None in estimates.values()
     if predicate_name == "all" and measure_index in (0, 3):

@@ -12,8 +12,7 @@ from draftmark.model.key_tables import KeyTable
 from draftmark.model.query.group_ids import REJECTED, add_digits
 from draftmark.model.query.grouping import Grouping, check_group_count
 from draftmark.model.query.regions import ALL_VALUES, ONLY_NULL, Box, RangeSet
-from draftmark.model.query.table_index import IndexedModel, check_listed_texts
-from draftmark.sql.aggregation import Predicate
+from draftmark.model.query.table_index import IndexedModel
 
 _MAX_TIME_US = 2.0**62
 
@@ -28,10 +27,8 @@ ALL_TIME = TimeSegments(_convert_times(ALL_VALUES.ranges), np.zeros(1, np.int64)
 
 
 class Conjunction:
-    """`box` is a part of `predicate`."""
-
-    def __init__(self, grouping: Grouping, box: Box, predicate: Predicate) -> None:
-        self.grouping, self.box, self.predicate = grouping, box, predicate
+    def __init__(self, grouping: Grouping, box: Box) -> None:
+        self.grouping, self.box = grouping, box
         self._time_column = grouping.index.schema.time_column or ""
         self.masks = {name: values for name, values in box.items() if isinstance(values, np.ndarray)}
         self.ranges = {name: values for name, values in box.items() if isinstance(values, RangeSet)}
@@ -74,8 +71,6 @@ class Conjunction:
         segments, covers_time = self.find_segments(indexed.model)
         if segments.start >= segments.stop:
             return None
-        for name in indexed.model.truncated_columns.intersection(self.digits):
-            check_listed_texts(indexed.model, name, self.predicate, name in self.grouping.strides)
         restriction = Restriction(self, indexed, segments, covers_time)
         return restriction if restriction.simplify_conditions() else None
 

@@ -42,14 +42,15 @@ class FilterPlan:
         self.pools: list[SamplePool] = []
         self.exact_deltas: list[DeltaPlan] = []
         self._part_count = 0
+        self._index.check_listed_texts(predicate, grouping.strides)
         for box in boxes:
             check_budget()
-            conjunction = Conjunction(grouping, box, predicate)
+            conjunction = Conjunction(grouping, box)
             self._plan_deltas(conjunction)
             if counted_column is None:
                 self._plan_windows(conjunction)
             elif window_box := intersect_boxes(box, self._exclude_null(counted_column)):
-                self._plan_windows(Conjunction(grouping, window_box, predicate))
+                self._plan_windows(Conjunction(grouping, window_box))
 
     def list_ids(self) -> list[np.ndarray]:
         """Return the ids of all groups that may have a row."""

@@ -1,7 +1,7 @@
 """What a list of models knows about a table's columns, and the translation of predicates into its terms."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
@@ -12,7 +12,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.base_model import Model
 from draftmark.model.columns import merge_summaries
 from draftmark.model.dictionaries import CodeMap, share_dictionary
-from draftmark.model.integer_values import is_rounding_safe
+from draftmark.model.integer_values import ROUNDING_STEP, is_rounding_safe, merge_extents
 from draftmark.model.point_model import PointModel
 from draftmark.model.query.regions import Box, split_predicate
 from draftmark.model.window_model import WindowModel
@@ -21,7 +21,7 @@ from draftmark.sql.aggregation import Measure, Predicate, RangeCondition, TextCo
 from draftmark.storage_types import StorageType
 
 _OVERFLOW_MARGIN = 1024.0  # Bounds and sampled sums can be many times the true total.
-_PREPARED_PROPERTIES = ("key_tables", "truncated_columns", "value_ranges", "number_bins")
+_PREPARED_PROPERTIES = ("key_tables", "value_ranges", "number_bins")
 
 _Model = TypeVar("_Model", bound=Model, covariant=True)
 
@@ -44,19 +44,18 @@ def _iterate_conditions(predicate: Predicate) -> Iterator[RangeCondition | TextC
             yield from _iterate_conditions(operand)
 
 
-def check_listed_texts(model: Model, name: str, predicate: Predicate, is_grouped: bool) -> None:
-    """Refuse a query that tells apart the values which the model's truncated dictionary of `name` omits."""
+def _keep_column(predicate: Predicate, name: str | None) -> Predicate:
+    """Return `predicate` with the conditions on all other columns taken as true."""
+    if isinstance(predicate, RangeCondition | TextCondition):
+        return predicate if predicate.column == name else And()
+    return type(predicate)(tuple(_keep_column(operand, name) for operand in predicate.operands))
 
-    def is_listed(condition: RangeCondition | TextCondition) -> bool:
-        assert isinstance(condition, TextCondition)
-        operands = pa.array(condition.operands, pa.string())
-        return condition.operator == "in" and not pc.is_in(operands, model.dictionaries[name]).false_count
 
-    if is_grouped or not all(is_listed(each) for each in _iterate_conditions(predicate) if each.column == name):
-        raise build_exact_error(
-            f'text column "{name}" has too many distinct values in or near the queried time range and is not a group '
-            "column, so models list only its frequent values"
-        )
+def _is_listed(condition: RangeCondition | TextCondition, model: Model) -> bool:
+    """Return whether `condition` has one result for all the values that the model's dictionary omits."""
+    assert isinstance(condition, TextCondition)
+    operands = pa.array(condition.operands, pa.string())
+    return condition.operator == "in" and not pc.is_in(operands, model.dictionaries[condition.column]).false_count
 
 
 class TableIndex:
@@ -76,8 +75,11 @@ class TableIndex:
         self.windows = [IndexedModel(each, code_maps[each]) for each in models if isinstance(each, WindowModel)]
         self.windows.sort(key=lambda window: -window.model.row_count)
         self.deltas = [IndexedModel(each, code_maps[each]) for each in models if isinstance(each, PointModel)]
+        self._truncating_models: dict[str, list[Model]] = {}  # By text column.
         for model in models:
             model.code_maps = code_maps[model]
+            for name in model.truncated_columns:
+                self._truncating_models.setdefault(name, []).append(model)
             for name in _PREPARED_PROPERTIES:
                 getattr(model, name, None)
 
@@ -101,6 +103,26 @@ class TableIndex:
             magnitude *= magnitude if measure.function == "stddev" else 1
             if math.isinf(magnitude * _OVERFLOW_MARGIN * self.row_count):
                 raise build_exact_error(f'the totals of column "{measure.column}" can overflow in models')
+
+    def check_listed_texts(self, predicate: Predicate, grouped_columns: Collection[str]) -> None:
+        """Refuse to tell apart the text values that a model in the predicate's time range does not list."""
+        for name, models in self._truncating_models.items():
+            conditions = [each for each in _iterate_conditions(predicate) if each.column == name]
+            if name not in grouped_columns:
+                models = [model for model in models if not all(_is_listed(each, model) for each in conditions)]
+            if models and self._has_time_overlap(predicate, models):
+                raise build_exact_error(
+                    f'text column "{name}" has too many distinct values in or near the queried time range and is not '
+                    "a group column, so models list only its frequent values"
+                )
+
+    def _has_time_overlap(self, predicate: Predicate, models: Sequence[Model]) -> bool:
+        if (name := self.schema.time_column) is None:
+            return True
+        column = self.column_indices[name]
+        extents = merge_extents(extent for model in models for extent in model.summaries[column].extents)
+        ranges = tuple((first & -ROUNDING_STEP, (last | ROUNDING_STEP - 1) + 1) for first, last in extents)
+        return bool(self.split_predicate(And((_keep_column(predicate, name), RangeCondition(name, ranges)))))
 
     def check_precision(self, name: str) -> None:
         if self.summaries[name].is_rounded:

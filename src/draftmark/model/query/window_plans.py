@@ -15,6 +15,7 @@ from draftmark.model.cells.time_groups import TimeGroups, locate_time_groups, se
 from draftmark.model.query.conjunctions import ALL_TIME, Restriction
 from draftmark.model.query.group_ids import IdTable
 from draftmark.model.query.operands import Operand
+from draftmark.model.query.point_kernel import add_exact_count
 from draftmark.model.query.points import Points
 from draftmark.model.query.regions import RangeSet
 from draftmark.model.query.selection import select_family
