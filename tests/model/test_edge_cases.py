@@ -109,9 +109,10 @@ def test_unfiltered_totals_of_every_key_are_exact(build_model):
 
 @pytest.mark.parametrize("build_model", BUILDERS)
 def test_identifier_text_is_counted_but_not_filtered(build_model):
-    schema, rows = create_table({"s": pa.array(NUMBERS.astype(str), mask=NUMBERS % 4 == 0)})
+    numbers = np.arange(100_000)
+    schema, rows = create_table({"s": pa.array(numbers.astype(str), mask=numbers % 4 == 0)})
     model_set = ModelSet(schema, [build_model(schema, rows)])
-    assert estimate_groups(model_set, Measure("count", "s"))[()] == [(15_000,) * 3]
+    assert estimate_groups(model_set, Measure("count", "s"))[()] == [(75_000,) * 3]
     with pytest.raises(DraftmarkError, match="too many distinct values") as error:
         estimate_groups(model_set, Measure("count"), predicate=TextCondition("s", "in", ("7",)))
     assert error.value.code is ErrorCode.NEEDS_EXACT

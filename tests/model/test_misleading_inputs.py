@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.columns import MAX_TEXT_CARDINALITY
 from draftmark.model.model_set import ModelSet
 from draftmark.query_budget import QueryBudget
 from draftmark.sql.parser import parse_statement
@@ -178,7 +179,7 @@ def test_stray_timestamps_do_not_prevent_fine_buckets(state):
         assert list_misses(table.model_set, table.rows, table.plan_query(sql), widening=2)[0] == []
 
 
-@pytest.mark.parametrize("new_value_count", [253, 300])
+@pytest.mark.parametrize("new_value_count", [300, MAX_TEXT_CARDINALITY + 1])
 def test_text_with_many_values_is_refused_only_where_a_model_lacks_them(new_value_count):
     table = ModelledTable(
         "deltas", {"code": encode_text(np.maximum(NUMBERS % 3, NUMBERS - ROW_COUNT + 3 + new_value_count))}
@@ -193,7 +194,7 @@ def test_text_with_many_values_is_refused_only_where_a_model_lacks_them(new_valu
         "SELECT code, COUNT(*) FROM events WHERE {} GROUP BY 1",
     ):
         accepted = [template.format(f"ts < '{old_rows['ts'][-1].as_py()}'"), template.format("TRUE")]
-        if new_value_count > 254:
+        if new_value_count > MAX_TEXT_CARDINALITY:
             table.assert_refusal(accepted.pop(), "too many distinct values")
         for sql in accepted:
             assert list_misses(table.model_set, table.rows, table.plan_query(sql))[0] == []

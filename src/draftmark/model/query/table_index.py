@@ -17,7 +17,7 @@ from draftmark.model.point_model import PointModel
 from draftmark.model.query.regions import Box, split_predicate
 from draftmark.model.window_model import WindowModel
 from draftmark.schema import TableSchema
-from draftmark.sql.aggregation import Measure, Predicate, RangeCondition, TextCondition
+from draftmark.sql.aggregation import And, Measure, Predicate, RangeCondition, TextCondition
 from draftmark.storage_types import StorageType
 
 _OVERFLOW_MARGIN = 1024.0  # Bounds and sampled sums can be many times the true total.
