@@ -25,9 +25,16 @@ from draftmark.sql.expressions import (
     Slot,
     SqlType,
     build_invalid_error,
+    walk_expression,
 )
-from draftmark.sql.frames import Frame, build_exact_interval, is_exact_interval
-from draftmark.sql.kernels import apply_kernel, charge_texts, convert_to_decimals, find_overflows
+from draftmark.sql.frames import Frame, build_exact_interval, concatenate_intervals, is_exact_interval
+from draftmark.sql.kernels import (
+    MAX_CONCATENATION_LENGTH,
+    apply_kernel,
+    charge_texts,
+    convert_to_decimals,
+    find_overflows,
+)
 from draftmark.sql.numbers import build_range_error
 from draftmark.sql.vectors import (
     Vector,
@@ -43,6 +50,7 @@ _MONOTONIC_OPERATORS = frozenset(
     {"+", "-", "*", "/", "<", "<=", ">", ">=", "not", "floor", "ceil", "round", "cast", "sqrt", "ln", "log", "exp"}
     | {"bucket", "unscale", "limit_digits", "count_days"}
 )
+_TEXT_CHUNK_BYTES = 2 << 20  # Operations on arrays of Python strings hold the GIL, and so delay other queries.
 
 
 def _get_magnitude(values: np.ndarray) -> int:
@@ -275,6 +283,14 @@ def evaluate_expression(expression: Expression, frame: Frame) -> Interval:
             and (interval := _unscale_large_integers(frame.columns[slot.index], expression.parameter))
         ):
             return interval
+    if expression.type is SqlType.TEXT:
+        nodes = list(walk_expression(expression))
+        row_bytes = max([MAX_CONCATENATION_LENGTH, *(len(str(node.value)) for node in nodes if type(node) is Constant)])
+        if (chunk_count := frame.row_count * row_bytes // _TEXT_CHUNK_BYTES) > 1:
+            slot_indices = frozenset(node.index for node in nodes if type(node) is Slot)
+            chunks = np.array_split(np.arange(frame.row_count), chunk_count)
+            vectors = (evaluate_vector(expression, frame.take_rows(indices, slot_indices)) for indices in chunks)
+            return concatenate_intervals([store_vector(vector, expression.type) for vector in vectors])
     return store_vector(evaluate_vector(expression, frame), expression.type)
 
 

@@ -81,7 +81,8 @@ def load_constant(constant: Constant, row_count: int) -> Vector:
     if constant.type is SqlType.NUMERIC:
         value = Decimal(value)
     is_object = isinstance(value, str) or (isinstance(value, int) and not -(2**63) <= value < 2**63)
-    values = np.full(row_count, value, dtype=object if is_object else None)
+    # np.full would copy a text for each row.
+    values = np.array([value], dtype=object).repeat(row_count) if is_object else np.full(row_count, value)
     return build_exact_vector(values, np.full(row_count, constant.value is None))
 
 
