@@ -30,34 +30,45 @@ class CpuLimitError(Exception):
     """The block of `limit_cpu_time` needs more CPU time than its limit."""
 
 
+class MemoryPoolError(DraftmarkError):
+    """Other queries hold the memory that a query needs."""
+
+
 class _MemoryPool:
     """The bytes that the large queries of this process hold, by user."""
 
     def __init__(self) -> None:
         self.lock = threading.RLock()
         self._user_bytes: Counter[str] = Counter()
+        self._exempt_budget: QueryBudget | None = None
 
-    def add_bytes(self, user_name: str, size_bytes: int) -> None:
-        if size_bytes > min(
-            MAX_QUERY_BYTES - self._user_bytes[user_name], MAX_PROCESS_BYTES - self._user_bytes.total()
-        ):
-            raise DraftmarkError(
-                ErrorCode.OVERLOADED,
-                f"the queries in progress are at the memory limit of {MAX_QUERY_BYTES >> 20} MiB per user or "
-                f"{MAX_PROCESS_BYTES >> 20} MiB per process; retry later, or {_SIZE_ADVICE}",
-            )
-        self._user_bytes += Counter({user_name: size_bytes})  # Also removes the users that hold nothing.
+    def add_bytes(self, budget: "QueryBudget", size_bytes: int) -> None:
+        user_bytes, total_bytes = self._user_bytes[budget.user_name], self._user_bytes.total()
+        if size_bytes > max(min(MAX_QUERY_BYTES - user_bytes, MAX_PROCESS_BYTES - total_bytes), 0):
+            if budget.may_exceed_pool and (self._exempt_budget is None or self._exempt_budget.is_cancelled):
+                self._exempt_budget = budget
+            if self._exempt_budget is not budget:
+                raise MemoryPoolError(
+                    ErrorCode.OVERLOADED,
+                    f"the queries in progress are at the memory limit of {MAX_QUERY_BYTES >> 20} MiB per user or "
+                    f"{MAX_PROCESS_BYTES >> 20} MiB per process; retry later, or {_SIZE_ADVICE}",
+                )
+        self._user_bytes += Counter({budget.user_name: size_bytes})  # Also removes the users that hold nothing.
 
 
 _pool = _MemoryPool()
 
 
 class QueryBudget:
-    """The current budget inside its `with` block. The end of the block cancels the threads that still use it."""
+    """The current budget inside its `with` block. The end of the block cancels the threads that still use it.
 
-    def __init__(self, user_name: str, deadline: float = math.inf) -> None:
+    One budget at a time with `may_exceed_pool` is bound only by MAX_QUERY_BYTES, so one of several large scans ends.
+    """
+
+    def __init__(self, user_name: str, deadline: float = math.inf, may_exceed_pool: bool = False) -> None:
         self.user_name = user_name
         self.deadline = deadline  # By time.monotonic().
+        self.may_exceed_pool = may_exceed_pool
         self.size_bytes = 0
         self.is_cancelled = False
         self.check_cpu_time: Callable[[float], None] | None = None
@@ -80,7 +91,7 @@ class QueryBudget:
         with _pool.lock:
             pooled_bytes = size_bytes if size_bytes > _MAX_UNPOOLED_BYTES and not self.is_cancelled else 0
             if pooled_bytes != self._pooled_bytes:
-                _pool.add_bytes(self.user_name, pooled_bytes - self._pooled_bytes)
+                _pool.add_bytes(self, pooled_bytes - self._pooled_bytes)
             self.size_bytes, self._pooled_bytes = size_bytes, pooled_bytes
 
 

@@ -27,7 +27,7 @@ def measure_decoded_table(table: pa.Table) -> int:
 def count_slice_rows(table: pa.Table, start: int, max_size_bytes: int = MAX_SLICE_BYTES) -> int:
     """Return a number of rows from `start` that fit in `max_size_bytes`, or 1 if that row alone does not."""
     row_count = min(table.num_rows - start, max_size_bytes // (8 * max(table.num_columns, 1)))
-    if row_count == table.num_rows and table.get_total_buffer_size() * table.num_columns <= max_size_bytes:
+    if row_count == table.num_rows and measure_table(table) <= max_size_bytes:
         return row_count  # Spares a small result the cost of `nbytes`.
     while row_count > 1 and (size_bytes := table.slice(start, row_count).nbytes) > max_size_bytes:
         row_count = int(0.9 * row_count * max_size_bytes / size_bytes)

@@ -13,7 +13,6 @@ from draftmark.gateway.admission import (
     CapacityLimit,
     LoopSlicer,
     QueryAdmission,
-    SlotQueue,
 )
 from draftmark.gateway.api import QueryResult
 from draftmark.gateway.shared_read import SharedRead
@@ -98,22 +97,6 @@ def test_queries_that_overlap_in_other_processes_are_contention(monkeypatch):
     for _ in range(4):
         admission.admit_query().release()
     assert admission.is_contended()
-
-
-def test_slot_queue_bounds_length_and_wait():
-    async def run():
-        queue = SlotQueue(1, 1, "scans")
-
-        async def enter_queue():
-            async with queue.hold_slot(time.monotonic() + 0.05):
-                pass
-
-        async with queue.hold_slot(time.monotonic() + 1):
-            errors = await asyncio.gather(enter_queue(), enter_queue(), return_exceptions=True)
-        assert "timeout expired" in str(errors[0]) and "limit of 2 scans" in str(errors[1])
-        await enter_queue()
-
-    asyncio.run(run())
 
 
 def test_result_cache_evicts_by_size_watermark_and_age(monkeypatch):

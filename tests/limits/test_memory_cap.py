@@ -110,11 +110,16 @@ def test_statement_past_a_limit_is_refused(session, name):
 
 @pytest.mark.parametrize(
     ("key", "mode"),
-    [("id", "exact"), ("date_trunc('second', t)", "model"), ("date_trunc('millisecond', t)", "model")],
+    [("id", "exact"), ("date_trunc('second', t)", "model")],
 )
 def test_result_past_the_group_limit_is_refused(session, key, mode):
     response = session.post_query(f"SELECT {key}, COUNT(*) FROM events GROUP BY 1", mode=mode, timeout_ms=120_000)
     assert_error(response, 413, "limit_exceeded", "000")
+
+
+def test_model_query_with_too_many_buckets_is_refused(session):
+    response = session.post_query("SELECT date_trunc('millisecond', t), COUNT(*) FROM events GROUP BY 1", mode="model")
+    assert_error(response, 400, "needs_exact", "buckets")
 
 
 @pytest.mark.parametrize(

@@ -3,8 +3,6 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.shared_read import SharedRead
@@ -74,30 +72,6 @@ class Reservation:
 def create_request_limit() -> CapacityLimit:
     """Return the limit on the large statements that one listener is receiving or executing."""
     return CapacityLimit(MAX_IN_FLIGHT_REQUEST_BYTES, "bytes of large statements in flight")
-
-
-class SlotQueue:
-    """A semaphore whose queue is bounded in length and in waiting time."""
-
-    def __init__(self, slot_count: int, queue_length: int, description: str) -> None:
-        self._slots = asyncio.Semaphore(slot_count)
-        self._holders = CapacityLimit(slot_count + queue_length, description)
-        self._description = description
-
-    @asynccontextmanager
-    async def hold_slot(self, deadline: float) -> AsyncIterator[None]:
-        """Wait for a slot until `deadline`, a time.monotonic() value."""
-        with self._holders.reserve():
-            try:
-                async with asyncio.timeout(deadline - time.monotonic()):
-                    await self._slots.acquire()
-            except TimeoutError:
-                message = f"the timeout expired in the queue of {self._description}; retry later"
-                raise DraftmarkError(ErrorCode.OVERLOADED, message) from None
-            try:
-                yield
-            finally:
-                self._slots.release()
 
 
 class LoopSlicer:

@@ -125,7 +125,8 @@ class ScanPlanner:
     ) -> GroupEstimates:
         """Scan the shards that can hold `placement_keys`, or all shards if it is None."""
         shard_ids = await self.find_shards(scope, placement_keys, job.deadline)
-        return await self._scanner.aggregate_rows(scope, aggregation, job, shard_ids)
+        read_share = min(_MIN_READ_SHARE + _KEY_READ_SHARE * len(placement_keys), 1.0) if placement_keys else 1.0
+        return await self._scanner.aggregate_rows(scope, aggregation, job, shard_ids, read_share)
 
     async def find_shards(
         self, scope: RowScope, placement_keys: list[str | int | None] | None, deadline: float

@@ -1,17 +1,22 @@
 """Scatters a scan to shards and merges the results."""
 
 import asyncio
+import math
 import os
 import random
+import sys
 import time
 from collections.abc import Iterable, Mapping
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from contextlib import AbstractAsyncContextManager, nullcontext
+from dataclasses import dataclass, field
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.fair_share import FairExecutor, FairQueue
+from draftmark.gateway.scan_collectors import Collector, GroupCollector, RowCollector
 from draftmark.gateway.served_view import ServedView
 from draftmark.node.scan_service import (
     CANCEL_SCAN,
@@ -19,17 +24,24 @@ from draftmark.node.scan_service import (
     Preview,
     ScanRequest,
     ScanResponse,
-    create_preview_schema,
 )
+from draftmark.query_budget import ByteScope, charge_bytes, get_user_name
 from draftmark.replication.client import ShardClient
-from draftmark.scan.aggregate import merge_partials
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates
 
-# By default a scan is hedged only when it is far slower than expected, since a hedge doubles its cost.
+# A shard is scanned in pieces, so that little work is lost when its replica stalls; see journal/query-budgets.md.
+_FIRST_PIECE_ROW_COUNT = 8_000_000
+_PIECE_DURATION_S = 0.5
+_PIECE_DURATION_S_PER_BYTE = 1e-6  # Each piece returns its own groups, so large payloads call for longer pieces.
+_MAX_PIECE_GROWTH = 4
+# By default a piece is hedged only when it is far slower than expected, since a hedge doubles its cost.
 _MIN_HEDGE_AFTER_S = 0.25
 _HEDGE_AFTER_S_PER_ROW = 500e-9
-_MAX_INLINE_MERGE_BYTES = 64 << 10
+_MAX_HEDGE_DELAY_S = 0.75  # Past the planned duration of a piece.
+_MAX_UNANNOUNCED_BYTES = 32 << 20  # Shards share this; further payloads are charged first and then fetched one by one.
+_MAX_CHEAP_ROW_COUNT = 100_000
+_MAX_CHEAP_PREVIEW_ROW_COUNT = 1000
 _PREVIEW_FAN_OUT = 8
 
 
@@ -70,35 +82,54 @@ class ScanJob:
     duration_s: float = 0.0  # Summed over shards.
 
 
+@dataclass(frozen=True)
+class _Scan:
+    job: ScanJob
+    operation: Aggregation | Preview
+    is_cheap: bool
+    relative_row_cost: float = 1.0  # 1 is one aggregate of every row.
+    # The requests that a replica may still work on or retain a payload for, by scan id.
+    open_requests: dict[bytes, ScanRequest] = field(default_factory=dict)
+
+
+_Piece = tuple[ScanRequest, ScanResponse]
+
+
 class ShardScanner:
     def __init__(self, context: ProcessContext, shard_client: ShardClient) -> None:
         self._context = context
         self._shard_client = shard_client
-        self._merge_executor = ThreadPoolExecutor(2, "merge")
+        self._scan_queue = FairQueue(8, 256, "exact queries")
+        self._merge_executor = FairExecutor(2, 256, "merges of scans")
 
     def close(self) -> None:
-        self._merge_executor.shutdown(wait=False, cancel_futures=True)
+        self._merge_executor.close()
 
     async def aggregate_rows(
-        self, scope: RowScope, aggregation: Aggregation, job: ScanJob, shard_ids: Iterable[int]
+        self, scope: RowScope, aggregation: Aggregation, job: ScanJob, shard_ids: Iterable[int], read_share: float
     ) -> GroupEstimates:
-        """Evaluate `aggregation` exactly. `shard_ids` are the shards of `scope` that can hold matching rows."""
-        partials = await self._scan_shards(scope, shard_ids, job, aggregation)
-        if sum(map(len, partials)) <= _MAX_INLINE_MERGE_BYTES:
-            return merge_partials(scope.schema, aggregation, partials)
-        return await asyncio.get_running_loop().run_in_executor(
-            self._merge_executor, merge_partials, scope.schema, aggregation, partials
-        )
+        """Evaluate `aggregation` exactly on `shard_ids`, of whose rows about `read_share` survive pruning."""
+        is_cheap = scope.row_count * len(aggregation.measures) <= _MAX_CHEAP_ROW_COUNT
+        collector = GroupCollector(scope.schema, aggregation, self._merge_executor)
+        scan = _Scan(job, aggregation, is_cheap, read_share * (1 + len(aggregation.measures)) / 2)
+        async with self._hold_slot(job, is_cheap):
+            with ByteScope():
+                await self._scan_shards(scope, shard_ids, scan, collector)
+                return await collector.finish_groups()
 
     async def preview_rows(self, scope: RowScope, preview: Preview, job: ScanJob) -> pa.Table:
-        tables = [create_preview_schema(scope.schema, preview.columns).empty_table()]
-        for start in range(0, len(scope.shard_ids), _PREVIEW_FAN_OUT):
-            payloads = await self._scan_shards(scope, scope.shard_ids[start : start + _PREVIEW_FAN_OUT], job, preview)
-            tables += [pa.ipc.open_stream(payload).read_all() for payload in payloads]
-            if sum(table.num_rows for table in tables) >= preview.limit:
-                break
-        canonical_schema = pa.schema([scope.schema.to_arrow().field(name) for name in preview.columns])
-        return pa.concat_tables(tables).slice(0, preview.limit).combine_chunks().cast(canonical_schema)
+        is_short = preview.predicate == And() and preview.limit <= _MAX_CHEAP_PREVIEW_ROW_COUNT
+        is_cheap = is_short or scope.row_count <= _MAX_CHEAP_PREVIEW_ROW_COUNT
+        collector = RowCollector(scope.schema, preview, self._merge_executor)
+        scan = _Scan(job, preview, is_cheap)
+        async with self._hold_slot(job, is_cheap):
+            with ByteScope():
+                for start in range(0, len(scope.shard_ids), _PREVIEW_FAN_OUT):
+                    if not collector.is_complete():
+                        await self._scan_shards(
+                            scope, scope.shard_ids[start : start + _PREVIEW_FAN_OUT], scan, collector
+                        )
+                return await collector.finish_rows()
 
     async def find_unreachable_shards(self, scope: RowScope, timeout_s: float) -> list[int]:
         """Return the lagging shards that no replica can serve, even up to their own ticks."""
@@ -117,67 +148,114 @@ class ShardScanner:
         results = await asyncio.gather(*map(is_reachable, shard_ids))
         return [shard_id for shard_id, result in zip(shard_ids, results, strict=True) if not result]
 
-    async def _scan_shards(
-        self, scope: RowScope, shard_ids: Iterable[int], job: ScanJob, operation: Aggregation | Preview
-    ) -> list[bytes]:
-        """Return one payload per shard that has rows in `scope`. The first failure cancels the other scans."""
-        slots = asyncio.Semaphore(job.max_concurrent_shards)
+    def _hold_slot(self, job: ScanJob, is_cheap: bool) -> AbstractAsyncContextManager[None]:
+        return self._scan_queue.hold_slot(job.deadline, is_cheap) if job.is_background else nullcontext()
 
-        async def scan_in_slot(shard_id: int, delay_s: float) -> bytes:
-            if delay_s:
-                await asyncio.sleep(delay_s)
-            async with slots:
-                response = await self._scan_shard(scope, shard_id, job, operation)
-            job.row_count += response.row_count
-            job.duration_s += response.duration_s
-            return response.payload
-
+    async def _scan_shards(self, scope: RowScope, shard_ids: Iterable[int], scan: _Scan, collector: Collector) -> None:
+        """Pass the payloads to `collector` in a fixed order. The first failure cancels the other scans."""
+        job = scan.job
         selected = [shard_id for shard_id in sorted(shard_ids) if scope.get_through_tick(shard_id) > scope.after_tick]
         if len(selected) > job.max_concurrent_shards:
             random.Random(0).shuffle(selected)  # Consecutive shards often share a host.
+        slots = asyncio.Semaphore(job.max_concurrent_shards)
+
+        async def scan_in_slot(shard_id: int, delay_s: float) -> list[_Piece]:
+            if delay_s:
+                await asyncio.sleep(delay_s)
+            async with slots:
+                return await self._scan_shard(scope, shard_id, scan, _MAX_UNANNOUNCED_BYTES // len(selected))
+
         try:
             async with asyncio.TaskGroup() as group:
                 tasks = [
                     group.create_task(scan_in_slot(shard_id, index * job.shard_interval_s))
                     for index, shard_id in enumerate(selected)
                 ]
+                for task in tasks:
+                    if collector.is_complete():
+                        task.cancel()
+                        continue
+                    pieces = await task
+                    while pieces and not collector.is_complete():
+                        await collector.add_payload(await self._fetch_payload(scan, *pieces.pop(0)))
         except* DraftmarkError as errors:
             raise errors.exceptions[0] from None
-        return [task.result() for task in tasks]
+        finally:
+            for request in scan.open_requests.values():
+                self._cancel_scan(request)
+            scan.open_requests.clear()
 
-    async def _scan_shard(
-        self, scope: RowScope, shard_id: int, job: ScanJob, operation: Aggregation | Preview
+    async def _scan_shard(self, scope: RowScope, shard_id: int, scan: _Scan, max_payload_bytes: int) -> list[_Piece]:
+        job = scan.job
+        after_tick, through_tick = scope.after_tick, scope.get_through_tick(shard_id)
+        max_row_count, duration_s, node_id = (
+            int(_FIRST_PIECE_ROW_COUNT / scan.relative_row_cost),
+            _PIECE_DURATION_S,
+            None,
+        )
+        max_hedge_after_s = _MIN_HEDGE_AFTER_S + _HEDGE_AFTER_S_PER_ROW * scope.row_count / len(scope.shard_ids)
+        pieces = []
+        while after_tick < through_tick:
+            request = ScanRequest(
+                os.urandom(16),
+                shard_id,
+                scope.schema,
+                after_tick,
+                through_tick,
+                0.0,
+                job.is_background,
+                aggregation=scan.operation if isinstance(scan.operation, Aggregation) else None,
+                preview=scan.operation if isinstance(scan.operation, Preview) else None,
+                user_name=get_user_name(),
+                is_cheap=scan.is_cheap,
+                max_row_count=max_row_count,
+                max_payload_bytes=max_payload_bytes,
+            )
+            hedge_after_s = job.hedge_after_s or min(max_hedge_after_s, duration_s + _MAX_HEDGE_DELAY_S)
+            response = await self._call_replicas(scan, request, hedge_after_s, node_id)
+            pieces.append((request, response))
+            job.row_count += response.row_count
+            job.duration_s += response.duration_s
+            after_tick, node_id = response.through_tick, response.node_id
+            max_payload_bytes -= len(response.payload or b"")
+            duration_s = _PIECE_DURATION_S + _PIECE_DURATION_S_PER_BYTE * response.payload_bytes
+            growth = duration_s / max(response.duration_s, duration_s / _MAX_PIECE_GROWTH)
+            max_row_count = min(math.ceil(growth * max_row_count), sys.maxsize)
+        return pieces
+
+    async def _fetch_payload(self, scan: _Scan, request: ScanRequest, response: ScanResponse) -> memoryview:
+        if response.payload is None:
+            # If the node that retains the payload fails, another replica scans the same ticks.
+            request = replace(
+                request, through_tick=response.through_tick, max_row_count=sys.maxsize, max_payload_bytes=sys.maxsize
+            )
+            with ByteScope():
+                charge_bytes(response.payload_bytes, f"the rows or groups of shard-{request.shard_id}")
+                response = await self._call_replicas(scan, request, _MAX_HEDGE_DELAY_S, response.node_id)
+        assert response.payload is not None
+        return response.payload
+
+    async def _call_replicas(
+        self, scan: _Scan, request: ScanRequest, hedge_after_s: float, node_id: str | None
     ) -> ScanResponse:
         start_time = time.monotonic()
-        timeout_s = job.deadline - start_time
+        timeout_s = scan.job.deadline - start_time
         if timeout_s <= 0:
-            raise DraftmarkError(ErrorCode.TIMEOUT, f"timeout_ms expired before shard-{shard_id} was scanned")
-        request = ScanRequest(
-            os.urandom(16),
-            shard_id,
-            scope.schema,
-            scope.after_tick,
-            scope.get_through_tick(shard_id),
-            timeout_s,
-            job.is_background,
-            aggregation=operation if isinstance(operation, Aggregation) else None,
-            preview=operation if isinstance(operation, Preview) else None,
+            raise DraftmarkError(ErrorCode.TIMEOUT, f"timeout_ms expired before shard-{request.shard_id} was scanned")
+        scan.open_requests[request.scan_id] = request = replace(request, timeout_s=timeout_s)
+        response = await self._shard_client.call_replica(
+            request.shard_id, SCAN_SHARD, request, timeout_s, hedge_after_s, node_id
         )
-        shard_row_count = scope.row_count / len(scope.shard_ids)
-        hedge_after_s = job.hedge_after_s or _MIN_HEDGE_AFTER_S + _HEDGE_AFTER_S_PER_ROW * shard_row_count
-        has_other_scans = True
-        try:
-            response = await self._shard_client.call_replica(shard_id, SCAN_SHARD, request, timeout_s, hedge_after_s)
-            has_other_scans = time.monotonic() - start_time >= hedge_after_s
-            return response
-        finally:
-            if has_other_scans:
-                self._cancel_scan(request)
+        if time.monotonic() - start_time >= min(hedge_after_s, _MIN_HEDGE_AFTER_S):
+            self._cancel_scan(request, response.node_id)
+        if response.payload is not None:
+            del scan.open_requests[request.scan_id]
+        return response
 
-    def _cancel_scan(self, request: ScanRequest) -> None:
+    def _cancel_scan(self, request: ScanRequest, winner_node_id: str | None = None) -> None:
         """Stop the replicas that still work on `request`: the losers of a hedge, or all after a failure."""
         topology = self._context.topology
         shard = topology.shards.get(request.shard_id)
         for node_id in shard.replicas if shard else ():
-            if node := topology.nodes.get(node_id):
+            if node_id != winner_node_id and (node := topology.nodes.get(node_id)):
                 self._context.rpc_client.send(node.address, CANCEL_SCAN, request.scan_id)

@@ -1,26 +1,32 @@
 """Scans of one replica's rows, for exact mode, previews, refinement and audits."""
 
 import asyncio
-import os
-import threading
+import sys
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import msgspec
 import pyarrow as pa
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.fair_share import FairExecutor
 from draftmark.node.replica_host import ReplicaHost
+from draftmark.query_budget import MemoryPoolError, QueryBudget, charge_bytes, check_budget
 from draftmark.rpc import Empty, Method
 from draftmark.scan.aggregate import scan_rows
 from draftmark.scan.predicates import collect_columns, match_rows
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, Predicate
+from draftmark.storage.shard_store import ShardStore
+from draftmark.table_sizes import measure_decoded_table
 
 # A replica that has not closed the tick by then is behind, and the gateway asks another.
 _CATCH_UP_TIMEOUT_S = 0.5
+_MEMORY_RETRY_INTERVAL_S = 0.25
+_MAX_RETENTION_S = 600.0  # Of a payload that the gateway has yet to fetch. After that, it is computed again.
+PREVIEW_COPY_COUNT = 3  # Encoding and sending a preview, or receiving and combining it, copies it twice.
 
 
 class Preview(msgspec.Struct, frozen=True):
@@ -30,7 +36,11 @@ class Preview(msgspec.Struct, frozen=True):
 
 
 class ScanRequest(msgspec.Struct, frozen=True):
-    """Evaluates `aggregation` or `preview` on the rows stamped in (after_tick, through_tick]."""
+    """Evaluates `aggregation` or `preview` on the rows stamped in (after_tick, through_tick].
+
+    The scan ends at an earlier tick once it covers `max_row_count` rows. A payload over `max_payload_bytes` stays on
+    the node, which returns it for a second request with the same `scan_id` and a higher limit.
+    """
 
     scan_id: bytes
     shard_id: int
@@ -41,100 +51,121 @@ class ScanRequest(msgspec.Struct, frozen=True):
     is_background: bool
     aggregation: Aggregation | None = None
     preview: Preview | None = None
+    user_name: str = ""
+    is_cheap: bool = False
+    max_row_count: int = sys.maxsize
+    max_payload_bytes: int = sys.maxsize
 
 
 class ScanResponse(msgspec.Struct, frozen=True):
-    payload: bytes  # A partial result for an aggregation, an Arrow stream for a preview.
+    payload: memoryview | None  # A partial result for an aggregation, an Arrow stream for a preview.
+    payload_bytes: int
+    through_tick: int
     row_count: int  # The rows that were read, matching or not.
     duration_s: float
+    node_id: str
 
 
 SCAN_SHARD = Method("scan_shard", ScanRequest, ScanResponse, "scans")
 CANCEL_SCAN = Method("cancel_scan", bytes, Empty, "scans")
 
 
-class _ScanPool:
-    """Threads of one priority behind a bounded queue."""
-
-    def __init__(self, name: str, thread_count: int, max_scan_count: int, niceness: int) -> None:
-        # On Linux, nice() applies to the calling thread alone.
-        self.executor = ThreadPoolExecutor(thread_count, name, initializer=os.nice, initargs=(niceness,))
-        self.max_scan_count = max_scan_count
-        self.scan_count = 0
-
-
 class _Scan:
-    """One request in progress. Cancellation takes effect between chunks."""
+    """One request in progress."""
 
-    def __init__(self, request: ScanRequest) -> None:
-        self.request = request
-        self.cancellation = threading.Event()
-        self._deadline = time.monotonic() + request.timeout_s
+    def __init__(self, request: ScanRequest, store: ShardStore, node_id: str) -> None:
+        self._request = request
+        self._node_id = node_id
+        self._through_tick = store.find_split_tick(
+            request.schema.table_id, request.after_tick, request.through_tick, request.max_row_count
+        )
+        predicate, columns = _plan_read(request)
+        self._chunks = store.read_rows(request.schema, request.after_tick, self._through_tick, columns, predicate)
         self._row_count = 0
 
-    def run(self, chunks: Iterator[pa.Table]) -> ScanResponse:
-        request = self.request
+    def run(self) -> ScanResponse:
+        request = self._request
         start_time = time.monotonic()
         if request.preview:
-            payload = _collect_preview(request.schema, request.preview, self._count_chunks(chunks))
+            payload, is_full = _collect_preview(request.schema, request.preview, self._count_chunks())
+            if is_full:
+                self._through_tick = request.through_tick
         else:
             assert request.aggregation
-            payload = scan_rows(request.schema, request.aggregation, self._count_chunks(chunks))
-        return ScanResponse(payload, self._row_count, time.monotonic() - start_time)
+            payload = memoryview(scan_rows(request.schema, request.aggregation, self._count_chunks()))
+        duration_s = time.monotonic() - start_time
+        return ScanResponse(payload, len(payload), self._through_tick, self._row_count, duration_s, self._node_id)
 
-    def _count_chunks(self, chunks: Iterator[pa.Table]) -> Iterator[pa.Table]:
-        self._check_cancellation()
-        for chunk in chunks:
+    def _count_chunks(self) -> Iterator[pa.Table]:
+        check_budget()
+        for chunk in self._chunks:
             self._row_count += chunk.num_rows
             yield chunk
-            self._check_cancellation()
-
-    def _check_cancellation(self) -> None:
-        if self.cancellation.is_set() or time.monotonic() > self._deadline:
-            raise DraftmarkError(ErrorCode.TIMEOUT, f"the scan of shard-{self.request.shard_id} exceeded timeout_ms")
+            check_budget()
 
 
 class _ScanService:
-    def __init__(self, host: ReplicaHost) -> None:
+    def __init__(self, host: ReplicaHost, node_id: str) -> None:
         self._host = host
-        self._foreground_pool = _ScanPool("refine", thread_count=2, max_scan_count=16, niceness=0)
-        self._background_pool = _ScanPool("scan", thread_count=2, max_scan_count=256, niceness=5)
-        self._scans: set[_Scan] = set()
+        self._node_id = node_id
+        self._foreground_executor = FairExecutor(2, 16, "refinement scans")
+        self._background_executor = FairExecutor(2, 256, "scans", niceness=5)
+        self._scan_ids: dict[asyncio.Timeout, bytes] = {}
+        self._retained_responses: dict[bytes, tuple[ScanResponse, QueryBudget]] = {}
 
     async def scan_shard(self, request: ScanRequest) -> ScanResponse:
-        pool = self._background_pool if request.is_background else self._foreground_pool
-        if pool.scan_count >= pool.max_scan_count:
-            raise DraftmarkError(ErrorCode.OVERLOADED, f"the node is at its limit of {pool.max_scan_count} scans")
-        scan = _Scan(request)
-        self._scans.add(scan)
-        pool.scan_count += 1
-        try:
-            chunks = await self._open_rows(request)
-            return await asyncio.get_running_loop().run_in_executor(pool.executor, scan.run, chunks)
-        finally:
-            scan.cancellation.set()
-            pool.scan_count -= 1
-            self._scans.discard(scan)
+        response = self._take_response(request.scan_id) or await self._run_scan(request)
+        if response.payload_bytes <= request.max_payload_bytes:
+            return response
+        self._take_response(request.scan_id)  # Of a concurrent retry.
+        budget = QueryBudget(request.user_name)
+        budget.set_size(response.payload_bytes)
+        self._retained_responses[request.scan_id] = (response, budget)
+        retention_s = min(request.timeout_s, _MAX_RETENTION_S)
+        asyncio.get_running_loop().call_later(retention_s, self._take_response, request.scan_id)
+        return msgspec.structs.replace(response, payload=None)
 
     async def cancel_scan(self, scan_id: bytes) -> Empty:
-        for scan in self._scans:
-            if scan.request.scan_id == scan_id:
-                scan.cancellation.set()
+        self._take_response(scan_id)
+        for timeout, other_id in self._scan_ids.items():
+            if other_id == scan_id and not timeout.expired():
+                timeout.reschedule(0)
         return Empty()
 
-    async def _open_rows(self, request: ScanRequest) -> Iterator[pa.Table]:
+    def _take_response(self, scan_id: bytes) -> ScanResponse | None:
+        if scan_id not in self._retained_responses:
+            return None
+        response, budget = self._retained_responses.pop(scan_id)
+        budget.set_size(0)
+        return response
+
+    async def _run_scan(self, request: ScanRequest) -> ScanResponse:
+        executor = self._background_executor if request.is_background else self._foreground_executor
+        timeout = asyncio.timeout(request.timeout_s)
+        self._scan_ids[timeout] = request.scan_id
+        try:
+            async with timeout:
+                while True:
+                    with suppress(MemoryPoolError), QueryBudget(request.user_name, may_exceed_pool=True):
+                        store = await self._wait_for_store(request)
+                        return await executor.run_function(_Scan(request, store, self._node_id).run, request.is_cheap)
+                    await asyncio.sleep(_MEMORY_RETRY_INTERVAL_S)
+        except TimeoutError:
+            message = f"the scan of shard-{request.shard_id} exceeded timeout_ms"
+            raise DraftmarkError(ErrorCode.TIMEOUT, message) from None
+        finally:
+            del self._scan_ids[timeout]
+
+    async def _wait_for_store(self, request: ScanRequest) -> ShardStore:
         try:
             await self._host.get_store(request.shard_id).wait_closed(request.through_tick, _CATCH_UP_TIMEOUT_S)
         except DraftmarkError as error:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, error.message) from None
-        predicate, columns = _plan_read(request)
-        return self._host.get_store(request.shard_id).read_rows(
-            request.schema, request.after_tick, request.through_tick, columns, predicate
-        )
+        return self._host.get_store(request.shard_id)
 
 
 def register_scan_service(context: ProcessContext, host: ReplicaHost) -> None:
-    service = _ScanService(host)
+    service = _ScanService(host, context.node_config.node_id)
     context.rpc_server.register(SCAN_SHARD, service.scan_shard)
     context.rpc_server.register(CANCEL_SCAN, service.cancel_scan)
 
@@ -159,15 +190,18 @@ def create_preview_schema(schema: TableSchema, columns: tuple[str, ...]) -> pa.S
     )
 
 
-def _collect_preview(schema: TableSchema, preview: Preview, chunks: Iterator[pa.Table]) -> bytes:
+def _collect_preview(schema: TableSchema, preview: Preview, chunks: Iterator[pa.Table]) -> tuple[memoryview, bool]:
+    """Return the matching rows, and whether they reach the limit."""
     preview_schema = create_preview_schema(schema, preview.columns)
     remaining_count = preview.limit
     sink = pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, preview_schema) as writer:
         for chunk in chunks:
             indices = match_rows(preview.predicate, chunk).nonzero()[0][:remaining_count]
-            writer.write_table(chunk.select(preview.columns).take(indices).cast(preview_schema))
+            rows = chunk.select(preview.columns).take(indices)
+            charge_bytes(PREVIEW_COPY_COUNT * measure_decoded_table(rows), "the rows of the preview")
+            writer.write_table(rows.cast(preview_schema))
             remaining_count -= len(indices)
             if not remaining_count:
                 break
-    return sink.getvalue().to_pybytes()
+    return memoryview(sink.getvalue()), not remaining_count

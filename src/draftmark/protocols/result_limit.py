@@ -55,6 +55,8 @@ class ResultLimit:
     def admit_result(self, holder: ResultHolder, size_bytes: int) -> None:
         size_bytes += holder.size_bytes
         capacity_bytes = MAX_HELD_RESULT_BYTES * (_LARGE_RESULT_SHARE if size_bytes > _MAX_SMALL_RESULT_BYTES else 1)
+        if holder in self.holders and size_bytes > _USER_SHARE * capacity_bytes:
+            raise _build_overload_error()
         same_user = {other for other in self.holders - {holder} if other.user_name == holder.user_name}
         self._evict_stalled_holders(same_user, _USER_SHARE * capacity_bytes - size_bytes)
         self._evict_stalled_holders(self.holders - {holder}, capacity_bytes - size_bytes)
@@ -67,17 +69,21 @@ class ResultLimit:
         now = time.monotonic()
         stalled = [holder for holder in holders if now - holder.progress_time >= MIN_STALL_S]
         if sum(holder.size_bytes for holder in stalled) < excess_bytes:
-            raise DraftmarkError(
-                ErrorCode.OVERLOADED,
-                f"the results that clients have not yet read are at the gateway's limit of "
-                f"{MAX_HELD_RESULT_BYTES >> 20} MiB, or at this user's share of it; retry later",
-            )
+            raise _build_overload_error()
         stalled.sort(key=lambda holder: holder.size_bytes * (now - holder.progress_time))
         while excess_bytes > 0 and stalled:
             holder = stalled.pop()
             excess_bytes -= holder.size_bytes
             self.holders.discard(holder)
             holder.abort_connection()
+
+
+def _build_overload_error() -> DraftmarkError:
+    return DraftmarkError(
+        ErrorCode.OVERLOADED,
+        f"unread results and open portals are at the gateway's limit of {MAX_HELD_RESULT_BYTES >> 20} MiB, or at this "
+        "user's share of it; retry later",
+    )
 
 
 RESULT_LIMIT = ResultLimit()  # Of this process.

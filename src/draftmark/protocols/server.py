@@ -1,12 +1,15 @@
 """The gateway process: one GatewayService behind the HTTP and PostgreSQL listeners."""
 
 import asyncio
+import ctypes
 import gc
 import logging
+import os
 import sys
 from contextlib import AsyncExitStack
 
 import psutil
+import pyarrow as pa
 
 from draftmark.config import GatewayConfig
 from draftmark.coordinator.context import open_context
@@ -14,6 +17,7 @@ from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
 from draftmark.protocols.http.server import HttpServer
 from draftmark.protocols.postgres.server import start_postgres_server
+from draftmark.tasks import gather_or_cancel
 from draftmark.tls import create_server_context
 
 # How long a busy thread can keep the GIL from the event loop each time the loop needs it. The default is 5 ms.
@@ -23,6 +27,10 @@ _SWITCH_INTERVAL_S = 0.0005
 _GC_THRESHOLDS = (2000, 10, 100)
 _MEMORY_CHECK_INTERVAL_S = 20.0
 _FULL_COLLECTION_GROWTH_BYTES = 128 << 20
+_HEAP_CHECK_INTERVAL_S = 0.25
+_MAX_HEAP_BYTES = 768 << 20
+_LOW_MMAP_THRESHOLD_BYTES = 1 << 20
+_M_MMAP_THRESHOLD = -3  # From malloc.h.
 # The supervisor imports this module before it forks the gateways of a host, so they inherit the same memory.
 _SHARED_READS = SharedReads()
 
@@ -45,7 +53,20 @@ async def run_gateway(config: GatewayConfig) -> None:
         http_port = await http_server.start(config.listen_host, config.http_port, ssl_context)
         stack.push_async_callback(http_server.close)
         logger.info("gateway %s serves HTTP on port %d", config.gateway_id, http_port)
-        await _collect_garbage_on_growth()
+        await gather_or_cancel([_collect_garbage_on_growth(), _limit_heap_growth()])
+
+
+async def _limit_heap_growth() -> None:
+    """While the process is large, map large buffers separately: freed ones would leave gaps that glibc cannot reuse."""
+    process, mallopt = psutil.Process(), getattr(ctypes.CDLL(None), "mallopt", None)
+    default_threshold_bytes = int(os.environ.get("MALLOC_MMAP_THRESHOLD_", _LOW_MMAP_THRESHOLD_BYTES))
+    was_large = False
+    while mallopt:
+        await asyncio.sleep(_HEAP_CHECK_INTERVAL_S)
+        memory = process.memory_info()
+        if (is_large := memory.rss - memory.shared > _MAX_HEAP_BYTES) != was_large:
+            mallopt(_M_MMAP_THRESHOLD, _LOW_MMAP_THRESHOLD_BYTES if is_large else default_threshold_bytes)
+            was_large = is_large
 
 
 async def _collect_garbage_on_growth() -> None:
@@ -57,6 +78,7 @@ async def _collect_garbage_on_growth() -> None:
         size_bytes = process.memory_info().rss
         if size_bytes > min_size_bytes + _FULL_COLLECTION_GROWTH_BYTES:
             gc.collect()
+            pa.default_memory_pool().release_unused()  # Returns the free pages of the heap to the system.
             min_size_bytes = process.memory_info().rss
         else:
             min_size_bytes = min(min_size_bytes, size_bytes)

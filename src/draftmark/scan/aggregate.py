@@ -10,9 +10,11 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from draftmark.arrow_streams import encode_stream
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.scan.predicates import collect_columns, match_rows
 from draftmark.scan.states import Groups, build_state, compute_percentiles, finish_state, merge_states
 from draftmark.schema import TableSchema
@@ -31,18 +33,22 @@ from draftmark.sql.aggregation import (
 from draftmark.sql.arrays import convert_to_numpy, encode_groups, get_null_mask
 from draftmark.sql.buckets import compute_bucket_labels
 from draftmark.sql.cell_limit import MAX_CELL_COUNT, check_cell_count
+from draftmark.table_sizes import measure_decoded_array
 
 MAX_PERCENTILE_VALUE_COUNT = 5_000_000
 
 _FORMAT_VERSION = 2
 _CHUNK_ROW_COUNT = 1 << 18  # Keeps the temporary arrays in the CPU's cache.
 _MAX_PENDING_TABLE_COUNT = 64
+_MIN_BATCH_BYTES = 128 << 20  # Of all accumulators of a scan together.
+_COPY_COUNT = 2  # Merging or encoding a table copies it.
+_MAX_UNMEASURED_TEXT_BYTES = 1 << 20
 _ALL_ROWS = And()
 
 
 class _Partial(msgspec.Struct, array_like=True):
     version: int
-    tables: list[bytes]
+    tables: list[memoryview]
 
 
 class _StateTable(NamedTuple):
@@ -52,6 +58,9 @@ class _StateTable(NamedTuple):
     @property
     def group_count(self) -> int:
         return len(self.states[0][0])
+
+    def list_arrays(self) -> list[pa.Array]:
+        return [*self.keys, *(part for state in self.states for part in state)]
 
 
 def _compute_key(key: GroupKey, values: pa.Array) -> pa.Array:
@@ -67,8 +76,28 @@ def _compute_key(key: GroupKey, values: pa.Array) -> pa.Array:
 
 def _compact_dictionary(key: pa.Array) -> pa.Array:
     """Text keys stay dictionary-encoded, so that merging hashes each distinct text only once."""
-    is_sparse = pa.types.is_dictionary(key.type) and len(key.dictionary) > 2 * len(key)
-    return key.dictionary_decode().dictionary_encode() if is_sparse else key
+    if not pa.types.is_dictionary(key.type) or len(key.dictionary) <= 2 * len(key):
+        return key
+    encoded = key.indices.dictionary_encode()
+    return pa.DictionaryArray.from_arrays(encoded.indices, key.dictionary.take(encoded.dictionary))
+
+
+def _decode_key(key: pa.Array) -> pa.Array:
+    if not pa.types.is_dictionary(key.type):
+        return key
+    charge_bytes(measure_decoded_array(key), "the texts of the group keys")
+    return key.dictionary_decode()
+
+
+def _charge_text_extremes(groups: Groups, values: pa.DictionaryArray) -> None:
+    """Charge for the longest text of each group, since MIN and MAX copy one text per group out of the dictionary."""
+    lengths = convert_to_numpy(pc.binary_length(values.dictionary))
+    size_bytes = groups.group_count * int(lengths.max(initial=0))
+    if size_bytes > _MAX_UNMEASURED_TEXT_BYTES:
+        max_lengths = np.zeros(groups.group_count, lengths.dtype)
+        np.maximum.at(max_lengths, groups.codes, lengths[convert_to_numpy(values.indices)])
+        size_bytes = int(max_lengths.sum())
+    charge_bytes(size_bytes, "the texts of MIN and MAX")
 
 
 def _group_by_keys(keys: list[pa.Array], row_count: int) -> tuple[Groups, list[pa.Array]]:
@@ -92,6 +121,7 @@ def _aggregate_rows(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
     row_counts = groups.count_inputs()
     states = []
     for measure in aggregation.measures:
+        check_budget()
         values = arrays.get(measure.column or "")
         is_included = (
             None if measure.filter == _ALL_ROWS or not row_count else _match_filter(measure.filter, rows, row_count)
@@ -104,6 +134,8 @@ def _aggregate_rows(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
             states.append([pa.array(counts)])
         else:
             included_values = values if is_included is None else values.filter(pa.array(is_included))
+            if pa.types.is_dictionary(values.type):
+                _charge_text_extremes(included_groups, included_values)
             states.append(build_state(measure.function, included_groups, counts, included_values))
     return _StateTable(keys, states)
 
@@ -116,19 +148,35 @@ def _match_filter(predicate: Predicate, rows: pa.Table, row_count: int) -> np.nd
 class _Accumulator:
     """Merges state tables in batches that grow with the result, so that the total work is linear."""
 
-    def __init__(self, schema: TableSchema, aggregation: Aggregation, is_value_counts: bool) -> None:
+    def __init__(
+        self, schema: TableSchema, aggregation: Aggregation, is_value_counts: bool, accumulator_count: int
+    ) -> None:
         self.aggregation = aggregation
         self._is_value_counts = is_value_counts
         self._tables = [_aggregate_rows(aggregation, schema.to_arrow().empty_table())]
         self._state_sizes = [len(state) for state in self._tables[0].states]
+        self._charged_bytes = self._merged_bytes = 0
+        self._min_batch_bytes = _MIN_BATCH_BYTES // accumulator_count
 
-    def add_table(self, table: _StateTable) -> None:
+    def add_rows(self, rows: pa.Table) -> None:
+        with ByteScope():
+            table = _aggregate_rows(self.aggregation, rows)
+        self._add_table(table)
+
+    def _charge_table(self, table: _StateTable, freed_bytes: int = 0) -> None:
+        size_bytes = _COPY_COUNT * sum(array.get_total_buffer_size() for array in table.list_arrays()) - freed_bytes
+        charge_bytes(size_bytes, "the values of the exact percentiles" if self._is_value_counts else "the groups")
+        self._charged_bytes += size_bytes
+
+    def _add_table(self, table: _StateTable) -> None:
+        self._charge_table(table)
         self._tables.append(table)
         pending_count = sum(pending.group_count for pending in self._tables[1:])
         min_batch_count = min(_CHUNK_ROW_COUNT, MAX_CELL_COUNT // len(self.aggregation.measures))
         if (
             pending_count > max(self._tables[0].group_count, min_batch_count)
             or len(self._tables) > _MAX_PENDING_TABLE_COUNT
+            or (len(self._tables) > 2 and self._charged_bytes > 2 * self._merged_bytes + self._min_batch_bytes)
         ):
             self.merge_tables()
 
@@ -141,9 +189,12 @@ class _Accumulator:
         check_cell_count(groups.group_count, len(self.aggregation.measures))
         states = []
         for index, measure in enumerate(self.aggregation.measures):
+            check_budget()
             parts = zip(*(table.states[index] for table in self._tables), strict=True)
             states.append(merge_states(measure.function, groups, list(map(pa.concat_arrays, parts))))
         self._tables = [_StateTable(keys, states)]
+        self._charge_table(self._tables[0], self._charged_bytes)
+        self._merged_bytes = self._charged_bytes
         return self._tables[0]
 
     def _check_group_count(self, group_count: int) -> None:
@@ -156,18 +207,19 @@ class _Accumulator:
         if not self._is_value_counts and group_count > MAX_GROUP_COUNT:
             raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"the result has more than {MAX_GROUP_COUNT:,} groups")
 
-    def encode_table(self) -> bytes:
-        table = self.merge_tables()
-        arrays = [*table.keys, *(part for state in table.states for part in state)]
+    def encode_table(self) -> memoryview:
+        """Also frees the table."""
+        arrays = self.merge_tables().list_arrays()
+        self._tables.clear()
         batch = pa.record_batch(arrays, names=[str(index) for index in range(len(arrays))])
-        return encode_stream(batch).to_pybytes()
+        return memoryview(encode_stream(batch))
 
-    def add_encoded_table(self, encoded_table: bytes) -> None:
-        batch = pa.ipc.open_stream(encoded_table).read_next_batch()
+    def add_encoded_table(self, encoded_table: memoryview) -> None:
+        batch = pa.ipc.open_stream(bytes(encoded_table)).read_next_batch()  # The copy aligns the buffers.
         batch.validate(full=True)
         columns = iter(batch.columns)
         keys = [next(columns) for _ in self.aggregation.group_keys]
-        self.add_table(_StateTable(keys, [[next(columns) for _ in range(size)] for size in self._state_sizes]))
+        self._add_table(_StateTable(keys, [[next(columns) for _ in range(size)] for size in self._state_sizes]))
 
 
 def _list_percentile_inputs(aggregation: Aggregation) -> list[tuple[str, Predicate]]:
@@ -178,11 +230,17 @@ def _list_percentile_inputs(aggregation: Aggregation) -> list[tuple[str, Predica
 def _create_accumulators(schema: TableSchema, aggregation: Aggregation) -> list[_Accumulator]:
     count = Measure("count")
     measures = tuple(count if measure.function == "percentile" else measure for measure in aggregation.measures)
-    accumulators = [_Accumulator(schema, msgspec.structs.replace(aggregation, measures=measures or (count,)), False)]
-    for column, condition in _list_percentile_inputs(aggregation):
+    percentile_inputs = _list_percentile_inputs(aggregation)
+    accumulator_count = 1 + len(percentile_inputs)
+    accumulators = [
+        _Accumulator(
+            schema, msgspec.structs.replace(aggregation, measures=measures or (count,)), False, accumulator_count
+        )
+    ]
+    for column, condition in percentile_inputs:
         predicate = And((aggregation.predicate, condition, RangeCondition(column, ((None, None),))))
         value_counts = Aggregation(predicate, (*aggregation.group_keys, ColumnKey(column)), (count,))
-        accumulators.append(_Accumulator(schema, value_counts, True))
+        accumulators.append(_Accumulator(schema, value_counts, True, accumulator_count))
     return accumulators
 
 
@@ -193,7 +251,7 @@ def scan_rows(schema: TableSchema, aggregation: Aggregation, chunks: Iterable[pa
         for chunk in chunks:
             for batch in chunk.to_batches(_CHUNK_ROW_COUNT):
                 for accumulator in accumulators:
-                    accumulator.add_table(_aggregate_rows(accumulator.aggregation, pa.Table.from_batches([batch])))
+                    accumulator.add_rows(pa.Table.from_batches([batch]))
         tables = [accumulator.encode_table() for accumulator in accumulators]
     return msgspec.msgpack.encode(_Partial(_FORMAT_VERSION, tables))
 
@@ -206,23 +264,40 @@ def _finish_percentile(table: _StateTable, value_counts: _StateTable, fraction: 
     return compute_percentiles(groups, values, counts, fraction)
 
 
-def merge_partials(schema: TableSchema, aggregation: Aggregation, partials: Iterable[bytes]) -> GroupEstimates:
-    accumulators = _create_accumulators(schema, aggregation)
-    with np.errstate(over="ignore", invalid="ignore"):
-        for encoded_partial in partials:
-            partial = msgspec.msgpack.decode(encoded_partial, type=_Partial)
-            if partial.version != _FORMAT_VERSION:
-                raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"a partial result has unknown version {partial.version}")
-            for accumulator, encoded_table in zip(accumulators, partial.tables, strict=True):
+class PartialMerger:
+    """Merges partial results as they arrive, so that its memory does not grow with the number of shards."""
+
+    def __init__(self, schema: TableSchema, aggregation: Aggregation) -> None:
+        self._aggregation = aggregation
+        self._accumulators = _create_accumulators(schema, aggregation)
+
+    def add_partial(self, encoded_partial: bytes | memoryview) -> None:
+        partial = msgspec.msgpack.decode(encoded_partial, type=_Partial)
+        if partial.version != _FORMAT_VERSION:
+            raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"a partial result has unknown version {partial.version}")
+        with np.errstate(over="ignore", invalid="ignore"):
+            for accumulator, encoded_table in zip(self._accumulators, partial.tables, strict=True):
                 accumulator.add_encoded_table(encoded_table)
-        table, *value_tables = [accumulator.merge_tables() for accumulator in accumulators]
-    value_counts = dict(zip(_list_percentile_inputs(aggregation), value_tables, strict=True))
-    measures = []
-    for measure, state in zip(aggregation.measures, table.states, strict=False):
-        if measure.function == "percentile":
-            values = _finish_percentile(table, value_counts[measure.column or "", measure.filter], measure.fraction)
-        else:
-            values = finish_state(measure.function, state)
-        measures.append(Interval(values, values, values))
-    keys = [key.dictionary_decode() if pa.types.is_dictionary(key.type) else key for key in table.keys]
-    return GroupEstimates(tuple(keys), tuple(measures), table.group_count)
+
+    def finish_groups(self) -> GroupEstimates:
+        with np.errstate(over="ignore", invalid="ignore"):
+            table, *value_tables = [accumulator.merge_tables() for accumulator in self._accumulators]
+        value_counts = dict(zip(_list_percentile_inputs(self._aggregation), value_tables, strict=True))
+        measures = []
+        for measure, state in zip(self._aggregation.measures, table.states, strict=False):
+            check_budget()
+            if measure.function == "percentile":
+                values = _finish_percentile(table, value_counts[measure.column or "", measure.filter], measure.fraction)
+            else:
+                values = finish_state(measure.function, state)
+            measures.append(Interval(values, values, values))
+        return GroupEstimates(tuple(map(_decode_key, table.keys)), tuple(measures), table.group_count)
+
+
+def merge_partials(
+    schema: TableSchema, aggregation: Aggregation, partials: Iterable[bytes | memoryview]
+) -> GroupEstimates:
+    merger = PartialMerger(schema, aggregation)
+    for partial in partials:
+        merger.add_partial(partial)
+    return merger.finish_groups()

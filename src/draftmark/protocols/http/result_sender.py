@@ -43,11 +43,11 @@ class ResultSender:
         try:
             holder.reserve_bytes(add_buffer_bytes(table_bytes))
             if table_bytes > _MAX_WHOLE_TABLE_BYTES:
-                async for piece in self._encode_in_thread(iter(encode_result(result))):
+                async for piece in self._encode_in_thread(encode_result(result)):
                     await _write_piece(request, response, piece, holder)
                 return response
             if content_type not in bodies:
-                bodies[content_type] = [piece async for piece in self._encode_in_thread(iter(encode_result(result)))]
+                bodies[content_type] = [piece async for piece in self._encode_in_thread(encode_result(result))]
             response.content_length = body_bytes = sum(map(len, bodies[content_type]))
             holder.reserve_bytes(body_bytes)
             for piece in bodies[content_type]:

@@ -1,5 +1,7 @@
-"""Encodes a QueryResult as JSON or as an Arrow stream."""
+"""Encodes a QueryResult as JSON or as an Arrow stream, one slice at a time, so that no body is whole in memory."""
 
+import io
+from collections.abc import Iterator
 from typing import Any
 
 import msgspec
@@ -8,27 +10,34 @@ import pyarrow as pa
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.http.json_rows import encode_rows
 from draftmark.sql.plan import find_may_be_empty_index
+from draftmark.table_sizes import slice_table
 
+_JSON_SLICE_BYTES = 512 << 10
+_ARROW_SLICE_BYTES = 2 << 20
 _ARROW_OPTIONS = pa.ipc.IpcWriteOptions(use_threads=False)
 
 
-def encode_json(result: QueryResult) -> list[bytes | memoryview]:
-    """Return the body in pieces: joining those of a large result would hold the GIL for long."""
-    head = msgspec.json.encode({"columns": result.table.schema.names})[:-1]
-    tail = msgspec.json.encode(_collect_answer_fields(result))[1:]
-    return [head, b',"rows":[', *encode_rows(result.table), b"],", tail]
+def encode_json(result: QueryResult) -> Iterator[bytes | memoryview]:
+    yield msgspec.json.encode({"columns": result.table.schema.names})[:-1] + b',"rows":['
+    for index, rows in enumerate(slice_table(result.table, _JSON_SLICE_BYTES)):
+        yield b"".join([b"," if index else b"", *encode_rows(rows)])
+    yield b"]," + msgspec.json.encode(_collect_answer_fields(result))[1:]
 
 
-def encode_arrow(result: QueryResult) -> list[bytes | memoryview]:
+def encode_arrow(result: QueryResult) -> Iterator[bytes | memoryview]:
     metadata = {
         name: value if isinstance(value, str) else msgspec.json.encode(value)
         for name, value in _collect_answer_fields(result).items()
     }
     table = result.table.replace_schema_metadata(metadata)
-    sink = pa.BufferOutputStream()
+    sink = io.BytesIO()
     with pa.ipc.new_stream(sink, table.schema, options=_ARROW_OPTIONS) as writer:
-        writer.write_table(table)
-    return [memoryview(sink.getvalue()).cast("B")]
+        for rows in slice_table(table, _ARROW_SLICE_BYTES):
+            writer.write_table(rows)
+            yield sink.getvalue()
+            sink.seek(0)
+            sink.truncate()
+    yield sink.getvalue()
 
 
 def _collect_answer_fields(result: QueryResult) -> dict[str, Any]:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import ssl
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 import msgspec
 from aiohttp import web
@@ -18,6 +19,7 @@ from draftmark.protocols.http.listener import Listener
 
 MAX_CONNECTION_COUNT = 8192
 
+_DISCARD_TIMEOUT_S = 30
 _STATUS_BY_CODE = {
     ErrorCode.UNKNOWN_TABLE: 404,
     ErrorCode.ALREADY_EXISTS: 409,
@@ -40,9 +42,10 @@ class HttpServer:
     def __init__(self, gateway: Gateway, registry: CollectorRegistry) -> None:
         self._gateway = gateway
         self._handlers = Handlers(gateway, registry)
+        self._discard_lock = asyncio.Lock()
         console_routes = create_console_routes()
         self._public_paths = {"/ready", *(route.path for route in console_routes)}
-        application = web.Application(middlewares=[self._handle_request])
+        application = web.Application(middlewares=[self._discard_unread_body, self._handle_request])
         application.add_routes(
             [
                 web.post("/v1/query", self._handlers.execute_query),
@@ -81,6 +84,22 @@ class HttpServer:
         server = self._runner.server
         assert server is not None
         return server() if len(server.connections) < MAX_CONNECTION_COUNT else _RefusingProtocol()
+
+    @web.middleware
+    async def _discard_unread_body(
+        self, request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
+    ) -> web.StreamResponse:
+        """Read refused bodies at one chunk per loop iteration in all. Unpaced, hundreds stall the loop for seconds."""
+        response = await handler(request)
+        if not request.content.is_eof():
+            with suppress(TimeoutError, ConnectionError, web.RequestPayloadError):
+                await response.prepare(request)
+                await response.write_eof()
+                async with asyncio.timeout(_DISCARD_TIMEOUT_S):
+                    while await request.content.readany():
+                        async with self._discard_lock:
+                            await asyncio.sleep(0)
+        return response
 
     @web.middleware
     async def _handle_request(

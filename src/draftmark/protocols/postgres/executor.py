@@ -60,7 +60,7 @@ class Executor:
         if await self._is_catalog_query(statement):
             response = await self._query_catalog(statement.bind_parameters(_add_casts(literals, oids)), False)
             self._apply_effects(response)
-            return self._hold_result(Result("SELECT", response.columns, _RowList(response.decode_rows())))
+            return self._hold_result(Result("SELECT", response.columns, response.decode_rows()))
         request = msgspec.structs.replace(self._settings.request, sql=sql)
         is_query = statement.keyword in (*QUERY_KEYWORDS, "explain")  # As in PostgreSQL, DDL outlives its client.
         with self._connection.watch_disconnect(self._backend.cancel_statement) if is_query else nullcontext():
@@ -87,7 +87,8 @@ class Executor:
 
     def _hold_result(self, result: Result) -> Result:
         """Count the rows against the gateway's limit until they are freed: once sent, or when their portal closes."""
-        rows = result.rows
+        # A new object, since the result cache may keep the original.
+        rows = result.rows = result.rows.slice(0) if isinstance(result.rows, pa.Table) else _RowList(result.rows)
         size_bytes = add_buffer_bytes(measure_table(rows) if isinstance(rows, pa.Table) else _measure_value(rows))
         self._result_holder.reserve_bytes(size_bytes)
         weakref.finalize(rows, self._result_holder.release_bytes, size_bytes)

@@ -1,0 +1,41 @@
+"""Scans in many pieces, with payloads that the nodes retain, on a gateway whose thresholds are lowered."""
+
+import numpy as np
+import pytest
+
+from draftmark.gateway import scan_collectors, scanner
+from draftmark.gateway.api import QueryRequest
+from draftmark.replication.client import ShardClient
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("has_replica_changes", [False, True])
+async def test_pieces_cover_each_row_once(cluster, session, open_gateway, monkeypatch, has_replica_changes):
+    monkeypatch.setattr(scanner, "_FIRST_PIECE_ROW_COUNT", 1)
+    monkeypatch.setattr(scanner, "_MAX_UNANNOUNCED_BYTES", 0)
+    monkeypatch.setattr(scan_collectors, "_MAX_PENDING_BYTES", 0)
+    call_replica, after_ticks = ShardClient.call_replica, set()
+
+    async def record_call(client, shard_id, method, request, timeout_s, hedge_after_s, node_id=None):
+        after_ticks.add(request.after_tick)
+        if has_replica_changes:
+            node_id = next(node.node_id for node in cluster.nodes if node.node_id != node_id)
+        return await call_replica(client, shard_id, method, request, timeout_s, hedge_after_s, node_id)
+
+    monkeypatch.setattr(ShardClient, "call_replica", record_call)
+    table = session.create_table("id BIGINT", "group_columns = 'id'")
+    for ids in np.arange(3000).reshape(3, -1):
+        session.run_query("SELECT 1", min_watermark=session.insert_columns(table, id=ids))
+    async with open_gateway() as gateway:
+        user = await gateway.authenticate_token(cluster.token)
+        totals, rows = [
+            await gateway.execute_statement(QueryRequest(sql, "exact"), user)
+            for sql in (f"SELECT SUM(id) AS s, median(id) AS m FROM {table}", f"SELECT id FROM {table} LIMIT 2990")
+        ]
+    assert (totals.table["s"][0].as_py(), totals.table["m"][0].as_py(), totals.rows_scanned) == (
+        4_498_500,
+        1499.5,
+        3000,
+    )
+    assert len(rows.table["id"].unique()) == rows.table.num_rows == 2990
+    assert len(after_ticks) >= 3
