@@ -73,6 +73,7 @@ class QueryBudget:
         self.is_cancelled = False
         self.check_cpu_time: Callable[[float], None] | None = None
         self._pooled_bytes = 0
+        self._was_large = False
 
     def __enter__(self) -> "QueryBudget":
         self._token = _current_budget.set(self)
@@ -80,7 +81,8 @@ class QueryBudget:
 
     def __exit__(self, error_type: object, error: BaseException | None, error_traceback: object) -> None:
         # Tracebacks are often part of a cycle, which would keep the query's arrays until a full garbage collection.
-        while error is not None:
+        # UNAVAILABLE errors are shared between tasks, and clearing the frame of a suspended coroutine would close it.
+        while self._was_large and isinstance(error, DraftmarkError) and error.code is not ErrorCode.UNAVAILABLE:
             traceback.clear_frames(error.__traceback__)
             error = error.__context__
         self.is_cancelled = True
@@ -91,6 +93,7 @@ class QueryBudget:
         with _pool.lock:
             pooled_bytes = size_bytes if size_bytes > _MAX_UNPOOLED_BYTES and not self.is_cancelled else 0
             if pooled_bytes != self._pooled_bytes:
+                self._was_large = True
                 _pool.add_bytes(self, pooled_bytes - self._pooled_bytes)
             self.size_bytes, self._pooled_bytes = size_bytes, pooled_bytes
 

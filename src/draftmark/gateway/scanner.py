@@ -29,6 +29,7 @@ from draftmark.query_budget import ByteScope, charge_bytes, get_user_name
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates
+from draftmark.tasks import cancel_tasks
 
 # A shard is scanned in pieces, so that little work is lost when its replica stalls; see journal/query-budgets.md.
 _FIRST_PIECE_ROW_COUNT = 8_000_000
@@ -165,22 +166,27 @@ class ShardScanner:
             async with slots:
                 return await self._scan_shard(scope, shard_id, scan, _MAX_UNANNOUNCED_BYTES // len(selected))
 
+        async def collect_payloads() -> None:
+            for task in shard_tasks:
+                if collector.is_complete():
+                    task.cancel()
+                    continue
+                pieces = await task
+                while pieces and not collector.is_complete():
+                    await collector.add_payload(await self._fetch_payload(scan, *pieces.pop(0)))
+
+        shard_tasks = [
+            asyncio.create_task(scan_in_slot(shard_id, index * job.shard_interval_s))
+            for index, shard_id in enumerate(selected)
+        ]
+        tasks: list[asyncio.Task[object]] = [*shard_tasks, asyncio.create_task(collect_payloads())]
         try:
-            async with asyncio.TaskGroup() as group:
-                tasks = [
-                    group.create_task(scan_in_slot(shard_id, index * job.shard_interval_s))
-                    for index, shard_id in enumerate(selected)
-                ]
-                for task in tasks:
-                    if collector.is_complete():
-                        task.cancel()
-                        continue
-                    pieces = await task
-                    while pieces and not collector.is_complete():
-                        await collector.add_payload(await self._fetch_payload(scan, *pieces.pop(0)))
-        except* DraftmarkError as errors:
-            raise errors.exceptions[0] from None
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+            for task in tasks:
+                if task.done() and not task.cancelled():
+                    task.result()
         finally:
+            await cancel_tasks(tasks)
             for request in scan.open_requests.values():
                 self._cancel_scan(request)
             scan.open_requests.clear()

@@ -9,7 +9,6 @@ import sys
 from contextlib import AsyncExitStack
 
 import psutil
-import pyarrow as pa
 
 from draftmark.config import GatewayConfig
 from draftmark.coordinator.context import open_context
@@ -78,7 +77,6 @@ async def _collect_garbage_on_growth() -> None:
         size_bytes = process.memory_info().rss
         if size_bytes > min_size_bytes + _FULL_COLLECTION_GROWTH_BYTES:
             gc.collect()
-            pa.default_memory_pool().release_unused()  # Returns the free pages of the heap to the system.
             min_size_bytes = process.memory_info().rss
         else:
             min_size_bytes = min(min_size_bytes, size_bytes)
