@@ -23,6 +23,7 @@ from draftmark.errors import DraftmarkError
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 from draftmark.sql.executor import execute_select
+from draftmark.sql.model_aggregations import check_model_support
 from draftmark.sql.parser import parse_statement
 from draftmark.sql.planner import plan_select
 from draftmark.sql.statements import Select
@@ -112,9 +113,13 @@ def answer_from_models(
 ) -> tuple[pa.Table, float]:
     """Return the answer and its CPU time in milliseconds, from SQL text to Arrow table."""
 
+    def estimate_groups(aggregation: Aggregation) -> GroupEstimates:
+        check_model_support(aggregation)
+        return estimator.estimate_groups(aggregation, confidence)
+
     async def measure_query() -> tuple[pa.Table, float]:
         start_s = time.thread_time()
-        source = AggregateSource(lambda aggregation: estimator.estimate_groups(aggregation, confidence))
+        source = AggregateSource(estimate_groups)
         try:
             return await execute_query(schema, sql, source), 1000 * (time.thread_time() - start_s)
         except Exception as error:

@@ -14,12 +14,13 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.ingest.writer import BatchWriter
 from draftmark.model.model_set import ModelSet
-from draftmark.scan.predicates import collect_columns, list_conjuncts
+from draftmark.scan.predicates import list_column_conjuncts, list_conjuncts
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
     Aggregation,
     And,
     ColumnKey,
+    ExpressionCondition,
     GroupEstimates,
     Measure,
     Or,
@@ -210,7 +211,7 @@ def _estimate_key_overhead_rows(scope: RowScope) -> float:
 
 def _estimate_segment_share(query: ModelQuery) -> float:
     """Return the share of the table's segments that the query's time range does not prune."""
-    conjuncts = _list_column_conjuncts(query, query.scope.schema.time_column)
+    conjuncts = list_column_conjuncts(query.aggregation.predicate, query.scope.schema.time_column)
     if not conjuncts or not query.scope.row_count:
         return 1.0
     return min(_count_rows(query, conjuncts, ())[1].sum() / query.scope.row_count + _EXTRA_SEGMENT_SHARE, 1.0)
@@ -221,14 +222,8 @@ def _estimate_read_rows(
 ) -> tuple[GroupEstimates, np.ndarray]:
     """Count, from the models, the rows that pass the conditions by which storage prunes."""
     schema = query.scope.schema
-    conjuncts = _list_column_conjuncts(query, schema.time_column, *schema.group_columns[:1])
+    conjuncts = list_column_conjuncts(query.aggregation.predicate, schema.time_column, *schema.group_columns[:1])
     return _count_rows(query, [*conjuncts, *list_conjuncts(key_condition)], group_keys)
-
-
-def _list_column_conjuncts(query: ModelQuery, *columns: str | None) -> list[Predicate]:
-    """Return the conjuncts of the query's predicate that each depend on just one of `columns`."""
-    column_sets = [{column} for column in columns]
-    return [item for item in list_conjuncts(query.aggregation.predicate) if collect_columns(item) in column_sets]
 
 
 def _count_rows(
@@ -247,7 +242,7 @@ def _extract_key_values(predicate: Predicate, column: str) -> set[str | int | No
         if isinstance(predicate, And):
             return min(value_sets, key=len, default=None)
         return set().union(*value_sets) if len(value_sets) == len(results) else None
-    if predicate.column != column:
+    if isinstance(predicate, ExpressionCondition) or predicate.column != column:
         return None
     values: set[str | int | None] = {None} if predicate.matches_null else set()
     if isinstance(predicate, TextCondition):

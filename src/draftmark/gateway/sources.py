@@ -17,6 +17,7 @@ from draftmark.gateway.served_view import ServedView
 from draftmark.model.model_set import ModelSet
 from draftmark.node.scan_service import Preview
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Predicate
+from draftmark.sql.model_aggregations import check_model_support
 from draftmark.sql.projection import GroupSelector
 
 
@@ -54,6 +55,7 @@ class ModelSource(ExactSource):
     is_fully_refined: bool = True  # Each aggregation so far is known to meet `max_error` by itself.
 
     async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
+        check_model_support(aggregation)
         engines, schema = self.engines, self.scope.schema
         model_set = self.view.get_model_set(schema)
         widening = engines.auditor.get_widening(schema, aggregation)

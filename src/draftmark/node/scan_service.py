@@ -16,7 +16,7 @@ from draftmark.node.replica_host import ReplicaHost
 from draftmark.query_budget import MemoryPoolError, QueryBudget, charge_bytes, check_budget
 from draftmark.rpc import Empty, Method
 from draftmark.scan.aggregate import scan_rows
-from draftmark.scan.predicates import collect_columns, match_rows
+from draftmark.scan.predicates import collect_columns, collect_input_columns, match_rows
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, Predicate
 from draftmark.storage.shard_store import ShardStore
@@ -176,9 +176,7 @@ def _plan_read(request: ScanRequest) -> tuple[Predicate, list[str]]:
         predicate, names = request.preview.predicate, set(request.preview.columns)
     else:
         assert request.aggregation
-        predicate, names = request.aggregation.predicate, {key.column for key in request.aggregation.group_keys}
-        for measure in request.aggregation.measures:
-            names |= collect_columns(measure.filter) | ({measure.column} if measure.column else set())
+        predicate, names = request.aggregation.predicate, collect_input_columns(request.aggregation)
     return predicate, sorted(names | collect_columns(predicate)) or [request.schema.columns[0].name]
 
 

@@ -1,7 +1,7 @@
 """Exact aggregation of rows into partial results, and the merging of those across shards.
 
 A partial is a list of tables of group keys and states. The first holds every measure but the percentiles. For each
-column and filter of a percentile, another counts the rows of each (group, value), so it is exact and bounded.
+operand and filter of a percentile, another counts the rows of each (group, value), so it is exact and bounded.
 """
 
 from collections.abc import Iterable
@@ -15,7 +15,7 @@ import pyarrow.compute as pc
 from draftmark.arrow_streams import encode_stream
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import ByteScope, charge_bytes, check_budget
-from draftmark.scan.predicates import collect_columns, match_rows
+from draftmark.scan.predicates import collect_input_columns, match_rows
 from draftmark.scan.states import Groups, build_state, compute_percentiles, finish_state, merge_states
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
@@ -27,12 +27,13 @@ from draftmark.sql.aggregation import (
     GroupKey,
     Interval,
     Measure,
-    Predicate,
-    RangeCondition,
+    RowExpression,
 )
-from draftmark.sql.arrays import convert_to_numpy, encode_groups, get_null_mask
+from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy, encode_groups, get_null_mask
 from draftmark.sql.buckets import compute_bucket_labels
 from draftmark.sql.cell_limit import MAX_CELL_COUNT, check_cell_count
+from draftmark.sql.expressions import SqlType
+from draftmark.sql.row_expressions import evaluate_rows
 from draftmark.table_sizes import measure_decoded_array
 
 MAX_PERCENTILE_VALUE_COUNT = 5_000_000
@@ -107,14 +108,14 @@ def _group_by_keys(keys: list[pa.Array], row_count: int) -> tuple[Groups, list[p
 
 def _aggregate_rows(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
     """Aggregate rows whose columns have one chunk each."""
-    columns = {key.column for key in aggregation.group_keys}
-    for measure in aggregation.measures:
-        columns |= collect_columns(measure.filter) | ({measure.column} if measure.column else set())
+    columns = collect_input_columns(aggregation)
     row_count = rows.num_rows
     is_match = match_rows(aggregation.predicate, rows)
     rows = rows.select(sorted(columns))
     if (match_count := int(np.count_nonzero(is_match))) < row_count:
         rows, row_count = rows.filter(pa.array(is_match)) if columns else rows, match_count
+    if not columns:  # A table without columns does not keep its row count.
+        rows = pa.table([pa.nulls(row_count)], names=[""])
     arrays = {name: rows[name].chunk(0) if row_count else pa.array([], rows[name].type) for name in columns}
     groups, keys = _group_by_keys([_compute_key(key, arrays[key.column]) for key in aggregation.group_keys], row_count)
     check_cell_count(groups.group_count, len(aggregation.measures))
@@ -123,13 +124,15 @@ def _aggregate_rows(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
     for measure in aggregation.measures:
         check_budget()
         values = arrays.get(measure.column or "")
-        is_included = (
-            None if measure.filter == _ALL_ROWS or not row_count else _match_filter(measure.filter, rows, row_count)
-        )
+        is_included = None if measure.filter == _ALL_ROWS or not row_count else match_rows(measure.filter, rows)
+        included_groups = groups
+        if measure.expression:
+            values = _evaluate_operand(measure.expression, rows, is_included)
+            included_groups, is_included = groups.filter_inputs(is_included), None
         if values is not None and values.null_count:
             is_included = ~get_null_mask(values) if is_included is None else is_included & ~get_null_mask(values)
-        included_groups = groups if is_included is None else Groups(groups.codes[is_included], groups.group_count)
-        counts = row_counts if is_included is None else included_groups.count_inputs()
+        included_groups = included_groups.filter_inputs(is_included)
+        counts = row_counts if included_groups is groups else included_groups.count_inputs()
         if values is None or measure.function == "count":
             states.append([pa.array(counts)])
         else:
@@ -140,9 +143,26 @@ def _aggregate_rows(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
     return _StateTable(keys, states)
 
 
-def _match_filter(predicate: Predicate, rows: pa.Table, row_count: int) -> np.ndarray:
-    # A table without columns does not keep its row count, but then the predicate is constant.
-    return match_rows(predicate, rows if rows.num_columns else pa.table([pa.nulls(row_count)], names=[""]))
+def _evaluate_operand(expression: RowExpression, rows: pa.Table, is_included: np.ndarray | None) -> pa.Array:
+    """The type of the result does not depend on the values, so that the states of all chunks can be merged."""
+    values = evaluate_rows(expression, rows, is_included)
+    return values.cast(WIDE_INTEGER_TYPE) if expression.type == SqlType.WIDE_INTEGER else values
+
+
+def _count_values(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
+    """Count the rows of each group and each non-NULL operand of the only measure. The operand is the last key."""
+    (measure,) = aggregation.measures
+    is_match = match_rows(And((aggregation.predicate, measure.filter)), rows)
+    rows = rows.select(sorted(collect_input_columns(aggregation)) or rows.column_names[:1]).filter(pa.array(is_match))
+    if measure.expression:
+        values = _evaluate_operand(measure.expression, rows, None)
+    else:
+        values = rows[measure.column].combine_chunks()
+    keys = [_compute_key(key, rows[key.column].combine_chunks()) for key in aggregation.group_keys]
+    keys.append(_compute_key(ColumnKey(""), values))
+    keys = [key.filter(values.is_valid()) for key in keys] if values.null_count else keys
+    groups, keys = _group_by_keys(keys, len(keys[-1]))
+    return _StateTable(keys, [[pa.array(groups.count_inputs())]])
 
 
 class _Accumulator:
@@ -153,14 +173,15 @@ class _Accumulator:
     ) -> None:
         self.aggregation = aggregation
         self._is_value_counts = is_value_counts
-        self._tables = [_aggregate_rows(aggregation, schema.to_arrow().empty_table())]
+        self._build_table = _count_values if is_value_counts else _aggregate_rows
+        self._tables = [self._build_table(aggregation, schema.to_arrow().empty_table())]
         self._state_sizes = [len(state) for state in self._tables[0].states]
         self._charged_bytes = self._merged_bytes = 0
         self._min_batch_bytes = _MIN_BATCH_BYTES // accumulator_count
 
     def add_rows(self, rows: pa.Table) -> None:
         with ByteScope():
-            table = _aggregate_rows(self.aggregation, rows)
+            table = self._build_table(self.aggregation, rows)
         self._add_table(table)
 
     def _charge_table(self, table: _StateTable, freed_bytes: int = 0) -> None:
@@ -199,9 +220,10 @@ class _Accumulator:
 
     def _check_group_count(self, group_count: int) -> None:
         if self._is_value_counts and group_count > MAX_PERCENTILE_VALUE_COUNT:
+            operand = f'"{column}"' if (column := self.aggregation.measures[0].column) else "an expression"
             raise DraftmarkError(
                 ErrorCode.LIMIT_EXCEEDED,
-                f'an exact percentile of "{self.aggregation.group_keys[-1].column}" covers more than '
+                f"an exact percentile of {operand} covers more than "
                 f"{MAX_PERCENTILE_VALUE_COUNT:,} distinct values in all groups; narrow the filter or use mode 'model'",
             )
         if not self._is_value_counts and group_count > MAX_GROUP_COUNT:
@@ -218,13 +240,17 @@ class _Accumulator:
         batch = pa.ipc.open_stream(bytes(encoded_table)).read_next_batch()  # The copy aligns the buffers.
         batch.validate(full=True)
         columns = iter(batch.columns)
-        keys = [next(columns) for _ in self.aggregation.group_keys]
+        keys = [next(columns) for _ in self._tables[0].keys]
         self._add_table(_StateTable(keys, [[next(columns) for _ in range(size)] for size in self._state_sizes]))
 
 
-def _list_percentile_inputs(aggregation: Aggregation) -> list[tuple[str, Predicate]]:
-    percentiles = [measure for measure in aggregation.measures if measure.function == "percentile"]
-    return list(dict.fromkeys((measure.column or "", measure.filter) for measure in percentiles))
+def _get_value_input(measure: Measure) -> Measure:
+    """Return what the measures that can share a table of value counts have in common."""
+    return Measure("count", measure.column, measure.filter, expression=measure.expression)
+
+
+def _list_percentile_inputs(aggregation: Aggregation) -> list[Measure]:
+    return list(dict.fromkeys(_get_value_input(item) for item in aggregation.measures if item.function == "percentile"))
 
 
 def _create_accumulators(schema: TableSchema, aggregation: Aggregation) -> list[_Accumulator]:
@@ -237,9 +263,8 @@ def _create_accumulators(schema: TableSchema, aggregation: Aggregation) -> list[
             schema, msgspec.structs.replace(aggregation, measures=measures or (count,)), False, accumulator_count
         )
     ]
-    for column, condition in percentile_inputs:
-        predicate = And((aggregation.predicate, condition, RangeCondition(column, ((None, None),))))
-        value_counts = Aggregation(predicate, (*aggregation.group_keys, ColumnKey(column)), (count,))
+    for measure in percentile_inputs:
+        value_counts = Aggregation(aggregation.predicate, aggregation.group_keys, (measure,))
         accumulators.append(_Accumulator(schema, value_counts, True, accumulator_count))
     return accumulators
 
@@ -287,7 +312,7 @@ class PartialMerger:
         for measure, state in zip(self._aggregation.measures, table.states, strict=False):
             check_budget()
             if measure.function == "percentile":
-                values = _finish_percentile(table, value_counts[measure.column or "", measure.filter], measure.fraction)
+                values = _finish_percentile(table, value_counts[_get_value_input(measure)], measure.fraction)
             else:
                 values = finish_state(measure.function, state)
             measures.append(Interval(values, values, values))

@@ -5,9 +5,18 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.query_budget import check_budget
-from draftmark.sql.aggregation import And, Or, Predicate, RangeCondition, TextCondition
+from draftmark.sql.aggregation import (
+    Aggregation,
+    And,
+    ExpressionCondition,
+    Or,
+    Predicate,
+    RangeCondition,
+    TextCondition,
+)
 from draftmark.sql.arrays import convert_to_numpy, get_null_mask
 from draftmark.sql.letter_case import match_pattern
+from draftmark.sql.row_expressions import collect_expression_columns, match_expression
 
 _MAX_COMPARED_RANGES = 6  # Beyond this, one binary search is faster than a pass per range.
 
@@ -15,13 +24,39 @@ _MAX_COMPARED_RANGES = 6  # Beyond this, one binary search is faster than a pass
 def collect_columns(predicate: Predicate) -> set[str]:
     if isinstance(predicate, And | Or):
         return {column for operand in predicate.operands for column in collect_columns(operand)}
-    return {predicate.column}
+    return (
+        collect_expression_columns(predicate.expression)
+        if isinstance(predicate, ExpressionCondition)
+        else {predicate.column}
+    )
+
+
+def collect_input_columns(aggregation: Aggregation) -> set[str]:
+    """Return the columns of the group keys and measures."""
+    columns = {key.column for key in aggregation.group_keys}
+    for measure in aggregation.measures:
+        columns |= collect_columns(measure.filter) | ({measure.column} if measure.column else set())
+        columns |= collect_expression_columns(measure.expression) if measure.expression else set()
+    return columns
+
+
+def has_expressions(predicate: Predicate) -> bool:
+    if isinstance(predicate, And | Or):
+        return any(map(has_expressions, predicate.operands))
+    return type(predicate) is ExpressionCondition
 
 
 def list_conjuncts(predicate: Predicate) -> list[Predicate]:
     if isinstance(predicate, And):
         return [conjunct for operand in predicate.operands for conjunct in list_conjuncts(operand)]
     return [predicate]
+
+
+def list_column_conjuncts(predicate: Predicate, *columns: str | None) -> list[Predicate]:
+    """Return the conjuncts that each select ranges or texts of just one of `columns`."""
+    column_sets = [{column} for column in columns]
+    conjuncts = list_conjuncts(predicate)
+    return [item for item in conjuncts if collect_columns(item) in column_sets and not has_expressions(item)]
 
 
 def _match_ranges(condition: RangeCondition, numbers: np.ndarray) -> np.ndarray:
@@ -68,14 +103,20 @@ def match_values(condition: RangeCondition | TextCondition, values: pa.Array) ->
     return is_match
 
 
-def match_rows(predicate: Predicate, rows: pa.Table) -> np.ndarray:
-    """Return whether each row satisfies `predicate`."""
+def match_rows(predicate: Predicate, rows: pa.Table, is_active: np.ndarray | None = None) -> np.ndarray:
+    """Return whether each row satisfies `predicate`. The result is arbitrary outside the mask `is_active`."""
     if isinstance(predicate, And | Or):
-        combine = np.logical_and if isinstance(predicate, And) else np.logical_or
-        is_match = np.full(rows.num_rows, isinstance(predicate, And))
+        is_conjunction = isinstance(predicate, And)
+        combine = np.logical_and if is_conjunction else np.logical_or
+        is_match = np.full(rows.num_rows, is_conjunction)
         for operand in predicate.operands:
             check_budget()
-            combine(is_match, match_rows(operand, rows), out=is_match)
+            is_undecided = None
+            if has_expressions(operand):
+                is_undecided = (is_match == is_conjunction) & (True if is_active is None else is_active)
+            combine(is_match, match_rows(operand, rows, is_undecided), out=is_match)
         return is_match
+    if isinstance(predicate, ExpressionCondition):
+        return match_expression(predicate.expression, rows, is_active) != predicate.is_negated
     matches = [match_values(predicate, chunk) for chunk in rows.column(predicate.column).chunks]
     return matches[0] if len(matches) == 1 else np.concatenate([np.empty(0, dtype=np.bool_), *matches])

@@ -8,11 +8,15 @@ import pyarrow.compute as pc
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy, get_null_mask
+from draftmark.sql.expressions import SqlType
+from draftmark.sql.vectors import build_exact_vector, store_vector
 
 # An integer sum is high * 2^40 + low. With at most 2^22 addends at a time, low cannot overflow, and high holds any sum
 # of 2^40 rows.
 _LOW_BIT_COUNT = 40
 _LOW_MASK = (1 << _LOW_BIT_COUNT) - 1
+# A sum of 128-bit integers is a list of limbs, the least significant first. Only the last has a sign.
+_LIMB_BIT_COUNT, _LIMB_COUNT = 32, 4
 _MIN_DECIMAL_AVERAGE = 1e9  # From here on, a float64 has fewer than 7 fractional digits.
 _AVERAGE_TYPE = pa.decimal128(38, 19)
 
@@ -32,6 +36,9 @@ class Groups(NamedTuple):
         np.add.at(totals, self.codes, values)
         return totals
 
+    def filter_inputs(self, mask: np.ndarray | None) -> "Groups":
+        return self if mask is None else Groups(self.codes[mask], self.group_count)
+
     def count_inputs(self) -> np.ndarray:
         if self.group_count == 1:
             return np.array([len(self.codes)])
@@ -42,6 +49,27 @@ def _add_integers(groups: Groups, high: np.ndarray | None, low: np.ndarray) -> l
     low_totals = groups.add_values(low)
     carries = low_totals >> _LOW_BIT_COUNT
     return [carries if high is None else groups.add_values(high) + carries, low_totals & _LOW_MASK]
+
+
+def _add_limbs(groups: Groups, limbs: list[np.ndarray]) -> list[np.ndarray]:
+    totals = [groups.add_values(limb.astype(np.int64, copy=False)) for limb in limbs]
+    for index in range(_LIMB_COUNT - 1):
+        totals[index + 1] += totals[index] >> _LIMB_BIT_COUNT
+        totals[index] &= (1 << _LIMB_BIT_COUNT) - 1
+    return totals
+
+
+def _split_limbs(values: pa.Array) -> list[np.ndarray]:
+    words = np.frombuffer(values.buffers()[1], np.uint32, _LIMB_COUNT * (values.offset + len(values)))
+    *limbs, last_limb = words.reshape(-1, _LIMB_COUNT)[values.offset :].T
+    return [*limbs, last_limb.view(np.int32)]
+
+
+def _split_floats(values: pa.Array) -> tuple[np.ndarray, np.ndarray]:
+    """Return 128-bit integers as floats, and the errors of that rounding."""
+    low, *limbs = _split_limbs(values)
+    high = ((limbs[2] * 2.0**_LIMB_BIT_COUNT + limbs[1]) * 2.0**_LIMB_BIT_COUNT + limbs[0]) * 2.0**_LIMB_BIT_COUNT
+    return high + low, high - (high + low) + low
 
 
 def _find_extremes(function: str, groups: Groups, values: pa.Array) -> pa.Array:
@@ -56,6 +84,11 @@ def _find_extremes(function: str, groups: Groups, values: pa.Array) -> pa.Array:
         order = pc.array_sort_indices(encoded.dictionary)
         ranks = pa.array(np.argsort(convert_to_numpy(order))[convert_to_numpy(encoded.indices)])
         return encoded.dictionary.take(order).take(_find_extremes(function, Groups(codes, groups.group_count), ranks))
+    if pa.types.is_decimal(values.type):
+        rows = pa.table({"code": codes, "value": values})
+        table = rows.group_by("code", use_threads=False).aggregate([("value", function)])
+        indices = pc.index_in(pa.array(np.arange(groups.group_count)), table["code"].combine_chunks())
+        return table[f"value_{function}"].combine_chunks().take(indices)
     numbers = convert_to_numpy(values)
     extremes = np.full(groups.group_count, numbers.max() if function == "min" else numbers.min())
     (np.minimum if function == "min" else np.maximum).at(extremes, codes, numbers)
@@ -80,10 +113,16 @@ def build_state(function: str, groups: Groups, counts: np.ndarray, values: pa.Ar
     """Return the state of `values`, which have no NULLs; `counts` is their number in each group."""
     if function in ("min", "max"):
         return [_find_extremes(function, groups, values)]
-    numbers = convert_to_numpy(values)
+    residuals: np.ndarray | float = 0.0
+    if not pa.types.is_decimal(values.type):
+        numbers = convert_to_numpy(values)
+    elif function == "stddev":
+        numbers, residuals = _split_floats(values)
+    else:
+        return [pa.array(part) for part in (counts, *_add_limbs(groups, _split_limbs(values)))]
     if function == "stddev":
         pivots = _choose_pivots(groups, numbers)
-        distances = _subtract_pivots(numbers, pivots[groups.codes])
+        distances = _subtract_pivots(numbers, pivots[groups.codes]) + residuals
         means = groups.add_values(distances) / np.maximum(counts, 1)
         parts = [pivots, means, groups.add_values(np.square(distances - means[groups.codes]))]
     elif numbers.dtype.kind == "f":
@@ -107,6 +146,8 @@ def merge_states(function: str, groups: Groups, state: list[pa.Array]) -> list[p
         distances = np.where(has_rows, _subtract_pivots(parts[0], pivots[groups.codes]) + parts[1], 0.0)
         means = groups.add_values(counts * distances) / np.maximum(total_counts, 1)
         parts = [pivots, means, groups.add_values(parts[2] + counts * np.square(distances - means[groups.codes]))]
+    elif len(parts) == _LIMB_COUNT:
+        parts = _add_limbs(groups, parts)
     else:
         parts = _add_integers(groups, *parts) if len(parts) == 2 else list(map(groups.add_values, parts))
     return [pa.array(part) for part in (total_counts, *parts)]
@@ -127,11 +168,23 @@ def _divide_exactly(totals: pa.Array, counts: np.ndarray) -> pa.Array:
     return pc.round(quotients, _AVERAGE_TYPE.scale, "half_towards_infinity").cast(_AVERAGE_TYPE)
 
 
+def _finish_limbs(function: str, limbs: list[np.ndarray], counts: np.ndarray) -> pa.Array:
+    totals = np.sum([limb.astype(object) << (_LIMB_BIT_COUNT * index) for index, limb in enumerate(limbs)], axis=0)
+    if function == "avg":
+        averages = (totals / np.maximum(counts, 1)).astype(np.float64)
+        if not _MIN_DECIMAL_AVERAGE <= np.abs(averages).max(initial=0) < 2.0**63:
+            return pa.array(averages, mask=counts == 0)
+    sums = store_vector(build_exact_vector(totals, counts == 0), SqlType.WIDE_INTEGER).estimate
+    return sums if function == "sum" else _divide_exactly(sums, counts)
+
+
 def finish_state(function: str, state: list[pa.Array]) -> pa.Array:
     """A SUM of BIGINT is int64, or decimal128 if the sum of any group needs it. A large AVG is decimal128 too."""
     if function in ("count", "min", "max"):
         return state[0]
     counts, *parts = map(convert_to_numpy, state)
+    if len(parts) == _LIMB_COUNT:
+        return _finish_limbs(function, parts, counts)
     if function == "stddev":
         values = np.sqrt(parts[2] / np.maximum(counts - 1, 1))
     elif len(parts) == 2 and function == "sum":

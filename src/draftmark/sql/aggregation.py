@@ -36,6 +36,25 @@ class TextCondition(msgspec.Struct, frozen=True, tag=True):
     matches_null: bool = False
 
 
+class RowExpression(msgspec.Struct, frozen=True, cache_hash=True):
+    """The wire form of a SQL expression of a row's stored values. `row_expressions.evaluate_rows` computes it."""
+
+    name: str  # An operator, "column" or "constant".
+    type: str
+    parameter: "int | str | tuple[str | bool, ...] | TimeBucketKey | None" = None
+    arguments: "tuple[RowExpression, ...]" = ()
+
+
+class ExpressionCondition(msgspec.Struct, frozen=True, tag=True):
+    """`expression` is true or, with `is_negated`, is false or NULL.
+
+    It may raise an error, such as division by zero, on rows that earlier operands of an And or Or have decided.
+    """
+
+    expression: RowExpression
+    is_negated: bool = False
+
+
 class And(msgspec.Struct, frozen=True, tag=True):
     """A conjunction; true without operands."""
 
@@ -48,7 +67,7 @@ class Or(msgspec.Struct, frozen=True, tag=True):
     operands: "tuple[Predicate, ...]" = ()
 
 
-Predicate = RangeCondition | TextCondition | And | Or
+Predicate = RangeCondition | TextCondition | ExpressionCondition | And | Or
 
 
 class ColumnKey(msgspec.Struct, frozen=True, tag=True):
@@ -97,21 +116,11 @@ class NumericBucketKey(msgspec.Struct, frozen=True, tag=True):
     scale: int | float = 1
 
 
-class KeyOperator(msgspec.Struct, frozen=True):
-    """A SQL operator on numbers. An argument is the text of a constant, or None for the previous operator's result."""
-
-    name: str
-    arguments: tuple[str | None, ...]
-    result_type: str
-    parameter: int | None
-
-
 class ComputedKey(msgspec.Struct, frozen=True, tag=True):
-    """Group a numeric column by the result of applying `operators` in order: an integer, or the bits of a float64."""
+    """Group by an `expression` of one column. The label is its integer value, or the bits of its float64."""
 
     column: str
-    column_type: str
-    operators: tuple[KeyOperator, ...]
+    expression: RowExpression
     is_increasing: bool  # Whether the label is an integer that never decreases as the column's value grows.
 
 
@@ -120,12 +129,16 @@ GroupKey = ColumnKey | TimeBucketKey | TimeFieldKey | NumericBucketKey | Compute
 
 
 class Measure(msgspec.Struct, frozen=True):
-    """One aggregate over the rows that also pass `filter`. `column` is None only for COUNT(*)."""
+    """One aggregate over the rows that also pass `filter`. Its operand is `column` or `expression`.
+
+    COUNT(*) has neither. `expression` may raise an error, such as division by zero, on rows that do not pass.
+    """
 
     function: Literal["count", "sum", "avg", "min", "max", "stddev", "percentile"]
     column: str | None = None
     filter: Predicate = And()
     fraction: float = 0.5
+    expression: RowExpression | None = None
 
 
 class TopGroups(msgspec.Struct, frozen=True):

@@ -1,30 +1,27 @@
 """Group keys that scans compute for each row, for expressions that can map several values to one group."""
 
-from decimal import Decimal
-
 import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.sql.aggregation import ComputedKey, KeyOperator
+from draftmark.sql.aggregation import ComputedKey
 from draftmark.sql.arrays import convert_to_numpy, flip_negative_bits
-from draftmark.sql.evaluator import evaluate_expression
 from draftmark.sql.expressions import (
     FLOAT_TYPES,
-    INTEGER_TYPES,
     NUMBER_TYPES,
     Call,
     Constant,
     Expression,
     Slot,
     SqlType,
-    TableColumn,
+    collect_column_names,
     create_call,
     get_scale,
+    walk_expression,
 )
-from draftmark.sql.frames import Frame, build_exact_interval
 from draftmark.sql.operators import build_arithmetic, build_cast
 from draftmark.sql.preimages import find_monotonic_column
+from draftmark.sql.row_expressions import encode_expression, evaluate_rows
 
 # These bound the work of listing the edges for a model. An evaluation may take microseconds for each value.
 _MAX_ENUMERATED_VALUE_COUNT = 100_000
@@ -33,31 +30,13 @@ _MIN_PROBE_COUNT = 256
 
 
 def _encode_key(expression: Expression) -> ComputedKey | None:
-    """Return None unless `expression` is a chain of operators on numbers, with one column at its end."""
+    """Return None unless `expression` is arithmetic on one numeric column."""
+    names = collect_column_names(expression)
+    if len(names) != 1 or any(node.type not in NUMBER_TYPES for node in walk_expression(expression)):
+        return None
     monotonic = find_monotonic_column(expression)
     is_increasing = expression.type is SqlType.BIGINT and monotonic is not None and not monotonic[1]
-    operators: list[KeyOperator] = []
-    while type(expression) is Call and expression.type in NUMBER_TYPES:
-        arguments = tuple(str(item.value) if type(item) is Constant else None for item in expression.arguments)
-        if arguments.count(None) != 1:
-            return None
-        operators.insert(0, KeyOperator(expression.name, arguments, expression.type, expression.parameter))
-        expression = expression.arguments[arguments.index(None)]
-    if type(expression) is not TableColumn or expression.type not in NUMBER_TYPES:
-        return None
-    return ComputedKey(expression.name, expression.type, tuple(operators), is_increasing)
-
-
-def _decode_key(key: ComputedKey) -> Expression:
-    expression: Expression = Slot(0, SqlType(key.column_type))
-    for operator in key.operators:
-        sql_type = expression.type
-        parse = int if sql_type in INTEGER_TYPES else float if sql_type in FLOAT_TYPES else Decimal
-        arguments = tuple(
-            expression if text is None else Constant(parse(text), sql_type) for text in operator.arguments
-        )
-        expression = create_call(operator.name, arguments, SqlType(operator.result_type), operator.parameter)
-    return expression
+    return ComputedKey(names[0], encode_expression(expression), is_increasing)
 
 
 def plan_computed_key(call: Call) -> tuple[ComputedKey, Expression] | None:
@@ -78,8 +57,7 @@ def plan_computed_key(call: Call) -> tuple[ComputedKey, Expression] | None:
 
 def compute_key_labels(key: ComputedKey, values: np.ndarray) -> np.ndarray:
     encoded = pa.array(values).dictionary_encode()
-    frame = Frame([build_exact_interval(encoded.dictionary)], len(encoded.dictionary))
-    labels = convert_to_numpy(evaluate_expression(_decode_key(key), frame).estimate)
+    labels = convert_to_numpy(evaluate_rows(key.expression, pa.table({key.column: encoded.dictionary})))
     return (labels + 0).view(np.int64)[convert_to_numpy(encoded.indices)]  # Adding zero turns -0.0 into 0.0.
 
 
@@ -106,7 +84,7 @@ def _search_starts(key: ComputedKey, bounds: np.ndarray) -> np.ndarray | None:
 
 
 def compute_key_edges(key: ComputedKey, low: float, high: float) -> tuple[np.ndarray, np.ndarray]:
-    is_float = key.column_type in FLOAT_TYPES
+    is_float = isinstance(low, float | np.floating)
     message = f"grouping by this expression of \"{key.column}\" needs mode 'exact'"
     try:
         starts = _search_starts(key, np.array([low, high])) if key.is_increasing else None

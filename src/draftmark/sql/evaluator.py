@@ -48,7 +48,7 @@ from draftmark.sql.vectors import (
 # These are monotonic in each argument, so their extremes are at the corners of the arguments' bounds.
 _MONOTONIC_OPERATORS = frozenset(
     {"+", "-", "*", "/", "<", "<=", ">", ">=", "not", "floor", "ceil", "round", "cast", "sqrt", "ln", "log", "exp"}
-    | {"bucket", "unscale", "limit_digits", "count_days"}
+    | {"bucket", "unscale", "limit_digits", "count_days", "shortest_decimal"}
 )
 _TEXT_CHUNK_BYTES = 2 << 20  # Operations on arrays of Python strings hold the GIL, and so delay other queries.
 
@@ -65,6 +65,9 @@ def _apply_kernel(call: Call, operands: list[np.ndarray], is_exact: bool = False
             raise build_range_error(call.type)
         if (left * right if call.name == "*" else left + right) >= 2**63:
             operands = [operand.astype(object) for operand in operands]
+    is_float_unscale = call.name == "unscale" and call.type is SqlType.DOUBLE
+    if is_float_unscale and max(_get_magnitude(operands[0]), 5**call.parameter) > 2**53:
+        operands = [operands[0].astype(object)]  # A division of floats would round twice.
     if call.name in ("/", "%"):
         one: Any = Decimal(1) if is_exact and call.type is SqlType.NUMERIC else 1
         operands = [operands[0], np.where(operands[1] == 0, one, operands[1])]

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from draftmark.sql.aggregation import Predicate, TextCondition, TimeFieldKey
+from draftmark.sql.aggregation import ExpressionCondition, Predicate, TextCondition, TimeFieldKey
 from draftmark.sql.evaluator import evaluate_condition
 from draftmark.sql.expressions import (
     Call,
@@ -15,12 +15,12 @@ from draftmark.sql.expressions import (
     Slot,
     SqlType,
     TableColumn,
-    build_unsupported_error,
     collect_column_names,
-    describe_expression,
+    create_call,
     find_calls,
     replace_nodes,
 )
+from draftmark.sql.fixed_point import remove_decimals
 from draftmark.sql.frames import Frame, build_exact_interval
 from draftmark.sql.grouping import resolve_time_key
 from draftmark.sql.letter_case import convert_case
@@ -34,6 +34,7 @@ from draftmark.sql.predicate_algebra import (
 )
 from draftmark.sql.preimages import Cut, ValueSet, compute_preimage, is_exact_cast
 from draftmark.sql.rewrites import Branch, split_arguments, split_branches
+from draftmark.sql.row_expressions import encode_expression
 from draftmark.sql.time_buckets import compute_time_edges, get_grid
 from draftmark.sql.time_zones import DAY_US
 from draftmark.sql.tokens import check_limit
@@ -45,6 +46,7 @@ MAX_CALENDAR_RANGE_COUNT = 100_000
 MAX_PATTERN_COUNT = 256
 
 _MIRRORED = {"=": "=", "<>": "<>", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
+_NEGATED = {"=": "<>", "<>": "=", "<": ">=", "<=": ">", ">": "<=", ">=": "<"}
 # Each comparison as (base operator, is_negated).
 _BASE_OPERATORS: dict[str, tuple[Any, bool]] = {
     "=": ("in", False), "<>": ("in", True), "<": ("<", False), ">=": ("<", True), "<=": ("<=", False),
@@ -67,16 +69,18 @@ class Prerequisites:
 
 def _compile_text_comparison(
     operand: Expression, operator: Any, values: tuple[str, ...], is_negated: bool
-) -> TextCondition:
+) -> TextCondition | None:
     if type(operand) is Call and (operand.name, operator) in _CASE_OPERATORS:
         if operator != "ilike":  # A value in the other case can never equal the converted column.
             converted = convert_case(operand.name, pa.array(values, pa.string())).to_pylist()
             values = tuple(value for value, other in zip(values, converted, strict=True) if value == other)
         values = tuple(map(escape_pattern, values)) if operator == "in" else values
         operator, operand = _CASE_OPERATORS[operand.name, operator], operand.arguments[0]
-    if type(operand) is not TableColumn:
-        raise build_unsupported_error(f"a filter on {describe_expression(operand)}")
-    return TextCondition(operand.name, operator, values, is_negated)
+    return TextCondition(operand.name, operator, values, is_negated) if type(operand) is TableColumn else None
+
+
+def _negate_comparison(call: Call) -> Expression:
+    return create_call(_NEGATED[call.name], call.arguments, call.type) if call.name in _NEGATED else build_not(call)
 
 
 class FilterCompiler:
@@ -101,7 +105,8 @@ class FilterCompiler:
         if name == "not":
             return self.compile_condition(operand, not truth_value)
         if name == "decode_boolean":
-            return _compile_text_comparison(operand, "in", ("true" if truth_value else "false",), is_negated=False)
+            assert type(operand) is TableColumn
+            return TextCondition(operand.name, "in", ("true" if truth_value else "false",))
         if name == "join_match":
             return self.compile_condition(self._expand_join_match(condition), truth_value)
         if name in ("is_true", "is_null"):
@@ -109,7 +114,9 @@ class FilterCompiler:
             return predicate if truth_value else negate_predicate(predicate)
         branches = split_branches(condition) if name == "case" else split_arguments(condition)
         if len(branches) == 1:
-            return self._compile_comparison(condition, truth_value)
+            return self._compile_comparison(condition, truth_value) or ExpressionCondition(
+                encode_expression(remove_decimals(condition if truth_value else _negate_comparison(condition)))
+            )
         return self._combine_branches(branches, [self.compile_condition(value, truth_value) for _, value in branches])
 
     def _combine_branches(self, branches: list[Branch], predicates: list[Predicate]) -> Predicate:
@@ -153,7 +160,8 @@ class FilterCompiler:
             alternatives.append(build_and(*equalities, build_in(last_operand, last_values)))
         return build_or(*alternatives)
 
-    def _compile_comparison(self, call: Call, truth_value: bool) -> Predicate:
+    def _compile_comparison(self, call: Call, truth_value: bool) -> Predicate | None:
+        """Return None unless `call` selects ranges or texts of one column."""
         if call.depth > 1 and (fields := find_calls(call, "field")):
             return self._compile_calendar_condition(call if truth_value else build_not(call), fields[0])
         name, operand = call.name, call.arguments[0]
@@ -164,13 +172,13 @@ class FilterCompiler:
             if type(operand) is Constant:
                 name, operand, other = _MIRRORED[name], other, operand
             if type(other) is not Constant:
-                raise build_unsupported_error(f"a comparison of two columns ({describe_expression(call)})")
+                return None
             values = (other.value,)
         operator, is_negated = _BASE_OPERATORS[name]
         is_negated = is_negated == truth_value
         if operand.type is SqlType.TEXT:
             condition = _compile_text_comparison(operand, operator, values, is_negated)
-            if condition.operator in ("like", "ilike", "upper_like"):
+            if condition and condition.operator in ("like", "ilike", "upper_like"):
                 self._charge_limit("the number of text patterns", len(condition.operands), MAX_PATTERN_COUNT)
             return condition
         if type(operand) is Call and not (operand.depth == 1 and (operand.name == "unscale" or is_exact_cast(operand))):
@@ -181,12 +189,12 @@ class FilterCompiler:
             return compute_preimage(operand, ValueSet(is_negated, cuts))
         return compute_preimage(operand, ValueSet(not is_negated, [Cut(values[0], operator == "<=")]))
 
-    def _compile_calendar_condition(self, condition: Expression, field_call: Call) -> Predicate:
+    def _compile_calendar_condition(self, condition: Expression, field_call: Call) -> Predicate | None:
         """Turn a condition on a periodic field, such as the hour, into the time ranges in which it is true."""
         key = resolve_time_key(TimeFieldKey("", field_call.parameter), field_call.arguments[0])
         condition = replace_nodes(condition, lambda node: Slot(0, node.type) if node == field_call else None)
         if key is None or collect_column_names(condition):
-            raise build_unsupported_error(f"this filter on {describe_expression(field_call)}")
+            return None
         days = self._prerequisites.occupied_days.get(key.column)
         if days is None:
             return ALL_ROWS

@@ -100,6 +100,12 @@ def _unscale_values(call: Call, values: np.ndarray) -> np.ndarray:
     return values / 10.0**call.parameter
 
 
+def _drop_digits(call: Call, values: np.ndarray) -> np.ndarray:
+    """Divide integers by a power of ten, rounding half away from zero."""
+    divisor = 10**call.parameter
+    return values // divisor + (values % divisor + (values > 0) > divisor // 2)
+
+
 def _require_distinct(call: Call, values: np.ndarray, labels: np.ndarray) -> np.ndarray:
     if len(np.unique(values)) < len(np.unique(labels)):
         hint = "it rounds several buckets or values to one result; group by those instead"
@@ -155,6 +161,8 @@ KERNELS: dict[str, Callable[..., np.ndarray]] = {
     "round": _round_values,
     "cast": _cast_values,
     "unscale": _unscale_values,
+    "drop_digits": _drop_digits,
+    "shortest_decimal": lambda call, values: values,  # See `convert_to_decimals`.
     "decode_boolean": lambda call, values: values == "true",
     "decode_float": lambda call, values: values.view(np.float64),
     "limit_digits": lambda call, values: values,  # See `find_overflows`.

@@ -1,5 +1,7 @@
 """lower() and upper() as in PostgreSQL's C.UTF-8 locale: each character maps to one character, without context."""
 
+import re
+
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -22,4 +24,9 @@ def match_pattern(operator: str, texts: pa.Array, pattern: str) -> pa.Array:
     check_budget()
     if operator == "ilike":
         texts, pattern = convert_case("lower", texts), convert_case("lower", pa.array([pattern]))[0].as_py()
-    return pc.match_like(convert_case("upper", texts) if operator == "upper_like" else texts, pattern)
+    texts = convert_case("upper", texts) if operator == "upper_like" else texts
+    if "\\" not in pattern:  # Arrow's shortcuts for prefixes, suffixes and substrings ignore escapes.
+        return pc.match_like(texts, pattern)
+    tokens = re.findall(r"\\?.", pattern, re.DOTALL)
+    parts = [{"%": ".*", "_": "."}.get(token, f"\\x{{{ord(token[-1]):x}}}") for token in tokens]
+    return pc.match_substring_regex(texts, f"(?s)^{''.join(parts)}$")

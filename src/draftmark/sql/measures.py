@@ -1,4 +1,4 @@
-"""Translation of aggregate calls into arithmetic on measures, which are aggregates of one column under a filter."""
+"""Translation of aggregate calls into arithmetic on measures, which are aggregates of one operand under a filter."""
 
 from fractions import Fraction
 from functools import reduce
@@ -17,11 +17,10 @@ from draftmark.sql.expressions import (
     SqlType,
     TableColumn,
     build_invalid_error,
-    build_unsupported_error,
     create_call,
-    describe_expression,
     replace_nodes,
 )
+from draftmark.sql.fixed_point import decode_sortable, encode_sortable, merge_terms
 from draftmark.sql.numbers import convert_number, is_terminating
 from draftmark.sql.operators import (
     build_and,
@@ -61,7 +60,7 @@ class AggregateFunction(NamedTuple):
 
 class MeasureRequest(NamedTuple):
     function: Any
-    column: str | None
+    operand: Expression | None
     filter: Expression
     fraction: float = 0.5
 
@@ -126,6 +125,13 @@ def _add_values(values: list[Expression]) -> Expression:
     return reduce(lambda left, right: build_arithmetic("+", left, right), values)
 
 
+def _get_form(value: Expression, max_column_count: int = MAX_MEASURE_COUNT) -> LinearForm:
+    """Return `value` as a linear combination of numeric columns or, failing that, of one row expression."""
+    form = extract_linear_form(value)
+    has_plain_terms = all(type(term) is TableColumn and term.type in NUMBER_TYPES for term in form.coefficients)
+    return form if has_plain_terms and len(form.coefficients) <= max_column_count else merge_terms(value)
+
+
 class MeasurePlanner:
     """Collects the distinct measures of one aggregation. Measure i is Slot `first_slot_index` + i."""
 
@@ -134,12 +140,12 @@ class MeasurePlanner:
         self.slots: dict[MeasureRequest, Slot] = {}
 
     def add_measure(
-        self, function: str, column: TableColumn | None, condition: Expression, fraction: float = 0.5
+        self, function: str, operand: Expression | None, condition: Expression, fraction: float = 0.5
     ) -> Slot:
-        request = MeasureRequest(function, column.name if column else None, condition, fraction)
+        request = MeasureRequest(function, operand, condition, fraction)
         if request not in self.slots:
             check_limit("the number of aggregates", len(self.slots) + 1, MAX_MEASURE_COUNT)
-            slot_type = get_aggregate_type(function, column.type if column else SqlType.BIGINT)
+            slot_type = get_aggregate_type(function, operand.type if operand else SqlType.BIGINT)
             if (function, slot_type) == ("sum", SqlType.REAL):  # Only the final result is rounded to float32.
                 slot_type = SqlType.DOUBLE
             self.slots[request] = Slot(self._first_slot_index + len(self.slots), slot_type)
@@ -167,11 +173,10 @@ class MeasurePlanner:
         if function in ("min", "max"):
             extremes = [self._expand_extreme(function, branch) for branch in branches]
             return build_extreme("<=" if function == "min" else ">=", extremes)
-        has_one_term = len(branches) == 1 and len(self._get_form(function, branches[0].value).coefficients) == 1
-        if function != "sum" and has_one_term:
-            return self._expand_branch(call, branches[0])
         if function not in ("sum", "avg"):
-            raise build_unsupported_error(f"{function}() of an expression that is not linear in one column")
+            return self._expand_branch(call, branches[0] if len(branches) == 1 else Branch(condition, operand))
+        if function == "avg" and len(branches) == 1 and len(_get_form(branches[0].value).coefficients) == 1:
+            return self._expand_branch(call, branches[0])
         total = self._expand_sum(call, branches)
         return total if function == "sum" else build_average(total, self._count_values(call))
 
@@ -193,32 +198,25 @@ class MeasurePlanner:
             return self.add_measure("count", None, condition)
         return self.add_measure("count", None, build_and(condition, build_is_not_null(operand)))
 
-    def _get_form(self, function: str, value: Expression) -> LinearForm:
-        form = extract_linear_form(value)
-        for term in form.coefficients:
-            if type(term) is not TableColumn or term.type not in NUMBER_TYPES:
-                hint = "the argument must be a linear combination of numeric columns, or a CASE of those"
-                raise build_unsupported_error(f"{function}() of {describe_expression(term)}", hint)
-        return form
-
     def _expand_extreme(self, function: str, branch: Branch) -> Expression:
         """The extreme of a monotonic function is that function of an extreme, and so is rounded as each row is."""
         if type(branch.value) is Constant:
             return build_unless_empty(branch.value, self.add_measure("count", None, branch.condition))
         if (monotonic := find_monotonic_column(branch.value)) is None:
-            hint = "the argument must be a monotonic function of one column, or a CASE of those"
-            raise build_unsupported_error(f"{function}() of {describe_expression(branch.value)}", hint)
+            measure = self.add_measure(function, encode_sortable(branch.value), branch.condition)
+            return decode_sortable(measure, branch.value)
         column, is_decreasing = monotonic
         measure = self.add_measure("min" if (function == "min") != is_decreasing else "max", column, branch.condition)
         return replace_nodes(branch.value, lambda node: measure if node == column else None)
 
     def _expand_branch(self, call: Call, branch: Branch) -> Expression:
-        """Expand AVG, STDDEV or a percentile of a * column + b."""
+        """Expand AVG, STDDEV or a percentile of a * term + b."""
         function, fraction = call.parameter
-        form = self._get_form(function, branch.value)
-        ((column, slope),) = form.coefficients.items()
-        assert type(column) is TableColumn
-        measure = self.add_measure(function, column, branch.condition, 1 - fraction if slope < 0 else fraction)
+        form = _get_form(branch.value, max_column_count=1)
+        ((term, slope),) = form.coefficients.items() or [(Constant(0, SqlType.BIGINT), Fraction(1))]
+        if function == "percentile" and term.type is SqlType.WIDE_INTEGER:
+            term = build_cast(term, SqlType.DOUBLE)
+        measure = self.add_measure(function, term, branch.condition, 1 - fraction if slope < 0 else fraction)
         value = _scale_value(measure, abs(slope) if function == "stddev" else slope, call.type)
         if function == "stddev" or form.constant == 0:
             return value
@@ -228,10 +226,9 @@ class MeasurePlanner:
         result_type = SqlType.DOUBLE if call.type in FLOAT_TYPES else get_aggregate_type("sum", call.arguments[0].type)
         terms: list[Expression] = []
         for condition, value in branches:
-            form = self._get_form("sum", value)
+            form = _get_form(value)
             # A row counts only if none of the expression's columns is NULL.
             for column, coefficient in form.coefficients.items():
-                assert type(column) is TableColumn
                 others = [build_is_not_null(other) for other in form.coefficients if other != column]
                 measure = self.add_measure("sum", column, build_and(condition, *others))
                 terms.append(_scale_value(measure, coefficient, result_type))

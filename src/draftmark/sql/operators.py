@@ -32,6 +32,7 @@ from draftmark.sql.literals import (
     parse_timestamp,
 )
 from draftmark.sql.numbers import build_range_error, convert_number
+from draftmark.sql.time_zones import DAY_US
 
 
 def build_call(name: str, arguments: tuple[Expression, ...], result_type: SqlType, parameter: Any = None) -> Expression:
@@ -211,6 +212,8 @@ def build_case(
             break
         if type(condition) is not Constant:
             arguments += (condition, result)
+    if arguments and default.type is SqlType.INTERVAL:
+        raise build_unsupported_error("a choice between intervals that depends on a column")
     return create_call("case", (*arguments, default), default.type) if arguments else default
 
 
@@ -218,10 +221,20 @@ def build_coalesce(operands: Sequence[Expression], time_zone: str = "UTC") -> Ex
     return build_case([(build_is_not_null(operand), operand) for operand in operands[:-1]], operands[-1], time_zone)
 
 
+def count_microseconds(interval: Expression) -> Expression:
+    """Return the length of a constant interval, with months of 30 days, or of a difference of timestamps."""
+    if type(interval) is Constant:
+        duration = interval.value
+        return Constant(duration and duration.months * 30 * DAY_US + duration.fixed_us, SqlType.WIDE_INTEGER)
+    if type(interval) is not Call or interval.name != "-":
+        raise build_unsupported_error("an interval other than a constant or a difference of two timestamps")
+    return create_call("-", interval.arguments, SqlType.WIDE_INTEGER)
+
+
 def build_comparison(name: str, left: Expression, right: Expression, time_zone: str = "UTC") -> Expression:
     left, right = unify_operands(name, left, right, time_zone)
     if left.type is SqlType.INTERVAL:
-        raise build_unsupported_error("a comparison of intervals")
+        left, right = count_microseconds(left), count_microseconds(right)
     return build_call(name, (left, right), SqlType.BOOLEAN)
 
 

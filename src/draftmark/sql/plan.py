@@ -18,6 +18,7 @@ from draftmark.sql.expressions import (
     Expression,
     Slot,
     SqlType,
+    TableColumn,
     find_calls,
     walk_expression,
 )
@@ -27,6 +28,7 @@ from draftmark.sql.measures import MeasureRequest
 from draftmark.sql.operators import build_and
 from draftmark.sql.predicate_algebra import ALL_ROWS
 from draftmark.sql.rewrites import MAX_BRANCH_COUNT
+from draftmark.sql.row_expressions import encode_expression
 from draftmark.sql.tokens import check_limit
 
 # The metadata tells this column from an output of the same name.
@@ -42,6 +44,14 @@ class TableRows:
     condition: Expression = TRUE
     subqueries: "tuple[tuple[int, Stage], ...]" = ()
     is_ordered: bool = False  # The query or an inlined subquery has ORDER BY, which a preview cannot honor.
+
+
+def _compile_measure(request: MeasureRequest, compiler: FilterCompiler) -> Measure:
+    function, operand, condition, fraction = request
+    predicate = ALL_ROWS if condition is TRUE else compiler.compile_condition(condition)
+    if type(operand) is TableColumn:
+        return Measure(function, operand.name, predicate, fraction)
+    return Measure(function, None, predicate, fraction, None if operand is None else encode_expression(operand))
 
 
 @dataclass
@@ -62,12 +72,7 @@ class AggregateScan:
         """Return an aggregation for each combination of key cases. They cover disjoint rows and groups."""
         check_limit("the number of CASE branches in GROUP BY", prod(map(len, self.key_cases)), MAX_BRANCH_COUNT)
         compiler = FilterCompiler(prerequisites)
-        measures = tuple(
-            Measure(
-                function, column, ALL_ROWS if condition is TRUE else compiler.compile_condition(condition), fraction
-            )
-            for function, column, condition, fraction in self.measures
-        )
+        measures = tuple([_compile_measure(request, compiler) for request in self.measures])
         aggregations = []
         for cases in product(*self.key_cases):
             conditions = [case.condition for case in cases if case.condition is not TRUE]

@@ -5,7 +5,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from draftmark.sql.aggregation import And, Or, Predicate, RangeCondition, TextCondition
+from draftmark.sql.aggregation import And, ExpressionCondition, Or, Predicate, RangeCondition, TextCondition
 
 ALL_ROWS, NO_ROWS = And(), Or()
 
@@ -31,6 +31,8 @@ def _list_edges(condition: RangeCondition) -> tuple[bool, list[Any]]:
 def negate_predicate(predicate: Predicate) -> Predicate:
     if isinstance(predicate, TextCondition):
         return replace(predicate, is_negated=not predicate.is_negated, matches_null=not predicate.matches_null)
+    if isinstance(predicate, ExpressionCondition):
+        return replace(predicate, is_negated=not predicate.is_negated)
     if isinstance(predicate, RangeCondition):
         starts_inside, edges = _list_edges(predicate)
         return build_range_condition(predicate.column, not starts_inside, edges, not predicate.matches_null)

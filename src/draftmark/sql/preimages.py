@@ -19,8 +19,6 @@ from draftmark.sql.expressions import (
     Expression,
     SqlType,
     TableColumn,
-    build_unsupported_error,
-    describe_expression,
 )
 from draftmark.sql.kernels import apply_to_values
 from draftmark.sql.literals import MAX_TIMESTAMP_US, MIN_TIMESTAMP_US
@@ -132,7 +130,7 @@ def _search_cut(function: Callable[[Any], Any], is_decreasing: bool, sql_type: S
     return Cut(decode_ordinal(low))
 
 
-def _invert_monotonic_calls(call: Call, values: ValueSet) -> tuple[Expression, ValueSet]:
+def _invert_monotonic_calls(call: Call, values: ValueSet) -> tuple[Expression, ValueSet] | None:
     """Invert the operators down to the next subexpression whose values can be enumerated in order."""
     calls: list[Call] = []
     operand: Expression = call
@@ -140,7 +138,7 @@ def _invert_monotonic_calls(call: Call, values: ValueSet) -> tuple[Expression, V
     while type(operand) is Call and not (calls and operand.type in TIME_TYPES):
         calls.insert(0, operand)
         if (monotonic := _get_monotonic_operand(operand)) is None:
-            raise build_unsupported_error(f"a filter on {describe_expression(operand)}")
+            return None
         operand, is_reversed = monotonic
         is_decreasing ^= is_reversed
 
@@ -160,8 +158,8 @@ def is_exact_cast(call: Call) -> bool:
     return call.name == "cast" and (source_type, call.type) == (SqlType.REAL, SqlType.DOUBLE)
 
 
-def compute_preimage(expression: Expression, values: ValueSet) -> Predicate:
-    """Return the predicate on the rows for which `expression` is in `values`, and so is not NULL."""
+def compute_preimage(expression: Expression, values: ValueSet) -> Predicate | None:
+    """Return the predicate on the rows for which `expression` is in `values`, or None if it cannot be inverted."""
     while type(expression) is Call:
         operand = expression.arguments[0]
         if is_exact_cast(expression):
@@ -173,7 +171,9 @@ def compute_preimage(expression: Expression, values: ValueSet) -> Predicate:
             values, expression = _invert_zone_conversion(expression, values), operand
         elif expression.name == "bucket":
             values, expression = _invert_bucket(expression.parameter, values), operand
+        elif inverted := _invert_monotonic_calls(expression, values):
+            expression, values = inverted
         else:
-            expression, values = _invert_monotonic_calls(expression, values)
+            return None
     assert type(expression) is TableColumn
     return _build_column_condition(expression, values)

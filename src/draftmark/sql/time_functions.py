@@ -23,6 +23,7 @@ from draftmark.sql.operators import (
     build_call,
     build_cast,
     build_zone_conversion,
+    count_microseconds,
     require_constant,
     unify_types,
 )
@@ -117,6 +118,8 @@ def _extract_second(operand: Expression) -> Expression:
 def build_extract(time_zone: str, field: Expression, operand: Expression) -> Expression:
     field_name = normalize_unit(_require_argument(field, SqlType.TEXT, "extract field"))
     if field_name == "epoch" and operand.type is SqlType.INTERVAL:
+        if type(operand) is not Constant:
+            return _convert_to_seconds(count_microseconds(operand))
         duration = _require_argument(operand, SqlType.INTERVAL, "interval")
         years = int(duration.months / 12)
         months_us = years * 1461 * DAY_US // 4 + (duration.months - 12 * years) * 30 * DAY_US
@@ -206,6 +209,8 @@ def _subtract_times(left: Expression, right: Expression, time_zone: str) -> Expr
     if left.type is SqlType.DATE:
         difference = build_call("-", (left, right), SqlType.BIGINT)
         return build_call("count_days", (difference,), SqlType.INTEGER)
+    if type(left) is not Constant or type(right) is not Constant:
+        return build_call("-", (left, right), SqlType.INTERVAL)
     end_us, start_us = (_require_argument(side, side.type, "difference of timestamps") for side in (left, right))
     return Constant(build_duration(0, Fraction(end_us - start_us, DAY_US), 0), SqlType.INTERVAL)
 

@@ -44,6 +44,9 @@ def build_exact_vector(values: np.ndarray, is_null: np.ndarray) -> Vector:
 
 
 def _load_array(values: pa.Array, sql_type: SqlType) -> np.ndarray:
+    if pa.types.is_dictionary(values.type):
+        texts = np.append(_load_array(values.dictionary, sql_type), "")
+        return texts.take(convert_to_numpy(values.indices), mode="clip")
     if pa.types.is_decimal(values.type):
         convert = Decimal if sql_type is SqlType.NUMERIC else int
         return np.fromiter((convert(value or 0) for value in values.to_pylist()), object, len(values))

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from draftmark.sql.aggregation import And, Or, Predicate, RangeCondition
+from draftmark.sql.aggregation import And, ExpressionCondition, Or, Predicate, RangeCondition
 
 # Returns the inclusive bounds of a column's non-NULL values, or None if they are unknown.
 GetBounds = Callable[[str], tuple[Any, Any] | None]
@@ -14,6 +14,8 @@ def can_match(predicate: Predicate, get_bounds: GetBounds) -> bool:
         return all(can_match(operand, get_bounds) for operand in predicate.operands)
     if isinstance(predicate, Or):
         return any(can_match(operand, get_bounds) for operand in predicate.operands)
+    if isinstance(predicate, ExpressionCondition):
+        return True
     if predicate.matches_null or (bounds := get_bounds(predicate.column)) is None:
         return True
     minimum, maximum = bounds

@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from draftmark.scan.predicates import collect_columns, list_conjuncts, match_rows
+from draftmark.scan.predicates import list_column_conjuncts, match_rows
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.storage.column_buffers import combine_column
@@ -160,7 +160,7 @@ def _get_bounds(bounds: dict[str, tuple[Any, Any]], parquet_names: dict[str, str
 
 def _trim_to_keys(table: pa.Table, predicate: Predicate, key: Column, parquet_name: str) -> pa.Table:
     """Drop the rows before the first and after the last one that passes the conditions on the placement key."""
-    conditions = [each for each in list_conjuncts(predicate) if collect_columns(each) == {key.name}]
+    conditions = list_column_conjuncts(predicate, key.name)
     if not conditions:
         return table
     keys = pa.table({key.name: table[parquet_name].cast(ARROW_TYPES[key.storage_type])})

@@ -1,0 +1,123 @@
+"""Expressions of a row's columns: their wire form, and their evaluation on Arrow rows."""
+
+from decimal import Decimal
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.query_budget import ByteScope
+from draftmark.sql.aggregation import RowExpression
+from draftmark.sql.arrays import encode_groups
+from draftmark.sql.evaluator import evaluate_condition, evaluate_expression, evaluate_vector
+from draftmark.sql.expressions import (
+    FLOAT_TYPES,
+    Call,
+    Constant,
+    Expression,
+    Slot,
+    SqlType,
+    TableColumn,
+    create_call,
+    get_scale,
+)
+from draftmark.sql.fixed_point import approximate_number
+from draftmark.sql.frames import Frame, build_exact_interval
+from draftmark.sql.kernels import COMPARISONS
+
+# Constants travel as text, since MessagePack has neither decimals nor integers of more than 64 bits.
+_PARSERS: dict[SqlType, Any] = {
+    **dict.fromkeys(FLOAT_TYPES, float),
+    SqlType.NUMERIC: Decimal,
+    SqlType.TEXT: str,
+    SqlType.BOOLEAN: "True".__eq__,
+}
+_QUOTIENT_TOLERANCE = 1e-14  # Above the relative errors of a float64 quotient and of PostgreSQL's NUMERIC quotient.
+
+
+def encode_expression(expression: Expression) -> RowExpression:
+    if type(expression) is TableColumn:
+        return RowExpression("column", expression.type, expression.name)
+    if type(expression) is Constant:
+        return RowExpression("constant", expression.type, None if expression.value is None else str(expression.value))
+    assert type(expression) is Call
+    parameter = tuple(map(str, sorted(expression.parameter))) if expression.name == "in" else expression.parameter
+    arguments = tuple(map(encode_expression, expression.arguments))
+    return RowExpression(expression.name, expression.type, parameter, arguments)
+
+
+def _decode_node(node: RowExpression, columns: list[str]) -> Expression:
+    sql_type = SqlType(node.type)
+    parameter: Any = node.parameter
+    if node.name == "column":
+        return Slot(columns.index(parameter), sql_type)
+    if node.name == "constant":
+        return Constant(None if parameter is None else _PARSERS.get(sql_type, int)(parameter), sql_type)
+    arguments = tuple([_decode_node(argument, columns) for argument in node.arguments])
+    if node.name == "in":
+        parameter = frozenset(map(_PARSERS.get(arguments[0].type, int), parameter))
+    return create_call(node.name, arguments, sql_type, parameter)
+
+
+def collect_expression_columns(expression: RowExpression) -> set[str]:
+    if expression.name == "column":
+        return {str(expression.parameter)}
+    return set().union(*map(collect_expression_columns, expression.arguments))
+
+
+def _load_inputs(expression: RowExpression, rows: pa.Table) -> tuple[Expression, Frame]:
+    names = sorted(collect_expression_columns(expression))
+    columns = [rows[name].chunk(0) if rows[name].num_chunks == 1 else rows[name].combine_chunks() for name in names]
+    columns = [column.view(pa.int64()) if pa.types.is_timestamp(column.type) else column for column in columns]
+    return _decode_node(expression, names), Frame(list(map(build_exact_interval, columns)), rows.num_rows)
+
+
+def _take_rows(frame: Frame, indices: np.ndarray) -> Frame:
+    return frame.take_rows(indices, frozenset(range(len(frame.columns))))
+
+
+def evaluate_rows(expression: RowExpression, rows: pa.Table, is_active: np.ndarray | None = None) -> pa.Array:
+    """Return the value of each row, or of each row in the mask `is_active`. `rows` has the columns' storage types.
+
+    A number is float64 or int64, or decimal128 if an integer needs it. A time is int64 microseconds.
+    """
+    decoded, frame = _load_inputs(expression, rows)
+    with ByteScope():
+        return evaluate_expression(
+            decoded, frame if is_active is None else _take_rows(frame, np.flatnonzero(is_active))
+        ).estimate
+
+
+def _is_quotient_comparison(condition: Call) -> bool:
+    """Return whether `condition` compares NUMERICs, each of fixed scale or a quotient of two of those."""
+    if condition.name not in COMPARISONS or condition.arguments[0].type is not SqlType.NUMERIC:
+        return False
+    sides = [side.arguments if type(side) is Call and side.name == "/" else (side,) for side in condition.arguments]
+    return all(get_scale(operand) is not None for operands in sides for operand in operands)
+
+
+def _test_condition(condition: Expression, frame: Frame) -> np.ndarray:
+    columns = [column.estimate for column in frame.columns]
+    if all(pa.types.is_dictionary(column.type) for column in columns):  # Texts repeat, and are slow to compare.
+        codes, row_indices = encode_groups(columns, frame.row_count)
+        return evaluate_condition(condition, _take_rows(frame, row_indices))[0][codes]
+    if type(condition) is not Call or not _is_quotient_comparison(condition):
+        return evaluate_condition(condition, frame)[0]
+    # Only the rows whose floats are too close to decide the comparison need Decimals.
+    left, right = (evaluate_vector(approximate_number(side), frame) for side in condition.arguments)
+    has_values = ~(left.is_null | right.is_null)
+    is_true = COMPARISONS[condition.name](left.values, right.values) & has_values
+    indices = np.flatnonzero(np.isclose(left.values, right.values, _QUOTIENT_TOLERANCE, 0) & has_values)
+    is_true[indices] = evaluate_condition(condition, _take_rows(frame, indices))[0]
+    return is_true
+
+
+def match_expression(expression: RowExpression, rows: pa.Table, is_active: np.ndarray | None) -> np.ndarray:
+    """Return whether `expression` is true in each row. Rows outside the mask `is_active` are not evaluated."""
+    condition, frame = _load_inputs(expression, rows)
+    with ByteScope():
+        if is_active is None or is_active.all():
+            return _test_condition(condition, frame)
+        is_true, indices = np.zeros(rows.num_rows, dtype=np.bool_), np.flatnonzero(is_active)
+        is_true[indices] = _test_condition(condition, _take_rows(frame, indices))
+        return is_true
