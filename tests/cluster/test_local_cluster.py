@@ -100,6 +100,20 @@ def test_life_cycle(directory, coordinator, member_count):
     assert "stopped" in run_command("cluster", "status", "--directory", directory)
 
 
+def test_nodes_are_divided_among_simulated_hosts_across_restarts(directory):
+    run_command("cluster", "up", "--directory", directory, "--nodes", 4, "--hosts", 3)
+    insert_rows(directory)
+    run_command("cluster", "down", "--directory", directory)
+    run_command("cluster", "up", "--directory", directory)
+    assert [node["host_id"] for node in read_status(directory)["nodes"]] == ["host-0", "host-1", "host-2", "host-0"]
+    assert_rows_are_intact(directory)
+
+
+def test_more_hosts_than_nodes_are_refused(directory):
+    with pytest.raises(draftmark.DraftmarkError, match="the host count is 4, expected 1 to 3"):
+        start_cluster(directory, node_count=3, host_count=4)
+
+
 def test_membership_changes_under_load_lose_no_row_and_no_answer(directory):
     run_command("cluster", "up", "--directory", directory, "--nodes", 1)
     insert_rows(directory)

@@ -60,6 +60,7 @@ def cluster() -> None:
 @_directory_option
 @click.option("--nodes", type=int, help="Number of nodes in a new cluster.  [default: 3]")
 @click.option("--gateways", type=int, help="Number of gateways in a new cluster.  [default: 1]")
+@click.option("--hosts", type=int, help="Number of simulated servers in a new cluster.  [default: 1]")
 @click.option("--coordinator", type=click.Choice(["embedded", "etcd"]), help="[default: embedded]")
 @_settings_option
 @click.option("--wait/--no-wait", default=True, help="Wait until the cluster answers queries.")
@@ -67,17 +68,22 @@ def start_cluster(
     directory: Path,
     nodes: int | None,
     gateways: int | None,
+    hosts: int | None,
     coordinator: CoordinatorKind | None,
     changes: dict[str, str],
     wait: bool,
 ) -> None:
     """Start a cluster on this host, or the stopped processes of the one in --directory."""
     node_count, gateway_count = 3 if nodes is None else nodes, 1 if gateways is None else gateways
-    cluster_file = local.start_cluster(directory, node_count, gateway_count, coordinator or "embedded", changes, wait)
+    host_count = 1 if hosts is None else hosts
+    cluster_file = local.start_cluster(
+        directory, node_count, gateway_count, coordinator or "embedded", changes, wait, host_count
+    )
     layout = ClusterDirectory(directory).read_layout()
     for option, requested, actual in (
         ("--nodes", nodes, len(layout.nodes)),
         ("--gateways", gateways, len(layout.gateways)),
+        ("--hosts", hosts, layout.host_count),
         ("--coordinator", coordinator, layout.coordinator),
     ):
         if requested not in (None, actual):

@@ -27,11 +27,16 @@ class Layout(msgspec.Struct):
     nodes: dict[str, list[int]]  # The RPC port.
     gateways: dict[str, list[int]]  # The HTTP port and the PostgreSQL port.
     next_node_index: int
+    host_count: int = 1
     format_version: Literal[1] = 1
 
     @property
     def processes(self) -> dict[str, list[int]]:
         return self.coordinators | self.nodes | self.gateways
+
+    def get_host_id(self, name: str) -> str:
+        """Nodes, and likewise gateways, are assigned to the simulated hosts round-robin by the index in their name."""
+        return _HOST_ID if self.host_count == 1 else f"host-{int(name.rpartition('-')[2]) % self.host_count}"
 
 
 class GatewayEntry(msgspec.Struct, frozen=True):
@@ -137,7 +142,7 @@ class ClusterDirectory:
     def get_node_config(self, layout: Layout, node_id: str) -> NodeConfig:
         return NodeConfig(
             node_id=node_id,
-            host_id=_HOST_ID,
+            host_id=layout.get_host_id(node_id),
             data_directory=self.get_data_directory(node_id),
             port=layout.nodes[node_id][0],
             coordinator=self.get_coordinator_config(layout),
@@ -145,10 +150,11 @@ class ClusterDirectory:
         )
 
     def get_gateway_config(self, layout: Layout, gateway_id: str) -> GatewayConfig:
+        host_id = layout.get_host_id(gateway_id)
         return GatewayConfig(
             gateway_id=gateway_id,
-            host_id=_HOST_ID,
-            cache_directory=self.path / "gateway-cache",
+            host_id=host_id,
+            cache_directory=self.path / ("gateway-cache" if host_id == _HOST_ID else f"gateway-cache-{host_id}"),
             http_port=layout.gateways[gateway_id][0],
             postgres_port=layout.gateways[gateway_id][1],
             coordinator=self.get_coordinator_config(layout),

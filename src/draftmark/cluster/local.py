@@ -46,6 +46,7 @@ def start_cluster(
     coordinator: CoordinatorKind = "embedded",
     settings: Settings | None = None,
     wait_until_ready: bool = True,
+    host_count: int = 1,
 ) -> ClusterFile:
     """Create a cluster, or start the stopped processes of the one in `directory` (ignoring the counts and kind).
 
@@ -60,7 +61,11 @@ def start_cluster(
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"cannot create {cluster.path}: {error.strerror}") from None
     with cluster.lock():
         is_new = not cluster.layout_file.exists()
-        layout = create_layout(cluster, node_count, gateway_count, coordinator) if is_new else cluster.read_layout()
+        layout = (
+            create_layout(cluster, node_count, gateway_count, coordinator, host_count)
+            if is_new
+            else cluster.read_layout()
+        )
         with _open_startup(cluster, layout) as startup:
             startup.start_coordinators(settings)
             startup.start_missing([*layout.nodes, *layout.gateways])
@@ -126,10 +131,11 @@ def remove_node(directory: Path | str, node_id: str, report_progress: Callable[[
 
 
 def create_layout(
-    cluster: ClusterDirectory, node_count: int, gateway_count: int, coordinator: CoordinatorKind
+    cluster: ClusterDirectory, node_count: int, gateway_count: int, coordinator: CoordinatorKind, host_count: int = 1
 ) -> Layout:
     _require_count("the node count", node_count, MAX_NODE_COUNT)
     _require_count("the gateway count", gateway_count, MAX_GATEWAY_COUNT)
+    _require_count("the host count", host_count, node_count)
     if coordinator == "etcd":
         if shutil.which("etcd") is None:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, "etcd is not on PATH; install it (Debian: etcd-server)")
