@@ -9,9 +9,10 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.cells.cell import Cell, add_cell
+from draftmark.model.cells.cell_errors import SQUARED_BIAS, VARIANCE, FittedCell, compute_errors
 from draftmark.model.cells.groups import compute_mean_and_variance, compute_row_squares, set_moments
 from draftmark.model.cells.integration import Integral, integrate_key
-from draftmark.model.cells.marginals import EDGE, OVERALL, read_marginals
+from draftmark.model.cells.marginals import OVERALL, read_marginals
 from draftmark.model.cells.regression import FIT, fit_cell, sum_supersets
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_slices import (
@@ -22,13 +23,12 @@ from draftmark.model.cells.time_slices import (
     sum_marginals,
     sum_totals,
 )
-from draftmark.model.format.model import COUNT, COUNTS, MOMENT_COUNT, SERIES, SQUARE, SUM, TOTALS, VALID
-from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
+from draftmark.model.format.model import COUNT, COUNTS, MOMENT_COUNT, SERIES, SQUARE, TOTALS, VALID
+from draftmark.model.simd.lanes import Record, compile_inline, compile_kernel
 
 _MIN_TWO_TREE_ROW_COUNT = 300
 _MIN_ENTRY_COUNT = 64
 _ROWS_PER_ENTRY = 12
-_FLOAT16_ERROR = 2e-4
 
 
 class _Workspace(NamedTuple):
@@ -76,7 +76,7 @@ def calibrate_keys(
         np.array(features),
         np.empty((SERIES + 1, size, MOMENT_COUNT, max_bucket_count | 7), np.float32),
         np.zeros(size, OVERALL),
-        np.empty((2, 3)),
+        np.empty((4, SQUARE)),
         np.empty(size),
         key_values,
         key_values.reshape((2, *shape)),
@@ -111,6 +111,7 @@ def _calibrate_keys(
         patterns = work.table_patterns[tree]
         for time_group in range(len(patterns) - 1, -1, -1):
             _convert_to_patterns(patterns[time_group], patterns[-1], time_group == len(patterns) - 1, min_variance)
+    overall_dependence = _measure_dependence(work.table_patterns[0, -1])
     for position, key in enumerate(keys):
         while key >= tiers[tier_index].first_key + tiers[tier_index].key_count:
             tier_index += 1
@@ -131,7 +132,7 @@ def _calibrate_keys(
             arrivals = sum_arrivals(request, tier_index, key, time_group, time_slice)
             if arrivals.max_count == 0:
                 continue
-            count, variances = arrivals.count, work.row_variances
+            count, variances = arrivals.row_count, work.row_variances
             totals = sum_totals(request, tier, key, time_group, arrivals, variances[0], table_variance, time_slice)
             limits = sum_marginals(
                 request,
@@ -155,12 +156,26 @@ def _calibrate_keys(
                 fit_cell(request, time_slice, features, count, work.table, work.scales, work.factor, work.fits[tree])
                 work.fits[tree].misfit = integrals[tree].misfit
             _blend_fits(work.fits[0], work.fits[tree_count - 1])
-            _compute_errors(request, time_slice, work, key, count, has_sums, table_squares)
-            rates, noises, biases = work.fits[0].rates, work.errors[0], work.errors[1]
-            errors = (noises[0], noises[1], noises[2]), (biases[0], biases[1], biases[2])
-            mean, variance = compute_mean_and_variance(rates)
-            cell = Cell(count * rates[COUNT], *limits, rates[VALID] / rates[COUNT], mean, variance, *errors)
+            patterns, key_row_count = work.table_patterns[0], np.float64(request.marginals.row_counts[key])
+            change = _measure_dependence(patterns[min(time_group, len(patterns) - 1)]) - overall_dependence
+            fitted = FittedCell(count, key_row_count, has_sums, change, table_squares)
+            compute_errors(request, fitted, work.fits[0], work.table, work.overall, time_slice, work.errors)
+            cell = _create_cell(count, limits, work.fits[0].rates, work.errors)
             add_cell(request, totals, time_group, cell, groups[key_groups[position], time_group])
+
+
+@compile_inline
+def _create_cell(row_count: float, limits: tuple[float, float], rates: np.ndarray, errors: np.ndarray) -> Cell:
+    (mean, variance), variances, biases = compute_mean_and_variance(rates), errors[VARIANCE], errors[SQUARED_BIAS]
+    return Cell(
+        row_count * rates[COUNT],
+        *limits,
+        rates[VALID] / rates[COUNT],
+        mean,
+        variance,
+        (variances[0], variances[1], variances[2]),
+        (biases[0], biases[1], biases[2]),
+    )
 
 
 @compile_inline
@@ -218,58 +233,13 @@ def _blend_fits(fit: Record, other: Record) -> None:
 
 
 @compile_inline
-def _compute_errors(
-    request: Request,
-    time_slice: TimeSlice,
-    work: _Workspace,
-    key: int,
-    count: float,
-    has_sums: bool,
-    table_squares: tuple[float, float, float],
-) -> None:
-    """Write to `work.errors` the variances and squared biases of the cell `work.fits[0]`, by ErrorConstants."""
-    constants, fit, table, columns = request.constants, work.fits[0], work.table, request.filters.columns
-    key_row_count, rates = request.marginals.row_counts[key], fit.rates
-    product, drift, edge_share, edge_change, bin_error, edge_variance = 1.0, 0.0, 0.0, 0.0, 0.0, 0.0
-    largest, second_largest = 1.0, 1.0
-    for index in range(1, len(columns)):
-        overall = work.overall[index]
-        passing_count, overall_edge, uncertain_count = overall.passing[COUNT], overall.edge, overall.uncertain_count
-        share, overall_share = table[1 << index >> 1, COUNT], passing_count / key_row_count
-        product, middle, sensitivity = product * share, (share + overall_share) / 2, table[-1, COUNT] / share
-        drift += (share - overall_share) ** 2 / (middle * (1.003 - middle))
-        edge = sensitivity * time_slice.means[COUNTS, index, EDGE]
-        edge_share += edge
-        edge_change += abs(edge - sensitivity * overall_edge / key_row_count)
-        bin_error += edge * uncertain_count / (overall_edge + TINY)
-        edge_variance += sensitivity * edge * count * abs(1 - count / key_row_count)
-        cluster_size = request.cluster_sizes[columns[index]]
-        largest, second_largest = max(largest, cluster_size), max(second_largest, min(largest, cluster_size))
-    cluster_size = second_largest if len(columns) > 2 else largest  # An interaction needs two clustered filters.
-    gap = abs(rates[COUNT] - product)
-    dependence = gap / (gap + np.sqrt(fit.residuals[COUNT] * rates[COUNT]) + TINY)
-    count_bias = (constants.profile_bin * bin_error) ** 2 + constants.drift**2 * (
-        edge_share**2 * drift + edge_change**2
-    )
-    mean, squares, (count_gap, valid_gap, sum_gap) = (
-        rates[SUM] / (rates[VALID] + TINY),
-        compute_row_squares(rates),
-        fit.disagreements,
-    )
-    for aggregate, gap in enumerate((count_gap, sum_gap, sum_gap - mean * valid_gap)):
-        square, residual = squares[aggregate], fit.residuals[aggregate]
-        noise = cluster_size * (count * residual + edge_variance * square)
-        if aggregate:  # The variation of the measure is clustered only if the measure is.
-            variation = count * min(residual, fit.residuals[2]) + edge_variance * squares[2]
-            noise -= max(cluster_size - request.cluster_sizes[columns[0]], 0) * variation
-        work.errors[0, aggregate] = (
-            constants.noise**2 * (noise + max(square, table_squares[aggregate])) + fit.variances[aggregate]
-        )
-        magnitude = rates[SQUARE] * rates[VALID] if aggregate else rates[COUNT] ** 2
-        bias = count_bias * square + (constants.rounding * _FLOAT16_ERROR) ** 2 * magnitude
-        if len(columns) > 2 or (aggregate and not has_sums):
-            shift = residual * (fit.shifts[aggregate] + constants.min_shift**2) + fit.corrections[aggregate]
-            bias += (constants.shift * (dependence + constants.min_dependence)) ** 2 * shift
-            bias += constants.interaction**2 * residual * max(fit.interaction - 2 * largest / count, 0)
-            bias += constants.misfit**2 * residual * fit.misfit + (constants.disagreement * gap) ** 2
-        work.errors[1, aggregate] = abs(bias) * count**2
+def _measure_dependence(patterns: np.ndarray) -> float:
+    """Return how far the share that passes all filters is from the product of theirs, in its standard deviations."""
+    product, bit = 1.0, 1
+    while bit < len(patterns):
+        share = 0.0
+        for pattern in range(len(patterns)):
+            share += patterns[pattern, COUNT] * (pattern & bit > 0)
+        product, bit = product * share, 2 * bit
+    middle = (patterns[-1, COUNT] + product) / 2
+    return (patterns[-1, COUNT] - product) / np.sqrt(middle * (abs(1 - middle) + 0.003))

@@ -17,10 +17,10 @@ _MAX_ROUNDING_DEVIATION_COUNT = 7
 class Cell(NamedTuple):
     """The rows that pass all filters, with values in the model's unit."""
 
-    count: float
+    row_count: float
     min_count: float
     max_count: float
-    valid_share: float  # Of `count`.
+    valid_share: float  # Of `row_count`.
     mean: float
     row_variance: float
     variances: Triple  # [aggregate]
@@ -28,12 +28,24 @@ class Cell(NamedTuple):
 
 
 @compile_inline
+def compute_moved_squares(request: Request, valid_share: float, mean: float, variance: float) -> Triple:
+    """Return the square of each aggregate's change per row, when a bias moves many rows into or out of a cell.
+
+    The mean of those rows differs from the cell's by a part of the values' deviation, but rarely by more than itself.
+    """
+    square, minimum = request.constants.moved_rows**2, request.filters.passing_range[0]
+    mean_square = min(square * valid_share * variance, (valid_share * (mean - min(minimum, 0))) ** 2)
+    valid_square = valid_share * min(square * (1 - valid_share), valid_share)
+    return 1.0, (valid_share**2 + valid_square) * mean**2 + mean_square, mean_square
+
+
+@compile_inline
 def _limit_moments(request: Request, totals: Totals, cell: Cell) -> tuple[Triple, Triple]:
     """Return the hard limits of COUNT, VALID and SUM."""
     filters, (minimum, maximum) = request.filters, request.filters.passing_range
-    min_valid, max_valid, error = cell.min_count, cell.max_count, bound_float32_error(totals.count)
+    min_valid, max_valid, error = cell.min_count, cell.max_count, bound_float32_error(totals.row_count)
     if filters.weights[VALID]:
-        min_valid = max(min_valid - filters.passes_null * (totals.count - totals.valid_count + error), 0)
+        min_valid = max(min_valid - filters.passes_null * (totals.row_count - totals.valid_count + error), 0)
         max_valid = min(max_valid, totals.valid_count + error) if totals.length else max_valid
         min_valid, max_valid = (min_valid, max_valid) if minimum <= maximum else (0.0, 0.0)
     low, high = min(minimum * min_valid, minimum * max_valid), max(maximum * min_valid, maximum * max_valid)
@@ -49,7 +61,7 @@ def _limit_moments(request: Request, totals: Totals, cell: Cell) -> tuple[Triple
 def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, group: Record) -> None:
     """`totals` has the length 0 and no valid rows if the key lacks that grid."""
     (lows, highs), scale = _limit_moments(request, totals, cell), request.scale
-    count = min(max(cell.count, lows[0]), highs[0])
+    count = min(max(cell.row_count, lows[0]), highs[0])
     valid_count = min(max(cell.valid_share * count, lows[1], TINY), highs[1])
     mean = min(max(cell.mean, request.filters.passing_range[0]), request.filters.passing_range[1])
     total, mean = min(max(valid_count * mean, lows[2]), highs[2]) * scale, mean * scale
@@ -60,8 +72,11 @@ def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, grou
     group.sample_variance += count * request.sample_weight
     count_scale, sum_scale = 1.0 * (lows[0] < highs[0]), scale**2 * (lows[2] < highs[2])
     relative_variance = count_scale * request.shared_errors.count_variances[time_group]
-    mean_bias = variation * (relative_variance * count + request.shared_errors.mean_variance * valid_count)
-    sum_bias = mean_bias + relative_variance * count * abs(total * mean)
+    moved, squares = relative_variance * (count * scale) ** 2, (0.0, 0.0, 0.0)
+    if moved:
+        squares = compute_moved_squares(request, cell.valid_share, cell.mean, cell.row_variance)
+    mean_bias = request.shared_errors.mean_variance * variation * valid_count
+    sum_bias, mean_bias = mean_bias + moved * squares[1], mean_bias + moved * squares[2]
     shared, own = request.constants.bias_correlation, 1 - request.constants.bias_correlation
     variances = (
         count_scale * (cell.variances[0] + own * cell.squared_biases[0]),

@@ -14,6 +14,7 @@ class ErrorConstants(NamedTuple):
     arrival_variation: float = 1.5
     time_variation: float = 1.5
     series_variation: float = 0.4
+    joint_variation: float = 1.5
     edge_values: float = 1.5
     table_trend: float = 0.6
     trend: float = 0.7
@@ -22,8 +23,12 @@ class ErrorConstants(NamedTuple):
     # Cut bins
     fine_bin: float = 1.0
     fine_dependence: float = 1.0
-    profile_bin: float = 2.3
+    fine_selection: float = 1.0
+    key_bin: float = 1.9
+    bin_mean: float = 0.2
     drift: float = 0.5
+    bin_drift: float = 1.0
+    moved_rows: float = 0.5
     # The mixture
     key_dependence: float = 1.5
     small_key_bias: float = 0.05
@@ -31,6 +36,8 @@ class ErrorConstants(NamedTuple):
     min_shift: float = 0.006
     min_dependence: float = 0.15
     interaction: float = 0.3
+    joint_drift: float = 0.05
+    mixture_drift: float = 1.0
     misfit: float = 0.5
     disagreement: float = 0.8
     # The sample

@@ -5,12 +5,31 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.format.bins import FineBins, Levels
-from draftmark.model.format.model import COUNT, MOMENT_COUNT, PROFILE, SQUARE, SUM, VALID, Marginals, Model
+from draftmark.model.format.model import (
+    COUNT,
+    DRIFT_BUCKET_COUNTS,
+    DRIFT_SCALE,
+    MOMENT_COUNT,
+    PROFILE,
+    SQUARE,
+    SUM,
+    VALID,
+    Marginals,
+    Model,
+)
 from draftmark.model.simd.lanes import TINY, compile_kernel, decode_float16
 
-# `edge` is the first fine bin, `count` has the table's rows, and `shares` the passing shares of COUNT, VALID and SUM.
-# The share of COUNT is 0 or 1 only if that is certain.
-FILTER_BIN = np.dtype([("edge", "i4"), ("count", "f4"), ("shares", "f4", 3)])
+FILTER_BIN = np.dtype(
+    [
+        ("edge", "i4"),  # The first fine bin.
+        ("row_count", "f4"),  # Of the table.
+        ("means", "f4", SQUARE),  # [moment], per row.
+        ("passing_means", "f4", SQUARE),  # The same, with 0 for failing rows. COUNT is 0 or 1 only if that is certain.
+        # The mean of the passing values. Unless the filter is on the measure, it is less that of all the filter's bins.
+        ("offset", "f4"),
+        ("drift", "f4"),  # The standard deviation of the passing share s over time, divided by s * (1 - s).
+    ]
+)
 
 # The columns of PreparedFilters.cuts. All but the first are relative to the table's passing rows. An edge is the sum of
 # n * s * (1 - s) over the bins that the filter cuts at the share s.
@@ -70,8 +89,10 @@ def _compute_range_shares(minima: np.ndarray, maxima: np.ndarray, step: float, r
     return shares
 
 
-def prepare_filters(model: Model, measure: str | None, pass_shares: dict[int, np.ndarray]) -> PreparedFilters:
-    """`pass_shares` has the share of each fine bin, by column index."""
+def prepare_filters(
+    model: Model, measure: str | None, pass_shares: dict[int, np.ndarray], time_share: float
+) -> PreparedFilters:
+    """`pass_shares` has the share of each fine bin, by column index. A time group has `time_share` of the rows."""
     encoding, layout, table = model.structure.encoding, model.structure.layout, model.families[0].marginals
     measure_column = -1 if measure is None else encoding.column_indices[measure]
     weights = (0, 0, 0) if measure is None else encoding.measure_weights[measure]
@@ -81,6 +102,7 @@ def prepare_filters(model: Model, measure: str | None, pass_shares: dict[int, np
     filter_columns = [column for column in columns if column in pass_shares]
     all_levels = [encoding.columns[column].levels for column in filter_columns]
     bins = np.empty((len(all_levels), max((len(levels.edges) for levels in all_levels), default=0)), FILTER_BIN)
+    drifts = model.bin_drifts[sum(size * time_share < 2 for size in DRIFT_BUCKET_COUNTS[:-1])]
     functions, cuts = [], np.empty((len(filter_columns), 4))
     for column in columns:
         levels, statistics = encoding.columns[column].levels, model.fine_bins[column]
@@ -91,7 +113,8 @@ def prepare_filters(model: Model, measure: str | None, pass_shares: dict[int, np
         functions.append(_average_functions(sums[start : stop - 1], moment_count, len(shares) > 0, layout.scores))
         if len(shares):
             index, cut_levels = filter_columns.index(column), (level, table.tiers["bin_levels"][0, PROFILE])
-            _write_filter_bins(levels, sums, variance, cut_levels, bins[index], cuts[index])
+            _write_filter_bins(levels, sums, column == measure_column, drifts[column], bins[index])
+            _measure_cuts(levels, sums, variance, cut_levels, cuts[index])
     own_shares = pass_shares.get(measure_column)
     value_range = _find_value_range(model, measure, True)
     filters = Filters(
@@ -178,20 +201,36 @@ def _average_functions(sums: np.ndarray, moment_count: int, has_filter: bool, sc
 
 @compile_kernel
 def _write_filter_bins(
-    levels: Levels, sums: np.ndarray, variance: float, cut_levels: tuple[int, int], bins: np.ndarray, cuts: np.ndarray
+    levels: Levels, sums: np.ndarray, is_measure: bool, drifts: np.ndarray, bins: np.ndarray
 ) -> None:
-    """Convert the results of `_sum_bins`. `cut_levels` are those of the histograms and of the table's profile."""
-    for index, edge in enumerate(levels.edges):
-        item, count, passing_count = bins[index], sums[index, 0, COUNT], sums[index, 1, COUNT]
-        item.edge, item.count = edge, count + TINY
-        item.shares[COUNT] = min(passing_count / (count + TINY), 1 - 1e-6 * (passing_count < count))
-        for moment in (VALID, SUM):
-            share = sums[index, 1, moment] / (sums[index, 0, moment] + TINY)
-            item.shares[moment] = share if 0 <= share <= 1 and sums[index, 0, moment] else item.shares[COUNT]
+    """Convert the `sums` of `_sum_bins`. `drifts` are the column's, from Model.bin_drifts."""
+    edges, starts, total, valid_count = levels.edges, levels.starts, 0.0, TINY
+    for index in range(0 if is_measure else starts[1]):
+        total, valid_count = total + sums[index, 1, SUM], valid_count + sums[index, 1, VALID]
+    for index, edge in enumerate(edges):
+        item, count, passing = bins[index], sums[index, 0, COUNT] + TINY, sums[index, 1]
+        for moment in range(SQUARE):
+            item.means[moment], item.passing_means[moment] = sums[index, 0, moment] / count, passing[moment] / count
+        share, variance = min(passing[COUNT] / count, 1 - 1e-6 * (passing[COUNT] < count)), 0.0
+        for top_bin in range(starts[-2], starts[-1] - 1 if 0 < share < 1 else 0):
+            if edge <= edges[top_bin] < edges[index + 1]:
+                variance += (
+                    (sums[top_bin, 1, COUNT] - share * sums[top_bin, 0, COUNT]) * drifts[top_bin - starts[-2]]
+                ) ** 2
+        item.edge, item.row_count, item.passing_means[COUNT] = edge, count, share
+        item.offset = passing[SUM] / (passing[VALID] + TINY) - total / valid_count
+        item.drift = np.sqrt(variance) / (DRIFT_SCALE * count * share * (1 - share)) if variance else 0.0
+
+
+@compile_kernel
+def _measure_cuts(
+    levels: Levels, sums: np.ndarray, variance: float, cut_levels: tuple[int, int], cuts: np.ndarray
+) -> None:
+    """Write a row of PreparedFilters.cuts. `cut_levels` are those of the components' histograms and of the profile."""
     for position, level in enumerate(cut_levels):
         count, passing_count, edge_count = TINY, TINY, 0.0
         for index in range(levels.starts[level], levels.starts[level + 1]):
             count, passing_count = count + sums[index, 0, COUNT], passing_count + sums[index, 1, COUNT]
-            edge_count += sums[index, 1, COUNT] * (1 - bins[index].shares[COUNT])
+            edge_count += sums[index, 1, COUNT] * abs(1 - sums[index, 1, COUNT] / (sums[index, 0, COUNT] + TINY))
         cuts[PASS_SHARE], cuts[FINE_BIN_DEVIATION] = passing_count / count, np.sqrt(variance) / passing_count
         cuts[HISTOGRAM_EDGE + position] = edge_count / passing_count

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from draftmark.model.format.model import PROFILE, Marginals
+from draftmark.model.format.model import Marginals
 from draftmark.model.simd.lanes import Record, compile_inline, decode_float16
 
 _MAX_FLOAT16_COUNT, _MAX_FLOAT32_COUNT = 2**11, 2**24
@@ -10,14 +10,15 @@ _MAX_FLOAT16_COUNT, _MAX_FLOAT32_COUNT = 2**11, 2**24
 
 @compile_inline
 def locate_values(tier: Record, grid: int, key: int, weight: int, slot: int) -> int:
-    """Return the offset of the key's first bucket, in any grid but PROFILE."""
+    """Return the offset of the key's first bucket, in a grid that has time buckets."""
     row = (weight * tier.slot_counts[grid] + slot) * tier.key_count + key - tier.first_key
     return tier.offsets[grid] + row * tier.bucket_counts[grid]
 
 
 @compile_inline
-def read_profile(marginals: Marginals, tier: Record, key: int, weight: int, slot: int) -> float:
-    offset = tier.offsets[PROFILE] + (weight * tier.key_count + key - tier.first_key) * tier.slot_counts[PROFILE]
+def read_profile(marginals: Marginals, tier: Record, grid: int, key: int, weight: int, slot: int) -> float:
+    """Return a value of PROFILE or HISTOGRAM."""
+    offset = tier.offsets[grid] + (weight * tier.key_count + key - tier.first_key) * tier.slot_counts[grid]
     return np.float64(decode_float16(marginals.slot_sums[np.uint64(offset + slot)])) * marginals.scales[key, weight]
 
 

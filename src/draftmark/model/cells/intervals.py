@@ -10,8 +10,7 @@ from draftmark.model.cells.groups import (
     AVG_AGGREGATE,
     COUNT_AGGREGATE,
     SUM_AGGREGATE,
-    add_errors,
-    add_moments,
+    Triple,
 )
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
 from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
@@ -22,31 +21,6 @@ _MIN_UNCANCELLED_SHARE = 1e-3  # A sum of doubles that keeps this share of its m
 _MIN_DEVIATION_SHARE = 1e-9  # Of the range between the hard limits, so that only an exact answer has no width.
 # The claim that a group has rows must hold for every group, not at a rate.
 _PRESENCE_DEVIATION_COUNT, _MIN_PRESENCE_COUNT, _MAX_MISSED_SAMPLE_SIZE = 6, 1000, 5
-
-
-def add_independent_estimates(
-    groups: np.ndarray, estimates: np.ndarray, variances: np.ndarray, lows: np.ndarray, highs: np.ndarray
-) -> None:
-    """Add estimates that do not come from a mixture to the one-dimensional `groups`.
-
-    `estimates` and its hard limits are [group, (COUNT, VALID, SUM)]. `variances` is [group, aggregate]; that of AVG is
-    the variance of SUM - mean * VALID, with the mean of these rows.
-    """
-    _add_independent_estimates(groups, np.array([estimates, variances, lows, highs], np.float64))
-
-
-@compile_kernel
-def _add_independent_estimates(groups: np.ndarray, values: np.ndarray) -> None:
-    for index in range(len(groups)):
-        group, sums, variances = groups[index], values[0, index], values[1, index]
-        mean = sums[SUM] / (sums[VALID] + TINY)
-        add_moments(group.sums, sums[COUNT], sums[VALID], sums[SUM], mean * sums[SUM])
-        add_moments(group.sampled, sums[COUNT], sums[VALID], sums[SUM], mean * sums[SUM])
-        add_errors(group, mean, (variances[0], variances[1], variances[2]), (0.0, 0.0, 0.0))
-        group.independent_count += sums[COUNT]
-        for moment in range(SQUARE):
-            group.lows[moment] += values[2, index, moment]
-            group.highs[moment] += values[3, index, moment]
 
 
 @compile_kernel
@@ -128,18 +102,18 @@ def _bound_rounding(group: Record, integer_step: float) -> float:
 
 
 @compile_inline
-def _limit_aggregate(aggregate: int, group: Record, limits: tuple[float, float, float]) -> tuple[float, float]:
-    """Return the hard limits. Those of an average hold if the group has a value."""
+def _limit_aggregate(aggregate: int, group: Record, limits: tuple[float, float, float]) -> Triple:
+    """Return the hard limits and the rounding error in them. Those of an average hold if there is a value."""
     if aggregate == COUNT_AGGREGATE:
-        return group.lows[COUNT], group.highs[COUNT]
+        return group.lows[COUNT], group.highs[COUNT], 0.0
     minimum, maximum, integer_step = limits
     rounding = _bound_rounding(group, integer_step) if integer_step or minimum < 0 < maximum else 0.0
     low, high = group.lows[SUM] - rounding, group.highs[SUM] + rounding
     if aggregate == SUM_AGGREGATE:
-        return low, high
+        return low, high, rounding
     min_count, max_count = max(group.lows[VALID], 1), max(group.highs[VALID], 1)
     low, high = low / (max_count if low > 0 else min_count), high / (min_count if high > 0 else max_count)
-    return min(max(low, minimum), maximum), max(min(high, maximum), minimum)
+    return min(max(low, minimum), maximum), max(min(high, maximum), minimum), rounding / min_count
 
 
 @compile_kernel
@@ -154,9 +128,12 @@ def _bound_groups(
 ) -> np.ndarray:
     result, (minimum, maximum, _) = np.empty((3, len(groups))), limits
     for index in range(len(groups)):
-        (low, high), valid_count = _limit_aggregate(aggregate, groups[index], limits), groups[index].sums[VALID]
+        (low, high, rounding), valid_count = (
+            _limit_aggregate(aggregate, groups[index], limits),
+            groups[index].sums[VALID],
+        )
         center = min(max(estimates[index], low), high)
-        radius = quantile * (np.sqrt(variances[index]) + _MIN_DEVIATION_SHARE * (high - low)) + 1e-300
+        radius = quantile * (np.sqrt(variances[index]) + _MIN_DEVIATION_SHARE * (high - low)) + rounding + 1e-300
         # An estimate near the smallest possible value errs further upward than downward, and the reverse.
         below, above = center, np.inf
         if aggregate == AVG_AGGREGATE:

@@ -2,21 +2,33 @@
 
 import numpy as np
 
-from draftmark.model.cells.grid_access import add_buckets, bound_float16_error, locate_values, read_profile
+from draftmark.model.cells.grid_access import (
+    add_buckets,
+    bound_float16_error,
+    find_position,
+    locate_values,
+    read_profile,
+)
+from draftmark.model.cells.groups import add_triple
 from draftmark.model.cells.request import Request
-from draftmark.model.format.model import COUNT, COUNTS, PROFILE, SERIES, SQUARE, TOTALS, find_parent
+from draftmark.model.format.model import COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, TOTALS, find_parent
 from draftmark.model.simd.lanes import TINY, Record, compile_inline
 
 # The grid COUNTS has these in place of a filter's other moments: the rows of the coarse bins that pass entirely, the
 # rows of those that it cuts, and the sum of n * s * (1 - s) over the bins that it cuts at the share s.
 CERTAIN, CUT, EDGE = 1, 2, 3
 
+_NEIGHBOR_WEIGHT = 0.2
+
 # One filter's sums over a key's profile, which covers all time.
 OVERALL = np.dtype(
     [
         ("passing", "f8", SQUARE),  # [moment]
-        ("edge", "f8"),
-        ("uncertain_count", "f8"),  # The standard deviation of dividing the profile's cut bins.
+        # The next two are sums over cut bins, each times the powers 0, 1 and 2 of the bin's FILTER_BIN offset.
+        ("edges", "f8", 3),  # Of n * s * (1 - s), over coarse bins.
+        ("uncertain", "f8", 3),  # Of the standard deviation of the passing rows, over the key's finest bins.
+        ("profile_edge", "f8"),  # As edges[0], over the bins of PROFILE.
+        ("drift_count", "f8"),  # The standard deviation of the passing rows from drift within coarse bins.
         ("max_passing_count", "f8"),
         ("max_failing_count", "f8"),
     ]
@@ -55,6 +67,9 @@ def read_marginals(
             # The profile, which has finer bins but no time buckets, divides a cut coarse bin.
             failing_count, high = item.max_failing_count, np.int64(bins[slot - first_slot + 1].edge)
             position = sum_profile(request, tier, key, index, position, high, moment_count, sums, item)
+            edge = sums[0, COUNT] * max(1 - sums[0, COUNT] / sums[1, COUNT], 0)
+            _add_powers(item.edges, edge, bins[slot - first_slot].offset)
+            item.drift_count += edge * bins[slot - first_slot].drift
             if has_buckets and sums[0, COUNT]:
                 is_cut = item.max_failing_count > failing_count
                 _add_slot(request, tier, key, index, slot, is_cut, moment_count, sums, tables)
@@ -62,9 +77,9 @@ def read_marginals(
 
 @compile_inline
 def clear_overall(overall: Record) -> None:
-    overall.edge = overall.uncertain_count = overall.max_passing_count = overall.max_failing_count = 0
+    overall.profile_edge = overall.drift_count = overall.max_passing_count = overall.max_failing_count = 0
     for moment in range(SQUARE):
-        overall.passing[moment] = 0
+        overall.passing[moment] = overall.edges[moment] = overall.uncertain[moment] = 0
 
 
 @compile_inline
@@ -127,34 +142,99 @@ def sum_profile(
 ) -> int:
     """Sum the profile's bins from `position` up to the fine bin `high`, and return the next position.
 
-    The sums replace `sums[(passing, all), moment]`, and are added to `overall`.
+    The sums replace `sums[(passing, all), moment]`, and are added to `overall`. `sums[2:]` is scratch space.
     """
-    marginals, filters, level = request.marginals, request.filters, tier.bin_levels[PROFILE]
-    starts, start = filters.level_starts[index - 1], marginals.slot_starts[level, filters.columns[index]]
-    bins = filters.bins[index - 1, starts[level] : starts[level + 1] - 1]
+    marginals, filters, grid = request.marginals, request.filters, np.int64(PROFILE)
+    bins, start = _get_bins(request, tier, grid, index)
     for moment in range(SQUARE):
         sums[0, moment], sums[1, moment] = 0, TINY
-    while position < len(bins) and bins[position].edge < high:
-        item, count, tilt = bins[position], read_profile(marginals, tier, key, 0, start + position), 0.0
-        share = np.float64(item.shares[COUNT])
-        overall.max_passing_count += count * (share > 0)
-        overall.max_failing_count += count * (share < 1)
-        if 0 < share < 1 and filters.is_category[index - 1]:  # Any of the key's rare values may be the accepted ones.
-            overall.uncertain_count += min(count, share * item.count, (1 - share) * item.count) / 2
-        elif 0 < share < 1:  # The key's share of the table's rows is taken as linear across the bin and its neighbors.
-            before, after = max(position - 1, 0), min(position + 1, len(bins) - 1)
-            lower = read_profile(marginals, tier, key, 0, start + before) * item.count / bins[before].count
-            upper = read_profile(marginals, tier, key, 0, start + after) * item.count / bins[after].count
-            scale = 1 / (lower + 2 * count + upper + TINY)
-            tilt = (upper - lower) * scale * np.sign(bins[after].shares[COUNT] - bins[before].shares[COUNT])
-            curvature = abs(lower - 2 * count + upper) * scale + ((upper - lower) * scale) ** 2
-            overall.uncertain_count += np.sqrt(share * (1 - share)) * count * curvature
+    while position < len(bins) - 1 and bins[position].edge < high:
+        count = read_profile(marginals, tier, grid, key, 0, start + position)
+        share, position = np.float64(bins[position].passing_means[COUNT]), position + 1
+        is_cut = 0 < share < 1 and count > 0
+        if is_cut:
+            _divide_bin(request, tier, key, index, bins[position - 1].edge, bins[position].edge, sums[2:], overall)
+            share = np.float64(min(sums[2, COUNT] / sums[3, COUNT], 1))
+            overall.profile_edge += count * share * (1 - share)
+        else:
+            overall.max_passing_count += count * share
+            overall.max_failing_count += count * (1 - share)
         for moment in range(moment_count):
-            value = read_profile(marginals, tier, key, filters.weights[moment], start + position) if moment else count
-            sums[0, moment] += item.shares[moment] * (1 + (1 - item.shares[moment]) * tilt) * value
-            sums[1, moment] += value
-        position += 1
+            total = read_profile(marginals, tier, grid, key, filters.weights[moment], start + position - 1)
+            passing = share * total
+            if is_cut and 0 <= sums[2, moment] / sums[3, moment] <= 1:
+                passing = sums[2, moment] / sums[3, moment] * total
+            elif is_cut:  # The values have both signs.
+                passing += sums[2, moment] - share * sums[3, moment]
+            sums[0, moment] += passing
+            sums[1, moment] += total
     for moment in range(moment_count):
         overall.passing[moment] += sums[0, moment]
-    overall.edge += sums[0, COUNT] * max(1 - sums[0, COUNT] / sums[1, COUNT], 0)
     return position
+
+
+@compile_inline
+def _get_bins(request: Request, tier: Record, grid: int, index: int) -> tuple[np.ndarray, int]:
+    """Return a filter's bins in `grid`, with one more for the last edge, and their first slot."""
+    filters, level = request.filters, tier.bin_levels[grid]
+    starts, slot = filters.level_starts[index - 1], request.marginals.slot_starts[level, filters.columns[index]]
+    return filters.bins[index - 1][starts[level] : starts[level + 1]], slot
+
+
+@compile_inline
+def _add_powers(sums: np.ndarray, weight: float, value: float) -> None:
+    add_triple(sums, (weight, weight * value, weight * value * value))
+
+
+@compile_inline
+def _divide_bin(
+    request: Request, tier: Record, key: int, index: int, low: int, high: int, sums: np.ndarray, overall: Record
+) -> None:
+    """Write `sums[(passing, all), moment]` for the fine bins from `low` to `high`, and add to `overall`.
+
+    The sums have the key's finest counts and the table's means.
+    """
+    grid = np.int64(HISTOGRAM if tier.bucket_counts[HISTOGRAM] else PROFILE)
+    bins, start = _get_bins(request, tier, grid, index)
+    position = find_position(bins.edge, np.int64(0), len(bins), np.int64(low))
+    for moment in range(SQUARE):
+        sums[0, moment], sums[1, moment] = 0, TINY
+    while bins[position].edge < high:
+        item, count = bins[position], read_profile(request.marginals, tier, grid, key, 0, start + position)
+        share, tilt = np.float64(item.passing_means[COUNT]), 0.0
+        overall.max_passing_count += count * (share > 0)
+        overall.max_failing_count += count * (share < 1)
+        if 0 < share < 1 and count:
+            # Any of the key's rare categories may be the accepted ones.
+            deviation = min(count, share * item.row_count, (1 - share) * item.row_count) / 2
+            if not request.filters.is_category[index - 1]:
+                tilt, roughness = _fit_density(request, tier, grid, key, bins, start, position)
+                deviation = min(deviation, count * np.sqrt(share * (1 - share) * roughness))
+            _add_powers(overall.uncertain, deviation, item.offset)
+        for moment in range(SQUARE):
+            sums[0, moment] += count * item.passing_means[moment] * (1 + (1 - share) * tilt)
+            sums[1, moment] += count * item.means[moment]
+        position += 1
+
+
+@compile_inline
+def _fit_density(
+    request: Request, tier: Record, grid: int, key: int, bins: np.ndarray, start: int, position: int
+) -> tuple[float, float]:
+    """Return the slope toward the passing side, and the squared curvature, of the key's share of the table's rows.
+
+    The curvature of one bin can be small by chance, so its neighbors' count too.
+    """
+    lower, middle, upper, tilt, roughness, last = 0.0, 0.0, 0.0, 0.0, 0.0, len(bins) - 2
+    for distance in range(-2, 3):
+        other = min(max(position + distance, 0), last)
+        count = read_profile(request.marginals, tier, grid, key, 0, start + other)
+        lower, middle, upper = middle, upper, count / bins[other].row_count
+        scale = 1 / (lower + 2 * middle + upper + TINY)
+        curvature = abs(lower - 2 * middle + upper) * scale + ((upper - lower) * scale) ** 2
+        if distance == 1:
+            tilt, roughness = (upper - lower) * scale, roughness + (1 - 2 * _NEIGHBOR_WEIGHT) * curvature**2
+        elif distance >= 0:
+            roughness += _NEIGHBOR_WEIGHT * curvature**2
+    before, after = bins[max(position - 1, 0)], bins[min(position + 1, last)]
+    return tilt * np.sign(after.passing_means[COUNT] - before.passing_means[COUNT]), roughness

@@ -102,7 +102,8 @@ class _Part:
     ) -> None:
         self._model, self._family, self._pass_shares = model, family, pass_shares
         self._time_groups, self._measure, self._constants = time_groups, measure, constants
-        self._prepared = prepare_filters(model, measure.column, pass_shares)
+        time_share = time_groups.sums[:, ROWS].max() / model.time_grid.row_counts[0]
+        self._prepared = prepare_filters(model, measure.column, pass_shares, time_share)
         self._columns = self._prepared.filters.columns[measure.column is None :].tolist()
         # With one filter, the marginals determine the answer, and the mixture only its variance.
         self._trees = _rank_trees(model, self._prepared)[: 2 if len(pass_shares) > 1 else 1]

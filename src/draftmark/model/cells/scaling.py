@@ -64,7 +64,7 @@ def scale_keys(
     Return for them the expected passing rows of a cell, and -1 for the others.
     """
     time_slice = allocate_time_slice(request.grid.parents.shape[1], 1)
-    arrays = np.empty(2 * MOMENT_COUNT), np.zeros((2, 3)), np.zeros(1, OVERALL)
+    arrays = np.empty(2 * MOMENT_COUNT), np.zeros((4, 3)), np.zeros(1, OVERALL)
     work = _Workspace(*arrays, time_slice, np.zeros((groups.shape[1], 2)), np.empty(groups.shape[1]))
     pass_counts = np.empty(len(keys))
     _follow_table(request, mixtures, work)
@@ -167,7 +167,7 @@ def _scale_cell(
     table_squares: Triple,
     work: _Workspace,
 ) -> Cell:
-    constants, time_slice, count = request.constants, work.time_slice, arrivals.count
+    constants, time_slice, count = request.constants, work.time_slice, arrivals.row_count
     valid_share, mean, variance = rates.valid_share, rates.passing_mean, rates.passing_variance
     measure_rows = 2 * (count + count**2)  # The variance of the cell's total, divided by that of one row.
     if has_totals:

@@ -7,14 +7,13 @@ import numpy as np
 from draftmark.model.cells.constants import ErrorConstants
 from draftmark.model.cells.filters import FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PASS_SHARE, PreparedFilters
 from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, ScaledMeasure
+from draftmark.model.cells.residuals import estimate_squared_error
 from draftmark.model.cells.sampled_rows import BLOCK_SIZE, get_sampled_bins, multiply_shares, read_sampled_measure
 from draftmark.model.cells.time_groups import CUT_VARIANCE, LAG_RISK, LAG_VARIANCE, ROWS, TimeGroups
 from draftmark.model.format.model import SUM, Model
 from draftmark.model.simd.lanes import TINY, Record, compile_kernel
 
 _MAX_CHECKED_ROW_COUNT = 160_000
-_OUTLIER_CHI_SQUARE = 8  # Of a residual that is as likely a flaw of the mixture as noise of the sample.
-_MAX_SELECTION_ODDS = 4.0  # Against a row's being in a cell's key, or in its time group.
 
 
 def compute_time_variances(
@@ -43,7 +42,7 @@ def compute_bin_variances(
         dependence = (explained / (within_bins + cuts[PASS_SHARE] ** 2 * (1 - within_bins) + TINY)).tolist()
         odds = max(cuts[PASS_SHARE] / (share + TINY) - 1, 0)
         square = odds * min(sum(dependence[other] for other in columns), 1)
-        square += _MAX_SELECTION_ODDS * min(sum(dependence[other] for other in selecting_columns), 1)
+        square += constants.fine_selection**2 * min(sum(dependence[other] for other in selecting_columns), 1)
         scale = (constants.fine_dependence * cuts[HISTOGRAM_EDGE]) ** 2
         count_variance += (constants.fine_bin * cuts[FINE_BIN_DEVIATION]) ** 2 + scale * square
         mean_variance += scale * dependence[measure]
@@ -71,18 +70,12 @@ def check_mixture(
     time_variance = model.families[0].marginals.time_variances[0, list(pass_shares)].max()
     noise = max(noises[0], (sums[0] + rate * count) / 2 * (1 - count / row_count))
     noise += 1 + (stride > 1) * BLOCK_SIZE**2 * time_variance
-    count_error = _estimate_squared_error(sums[0] / rate - count, variances[COUNT_AGGREGATE], noise / rate**2)
+    count_error = estimate_squared_error(sums[0] / rate - count, variances[COUNT_AGGREGATE] + noise / rate**2)
     if measure.column is None or sums[1] < 1:
         return count_error / count**2, 0.0
     row_variance = abs(square / valid_count - mean**2) + TINY
     noise, variance = max(noises[2] / sums[1], row_variance) / sums[1], variances[AVG_AGGREGATE] / valid_count**2
-    return count_error / count**2, _estimate_squared_error(sums[2] / sums[1], variance, noise) / row_variance
-
-
-def _estimate_squared_error(residual: float, variance: float, sample_variance: float) -> float:
-    """Return the expected square of the part of `residual` that neither variance explains."""
-    chi_square = residual**2 / (variance + sample_variance)
-    return residual**2 / (1 + math.exp((_OUTLIER_CHI_SQUARE - chi_square) / 2))
+    return count_error / count**2, estimate_squared_error(sums[2] / sums[1], variance + noise) / row_variance
 
 
 @compile_kernel

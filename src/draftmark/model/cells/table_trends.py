@@ -77,7 +77,7 @@ def _read_series(table: Marginals, grid: TimeGrid, filters: Filters, series: int
         for slot in range(first_slot, table.slot_starts[bin_level, column + 1]):
             item = filters.bins[series - 1, filters.level_starts[series - 1, bin_level] + slot - first_slot]
             source = table.slot_sums[locate_values(tier, COUNTS, 0, 0, slot) :]
-            add_buckets(sums[0], item.shares[COUNT] * table.scales[0, 0], source)
+            add_buckets(sums[0], item.passing_means[COUNT] * table.scales[0, 0], source)
         for bucket in range(sums.shape[1]):
             sums[1, bucket] = grid.row_counts[grid.starts[level] + bucket]
             sums[0, bucket] = min(sums[0, bucket], sums[1, bucket])

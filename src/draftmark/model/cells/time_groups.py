@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from draftmark.model.cells.grid_access import find_position
+from draftmark.model.cells.residuals import estimate_squared_error
 from draftmark.model.format.bins import FineBins, TimeGrid
 from draftmark.model.format.model import Model
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
@@ -15,7 +17,7 @@ ROWS, CUT_VARIANCE, LAG_RISK, LAG_VARIANCE = range(4)
 
 WHOLE_SHARE = 1 - 1e-6  # A bucket with a smaller selected share is cut.
 
-_OUTLIER_CHI_SQUARE = 12
+_MAX_DISTINCT_SHARE = 0.8
 
 
 class TimeGroups(NamedTuple):
@@ -74,7 +76,7 @@ def locate_time_groups(
     arrays = _share_buckets(
         *bins, model.sample.times, starts, segments.ranges, segments.groups, segments.group_count, lag_shares
     )
-    return TimeGroups(*arrays, len(segments.groups) > 2 * segments.group_count, False, dependence)
+    return TimeGroups._make((*arrays, len(segments.groups) > 2 * segments.group_count, False, dependence))
 
 
 @compile_kernel
@@ -109,12 +111,18 @@ def _correct_share(
         if 0 <= neighbor < len(bins.counts):
             other = bins.counts[neighbor] / (bins.maxima[neighbor] - bins.minima[neighbor] + 1)
             roughness = max(roughness, ((rate - other) / (rate + other)) ** 2 / 2)
-    size, risk = len(times) + TINY, share * (1 - share)
+    size, distinct_count = len(times) + TINY, 1
+    for row in range(1, len(times)):
+        distinct_count += times[row] != times[row - 1]
+    if distinct_count < _MAX_DISTINCT_SHARE * size:  # Times are rounded, so the first and the last have many rows.
+        share = (share * (distinct_count - 1) + 0.5) / distinct_count
+        roughness = max(roughness, 1 / distinct_count)
+    risk = share * (1 - share)
     variance = risk * (roughness + 1 / bins.counts[index]) + 1 / bins.counts[index] ** 2
-    sampled_share = (np.searchsorted(times, time_range[1]) - np.searchsorted(times, time_range[0]) + share) / (size + 1)
+    first = find_position(times, np.int64(0), len(times), time_range[0])
+    sampled_share = (find_position(times, first, len(times), time_range[1]) - first + share) / (size + 1)
     sample_variance = (sampled_share * (1 - sampled_share) + 1 / (size + 1)) / size
-    if (sampled_share - share) ** 2 > _OUTLIER_CHI_SQUARE * (risk / size + 1 / size**2):
-        return sampled_share, 2 * sample_variance
+    variance += 2 * estimate_squared_error(sampled_share - share, variance + risk / size + 1 / size**2)
     gain = variance / (variance + sample_variance)
     return share + gain * (sampled_share - share), (1 - gain) * variance
 

@@ -46,17 +46,17 @@ class TimeSlice(NamedTuple):
 
 class Arrivals(NamedTuple):
     length: int  # The number of selected buckets.
-    count: float
+    row_count: float
     min_count: float
     max_count: float
-    variance: float  # Of `count`.
+    variance: float  # Of `row_count`.
 
 
 class Totals(NamedTuple):
     """The sums of the entire TOTALS buckets that a slice touches."""
 
     length: int
-    count: float
+    row_count: float
     valid_count: float
     total: float
     rounding_variance: float  # Of `total`.
@@ -89,11 +89,14 @@ def _compute_variation(request: Request, level: int, share: float, time_variance
 def _count_cut_rows(request: Request, tier: Record, grid: int, index: int, count: float, share: float) -> float:
     """Return the variance, in rows of `filters.columns[index]`, of taking the `share` of a bucket of `count` rows."""
     level, column, constants = tier.time_levels[grid], request.filters.columns[index], request.constants
-    if grid == SERIES:
-        variances = request.marginals.time_variances[level, column], request.marginals.cut_variances[level, column]
-    else:
-        variances = request.trends.time_variances[level, index], request.trends.cut_variances[level, index]
-    scale = constants.series_variation if grid == SERIES else constants.time_variation
+    scale = constants.time_variation
+    variances = request.trends.time_variances[level, index], request.trends.cut_variances[level, index]
+    if grid == SERIES:  # The finer grids explain most of the variation, unless both the measure and a filter vary.
+        time_variances, joint_variance = request.marginals.time_variances[level], 0.0
+        for other in request.filters.columns[1:]:
+            joint_variance = max(joint_variance, time_variances[other] * time_variances[request.filters.columns[0]])
+        scale = np.sqrt(constants.series_variation**2 + constants.joint_variation**2 * np.sqrt(joint_variance))
+        variances = time_variances[column], request.marginals.cut_variances[level, column]
     noise = constants.noise**2 * request.cluster_sizes[column] * count * share * (1 - share)
     return noise + (scale * count) ** 2 * _compute_variation(request, level, share, *variances)
 
@@ -261,7 +264,7 @@ def _sum_measure(
                 total += added_count * sums[bucket] / (bucket_valid_count + TINY)
             shift = (rates[MEAN_SERIES, 0] - rates[MEAN_SERIES, 1]) * np.sqrt(row_variance / table_variance)
             change += (share * bucket_valid_count + added_count) * shift * (sums[bucket] != 0)
-    means, variances, inverse = time_slice.means[grid, 0], time_slice.cut_variances[grid, 0], 1 / arrivals.count
+    means, variances, inverse = time_slice.means[grid, 0], time_slice.cut_variances[grid, 0], 1 / arrivals.row_count
     means[COUNT], means[VALID], means[SUM] = 1, (valid_count + valid_change) * inverse, (total + change) * inverse
     variances[VALID] = valid_variance + (constants.table_trend * valid_change) ** 2
     variances[SUM] = variance + (constants.table_trend * change) ** 2 + (_FLOAT32_ERROR * total) ** 2
@@ -302,8 +305,8 @@ def sum_marginals(
     for index in range(1, size):
         passing, failing = get_count_limits(overall[index])
         if is_whole:
-            means[COUNTS, index, COUNT] = overall[index].passing[COUNT] / arrivals.count
-            means[COUNTS, index, EDGE] = overall[index].edge / arrivals.count
+            means[COUNTS, index, COUNT] = overall[index].passing[COUNT] / arrivals.row_count
+            means[COUNTS, index, EDGE] = overall[index].edges[0] / arrivals.row_count
         else:
             limits = _sum_counts(request, tier, group, index, tables[COUNTS], arrivals, length, time_slice)
             passing, failing = min(passing, limits[0]), min(failing, limits[1])
@@ -312,10 +315,12 @@ def sum_marginals(
     for index in range(size if request.filters.weights[SUM] else 0):
         if is_whole:
             for moment in range(SQUARE):
-                mean = overall[index].passing[moment] / arrivals.count
+                mean = overall[index].passing[moment] / arrivals.row_count
                 means[SERIES, index, moment] = mean if index else means[TOTALS, 0, moment]
         else:
-            _sum_series(request, tier, index, tables[SERIES], row_variances[index], arrivals.count, length, time_slice)
+            _sum_series(
+                request, tier, index, tables[SERIES], row_variances[index], arrivals.row_count, length, time_slice
+            )
     return max(min_count, 0), max_count
 
 
@@ -356,8 +361,8 @@ def _sum_counts(
             if entry >= 0:
                 rate = follow_share(passing[bucket] / count, request.trends.rates[entry, index])
                 change += share * (count * rate - passing[bucket])
-    time_slice.means[COUNTS, index, COUNT] = (total + change) / arrivals.count
-    time_slice.means[COUNTS, index, EDGE] = edge / arrivals.count
+    time_slice.means[COUNTS, index, COUNT] = (total + change) / arrivals.row_count
+    time_slice.means[COUNTS, index, EDGE] = edge / arrivals.row_count
     time_slice.cut_rows[COUNTS, index] = cut_rows + _count_edge_rows(request, arrivals, index)
     time_slice.cut_variances[COUNTS, index, COUNT] = variance + (request.constants.table_trend * change) ** 2
     error = bound_float16_error(certain_count + cut_count) + bound_float32_error(all_count)

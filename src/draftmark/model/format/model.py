@@ -19,11 +19,14 @@ TOTALS = 1  # float32 [weight, key, bucket]
 COUNTS = 2  # float16 [coarse slot, key, bucket]: rows.
 SERIES = 3  # float16 [weight, coarse slot, key, bucket]
 PROFILE = 4  # float16 [weight, key, profile slot], over all time.
-GRID_COUNT = 5
+HISTOGRAM = 5  # float16 [key, histogram slot]: rows, over all time. It is absent unless its bins are finer than those.
+GRID_COUNT = 6
 
 TOTALS_ROUNDING_SHARE = 0.2  # Every answer rests on the totals, so they are rounded less than the other grids.
 HISTOGRAM_SCALE = np.float32(2**15)
 CORRELATION_SCALE = np.float32(127)
+DRIFT_SCALE = 64
+DRIFT_BUCKET_COUNTS = (8, 48, 256)
 
 # Keys of similar size form a tier, whose grids have one resolution.
 TIER = np.dtype(
@@ -124,6 +127,9 @@ class Model:
     # [column, (explained, total), other column or last time]: the share of the other's variance that lies within the
     # column's histogram bins, and the part of that share which the fine bins explain.
     fine_dependence: np.ndarray
+    # uint8 [index in DRIFT_BUCKET_COUNTS, column, top bin], times DRIFT_SCALE: the coefficient of variation, among that
+    # many time buckets, of the bin's share of its neighborhood. It is 0 unless the sample shows it beyond doubt.
+    bin_drifts: np.ndarray
     rounding_ratio: float  # The variance of rounding in reports, relative to that of sampling.
 
 

@@ -8,6 +8,7 @@ from draftmark.model.format.bins import FineBins, TimeGrid, create_time_grid
 from draftmark.model.format.model import (
     ARRIVALS,
     COUNTS,
+    HISTOGRAM,
     PROFILE,
     SERIES,
     TOTALS,
@@ -33,6 +34,7 @@ from draftmark.model.training.tier_sums import TierSums
 from draftmark.model.training.trees import measure_dependence
 from draftmark.model.training.variation import (
     measure_arrival_variances,
+    measure_bin_drifts,
     measure_cluster_sizes,
     measure_fine_dependence,
     measure_time_roughness,
@@ -78,6 +80,7 @@ def assemble_mixture(
         measure_time_roughness(time_bins, retained.times, retained.bin_starts),
         {name: _measure_lag_dependence(sample, *values) for name, values in sample.lagged_values.items()},
         measure_fine_dependence(structure, sample.rows),
+        measure_bin_drifts(structure.encoding, time_bins.counts, sample.rows),
         plan.rounding_ratio,
     )
 
@@ -178,6 +181,7 @@ def _pack_grids(
             grids[COUNTS] = (sums.counts / scales[:, :1, None]).transpose(2, 0, 1)
             grids[SERIES] = (series / scales[:, None, None]).transpose(3, 2, 0, 1)
             grids[PROFILE] = (profile / scales[:, None]).transpose(2, 0, 1)
+            grids[HISTOGRAM] = sums.histogram / scales[:, :1]
         for grid, values in grids.items():
             target = (totals if grid < COUNTS else slot_sums)[tier["offsets"][grid] :]
             target[: values.size].reshape(values.shape)[:] = values

@@ -6,13 +6,16 @@ import pyarrow as pa
 from draftmark.model.format.bins import BIN_LEVEL_COUNT, Levels, create_levels
 from draftmark.model.format.structure import ColumnEncoding, Encoding
 from draftmark.model.simd.lanes import TINY
+from draftmark.model.training.anomalies import find_anomalies
 from draftmark.model.training.row_encoding import read_numbers, read_times
 from draftmark.model.training.summaries import Summary
 from draftmark.schema import TableSchema
 from draftmark.storage_types import StorageType
 
 _LEVEL_SIZES = 4 * 2 ** np.arange(BIN_LEVEL_COUNT)
+_MAX_RESOLUTION = 4
 _FINE_BIN_COUNT = 2048
+_ANOMALY_SHARE, _MAX_ANOMALY_WEIGHT = 0.6, 40  # Of the other rows' weight; of one row.
 _MAX_TIME_LEVEL = 13
 _BUDGET_BYTES_PER_FINE_BIN, _BUDGET_BYTES_PER_TIME_BIN = 500, 1500
 _MIN_TIME_BIN_SAMPLE_SIZE = 16
@@ -32,12 +35,13 @@ def learn_encoding(schema: TableSchema, summary: Summary, contexts: list[np.ndar
     """`contexts` labels the sampled rows by time and by key. A column that is narrow within them gets more bins."""
     sample = summary.sample[:_MAX_SAMPLE_SIZE]
     times = read_times(sample, schema.time_column)
-    columns, lagged_columns, measure_units = [], [], {}
+    columns, lagged_columns, measure_units, all_ranks, rarities = [], [], {}, [], []
     fine_count = int(np.clip(budget_bytes / len(schema.columns) / _BUDGET_BYTES_PER_FINE_BIN, 128, _FINE_BIN_COUNT))
     for column in schema.columns:
         name = column.name
         if name in summary.dictionaries:
             columns.append(_create_category(name, summary.dictionaries[name]))
+            rarities.append(np.log1p(summary.sample_columns[name].to_numpy()[: len(contexts[0])].clip(0)))
         elif column.storage_type is not StorageType.TEXT and name != schema.time_column:
             values, is_valid = read_numbers(sample[name])
             if column.storage_type is not StorageType.TIMESTAMP:
@@ -45,14 +49,14 @@ def learn_encoding(schema: TableSchema, summary: Summary, contexts: list[np.ndar
             elif is_valid.any() and _compute_spread((values - times)[is_valid]) < _compute_spread(times) / 4:
                 lagged_columns.append(name)
                 continue
-            ranks = compute_ranks(values[: len(contexts[0])])
-            dependence = max(compute_correlation_ratio(labels, ranks) for labels in contexts)
-            resolution = min((1.01 - dependence**2) ** -0.4, 4)
+            all_ranks.append(compute_ranks(values[: len(contexts[0])]))
+            resolution = _choose_resolution(all_ranks[-1], contexts)
             columns.append(
                 _learn_number_bins(name, values[is_valid], name in summary.nullable_columns, resolution, fine_count)
             )
     max_level = int(np.clip(np.log2(budget_bytes / _BUDGET_BYTES_PER_TIME_BIN), 7, _MAX_TIME_LEVEL))
-    time_bounds, time_levels = _learn_time_bins(np.sort(times), max_level)
+    anomalies = find_anomalies(times[: len(contexts[0])], all_ranks + rarities)
+    time_bounds, time_levels = _learn_time_bins(np.sort(times), anomalies, max_level)
     nullable = tuple(name for name in measure_units if name in summary.nullable_columns)
     return Encoding(
         tuple(columns), schema.time_column, time_bounds, time_levels, tuple(lagged_columns), measure_units, nullable
@@ -73,13 +77,22 @@ def compute_correlation_ratio(labels: np.ndarray, values: np.ndarray) -> float:
     return float(np.clip((explained - label_count) / (1 + len(labels) - label_count), 0, 1) ** 0.5)
 
 
+def _choose_resolution(ranks: np.ndarray, contexts: list[np.ndarray]) -> float:
+    """Return the factor of a column's bin counts. A dominant value has a bin of its own, and so does not count."""
+    is_used = ranks != np.median(ranks)
+    if not is_used.any():
+        return 1.0
+    dependence = max(compute_correlation_ratio(labels[is_used], ranks[is_used]) for labels in contexts)
+    return min((1.01 - dependence**2) ** -0.4, _MAX_RESOLUTION)
+
+
 def _compute_spread(values: np.ndarray) -> float:
     return float(np.diff(np.quantile(values, [0.25, 0.75]))[0])
 
 
 def _create_category(name: str, dictionary: pa.Array) -> ColumnEncoding:
     """The last bin of each level holds all the rarer values."""
-    edges = [np.append(np.arange(min(2 * size, len(dictionary))), len(dictionary)) for size in _LEVEL_SIZES]
+    edges = [np.append(np.arange(min(2 * int(size), len(dictionary))), len(dictionary)) for size in _LEVEL_SIZES]
     return ColumnEncoding(name, create_levels(edges), dictionary)
 
 
@@ -114,8 +127,13 @@ def _cut_masses(masses: np.ndarray, counts: np.ndarray, bin_count: float) -> np.
     return np.concatenate([1 + np.flatnonzero(np.diff(parts)), frequent, frequent + 1])
 
 
-def _learn_time_bins(times: np.ndarray, max_level: int) -> tuple[np.ndarray, Levels]:
-    """Level k divides every calendar bucket with more than 1.5 / 2^k of the rows, so levels follow bursts and gaps."""
+def _learn_time_bins(times: np.ndarray, anomalies: np.ndarray, max_level: int) -> tuple[np.ndarray, Levels]:
+    """Level k divides every calendar bucket with more than 1.5 / 2^k of the rows, so levels follow bursts and gaps.
+
+    Rows count more within the ranges whose sorted bounds are `anomalies`.
+    """
+    is_anomalous = np.searchsorted(anomalies, times, "right") % 2
+    weights = 1 + is_anomalous * min(_ANOMALY_SHARE / (is_anomalous.mean() + TINY), _MAX_ANOMALY_WEIGHT)
     bounds, parent_sizes = [], []
     parents = np.zeros(len(times), np.int64)
     for width_us in _BUCKET_WIDTHS_US:
@@ -125,10 +143,11 @@ def _learn_time_bins(times: np.ndarray, max_level: int) -> tuple[np.ndarray, Lev
         bounds.append(buckets[indices] * width_us)
         # A bucket of 3 or 5 parts is divided as late as its halves would be, on average.
         part_counts = np.bincount(parents[indices])[parents[indices]] + 1
-        parent_sizes.append(np.bincount(parents)[parents[indices]] * np.sqrt(2 / part_counts))
+        parent_sizes.append(np.bincount(parents, weights)[parents[indices]] * np.sqrt(2 / part_counts))
         parents = is_first.cumsum()
     order = np.argsort(np.concatenate(bounds))
     all_bounds, sizes = np.concatenate(bounds)[order], np.concatenate(parent_sizes)[order]
+    sizes = sizes / weights.mean()
     limits = 1.5 * len(times) / 2 ** np.arange(max_level + 1)
     limits = limits[limits >= min(_MIN_TIME_BIN_SAMPLE_SIZE, limits[0])]
     all_bounds, sizes = all_bounds[sizes > limits[-1]], sizes[sizes > limits[-1]]

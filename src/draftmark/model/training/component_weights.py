@@ -29,7 +29,7 @@ def write_component_weights(
         heap = [(-row_count, 0)][: len(density.split_nodes)]
         while heap and entry < weights.starts[key] + tier.max_entry_count:
             negative_count, node = heapq.heappop(heap)
-            count, left = -negative_count, np.int64(children[node])
+            count, left = -negative_count, int(np.int64(children[node]))
             share = np.float64(density.left_shares[left // 2])
             if left < node_counts.shape[1]:
                 excess = node_counts[index, left] - count * share

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.format.bins import BIN_LEVEL_COUNT, create_levels
-from draftmark.model.format.model import PROFILE, count_bytes
+from draftmark.model.format.model import count_bytes
 from draftmark.model.format.structure import ColumnEncoding, Encoding, Structure
 from draftmark.model.training.binning import compute_ranks, learn_encoding
 from draftmark.model.training.budget import FamilySizes, plan_tiers
@@ -58,7 +58,7 @@ def create_plan(
     families = _plan_families(structure, all_keys, sample, limits, sample_bytes + _count_structure_bytes(structure))
     predictor = families[min(1, len(families) - 1)]
     keys = predictor.find_keys(encoding, sample.rows, predictor.reported_key_count)
-    max_level = max(family.tiers["bin_levels"][:, PROFILE].max() for family in families)
+    max_level = max(family.tiers["bin_levels"].max() for family in families)
     predictions = fit_predictions(encoding, sample.rows, keys, predictor.key_moments.means, max_level + 1)
     return Plan(structure, families, predictions, limits.rounding_ratio, outlier_limits), sample
 

@@ -5,6 +5,7 @@ import numpy as np
 from draftmark.model.format.model import (
     ARRIVALS,
     COUNTS,
+    HISTOGRAM,
     PROFILE,
     SERIES,
     TOTALS,
@@ -39,19 +40,15 @@ def exchange_tier_counts(
 ) -> None:
     """Exchange all row counts in place, without loss. Each grid is predicted from, or implied by, the ones before."""
     grid, starts = geometry.time_grid, geometry.slot_starts
-    coarse_level, profile_level = tier.bin_levels[SERIES], tier.bin_levels[PROFILE]
+    coarse_level, columns = tier.bin_levels[SERIES], maps.columns
     time_priors = grid.row_counts[grid.starts[tier.time_levels[ARRIVALS]] :][: tier.bucket_counts[ARRIVALS]]
-    coarse_shares, profile_shares = np.zeros(sums.counts.shape[2]), np.zeros(starts[profile_level, -1])
-    child_starts = np.full(len(coarse_shares) + 1, len(profile_shares))
-    columns, coarse_slots, profile_slots, _ = maps
-    for column in columns:
-        coarse_offset = predictions.starts[coarse_level, column] - starts[coarse_level, column]
-        fine_offset = predictions.starts[profile_level, column] - starts[profile_level, column]
-        for top_bin in range(coarse_slots.shape[1]):
-            coarse, fine = coarse_slots[column, top_bin], profile_slots[column, top_bin]
-            coarse_shares[coarse] = predictions.shares[coarse + coarse_offset]
-            profile_shares[fine] = predictions.shares[fine + fine_offset]
-            child_starts[coarse] = min(child_starts[coarse], fine)
+    coarse_shares, _ = _nest_slots(predictions, starts, coarse_level, columns, maps.coarse_slots, maps.coarse_slots)
+    profile_shares, child_starts = _nest_slots(
+        predictions, starts, tier.bin_levels[PROFILE], columns, maps.coarse_slots, maps.profile_slots
+    )
+    histogram_shares, histogram_starts = _nest_slots(
+        predictions, starts, tier.bin_levels[HISTOGRAM], columns, maps.profile_slots, maps.histogram_slots
+    )
     node_priors, priors = np.ones(sums.node_counts.shape[1:]), np.empty_like(coarse_shares)
     for key in range(tier.key_count):
         arrivals, totals, counts, series = sums.arrivals[key], sums.totals[key], sums.counts[key], sums.series[key]
@@ -79,7 +76,29 @@ def exchange_tier_counts(
             low, high = child_starts[slot], child_starts[slot + 1]
             total = np.rint(priors[slot] - _PRIOR_ROW_COUNT * coarse_shares[slot])
             exchange_partition(coder, PROFILE, sums.profile[key, low:high, 0], total, profile_shares[low:high])
+        for slot in range(sums.profile.shape[1] * tier.bucket_counts[HISTOGRAM]):
+            low, high, total = histogram_starts[slot], histogram_starts[slot + 1], sums.profile[key, slot, 0]
+            exchange_partition(coder, PROFILE, sums.histogram[key, low:high], total, histogram_shares[low:high])
         _exchange_nodes(coder, geometry.split_nodes, row_count, sums.node_counts[key], node_priors)
+
+
+@compile_kernel
+def _nest_slots(
+    predictions: SlotPredictions,
+    slot_starts: np.ndarray,
+    level: int,
+    columns: np.ndarray,
+    parent_slots: np.ndarray,
+    slots: np.ndarray,
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the table's share of each of the `slots`, which have the bin `level`, and each parent's first slot."""
+    shares, child_starts = np.zeros(slot_starts[level, -1]), np.full(slot_starts[level, -1] + 1, slot_starts[level, -1])
+    for column in columns:
+        offset = predictions.starts[level, column] - slot_starts[level, column]
+        for top_bin in range(slots.shape[1]):
+            parent, slot = parent_slots[column, top_bin], slots[column, top_bin]
+            shares[slot], child_starts[parent] = predictions.shares[slot + offset], min(child_starts[parent], slot)
+    return shares, child_starts
 
 
 @compile_inline

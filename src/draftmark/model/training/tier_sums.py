@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.format.bins import TimeGrid
-from draftmark.model.format.model import ARRIVALS, COUNTS, PROFILE, SERIES, TOTALS
+from draftmark.model.format.model import ARRIVALS, COUNTS, HISTOGRAM, PROFILE, SERIES, TOTALS
 from draftmark.model.simd.lanes import LANE_COUNT, Record, add_lanes, allocate_aligned, compile_inline, compile_kernel
 from draftmark.model.training.packed_rows import PackedRows, prefetch_record
 
@@ -22,6 +22,7 @@ class TierSums(NamedTuple):
     counts: np.ndarray  # [key, bucket, slot]
     series: np.ndarray  # [key, bucket, slot, weight]
     profile: np.ndarray  # [key, slot, weight]
+    histogram: np.ndarray  # [key, slot]
     node_counts: np.ndarray  # [key, tree, node]
 
 
@@ -36,18 +37,19 @@ class SlotMaps(NamedTuple):
     columns: np.ndarray  # Those with slots.
     coarse_slots: np.ndarray  # [column, top bin]
     profile_slots: np.ndarray  # [column, top bin]
+    histogram_slots: np.ndarray  # [column, top bin]
     parents: np.ndarray  # [profile slot]: the coarse slot.
 
 
 def create_slot_maps(tier: Record, geometry: Geometry) -> SlotMaps:
-    coarse_slots, profile_slots = (
+    coarse_slots, profile_slots, histogram_slots = (
         geometry.bin_parents[level] + geometry.slot_starts[level, :-1, None].astype(np.uint32)
         for level in tier["bin_levels"][SERIES:]
     )
     columns = np.flatnonzero(np.diff(geometry.slot_starts[0]) * tier["bucket_counts"][PROFILE]).astype(np.uint32)
     parents = np.zeros(tier["bucket_counts"][PROFILE] * tier["slot_counts"][PROFILE], np.uint32)
     parents[profile_slots[columns]] = coarse_slots[columns]
-    return SlotMaps(columns, coarse_slots, profile_slots, parents)
+    return SlotMaps(columns, coarse_slots, profile_slots, histogram_slots, parents)
 
 
 def allocate_tier_sums(tier: Record, tree_count: int) -> TierSums:
@@ -60,6 +62,7 @@ def allocate_tier_sums(tier: Record, tree_count: int) -> TierSums:
         np.zeros((key_count, buckets[COUNTS], slots[COUNTS])),
         allocate_aligned((key_count, buckets[SERIES], slots[SERIES], width)),
         allocate_aligned((key_count, buckets[PROFILE] * slots[PROFILE], width)),
+        np.zeros((key_count, buckets[HISTOGRAM] * slots[HISTOGRAM])),
         np.zeros((key_count, tree_count, 2 * tier["reported_split_count"] + 1)),
     )
 
@@ -96,6 +99,10 @@ def add_tier_rows(
                 _add_long_run(maps, rows, run, first_cells, run_sums, sums)
             else:
                 _add_short_run(maps, rows, run, first_cells, sums)
+            histogram = sums.histogram[key]
+            for row in run[: len(run) if len(histogram) else 0]:
+                for column in maps.columns:
+                    histogram[maps.histogram_slots[column, rows.bins[row, column]]] += 1
             start = run_stop
         for tree in range(len(ancestors)):
             counts = sums.node_counts[key, tree]

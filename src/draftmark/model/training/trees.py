@@ -88,7 +88,7 @@ def measure_dependence(
 def _choose_columns(errors: np.ndarray) -> np.ndarray:
     """Return the mask of the pair with the largest error, and of the columns that err most with it."""
     is_chosen = np.isin(np.arange(len(errors)), np.unravel_index(errors.argmax(), errors.shape))
-    for _ in range(2, max(3, np.count_nonzero(errors.max(1) > errors.max() / 16) // TREE_COUNT)):
+    for _ in range(2, max(3, int(np.count_nonzero(errors.max(1) > errors.max() / 16)) // TREE_COUNT)):
         is_chosen[np.where(is_chosen, -1, errors[is_chosen].sum(0)).argmax()] = True
     return is_chosen
 
@@ -177,7 +177,7 @@ def _find_split(values: np.ndarray, pair_weights: np.ndarray, variance_weights: 
                 for split in range(feature_count):
                     remainder = value - shifts[first, split] * shifts[second, split]
                     gains[split] += weight * (before - remainder**2 * inverses[first, split] * inverses[second, split])
-    return gains.max(), gains.argmax(), means[gains.argmax()] + 1e-5
+    return gains.max(), int(gains.argmax()), means[gains.argmax()] + 1e-5
 
 
 @compile_kernel

@@ -1,19 +1,25 @@
 """Measures how much keys vary over time below the resolution of their grids."""
 
+import math
+
 import numpy as np
 
 from draftmark.model.format.bins import FineBins, TimeGrid
-from draftmark.model.format.model import ARRIVALS, COUNTS
-from draftmark.model.format.structure import Structure
+from draftmark.model.format.model import ARRIVALS, COUNTS, DRIFT_BUCKET_COUNTS, DRIFT_SCALE
+from draftmark.model.format.structure import Encoding, Structure
 from draftmark.model.simd.lanes import TINY, compile_kernel
 from draftmark.model.training.plan import Plan
-from draftmark.model.training.reports import DENSITY_FAMILY, Block, BlockId
+from draftmark.model.training.reports import Block, BlockId
 from draftmark.model.training.row_encoding import EncodedRows
+from draftmark.model.training.tier_sums import TierSums
 
 _MIN_OWN_PAIR_COUNT = 100  # Of sampled rows that share a bucket, for a key to have its own arrival variance.
 _MAX_POOLED_PAIR_COUNT = 20_000  # The largest weight of one key in the variance of its tier.
 _PAIR_DEVIATION = 6 / 90**0.5  # Of the statistic of one pair, if arrivals follow the table's.
 _MAX_FINE_DEPENDENCE_PRODUCT_COUNT = 200_000_000
+_MAX_DRIFT_SAMPLE_SIZE = 300_000
+_DRIFT_PARENT_LEVEL = 2
+_CLUSTER_QUANTILE = 0.3
 _MIN_CLUSTER_KEY_ROW_COUNT = 500
 _MIN_CLUSTER_PAIR_COUNT = 100
 
@@ -156,11 +162,39 @@ def _sum_by_label(labels: np.ndarray, label_count: int, values: np.ndarray) -> n
     return sums
 
 
+def measure_bin_drifts(encoding: Encoding, time_counts: np.ndarray, sample: EncodedRows) -> np.ndarray:
+    """Return Model.bin_drifts. `time_counts` has the rows of each fine time bin."""
+    sample, parents = sample.slice_rows(_MAX_DRIFT_SAMPLE_SIZE), encoding.bin_parents[_DRIFT_PARENT_LEVEL]
+    drifts, bucket_count = (
+        np.zeros((len(DRIFT_BUCKET_COUNTS), *parents.shape), np.uint8),
+        math.lcm(*DRIFT_BUCKET_COUNTS),
+    )
+    buckets = ((time_counts.cumsum() - time_counts) * bucket_count // (time_counts.sum() + 1)).astype(np.int64)
+    offsets = (buckets * parents.shape[1])[sample.time_bins]
+    for column, item in enumerate(encoding.columns):
+        size = item.levels.sizes[-1]
+        fine_counts = np.bincount(offsets + sample.top_bins[:, column], minlength=bucket_count * parents.shape[1])
+        neighborhoods = parents[column, :size]
+        for index, count in enumerate(DRIFT_BUCKET_COUNTS):
+            counts = fine_counts.reshape(count, -1, parents.shape[1]).sum(1)[:, :size]
+            totals = np.add.reduceat(counts, np.unique(neighborhoods, return_index=True)[1], 1)[:, neighborhoods]
+            shares, freedom = counts.sum(0) / (totals.sum(0) + TINY), np.count_nonzero(totals, 0)
+            # Pairs of rows in one bucket have no variance from the chance of single rare rows.
+            excess = (counts * (counts - 1) / np.maximum(totals - 1, 1)).sum(0) - shares**2 * (
+                totals * (totals > 1)
+            ).sum(0)
+            chi_square = excess / (shares + TINY)
+            is_significant = (chi_square > 6 * np.sqrt(2 * freedom) + 10) & (counts.sum(0) >= 30)
+            variation = is_significant * np.sqrt(np.abs(chi_square) / (counts.sum(0) + 1))
+            drifts[index, column, :size] = np.minimum(DRIFT_SCALE * variation, 255)
+    return drifts
+
+
 def measure_cluster_sizes(plan: Plan, grid: TimeGrid, blocks: dict[BlockId, Block]) -> np.ndarray:
-    """Return Model.cluster_sizes: the median over tiers of the dispersion between adjacent time buckets."""
+    """Return Model.cluster_sizes: the dispersion between adjacent time buckets, in tiers with little drift."""
     dispersions: list[list[float]] = [[] for _ in range(len(plan.structure.scores) + 1)]
     for (family_index, tier_index), sums in blocks.items():
-        if family_index == DENSITY_FAMILY:
+        if not isinstance(sums, TierSums):
             continue
         family = plan.families[family_index]
         tier, row_count = family.tiers[tier_index], family.sizes.mean_row_counts[tier_index]
@@ -168,12 +202,16 @@ def measure_cluster_sizes(plan: Plan, grid: TimeGrid, blocks: dict[BlockId, Bloc
         is_usable = tier["key_count"] * (bucket_counts - 1) >= _MIN_CLUSTER_PAIR_COUNT
         for column in np.flatnonzero(np.diff(starts) > 1) if is_usable[COUNTS] else ():
             counts = sums.counts[:, :, starts[column] : starts[column + 1]]
-            # Drift moves rows between adjacent bins, which hardly changes the share of the odd bins.
+            # Drift moves rows between adjacent bins, which hardly changes the share of the odd bins, and into a bin
+            # that holds most rows, such as that of 0.
+            totals = counts.sum((0, 1))
+            if len(totals) > 2 and 2 * totals.max() > totals.sum():
+                counts = np.delete(counts, totals.argmax(), 2)
             dispersions[column].append(_compute_dispersion(counts[..., 1::2].sum(2), counts.sum(2)))
         if family_index and is_usable[ARRIVALS] and row_count >= _MIN_CLUSTER_KEY_ROW_COUNT:
             totals = grid.row_counts[grid.starts[tier["time_levels"][ARRIVALS]] :][: bucket_counts[ARRIVALS]]
             dispersions[-1].append(_compute_dispersion(sums.arrivals, totals[None]))
-    return np.array([max(np.median(values or 1), 1.0) for values in dispersions])
+    return np.array([max(float(np.quantile(values or [1], _CLUSTER_QUANTILE)), 1.0) for values in dispersions])
 
 
 def _compute_dispersion(counts: np.ndarray, totals: np.ndarray) -> float:

@@ -1,0 +1,145 @@
+"""The error terms of a calibrated cell. docs/error-model.md derives them."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from draftmark.model.cells.cell import compute_moved_squares
+from draftmark.model.cells.groups import (
+    AGGREGATE_COUNT,
+    AVG_AGGREGATE,
+    Triple,
+    compute_mean_and_variance,
+    compute_row_squares,
+)
+from draftmark.model.cells.marginals import EDGE
+from draftmark.model.cells.request import Request
+from draftmark.model.cells.time_slices import TimeSlice
+from draftmark.model.format.model import COUNT, COUNTS, SQUARE, SUM, VALID
+from draftmark.model.simd.lanes import TINY, Record, compile_inline
+
+VARIANCE, SQUARED_BIAS = range(2)
+
+_FLOAT16_ERROR = 2e-4
+
+
+class FittedCell(NamedTuple):
+    row_count: float  # Before the filters.
+    key_row_count: float
+    has_sums: bool  # Whether the key's marginals have the measure.
+    dependence_change: float  # Of the table's filters, from all time to the time group.
+    min_squares: Triple  # Of one row's contribution to each aggregate.
+
+
+@compile_inline
+def compute_errors(
+    request: Request,
+    cell: FittedCell,
+    fit: Record,
+    table: np.ndarray,
+    overall: np.ndarray,
+    time_slice: TimeSlice,
+    errors: np.ndarray,
+) -> None:
+    """Write `errors[VARIANCE or SQUARED_BIAS, aggregate]`. `table` has the raked subsets of the filters."""
+    constants, columns, squares = request.constants, request.filters.columns, compute_row_squares(fit.rates)
+    largest, second_largest = _find_two_largest(request.cluster_sizes, columns[1:])
+    cluster_size = second_largest if len(columns) > 2 else largest  # An interaction needs two clustered filters.
+    measure_cluster_size = min(cluster_size, request.cluster_sizes[columns[0]])
+    for aggregate in range(AGGREGATE_COUNT):
+        magnitude = fit.rates[SQUARE] * fit.rates[VALID] if aggregate else fit.rates[COUNT] ** 2
+        errors[SQUARED_BIAS, aggregate] = (constants.rounding * _FLOAT16_ERROR) ** 2 * magnitude
+    count_edge, measure_edge = _add_bin_errors(request, cell, fit, table, overall, time_slice, errors[SQUARED_BIAS])
+    _add_mixture_errors(request, cell, fit, table, largest, errors[SQUARED_BIAS])
+    for aggregate in range(AGGREGATE_COUNT):
+        # The variation of the measure is clustered only if the measure is.
+        residual, row_variance = fit.residuals[aggregate], (aggregate > 0) * squares[AVG_AGGREGATE]
+        variation = (aggregate > 0) * min(residual, fit.residuals[AVG_AGGREGATE])
+        noise = cluster_size * (residual - variation + count_edge * abs(squares[aggregate] - row_variance))
+        noise += measure_cluster_size * (variation + measure_edge * row_variance)
+        noise = cell.row_count * noise + max(squares[aggregate], cell.min_squares[aggregate])
+        errors[VARIANCE, aggregate] = constants.noise**2 * noise + fit.variances[aggregate]
+        errors[SQUARED_BIAS, aggregate] *= cell.row_count**2
+
+
+@compile_inline
+def _find_two_largest(values: np.ndarray, indices: np.ndarray) -> tuple[float, float]:
+    largest, second_largest = 0.0, 0.0
+    for index in indices:
+        largest, second_largest = max(largest, values[index]), max(second_largest, min(largest, values[index]))
+    return largest, second_largest
+
+
+@compile_inline
+def _compute_sensitivity(table: np.ndarray, index: int) -> float:
+    """Return the share of the rows at the bound of filter `index` - 1 that pass the other filters."""
+    bit = 1 << index >> 1
+    joint, own, others = table[-1, COUNT], table[bit, COUNT], table[len(table) - 1 - bit, COUNT]
+    # This is the derivative of `joint` by `own`, at a constant odds ratio.
+    failing = 1 / (abs(own - joint) + 1e-9) + 1 / (abs(1 - own - others + joint) + 1e-9)
+    return max(failing / (failing + 1 / joint + 1 / (abs(others - joint) + 1e-9)), joint / own)
+
+
+@compile_inline
+def _add_bin_errors(
+    request: Request,
+    cell: FittedCell,
+    fit: Record,
+    table: np.ndarray,
+    overall: np.ndarray,
+    time_slice: TimeSlice,
+    squared_biases: np.ndarray,
+) -> tuple[float, float]:
+    """Add the biases of cut bins, per row. Return their noise per row in the count, and in units of the measure's."""
+    constants, columns, time_share = request.constants, request.filters.columns, cell.row_count / cell.key_row_count
+    (mean, variance), valid_share = compute_mean_and_variance(fit.rates), fit.rates[VALID] / fit.rates[COUNT]
+    drift, count_edge, measure_edge = 0.0, 0.0, 0.0
+    for index in range(1, len(columns)):
+        share, overall_share = table[1 << index >> 1, COUNT], overall[index].passing[COUNT] / cell.key_row_count
+        middle = (share + overall_share) / 2
+        drift += (share - overall_share) ** 2 / (middle * (1.003 - middle))
+    moved_squares = compute_moved_squares(request, valid_share, mean, variance)
+    for index in range(1, len(columns)):
+        item, sensitivity = overall[index], _compute_sensitivity(table, index)
+        edge, overall_edge = time_slice.means[COUNTS, index, EDGE], item.edges[0] + TINY
+        profile_edge = edge * item.profile_edge / overall_edge
+        count_edge += sensitivity**2 * edge * abs(1 - time_share)
+        measure_edge += sensitivity**2 * (edge * abs(1 - time_share) + profile_edge * time_share)
+        drifted = constants.drift**2 * (edge**2 * drift + (edge - overall_edge / cell.key_row_count) ** 2)
+        drifted += (constants.bin_drift * edge * item.drift_count / overall_edge) ** 2 * abs(1 - time_share)
+        uncertain = (constants.key_bin * edge * item.uncertain[0] / overall_edge) ** 2
+        base = mean * (columns[index] == columns[0])  # The offsets of the measure's own bins are their values.
+        for moved, sums in ((drifted, item.edges), (uncertain, item.uncertain)):
+            weight, inverse = sensitivity**2 * moved, 1 / (sums[0] + TINY)
+            offset = sums[1] * inverse - base
+            square = abs(sums[2] * inverse - base * (2 * offset + base))
+            squared_biases[0] += weight
+            squared_biases[1] += weight * abs(moved_squares[1] + valid_share**2 * (2 * mean * offset + square))
+            squared_biases[2] += weight * (moved_squares[2] + valid_share**2 * square)
+        if columns[index] != columns[0]:
+            for aggregate in range(1, AGGREGATE_COUNT):
+                squared_biases[aggregate] += (constants.bin_mean * sensitivity * profile_edge) ** 2 * moved_squares[2]
+    return count_edge, measure_edge
+
+
+@compile_inline
+def _add_mixture_errors(
+    request: Request, cell: FittedCell, fit: Record, table: np.ndarray, cluster_size: float, squared_biases: np.ndarray
+) -> None:
+    """Add the biases, per row, of the interactions that only the mixture describes."""
+    constants, columns, product = request.constants, request.filters.columns, 1.0
+    for index in range(1, len(columns)):
+        product *= table[1 << index >> 1, COUNT]
+    gap, mean = abs(fit.rates[COUNT] - product), fit.rates[SUM] / (fit.rates[VALID] + TINY)
+    dependence = gap / (gap + np.sqrt(fit.residuals[COUNT] * fit.rates[COUNT]) + TINY) + constants.min_dependence
+    time_variances = _find_two_largest(request.marginals.time_variances[0], columns[1:])
+    relative_bias = constants.misfit**2 * fit.misfit + (constants.mixture_drift * cell.dependence_change) ** 2
+    relative_bias += constants.interaction**2 * max(fit.interaction - 2 * cluster_size / cell.row_count, 0)
+    relative_bias += constants.joint_drift**2 * time_variances[0] * time_variances[1]
+    gaps = fit.disagreements
+    for aggregate, disagreement in enumerate((gaps[COUNT], gaps[SUM], gaps[SUM] - mean * gaps[VALID])):
+        if len(columns) > 2 or (aggregate and not cell.has_sums):
+            residual = fit.residuals[aggregate]
+            shift = residual * (fit.shifts[aggregate] + constants.min_shift**2) + fit.corrections[aggregate]
+            squared_biases[aggregate] += (constants.shift * dependence) ** 2 * shift + relative_bias * residual
+            squared_biases[aggregate] += (constants.disagreement * disagreement) ** 2
