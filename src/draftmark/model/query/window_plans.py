@@ -68,8 +68,7 @@ class WindowPlan:
             if len(listed := (indices < len(table.ids)).nonzero()[0]) < len(keys):
                 keys, indices = keys.take(listed), indices.take(listed)
             self._add_part(keys, filters, measure, indices, groups, constants)
-        if not (self.matches_whole_keys and all_keys[-1] < self.family.exact_totals.shape[1]):
-            add_sampled_rows(mixture, self.sample.selected, table.find_indices(self.sample.ids), measure, groups)
+        add_sampled_rows(mixture, self.sample.selected, table.find_indices(self.sample.ids), measure, groups)
 
     def _add_bin_counts(self, table: IdTable, groups: np.ndarray) -> bool:
         """Add exact counts and return True, if each part is a set of whole fine bins of one column."""
