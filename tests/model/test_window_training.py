@@ -102,7 +102,7 @@ def test_sums_ignore_batch_sizes_offsets_and_values_under_nulls(plan, monkeypatc
     buffers = [padded["margin"].chunk(0).buffers()[0], pa.py_buffer(margins)]
     padded = padded.set_column(6, "margin", pa.Array.from_buffers(pa.float64(), len(margins), buffers))
     monkeypatch.setattr(batches, "BATCH_VALUE_COUNT", 50_000)
-    monkeypatch.setattr(reports, "_MAX_PENDING_BYTES", 2_000_000)
+    monkeypatch.setattr(reports, "_MIN_PASS_BYTES", 0)
     summer, blocks = sum_rows(plan, padded[3:])
     np.testing.assert_allclose(np.hstack(summer.get_exact_totals()), np.hstack(expected_summer.get_exact_totals()))
     for block_id, block in blocks.items():

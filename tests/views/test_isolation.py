@@ -245,7 +245,7 @@ def test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised(tmp_pat
 
 @pytest.mark.parametrize(
     ("value_counts", "expected_columns"),
-    [((30, 10, 5, 2), None), ((30, 10, 5, 20_000), ("d",)), ((10_000, 20_000, 30_000, 40_000), ("b", "c", "d"))],
+    [((30, 10, 5, 20_000), None), ((30, 10, 5, 200_000), ("d",)), ((10_000, 20_000, 30_000, 40_000), ("b", "c", "d"))],
 )
 def test_keys_are_counted_once_across_models_and_the_largest_columns_are_omitted(value_counts, expected_columns):
     types = (ColumnType.TEXT, ColumnType.BIGINT) * 2
@@ -256,7 +256,7 @@ def test_keys_are_counted_once_across_models_and_the_largest_columns_are_omitted
     rows = pa.table(arrays, schema=schema.to_arrow())
     starts = range(0, 100_000, 10_000)
     sketches = [sketch_keys(extract_keys(Batch(schema, rows.slice(start, 10_000)))[0]) for start in starts]
-    expected_counts = [*(len(np.unique(values)) for values in codes.T), len(np.unique(codes, axis=0))]
+    expected_counts = [len(np.unique(values)) for values in codes.T]
     assert estimate_key_counts(sketches) == pytest.approx(expected_counts, rel=0.2)
     models = tuple(
         ModelRecord(RowRange(Cut(0), Cut(1), 1), ModelKind.DELTA, None, key_sketch=each) for each in sketches

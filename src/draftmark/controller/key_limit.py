@@ -1,6 +1,7 @@
 """Estimates the keys of a table, and chooses the group columns that its models omit when there are too many.
 
-A key sketch has one HyperLogLog (Flajolet et al., 2007) for each group column, and one for their combinations.
+A key sketch has one HyperLogLog (Flajolet et al., 2007) for each group column. Combinations of values are not counted,
+since models omit them when there are too many.
 """
 
 import math
@@ -26,17 +27,13 @@ def compute_default_key_limit(host_memory_bytes: int) -> int:
 
 
 def sketch_keys(keys: KeySet) -> bytes:
-    if keys.key_count < _MIN_SKETCHED_KEY_COUNT:
+    if keys.first_combination < _MIN_SKETCHED_KEY_COUNT:
         return b""
-    families = [_hash_dictionary(values) for values in keys.dictionaries]
-    combinations = np.zeros(keys.combinations.shape[1], np.uint64)
-    for hashes, codes in zip(families, keys.combinations, strict=True):
-        combinations = _mix_hashes(combinations + hashes.take(codes))
-    return b"".join(_compute_registers(hashes).tobytes() for hashes in (*families, combinations))
+    return b"".join(_compute_registers(_hash_dictionary(values)).tobytes() for values in keys.dictionaries)
 
 
 def estimate_key_counts(sketches: Iterable[bytes]) -> list[float]:
-    """Return the distinct values of each group column and then the combinations, over all of `sketches`."""
+    """Return the distinct values of each group column, over all of `sketches`."""
     arrays = [np.frombuffer(sketch, np.uint8) for sketch in sketches if sketch]
     counts = []
     for registers in np.maximum.reduce(arrays).reshape(-1, _REGISTER_COUNT) if arrays else ():
@@ -55,12 +52,8 @@ def choose_coarsening(schema: TableSchema, table: TableView, max_key_count: int)
     counts = estimate_key_counts(model.key_sketch for model in table.models)
     if sum(counts) <= max_key_count:
         return table.coarsening
-    value_counts = dict(zip(table.get_model_schema(schema).group_columns, counts[:-1], strict=True))
-
-    def bound_key_count() -> float:
-        return sum(value_counts.values()) + min(math.prod(value_counts.values()), counts[-1]) * (len(value_counts) > 1)
-
-    while bound_key_count() > max_key_count / 2:
+    value_counts = dict(zip(table.get_model_schema(schema).group_columns, counts, strict=True))
+    while sum(value_counts.values()) > max_key_count / 2:
         del value_counts[max(value_counts, key=value_counts.__getitem__)]
     omitted_columns = tuple(name for name in schema.group_columns if name not in value_counts)
     return Coarsening(omitted_columns, max_key_count)

@@ -21,6 +21,7 @@ from draftmark.schema import TableSchema
 MIN_SAMPLE_RATE = 0.02
 _MIN_POINT_COUNT = 8192
 _SUM_BLOCK_ROWS = 272
+_MAX_COMBINATION_COUNT = 500_000  # A merged delta lists all its combinations, or none.
 # Text that is distinct in this share of this many rows has far more values than the merged delta could list.
 _IDENTIFIER_SHARE, _MIN_IDENTIFIER_ROW_COUNT = 0.98, 1024
 
@@ -123,8 +124,10 @@ def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[Po
                 code_map = np.array([NULL_VALUE] + [new_codes.get(text, 0) for text in source.text_counts])
                 column = code_map[np.maximum(column + 1, 0).astype(np.int64)]
             values[index, start:stop] = column
-    if not all(map(_has_key_totals, models)):
+    if np.isnan(totals[-1]).any():  # Compact deltas have no sums by key.
         totals[1:, 1:] = np.nan
+    combination_counts = row_counts[keys.first_combination :]
+    if combination_counts.sum() < totals[0, 0] or len(combination_counts) > _MAX_COMBINATION_COUNT:
         keys, row_counts = KeySet(keys.dictionaries, keys.combinations[:, :0]), row_counts[: keys.first_combination]
     order = np.argsort(values[get_time_index(schema)], kind="stable")
     arrays: Arrays = {
@@ -136,12 +139,6 @@ def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[Po
         "multiplicities": multiplicities[order],
     }
     return PointHeader(schema, summaries, sum(model.row_count for model in models)), keys.to_arrays() | arrays
-
-
-def _has_key_totals(model: PointModel) -> bool:
-    """Return false if the model lacks its combinations or the sums of its keys, as a compact delta does."""
-    lacks_combinations = len(model.keys.dictionaries) > 1 and model.row_count and not len(model.combination_counts)
-    return not (lacks_combinations or np.isnan(model.totals[-1, -1]))
 
 
 def sample_rows(

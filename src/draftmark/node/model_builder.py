@@ -40,7 +40,7 @@ _MIN_DELTA_ROWS_PER_S = 200_000
 _RETRY_DELAY_S = 0.2
 _MEMORY_SHARE = 0.6  # Of the available memory. The host also fits pieces, and serves its replicas.
 _MIN_MEMORY_BYTES = 128 << 20
-_MEMORY_BYTES_PER_MODEL_BYTE = 6
+_MEMORY_BYTES_PER_MODEL_BYTE = 8  # The merger takes 4.5, and its node may also report on another large window.
 _MIN_TRIMMED_ROW_COUNT = 50_000_000
 _TRIM_DELAY_S = 5.0  # By then, the threads of a cancelled job have usually released its merger.
 

@@ -8,6 +8,7 @@ from contextlib import AsyncExitStack
 
 from draftmark.controller.model_messages import TRAIN_PIECE, BuildModelRequest, RowSource, ShardRows, TrainPieceRequest
 from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task
+from draftmark.controller.replica_placement import REPLICA_COUNT
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.shard_groups import Group, group_sources
@@ -21,6 +22,7 @@ ResultHandler = Callable[[bytes], Awaitable[None]]
 _MAX_HELD_RESULT_COUNT = 6
 _MEMORY_BYTES_PER_RESULT = 1 << 30  # A large window's summary or report takes hundreds of megabytes.
 _REPLICA_ROUND_COUNT = 3
+_MIN_LARGE_WINDOW_BYTES = 50_000_000
 
 
 def _is_replica_failure(error: DraftmarkError) -> bool:
@@ -48,10 +50,14 @@ class PieceCollector:
 
     def plan_groups(self, slot_count: int) -> list[Group]:
         topology = self._context.topology
+        # Merging a large window and reporting on it each take much memory, so no node does both if others can report.
+        is_large = (self._request.max_bytes or 0) >= _MIN_LARGE_WINDOW_BYTES and topology.count_hosts() > REPLICA_COUNT
+        avoided_id = self._context.node_config.node_id if is_large else None
         candidates = []
         for rows in self._request.list_shard_rows():
             node_ids = self._list_replicas(rows.shard_id)
             node_ids = [node_id for node_id in node_ids if node_id not in self._suspects] or node_ids or [""]
+            node_ids = [node_id for node_id in node_ids if node_id != avoided_id] or node_ids
             candidates.append([RowSource(node_id, rows) for node_id in node_ids])
         hosts = defaultdict(str, {node_id: node.host_id for node_id, node in topology.nodes.items()})
         controller_id = topology.controller.node_id if topology.controller else ""

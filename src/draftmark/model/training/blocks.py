@@ -61,7 +61,6 @@ class BlockLayout:
             return
         structure = self._plan.structure
         rows, time_order, leaves = pack_rows(structure, parts)
-        parts.clear()
         time_buckets = self._grid.parents[structure.component_time_level]
         for (_, index), block in self.allocate_blocks(DENSITY_FAMILY):
             components = np.cumsum(structure.trees[index].children == 0, dtype=np.int32) - 1

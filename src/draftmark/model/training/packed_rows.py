@@ -1,6 +1,5 @@
 """Encoded rows in time order, each in one record, so that summing them by key costs one cache miss a row."""
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -28,8 +27,8 @@ def find_leaves(structure: Structure, top_bins: np.ndarray) -> np.ndarray:
     return np.array([route_rows(top_bins, *features, tree) for tree in structure.trees])
 
 
-def pack_rows(structure: Structure, parts: Sequence[EncodedRows]) -> tuple[PackedRows, np.ndarray, np.ndarray]:
-    """Return the records, each one's index among the rows of all `parts`, and the leaves of [tree, such index]."""
+def pack_rows(structure: Structure, parts: list[EncodedRows]) -> tuple[PackedRows, np.ndarray, np.ndarray]:
+    """Consume `parts`. Return the records, each one's index among the parts' rows, and the leaves of [tree, index]."""
     time_bins = np.concatenate([part.time_bins for part in parts])
     order, _ = sort_rows(time_bins, len(structure.encoding.time_bounds) + 1)
     positions, leaves = np.empty_like(order), np.empty((len(structure.trees), len(order)), np.uint16)
@@ -39,7 +38,8 @@ def pack_rows(structure: Structure, parts: Sequence[EncodedRows]) -> tuple[Packe
     records = allocate_aligned((len(order), record_bytes + -record_bytes % CACHE_LINE_BYTES), np.uint8)
     rows = PackedRows(records.view(np.uint16), records.view(np.float32), column_count, records.shape[1] // 4 - width)
     stop = 0
-    for part in parts:
+    while parts:
+        part = parts.pop(0)
         start, stop = stop, stop + len(part.time_bins)
         leaves[:, start:stop] = part_leaves = find_leaves(structure, part.top_bins)
         _write_records(part.top_bins, part.time_bins, part_leaves, part.weights, positions[start:stop], rows)

@@ -13,6 +13,7 @@ from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import count_bytes
 from draftmark.model.training.blocks import DENSITY_FAMILY as DENSITY_FAMILY
 from draftmark.model.training.blocks import Block, BlockId, BlockLayout, BlockTotals, add_to_block
+from draftmark.model.training.budget import count_grid_values
 from draftmark.model.training.outliers import remove_outliers
 from draftmark.model.training.plan import Plan
 from draftmark.model.training.range_coder import DECODE, ENCODE, create_coder, finish_encoding, start_stream
@@ -20,7 +21,9 @@ from draftmark.model.training.row_encoding import EncodedRows, RowEncoder
 from draftmark.model.training.tier_sums import add_key_totals
 from draftmark.schema import TableSchema
 
-_MAX_PENDING_BYTES = 200_000_000  # Each pass over the pending rows visits every block, so it should have many rows.
+# Each pass over the pending rows visits every block, and keeps it in memory for the next pass. A larger model therefore
+# gets larger passes.
+_MIN_PASS_BYTES, _PASS_BYTES_PER_GRID_VALUE = 60_000_000, 3
 
 
 @dataclass
@@ -36,7 +39,7 @@ class Report:
 
 
 class RowSummer:
-    """Sums a host's rows. Its memory is bounded by _MAX_PENDING_BYTES and the size of the model."""
+    """Sums a host's rows. Its memory is bounded by the size of the model, whatever their number."""
 
     def __init__(self, schema: TableSchema, plan: Plan) -> None:
         self._schema, self._plan, encoding = schema, plan, plan.structure.encoding
@@ -44,13 +47,15 @@ class RowSummer:
         self._pending_rows: list[EncodedRows] = []
         self._pending_keys: list[np.ndarray] = []
         self._row_count = 0
+        value_count = sum(count_grid_values(family.tiers).sum() for family in plan.families)
+        self._pass_bytes = _MIN_PASS_BYTES + _PASS_BYTES_PER_GRID_VALUE * value_count
         self.statistics = self._encoder.statistics
         self.column_summaries: list[ColumnSummary] = []
         self._family_starts = np.cumsum([0, *(family.exact_key_count for family in plan.families)])
         self._key_totals = np.zeros((self._family_starts[-1], encoding.weight_count))
 
     def add_batch(self, batch: Batch) -> None:
-        if count_bytes([self._pending_rows, self._pending_keys]) > _MAX_PENDING_BYTES:
+        if count_bytes([self._pending_rows, self._pending_keys]) > self._pass_bytes:
             for block_id, block in self._sum_pending_rows():
                 self._totals.add_block(block_id, block)
         parts = [(self.column_summaries, self._row_count), (batch.summarize_columns(max_text_count=0), batch.row_count)]

@@ -23,11 +23,16 @@ class EncodedRows:
     fine_bins: list[np.ndarray]  # [column][row]
     top_bins: np.ndarray  # [row, column]
     time_bins: np.ndarray  # [row]
-    weights: np.ndarray  # float32 [row, weight], padded to whole vectors.
+    weights: np.ndarray  # float32 [row, weight], padded by `pad_weight_count`.
 
     def slice_rows(self, row_count: int) -> "EncodedRows":
         fine_bins = [bins[:row_count] for bins in self.fine_bins]
         return EncodedRows(fine_bins, self.top_bins[:row_count], self.time_bins[:row_count], self.weights[:row_count])
+
+
+def pad_weight_count(count: int) -> int:
+    """Round up to whole vectors, unless the remainder is so small that scalar additions are cheaper."""
+    return count if count % LANE_COUNT <= 2 else count + -count % LANE_COUNT
 
 
 def read_numbers(values: pa.Array) -> tuple[np.ndarray, np.ndarray]:
@@ -84,7 +89,7 @@ class RowEncoder:
             all_fine_bins,
             np.zeros(top_bins.shape[::-1], np.uint16),
             time_bins,
-            np.zeros((len(rows), len(weights) + -len(weights) % LANE_COUNT), np.float32),
+            np.zeros((len(rows), pad_weight_count(len(weights))), np.float32),
         )
         _transpose_matrix(top_bins, encoded.top_bins)
         _transpose_matrix(weights, encoded.weights)

@@ -8,6 +8,7 @@ from draftmark.model.format.bins import TimeGrid
 from draftmark.model.format.model import ARRIVALS, COUNTS, HISTOGRAM, PROFILE, SERIES, TOTALS
 from draftmark.model.simd.lanes import LANE_COUNT, Record, add_lanes, allocate_aligned, compile_inline, compile_kernel
 from draftmark.model.training.packed_rows import PackedRows, prefetch_record
+from draftmark.model.training.row_encoding import pad_weight_count
 
 _MAX_RUN_LENGTH = 4096  # A run is summed in float32.
 _MIN_RUN_ROWS_PER_SLOT = 3
@@ -15,7 +16,7 @@ _TOTALS_BLOCK_SIZE = 128
 
 
 class TierSums(NamedTuple):
-    """The weight axis is padded to whole vectors, unless the grid has only row counts."""
+    """The weight axis is padded by `pad_weight_count`."""
 
     arrivals: np.ndarray  # [key, bucket]
     totals: np.ndarray  # [key, bucket, weight]
@@ -54,8 +55,7 @@ def create_slot_maps(tier: Record, geometry: Geometry) -> SlotMaps:
 
 def allocate_tier_sums(tier: Record, tree_count: int) -> TierSums:
     key_count, buckets, slots = tier["key_count"], tier["bucket_counts"], tier["slot_counts"]
-    total_width, width = (count + -count % LANE_COUNT for count in tier["weight_counts"][[TOTALS, SERIES]])
-    width = width if tier["weight_counts"][SERIES] > 1 else 1
+    total_width, width = map(pad_weight_count, tier["weight_counts"][[TOTALS, SERIES]])
     return TierSums(
         np.zeros((key_count, buckets[ARRIVALS])),
         allocate_aligned((key_count, buckets[TOTALS], total_width)),
@@ -114,8 +114,14 @@ def add_tier_rows(
 @compile_inline
 def _add_weights(target: np.ndarray, cell: int, source: np.ndarray, source_index: int) -> None:
     """Add to one cell of `target`, whose last axis is the weight, from a flat index of `source`."""
-    for lane in range(0, target.shape[-1], LANE_COUNT):
-        add_lanes(target, cell * target.shape[-1] + lane, source, source_index + lane, 1)
+    width = target.shape[-1]
+    for lane in range(0, width - LANE_COUNT + 1, LANE_COUNT):
+        add_lanes(target, cell * width + lane, source, source_index + lane, 1)
+    remainder = width & (LANE_COUNT - 1)
+    if remainder:
+        target.flat[cell * width + width - 1] += source.flat[source_index + width - 1]
+    if remainder == 2:
+        target.flat[cell * width + width - 2] += source.flat[source_index + width - 2]
 
 
 @compile_inline
