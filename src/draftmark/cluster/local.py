@@ -142,7 +142,7 @@ def create_layout(
         issue_certificate(cluster.etcd_tls_directory, cluster.etcd_tls_directory, [LOOPBACK_HOST])
     create_secret_file(cluster.secret_file)
     create_secret_file(cluster.token_file)
-    layout = Layout(coordinator, coordinators={}, nodes={}, gateways={}, next_node_index=0)
+    layout = Layout(coordinator, coordinators={}, nodes={}, gateways={}, next_node_index=0, host_count=host_count)
     member_count, member_port_count = (3, 2) if coordinator == "etcd" else (1, 1)
     for index in range(member_count):
         layout.coordinators[f"coordinator-{index}"] = allocate_ports(member_port_count, list_used_ports(layout))
