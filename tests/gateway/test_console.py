@@ -129,3 +129,10 @@ def test_long_table_list_leaves_the_editor_in_view(page):
     page.dispatch_event("#token", "change")
     expect(page.locator("#tables details")).to_have_count(100)
     expect(page.locator("#run")).to_be_in_viewport()
+
+
+def test_numeric_keys_and_totals_keep_their_digits(page, session):
+    table = session.create_table("rate NUMERIC(18, 15), amount NUMERIC(18, 2)")
+    session.insert_columns(table, rate=["100.000000000000001"], amount=["9999999999999999.99"])
+    run_query(page, f"SELECT rate, SUM(amount) FROM {table} GROUP BY 1", "exact")
+    expect(page.locator("#result td")).to_have_text(["100.000000000000001", "9,999,999,999,999,999.99"])

@@ -6,6 +6,22 @@ import { createElement, formatValue } from "./elements.js";
 // Models and scans add floats in different orders.
 const ROUNDING_TOLERANCE = 1e-9;
 
+// By row, the JSON text of its numbers: a double does not keep all digits of a NUMERIC.
+const numberTexts = new WeakMap();
+
+// The reviver of JSON.parse.
+export function preserveDigits(key, value, context) {
+  if (typeof value !== "number" || !context) return value;
+  if (/^-?\d+$/.test(context.source)) return Number.isSafeInteger(value) ? value : BigInt(context.source);
+  if (!numberTexts.has(this)) numberTexts.set(this, {});
+  numberTexts.get(this)[key] = context.source;
+  return value;
+}
+
+export const formatAllDigits = (row, index) =>
+  numberTexts.get(row)?.[index]?.replace(/\d+/, (digits) => formatValue(BigInt(digits))) ?? formatValue(row[index]);
+const formatRounded = (row, index) => formatValue(row[index], numberTexts.get(row)?.[index]);
+
 export const isNumber = (value) => typeof value === "number" || typeof value === "bigint";
 export const mayBeEmpty = (answer, row) => row[answer.may_be_empty_index] === true;
 
@@ -32,11 +48,12 @@ function describeInterval(row, index) {
 }
 
 export function createMeasureCell(row, index, exactRow) {
-  const nodes = [formatValue(row[index])], interval = describeInterval(row, index);
+  const nodes = [createElement("span", { title: formatAllDigits(row, index) }, formatRounded(row, index))];
+  const interval = describeInterval(row, index);
   if (interval) nodes.push(createNote("muted", interval));
   if (exactRow) {
     const className = { true: "covered", false: "missed", undefined: "muted" }[isCovered(row, index, exactRow[index])];
-    nodes.push(createNote(className, `exact ${formatValue(exactRow[index])}`));
+    nodes.push(createNote(className, `exact ${formatRounded(exactRow, index)}`));
   }
   return nodes;
 }

@@ -24,9 +24,10 @@ export function createTable(headers, rows, isNumeric) {
     createElement("tbody", {}, ...rows.map((row) => createRow("td", row))));
 }
 
-export function formatValue(value) {
+// `text` is the number with all its digits, if it has a fraction.
+export function formatValue(value, text) {
   if (value === null) return "NULL";
-  if (typeof value === "bigint" || Number.isInteger(value)) return value.toLocaleString("en-US");
+  if (typeof value === "bigint" || (Number.isInteger(value) && !text)) return value.toLocaleString("en-US");
   if (typeof value !== "number") return String(value);
-  return value.toLocaleString("en-US", Math.abs(value) < 100 ? { maximumSignificantDigits: 5 } : { maximumFractionDigits: 2 });
+  return new Intl.NumberFormat("en-US", Math.abs(value) < 100 ? { maximumSignificantDigits: 5 } : { maximumFractionDigits: 2 }).format(text ?? value);
 }

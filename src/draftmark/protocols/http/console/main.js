@@ -1,4 +1,4 @@
-import { createGroupNotes, createMeasureCell, describeCheck, isNumber, mayBeEmpty } from "./cells.js";
+import { createGroupNotes, createMeasureCell, describeCheck, formatAllDigits, isNumber, mayBeEmpty, preserveDigits } from "./cells.js";
 import { createChart } from "./chart.js";
 import { createElement, createTable, formatValue } from "./elements.js";
 
@@ -17,14 +17,9 @@ async function callGateway(path, body) {
     headers: { Authorization: `Bearer ${String.fromCharCode(...token)}`, "Content-Type": "application/json" },
     body: body && JSON.stringify(body),
   });
-  const result = JSON.parse(await response.text(), preserveLargeIntegers);
+  const result = JSON.parse(await response.text(), preserveDigits);
   if (!response.ok) throw new Error(result.error.message);
   return result;
-}
-
-function preserveLargeIntegers(_, value, context) {
-  const isLarge = typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source);
-  return isLarge ? BigInt(context.source) : value;
 }
 
 function showText(id, text) {
@@ -123,7 +118,7 @@ function renderAnswer() {
   getElement("result").append(createTable(
     [...valueIndices.map((index) => answer.columns[index]), ...(hasNotes ? [""] : [])],
     rows.map((row, rowIndex) => [
-      ...valueIndices.map((index) => (measureIndices.includes(index) ? createMeasureCell(row, index, check?.exactRows[rowIndex]) : row[index])),
+      ...valueIndices.map((index) => (measureIndices.includes(index) ? createMeasureCell(row, index, check?.exactRows[rowIndex]) : formatAllDigits(row, index))),
       ...(hasNotes ? [notes[rowIndex]] : []),
     ]),
     valueIndices.map((index) => rows.some((row) => isNumber(row[index])))));
@@ -136,7 +131,7 @@ function renderChart() {
     if (!row.slice(index, index + 3).every(isNumber)) return [];
     const keys = current.keyIndices.map((keyIndex) => row[keyIndex]), exact = current.check?.exactRows[rowIndex]?.[index];
     const [estimate, low, high] = row.slice(index, index + 3).map(Number);
-    const key = keys.length === 1 ? keys[0] : keys.map(formatValue).join(" / ");
+    const key = keys.length === 1 ? keys[0] : current.keyIndices.map((keyIndex) => formatAllDigits(row, keyIndex)).join(" / ");
     return { key, estimate, low, high, exact: isNumber(exact) ? Number(exact) : undefined, mayBeEmpty: mayBeEmpty(current.answer, row) };
   });
   getElement("measure-label").hidden = points.length < 2;
