@@ -105,7 +105,7 @@ def test_keywords_can_name_columns():
     [
         ("TIMESTAMP", "date_trunc('day', ts, 'America/Chicago')", "UTC", 25),
         ("TIMESTAMP", "(ts AT TIME ZONE 'UTC' AT TIME ZONE 'America/Chicago')::date", "UTC", 25),
-        ("TIMESTAMP", "date_trunc('day', ts::timestamptz)", "America/Chicago", 25),
+        ("TIMESTAMP", "date_trunc('day', ts AT TIME ZONE 'UTC')", "America/Chicago", 25),
         ("TIMESTAMP", "date_trunc('day', ts)", "America/Chicago", 24),
         ("TIMESTAMPTZ", "date_trunc('day', ts)", "America/Chicago", 25),
         ("TIMESTAMPTZ", "date_trunc('day', ts AT TIME ZONE 'America/Chicago')", "UTC", 25),
@@ -122,7 +122,7 @@ def test_day_on_which_daylight_saving_ends_has_25_hours(column_type, day, time_z
     [
         "'2025-11-02 15:04'",
         "'2025-11-02T15:04:00.000Z'",
-        "'2025-11-02 17:04:00+02'",
+        "TIMESTAMPTZ '2025-11-02 17:04:00+02'",
         "'2025/11/2 3:04 PM'",
         "TIMESTAMPTZ '2025-11-02 09:04 America/Chicago'",
         "to_timestamp(1762095840)",

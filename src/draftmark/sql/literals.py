@@ -155,8 +155,9 @@ def convert_wall_clock(local_us: int, time_zone: str) -> int:
     return int(convert_time_zone(np.array([local_us]), time_zone, is_from_local=True)[0])
 
 
-def parse_timestamp(text: str, sql_type: SqlType, time_zone: str) -> int:
-    """Parse a date or timestamp with the year first. A text without a zone is read in `time_zone`."""
+def parse_timestamp(text: str, sql_type: SqlType, session_zone: str) -> int:
+    """Parse a date or timestamp with the year first. A TIMESTAMPTZ without a zone is read in `session_zone`."""
+    time_zone = session_zone if sql_type is SqlType.TIMESTAMPTZ else "UTC"
     match = _TIMESTAMP.fullmatch(text.strip())
     if match is None:
         raise _build_input_error(sql_type, text)
@@ -180,8 +181,17 @@ def parse_timestamp(text: str, sql_type: SqlType, time_zone: str) -> int:
     local_us += is_end_of_day * DAY_US + (round(Decimal(match[9]) * SECOND_US) if match[9] else 0)
     if match[11]:
         offset_s = int(match[12]) * 3600 + int(match[13] or 0) * 60 + int(match[14] or 0)
-        return local_us - (offset_s if match[11] == "+" else -offset_s) * SECOND_US
-    return convert_wall_clock(local_us, time_zone)
+        utc_us = local_us - (offset_s if match[11] == "+" else -offset_s) * SECOND_US
+    else:
+        utc_us = convert_wall_clock(local_us, time_zone)
+    if sql_type is SqlType.TIMESTAMPTZ:
+        return utc_us
+    # PostgreSQL discards the zone of a TIMESTAMP, whereas ingest applies it. JDBC adds the session's to parameters.
+    if utc_us != local_us and utc_us != convert_wall_clock(local_us, session_zone):
+        raise build_invalid_error(
+            f'the TIMESTAMP "{text}" has a time zone; cast the text to TIMESTAMPTZ to apply the zone, or remove it'
+        )
+    return local_us
 
 
 def parse_formatted_timestamp(text: str, template: str) -> int:

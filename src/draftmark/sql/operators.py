@@ -59,7 +59,7 @@ def build_zone_conversion(operand: Expression, time_zone: str, result_type: SqlT
 
 def _parse_constant(text: str, sql_type: SqlType, time_zone: str) -> Any:
     if sql_type in TIME_TYPES:
-        return parse_timestamp(text, sql_type, time_zone if sql_type is SqlType.TIMESTAMPTZ else "UTC")
+        return parse_timestamp(text, sql_type, time_zone)
     if sql_type is SqlType.BOOLEAN:
         return parse_boolean(text)
     if sql_type is SqlType.INTERVAL:
@@ -73,20 +73,13 @@ def _parse_constant(text: str, sql_type: SqlType, time_zone: str) -> Any:
     return value
 
 
-def _is_stored_timestamp(expression: Expression) -> bool:
-    """Return whether `expression` is on the clock of a TIMESTAMP column, which is UTC in every session."""
-    if expression.type is not SqlType.TIMESTAMP or type(expression) is Constant:
-        return False
-    return type(expression) is not Call or any(map(_is_stored_timestamp, expression.arguments))
-
-
 def _cast_time(operand: Expression, sql_type: SqlType, time_zone: str) -> Expression:
     if operand.type is SqlType.TIMESTAMPTZ:
         operand = build_zone_conversion(operand, time_zone, SqlType.TIMESTAMP)
     if sql_type is SqlType.DATE:
         return build_call("bucket", (operand,), SqlType.DATE, TimeBucketKey("", "day"))
     if sql_type is SqlType.TIMESTAMPTZ:
-        return build_zone_conversion(operand, "UTC" if _is_stored_timestamp(operand) else time_zone, sql_type)
+        return build_zone_conversion(operand, time_zone, sql_type)
     return operand if operand.type is sql_type else build_call("cast", (operand,), sql_type)
 
 

@@ -42,8 +42,8 @@ def encode_parameter_status(name: str, value: str) -> bytes:
     return encode_message(b"S", _encode_string(name) + _encode_string(value))
 
 
-def encode_ready_for_query(is_in_transaction: bool) -> bytes:
-    return encode_message(b"Z", b"T" if is_in_transaction else b"I")
+def encode_ready_for_query(is_in_transaction: bool, is_failed: bool) -> bytes:
+    return encode_message(b"Z", b"E" if is_failed else b"T" if is_in_transaction else b"I")
 
 
 def encode_command_complete(tag: str) -> bytes:

@@ -96,8 +96,7 @@ class Session:
         except Exception:
             logger.exception("PostgreSQL request failed")
             failure = PostgresError(SqlState.INTERNAL_ERROR, "internal error; see the gateway log")
-        if not self._transaction.is_in_block:
-            self._transaction.roll_back()
+        self._transaction.record_error()
         self._connection.write(messages.encode_report("ERROR", failure.state, failure.message))
         return False
 
@@ -127,7 +126,9 @@ class Session:
             self._end_transaction()
         for name, value in self._settings.take_changes().items():
             self._connection.write(messages.encode_parameter_status(name, value))
-        self._connection.write(messages.encode_ready_for_query(self._transaction.is_in_block))
+        self._connection.write(
+            messages.encode_ready_for_query(self._transaction.is_in_block, self._transaction.is_failed)
+        )
 
     def _end_transaction(self) -> None:
         self._portals.clear()
@@ -185,6 +186,7 @@ class Session:
     async def _describe_statement(self, name: str) -> None:
         prepared = self._get_prepared_statement(name)
         statement = prepared.statement
+        self._transaction.check_statement(statement)
         columns: Sequence[ResultColumn] = ()
         if statement is not None and statement.keyword == "show":
             columns = self._run_command(statement.bind_parameters([])).columns
@@ -200,6 +202,7 @@ class Session:
         """A statement that returns rows has no effects, so it is executed now instead of being planned twice."""
         portal = self._get_portal(name)
         statement = portal.prepared.statement
+        self._transaction.check_statement(statement)
         if portal.result is None and statement is not None and statement.keyword in _ROW_KEYWORDS:
             portal.result = await self._run_statement(statement, portal)
         portal.prepared.described_columns = portal.result.columns if portal.result else ()
@@ -217,6 +220,7 @@ class Session:
         if portal.prepared.statement is None:
             self._connection.write(messages.EMPTY_QUERY_RESPONSE)
             return
+        self._transaction.check_statement(portal.prepared.statement)
         async with self._backend.run_cancelable(self._settings.statement_timeout_s):
             await self._executor.refresh_user()
             if portal.result is None:
@@ -280,6 +284,7 @@ class Session:
                 name, value = self._settings.get_value(name)
                 return Result("SHOW", [ResultColumn(name, Oid.TEXT)], [(value,)])
             case commands.ControlTransaction(tag, is_open):
+                tag = "ROLLBACK" if self._transaction.is_failed else tag
                 notices = self._transaction.roll_back() if tag == "ROLLBACK" else []
                 if not is_open:
                     self._end_transaction()

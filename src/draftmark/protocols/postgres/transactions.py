@@ -4,6 +4,7 @@ from draftmark.protocols.postgres.backend import encode_report
 from draftmark.protocols.postgres.commands import ControlSavepoint
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.settings import Settings, SettingsSnapshot
+from draftmark.protocols.postgres.statements import Statement
 
 MAX_SAVEPOINT_COUNT = 100  # Older ones are dropped: drivers that set one for each statement may never release them.
 
@@ -16,14 +17,26 @@ class Transaction:
         self.commit()
 
     def commit(self) -> None:
-        self.is_in_block = self.has_ddl = False
+        self.is_in_block = self.is_failed = self.has_ddl = False
         self._settings.end_transaction()
         self._initial_snapshot = self._settings.take_snapshot()
         self._savepoints: list[tuple[str, SettingsSnapshot]] = []
 
+    def record_error(self) -> None:
+        self.is_failed = self.is_in_block
+        if not self.is_in_block:
+            self.roll_back()
+
+    def check_statement(self, statement: Statement | None) -> None:
+        """After an error in a block, refuse every statement but those that end it or return to a savepoint."""
+        if self.is_failed and statement and statement.keyword not in ("commit", "end", "rollback", "abort"):
+            message = "current transaction is aborted, commands ignored until end of transaction block"
+            raise PostgresError(SqlState.IN_FAILED_TRANSACTION, message)
+
     def roll_back(self, snapshot: SettingsSnapshot | None = None) -> list[bytes]:
         """Restore the settings of `snapshot` or of the transaction's start. Return the notices for the client."""
         self._settings.restore_snapshot(snapshot or self._initial_snapshot)
+        self.is_failed = False
         message = "Draftmark has no transactions: ROLLBACK does not undo CREATE, ALTER or DROP"
         return [encode_report("WARNING", SqlState.WARNING, message)] if self.has_ddl else []
 

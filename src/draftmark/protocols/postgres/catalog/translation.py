@@ -7,6 +7,7 @@ import sqlglot
 from sqlglot import exp
 from sqlglot.optimizer.normalize_identifiers import normalize_identifiers
 
+from draftmark.protocols.postgres.catalog.portability import get_type_name, refuse_unportable_node
 from draftmark.protocols.postgres.catalog.routing import list_relations, parse_query
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.parameters import split_text_array
@@ -45,6 +46,10 @@ class Translator:
         tree = normalize_identifiers(parse_query(sql), dialect="postgres")
         if not isinstance(tree, exp.Query | exp.Values) or tree.find(exp.DML, exp.DDL, exp.Into):
             raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, "the catalog is read-only; expected a SELECT")
+        if not list_relations(tree):
+            for node in tree.walk():
+                if not self._is_catalog_function(node):
+                    refuse_unportable_node(node)
         for select in tree.find_all(exp.Select):
             select.set("expressions", [_name_column(column) for column in select.expressions])
         for table in list_relations(tree):
@@ -62,6 +67,9 @@ class Translator:
         except sqlglot.errors.SqlglotError as error:
             raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, str(error)) from None
 
+    def _is_catalog_function(self, node: exp.Expr) -> bool:
+        return _is_function_call(node) and FUNCTION_PREFIX + _get_function_name(node) in self._function_names
+
     def _resolve_relation(self, table: exp.Table) -> None:
         """DuckDB has its own pg_catalog. Falling through to it would give a wrong, empty result."""
         name = f"information_schema.{table.name}" if table.db == "information_schema" else table.name
@@ -78,7 +86,7 @@ class Translator:
     def _rewrite_function(self, node: exp.Expr) -> exp.Expr:
         if isinstance(node, exp.Column) and not node.table and node.name in _KEYWORD_FUNCTIONS and not node.this.quoted:
             return _call_function(node.name)
-        if not isinstance(node, exp.Func) or isinstance(node, exp.Binary | exp.Cast | exp.Case | exp.If):
+        if not _is_function_call(node):
             return node
         name = _get_function_name(node)
         if FUNCTION_PREFIX + name in self._function_names:
@@ -104,6 +112,10 @@ def _rewrite_bottom_up(tree: exp.Expr, rewrite: Callable[[exp.Expr], exp.Expr]) 
     return root.this.pop()
 
 
+def _is_function_call(node: exp.Expr) -> bool:
+    return isinstance(node, exp.Func) and not isinstance(node, exp.Binary | exp.Cast | exp.Case | exp.If)
+
+
 def _call_function(name: str, *arguments: exp.Expr) -> exp.Expr:
     return exp.Anonymous(this=FUNCTION_PREFIX + name, expressions=list(arguments))
 
@@ -115,10 +127,6 @@ def _get_function_name(node: exp.Expr) -> str:
         return "now"
     match = re.match(r"\w+", node.sql(dialect="postgres"))
     return match[0].lower() if match else "?column?"
-
-
-def _get_type_name(data_type: exp.Expr) -> str:
-    return data_type.sql(dialect="postgres").lower().replace('"', "").rpartition(".")[2]
 
 
 def _name_column(column: exp.Expr) -> exp.Expr:
@@ -135,7 +143,7 @@ def _name_column(column: exp.Expr) -> exp.Expr:
     elif isinstance(node, exp.Func) and not isinstance(node, exp.Binary):
         name = _get_function_name(node)
     else:
-        name = _get_type_name(column.to) if isinstance(column, exp.Cast) else "?column?"
+        name = get_type_name(column.to) if isinstance(column, exp.Cast) else "?column?"
     is_plain_column = node is column and isinstance(node, exp.Column) and name not in _KEYWORD_FUNCTIONS
     return column if is_plain_column else exp.Alias(this=column, alias=exp.to_identifier(name, quoted=True))
 
@@ -207,12 +215,12 @@ def _convert_array_literal(literal: exp.Expr) -> exp.Expr:
 def _rewrite_cast(node: exp.Expr) -> exp.Expr:
     if not isinstance(node, exp.Cast):
         return node
-    type_name = _get_type_name(node.to)
+    type_name = get_type_name(node.to)
     if type_name in _IDENTIFIER_TYPES:
         # An object identifier compares as a number and prints as a name.
         oid = _call_function(f"{type_name}_oid", node.this)
         parent = node.parent
-        is_cast_to_text = isinstance(parent, exp.Cast) and _TYPE_SUBSTITUTES.get(_get_type_name(parent.to)) == "TEXT"
+        is_cast_to_text = isinstance(parent, exp.Cast) and _TYPE_SUBSTITUTES.get(get_type_name(parent.to)) == "TEXT"
         return _call_function(f"{type_name}_name", oid) if is_cast_to_text or isinstance(parent, exp.Alias) else oid
     element_name = type_name.removesuffix("[]")
     if element_name != type_name and node.this.is_string:
