@@ -75,6 +75,41 @@ def test_rerun_after_a_bad_row_or_an_interruption_stores_each_row_once(run_comma
     assert read_value(run_command, "SELECT COUNT(*) FROM load_reruns", "--mode", "exact") == 10_000
 
 
+def test_rerun_with_options_that_change_only_later_parts_stores_nothing(run_command, monkeypatch):
+    monkeypatch.setattr(batching, "MAX_PART_ROW_COUNT", 2)
+    text, send_rows = "x,s\n1,a\n2,b\n3,NA\n4,c\n5,NA\n", Client._send_rows
+
+    def fail_after_request(client, *arguments):
+        send_rows(client, *arguments)
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, "interrupted")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Client, "_send_rows", fail_after_request)
+        run_command("load", "--create", "load_options", "-", standard_input=text, exit_code=1)
+    error = run_command("load", "--null", "NA", "load_options", "-", standard_input=text, exit_code=1).stderr
+    assert "loaded with other options" in error
+    assert read_value(run_command, "SELECT COUNT(*) FROM load_options", "--mode", "exact") == 2
+    run_command("sql", "ALTER TABLE load_options ADD COLUMN z TEXT")
+    run_command("load", "--null", "unused", "load_options", "-", standard_input=text)
+    assert read_value(run_command, "SELECT COUNT(s) FROM load_options", "--mode", "exact") == 5
+
+
+def test_directory_names_with_fractions_stay_distinct(run_command, tmp_path):
+    for version in ("1.1", "1.10"):
+        (tmp_path / f"version={version}").mkdir()
+        (tmp_path / f"version={version}" / "rows.csv").write_text("x\n1\n")
+    run_command("load", "--create", "load_versions", tmp_path)
+    assert read_value(run_command, "SELECT COUNT(*) FROM load_versions WHERE version = '1.10'", "--mode", "exact") == 1
+
+
+def test_progress_bar_escapes_file_names(run_command, tmp_path, monkeypatch):
+    monkeypatch.setenv("FORCE_COLOR", "1")
+    monkeypatch.setenv("TERM", "xterm")
+    (tmp_path / "a\x1b[2J.csv").write_text("x\n1\n")
+    output = run_command("load", "--create", "load_escapes", tmp_path).output
+    assert "Validating a\\x1b[2J" in output and "\x1b[2J" not in output
+
+
 def test_parquet_types_reach_sql(run_command, tmp_path):
     columns = {"day": [date(2027, 1, 5)] * 2, "is_hazmat": [True, False], "cost": [Decimal("0.25"), Decimal("7.10")]}
     pyarrow.parquet.write_table(pa.table(columns | {"x": pa.array([1.1] * 2, pa.float32())}), tmp_path / "rows")

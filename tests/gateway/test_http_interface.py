@@ -227,3 +227,10 @@ def test_status_and_metrics_describe_tables(session):
         table
     ] == 3
     assert families["draftmark_inserted_rows"].samples[0].value >= 3
+
+
+def test_acknowledgement_lists_skipped_lines_and_columns(session):
+    table = session.create_table("x BIGINT, y BIGINT")
+    assert "skipped" not in session.post_rows(table, b"x,y\n1,2\n", "text/csv").json()
+    labels, title = session.post_rows(table, b"Report\n,x,y\n7,1,2\n", "text/csv").json()["skipped"]
+    assert "row labels" in labels and "'Report'" in title

@@ -38,7 +38,9 @@ def test_thread_follows_the_decoded_size(monkeypatch, content, content_type, con
     monkeypatch.setattr(executor, "decode_rows", record_thread)
     monkeypatch.setattr(executor, "MIN_CONCURRENT_DECODED_BYTES", 4 << 20)
     with closing(BodyDecoder()) as decoder:
-        rows = asyncio.run(decoder.decode_body(SCHEMA, [content[:9], content[9:]], content_type, content_encoding))
+        rows = asyncio.run(
+            decoder.decode_body(SCHEMA, [content[:9], content[9:]], content_type, content_encoding, set())
+        )
     assert thread_names[-1].split("_")[0] == expected_thread
     assert rows.equals(decode_rows(SCHEMA, content, content_type, content_encoding))
 

@@ -5,12 +5,14 @@ import json
 from datetime import date, datetime, time
 from decimal import Decimal
 
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError
+from draftmark.ingest.decoding import columnar, decode_rows
 from draftmark.ingest.decoding.files import InputFile
 from draftmark.ingest.decoding.inference import SchemaInference
 from draftmark.ingest.decoding.notation import Notation
@@ -26,7 +28,7 @@ def read_file(directory, contents, file_name="input", **options):
     inference = SchemaInference(epoch_unit=options.get("epoch_unit"))
     inference.add_file(file.read_blocks(None), file.notation)
     schema = inference.build_schema("shipments")
-    row_count = file.validate_rows(schema, lambda _: None)
+    row_count = sum(map(len, file.validate_rows(schema, list)))
     rows = [row for table in file.read_rows(schema) for row in table.to_pylist()]
     assert len(rows) == row_count
     return schema, rows
@@ -266,3 +268,19 @@ def test_long_header_is_truncated_to_a_valid_column_name(tmp_path):
 def test_file_is_refused_with_the_cause(tmp_path, text, message):
     with pytest.raises(DraftmarkError, match=message):
         read_file(tmp_path, text)
+
+
+def test_named_range_index_of_pandas_is_a_column(tmp_path, monkeypatch):
+    monkeypatch.setattr(columnar, "_PARQUET_BATCH_CELLS", 2)
+    frame = pd.DataFrame({"x": [1, 2, 3]}, pd.RangeIndex(2030, 2015, -5, name="year"))
+    schema, rows = read_file(tmp_path, frame.to_parquet())
+    assert rows == frame.reset_index().to_dict("records")
+    assert decode_rows(schema, frame.to_parquet(), "application/vnd.apache.parquet").to_pylist() == rows
+    assert read_file(tmp_path, frame.rename_axis(None).to_parquet())[1] == frame.to_dict("records")
+    # A slice keeps the metadata of the whole table, which no longer describes its rows.
+    assert read_file(tmp_path, encode_parquet(pa.Table.from_pandas(frame)[2:]))[1] == [{"x": 3}]
+
+
+def test_damaged_compression_is_named(tmp_path):
+    with pytest.raises(DraftmarkError, match="in gzip"):
+        read_file(tmp_path, gzip.compress(b"x\nabc\n", 0).replace(b"abc", b"abd"))

@@ -43,7 +43,7 @@ def test_missing_path_and_table_with_a_log_are_refused():
 
 def read_lanes(name, text):
     file = InputFile(write_file(name, text), Notation(), parse_partitions(Path(name)))
-    file.validate_rows(SCHEMA, lambda _: None)
+    file.validate_rows(SCHEMA, list)
     return [lane for rows in file.read_rows(SCHEMA) for lane in rows["lane"].to_pylist()], file.compute_digest()
 
 

@@ -151,6 +151,30 @@ def test_permanent_key_outlives_the_deduplication_window(run_with_cluster, monke
     run_with_cluster(scenario)
 
 
+def test_permanent_batch_that_expired_unfinished_is_not_stored_again(run_with_cluster, monkeypatch):
+    monkeypatch.setattr(shard_state, "BATCH_RETENTION_US", 1)
+
+    async def scenario(cluster, writer):
+        append_chunks = writer._append_chunks
+
+        async def fail_after_appending(*arguments):
+            await append_chunks(*arguments)
+            raise TimeoutError
+
+        with monkeypatch.context() as patch, pytest.raises(DraftmarkError, match="not stored on all"):
+            patch.setattr(writer, "_append_chunks", fail_after_appending)
+            await writer.write_batch(SCHEMA, generate_rows(0, 1), "permanent:key")
+        cluster.close_tick()
+        for store in cluster.stores.values():
+            await store.checkpoint()
+        await cluster.restart_stores()
+        with pytest.raises(DraftmarkError, match="partly stored"):
+            await writer.write_batch(SCHEMA, generate_rows(0, 1), "permanent:key")
+        assert cluster.read_rows()["row_id"].to_pylist() == [0]
+
+    run_with_cluster(scenario)
+
+
 def test_empty_batch_takes_part_in_deduplication(run_with_cluster):
     async def scenario(cluster, writer):
         empty = SCHEMA.to_arrow().empty_table()

@@ -29,7 +29,7 @@ from draftmark.ingest.decoding.inference import SchemaInference
 from draftmark.ingest.decoding.names import spell_name
 from draftmark.ingest.decoding.notation import DELIMITERS, Notation
 from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
-from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
+from draftmark.ingest.keys import FINGERPRINT_SEPARATOR, PERMANENT_KEY_PREFIX
 from draftmark.schema import Column, TableSchema
 
 _VISIBILITY_TIMEOUT_S = 300
@@ -183,6 +183,8 @@ def _store_files(
     new_row_count = 0
     for file in files:
         idempotency_key = PERMANENT_KEY_PREFIX + xxhash.xxh3_128_hexdigest(file.digest + os.fsencode(load_id))
+        # Options that change only later parts must conflict in part 0, before a row is stored.
+        idempotency_key += FINGERPRINT_SEPARATOR + file.fingerprint
         repeated_row_count = 0
         with name_file_in_errors(file.name):
             for result in client.insert_parts(schema, file.read_rows(schema), idempotency_key, parallelism):

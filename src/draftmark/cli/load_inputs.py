@@ -13,6 +13,7 @@ import pyarrow as pa
 from rich.progress import Progress
 
 from draftmark.cli.terminal import escape_unprintable
+from draftmark.client.batching import RowFingerprint
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.files import InputFile
 from draftmark.ingest.decoding.inference import SchemaInference
@@ -34,6 +35,7 @@ class ValidatedFile:
     file: InputFile
     row_count: int
     digest: bytes
+    fingerprint: str
     file_version: tuple[int, int]
 
     def read_rows(self, schema: TableSchema) -> Iterator[pa.Table]:
@@ -118,17 +120,25 @@ def validate_files(files: dict[str, InputFile], schema: TableSchema, progress: P
 
 
 def _validate_file(name: str, file: InputFile, schema: TableSchema, progress: Progress) -> ValidatedFile:
-    task = progress.add_task(f"Validating {Path(name).name}", total=None)
+    task = progress.add_task(f"Validating {escape_unprintable(Path(name).name)}", total=None)
+
+    def hash_rows(tables: Iterator[pa.Table]) -> RowFingerprint:
+        fingerprint = RowFingerprint(schema)
+        for rows in tables:
+            fingerprint.add_rows(rows)
+            progress.update(task, completed=fingerprint.row_count)
+        return fingerprint
+
     with name_file_in_errors(name):
         file_version = _get_file_version(file.path)
         try:
-            row_count = file.validate_rows(schema, lambda count: progress.update(task, completed=count))
+            fingerprint = file.validate_rows(schema, hash_rows)
         except InvalidCellError as error:
             advice = "" if schema.table_id else "; if the inferred type is wrong, pass --column-type NAME=TYPE"
             raise DraftmarkError(error.code, f"{error}{advice}") from None
         digest = file.compute_digest()
     progress.remove_task(task)
-    return ValidatedFile(name, file, row_count, digest, file_version)
+    return ValidatedFile(name, file, fingerprint.row_count, digest, fingerprint.compute_hex_digest(), file_version)
 
 
 def _get_file_version(path: Path) -> tuple[int, int]:

@@ -9,9 +9,11 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import xxhash
 
 from draftmark.column_types import ColumnType
 from draftmark.ingest.decoding.texts import convert_texts
+from draftmark.ingest.keys import split_fingerprint
 from draftmark.schema import TableSchema
 
 MAX_PART_BYTES = 16 << 20
@@ -25,8 +27,37 @@ def derive_part_key(idempotency_key: str, part_index: int) -> str:
     """Part 0 has the key itself, so it conflicts with a single request that stored all the rows under that key."""
     if part_index == 0:
         return idempotency_key
+    idempotency_key, _ = split_fingerprint(idempotency_key)
     digest = hashlib.blake2b(idempotency_key.encode(), digest_size=16).hexdigest()
     return f"{idempotency_key[:64]}/{digest}/{part_index}"
+
+
+class RowFingerprint:
+    """A hash of the NULLs, numbers and text lengths of canonical rows. Rows with one fingerprint are cut alike.
+
+    It does not depend on the division into tables, or on columns of only NULLs, such as those of ADD COLUMN.
+    """
+
+    def __init__(self, schema: TableSchema) -> None:
+        self.row_count = 0
+        self._hashes = [(xxhash.xxh3_64(), xxhash.xxh3_64()) for _ in schema.columns]
+        self._filled_indices: set[int] = set()
+
+    def add_rows(self, rows: pa.Table) -> None:
+        self.row_count += rows.num_rows
+        for index, (null_hash, value_hash) in enumerate(self._hashes):
+            for chunk in rows[index].chunks:
+                null_hash.update(chunk.is_null().to_numpy(zero_copy_only=False))
+                values = chunk.drop_null()
+                if pa.types.is_dictionary(values.type):
+                    values = pc.binary_length(values.dictionary).take(values.indices)
+                if len(values):
+                    self._filled_indices.add(index)
+                    value_hash.update(values.to_numpy().view(np.uint8))
+
+    def compute_hex_digest(self) -> str:
+        digests = (item.digest() for index in sorted(self._filled_indices) for item in self._hashes[index])
+        return xxhash.xxh3_64_hexdigest(b"".join([self.row_count.to_bytes(8), *digests]))
 
 
 def cut_parts(schema: TableSchema, tables: Iterable[pa.Table]) -> Iterator[pa.Table]:

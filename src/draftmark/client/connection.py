@@ -175,7 +175,7 @@ def _convert_to_arrow(rows: Any) -> pa.Table:
             # A named pandas index, such as the time, is data. Unnamed row labels are not.
             named_levels = [name for name in rows.index.names if name is not None and name not in rows.columns]
             return pa.Table.from_pandas(rows.reset_index(named_levels), preserve_index=False)
-        return drop_pandas_index(pa.table(rows))
+        return drop_pandas_index(pa.table(rows), set())
     except (pa.ArrowException, ValueError, TypeError, OverflowError) as error:
         raise DraftmarkError(ErrorCode.INVALID_ROW, f"the rows cannot be converted to Arrow: {error}") from error
 

@@ -17,7 +17,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.admission import IngestAdmission
 from draftmark.ingest.dispatcher import Dispatcher, PieceTicks
 from draftmark.ingest.hashing import compute_digest, compute_slots
-from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
+from draftmark.ingest.keys import PERMANENT_KEY_PREFIX, split_fingerprint
 from draftmark.ingest.outbox import COMMAND_TIMEOUT_S
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.ingest.shard_directory import ShardDirectory
@@ -38,6 +38,7 @@ from draftmark.storage.commands import (
     Routing,
     TooManyBatches,
 )
+from draftmark.storage.shard_state import ABANDONED_TICK
 from draftmark.storage_types import ARROW_TYPES
 
 CHUNK_BYTES = 8 << 20
@@ -129,9 +130,11 @@ class BatchWriter:
         if not self._dispatcher.get_outbox(home_shard_id).is_writable:
             message = f"shard-{home_shard_id}, which holds the batch's deduplication record, is not answering"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
+        is_permanent = (batch.idempotency_key or "").startswith(PERMANENT_KEY_PREFIX)
+        open_command = OpenBatch(batch_key, batch.digest, routing, is_permanent)
         is_retry = False
         while True:
-            result = await self._dispatcher.submit_command(home_shard_id, OpenBatch(batch_key, batch.digest, routing))
+            result = await self._dispatcher.submit_command(home_shard_id, open_command)
             if isinstance(result, TooManyBatches):
                 code = ErrorCode.UNAVAILABLE if is_retry else ErrorCode.OVERLOADED
                 raise DraftmarkError(code, f"shard-{home_shard_id} has too many unfinished batches")
@@ -142,6 +145,12 @@ class BatchWriter:
                 )
                 raise DraftmarkError(ErrorCode.IDEMPOTENCY_CONFLICT, message)
             if isinstance(result, BatchFinished):
+                if result.last_tick == ABANDONED_TICK:
+                    raise DraftmarkError(
+                        ErrorCode.ALREADY_EXISTS,
+                        f"the batch with Idempotency-Key {batch.idempotency_key!r} was interrupted over 24 hours ago "
+                        "and may be partly stored, so a retry could store rows twice; load the rows into a new table",
+                    )
                 return result.first_tick, result.last_tick
             piece_ticks = await self._append_chunks(batch, maps, result)
             ticks = [tick for shard_ticks in piece_ticks.values() for tick in shard_ticks.values()]
@@ -152,7 +161,6 @@ class BatchWriter:
 
         stored_ticks = [tick for tick in ticks if tick is not None] or [result.lease_tick]
         is_retained = batch.idempotency_key is not None
-        is_permanent = (batch.idempotency_key or "").startswith(PERMANENT_KEY_PREFIX)
         finish = FinishBatch(
             batch_key, result.routing.batch_id, min(stored_ticks), max(stored_ticks), is_retained, is_permanent
         )
@@ -219,7 +227,12 @@ class BatchWriter:
 
 def _prepare_batch(schema: TableSchema, rows: pa.Table, size_bytes: int, idempotency_key: str | None) -> _Batch:
     rows = rows.combine_chunks()
-    digest = bytes(DIGEST_BYTES) if idempotency_key is None else compute_digest(rows)
+    digest = bytes(DIGEST_BYTES)
+    if idempotency_key is not None:
+        idempotency_key, fingerprint = split_fingerprint(idempotency_key)
+        digest = compute_digest(rows)
+        if fingerprint:
+            digest = hashlib.blake2b(digest + fingerprint.encode(), digest_size=DIGEST_BYTES).digest()
     is_routed = schema.placement == "key" and rows.num_rows > 0
     slots = compute_slots(combine_column(rows[schema.group_columns[0]])) if is_routed else None
     return _Batch(schema, rows, size_bytes, idempotency_key, digest, slots)

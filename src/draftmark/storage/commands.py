@@ -37,6 +37,7 @@ class OpenBatch(_TaggedStruct, frozen=True, tag=1):
     batch_key: bytes
     digest: bytes
     routing: Routing
+    is_permanent: bool = False  # If the record expires unfinished, it is kept with ABANDONED_TICK.
 
 
 class AppendRows(_TaggedStruct, frozen=True, tag=2):

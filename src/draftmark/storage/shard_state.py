@@ -40,12 +40,14 @@ LEASE_US = 10_000_000
 MAX_AGE_STEP_US = 10_000_000
 MAX_OPEN_BATCH_COUNT = 100_000
 MAX_TICK = 2**63 - 1
+ABANDONED_TICK = 0  # Both ticks of a permanent batch that expired unfinished. Any of its pieces may be stored.
 
 
 class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: bytes
     routing: Routing
     expiry_age_us: int
+    is_permanent: bool = False
 
 
 class FinishedRecord(NamedTuple):
@@ -120,7 +122,7 @@ class ShardState(msgspec.Struct):
                 return BatchFinished(finished.digest, finished.first_tick, finished.last_tick)
             if len(self.open_records) >= MAX_OPEN_BATCH_COUNT:
                 return TooManyBatches()
-            record = OpenRecord(command.digest, command.routing, self.age_us + BATCH_RETENTION_US)
+            record = OpenRecord(command.digest, command.routing, self.age_us + BATCH_RETENTION_US, command.is_permanent)
             self.open_records[command.batch_key] = record
         return BatchOpened(record.digest, record.routing, self.open_tick)
 
@@ -168,6 +170,7 @@ class ShardState(msgspec.Struct):
             piece_id: record for piece_id, record in self.released_pieces.items() if record[1] >= tick - LEASE_US
         }
         for key, _ in list(takewhile(lambda item: item[1].expiry_age_us <= self.age_us, self.open_records.items())):
-            del self.open_records[key]
+            if (expired := self.open_records.pop(key)).is_permanent:
+                self.finished_records[key] = FinishedRecord(expired.digest, ABANDONED_TICK, ABANDONED_TICK, MAX_TICK)
         for key, _ in list(takewhile(lambda item: item[1][1] <= self.age_us, self.stored_pieces.items())):
             del self.stored_pieces[key]

@@ -16,6 +16,7 @@ class TextKind(Enum):
     """What the strings of a column were in a format that has no column types. It is in the field's metadata."""
 
     UNTYPED = b"untyped"
+    DIRECTORY_NAME = b"directory name"
     JSON_LITERAL = b"json literal"  # Numbers and booleans.
     JSON_STRING = b"json string"
 

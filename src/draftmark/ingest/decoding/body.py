@@ -29,19 +29,27 @@ _FORMAT_NAMES = {
 }
 
 
-def decode_rows(schema: TableSchema, body: bytes, content_type: str, content_encoding: str | None = None) -> pa.Table:
+def decode_rows(
+    schema: TableSchema,
+    body: bytes,
+    content_type: str,
+    content_encoding: str | None = None,
+    omissions: set[str] | None = None,
+) -> pa.Table:
     """Return the rows of `body` with the type `schema.to_arrow()`, in one chunk, or refuse the whole batch.
 
-    `content_type` is the whole header; its parameters set the notation.
+    `content_type` is the whole header; its parameters set the notation. A description of each skipped line or column
+    is added to `omissions`.
     """
     format_name, declared_notation = _parse_content_type(content_type)
     notation = dataclasses.replace(declared_notation)  # Decoding fills in the fields that are None.
+    if omissions is not None:
+        notation.omissions = omissions
     with translate_read_errors(format_name):
         buffer = _decompress_body(pa.py_buffer(body), (content_encoding or "identity").strip().lower())
-        if format_name == "Arrow":
-            return convert_table(schema, drop_pandas_index(read_arrow_streams(buffer)), notation)
-        if format_name == "Parquet":
-            return convert_table(schema, read_parquet_body(buffer), notation)
+        if format_name in ("Arrow", "Parquet"):
+            rows = read_arrow_streams(buffer) if format_name == "Arrow" else read_parquet_body(buffer)
+            return convert_table(schema, drop_pandas_index(rows, notation.omissions), notation)
         if format_name == "NDJSON" and buffer.size and buffer[-1] != ord("\n"):
             buffer = pa.py_buffer(b"".join((buffer, b"\n")))  # The last line would be converted as a block of its own.
 

@@ -3,6 +3,7 @@
 import struct
 from collections.abc import Callable, Iterator
 
+import msgspec
 import pyarrow as pa
 import pyarrow.parquet
 
@@ -146,7 +147,7 @@ def read_parquet_body(body: pa.Buffer) -> pa.Table:
         size_bytes, row_count = size_bytes + batch.nbytes, row_count + batch.num_rows
         check_decoded_size(size_bytes, row_count)
         batches.append(batch)
-    return drop_pandas_index(pa.Table.from_batches(batches, file.schema_arrow))
+    return pa.Table.from_batches(batches, None if batches else file.schema_arrow)
 
 
 def read_parquet_file(source: pa.NativeFile) -> Iterator[pa.Table]:
@@ -157,9 +158,36 @@ def read_parquet_file(source: pa.NativeFile) -> Iterator[pa.Table]:
         yield pa.Table.from_batches([batch])
 
 
+class _RangeIndex(msgspec.Struct):
+    name: str | None
+    start: int
+    stop: int
+    step: int
+
+
+class _PandasMetadata(msgspec.Struct):
+    index_columns: list[str | _RangeIndex]
+
+
+def _read_range_indices(file: pyarrow.parquet.ParquetFile) -> dict[str, range]:
+    """Return the named indices that pandas saves only in the metadata, such as consecutive years or ids."""
+    text = (file.metadata.metadata or {}).get(b"pandas", b"")
+    try:
+        ranges = {
+            index.name: range(index.start, index.stop, index.step)
+            for index in msgspec.json.decode(text, type=_PandasMetadata).index_columns[:1]
+            if isinstance(index, _RangeIndex) and index.name and index.name not in file.schema_arrow.names
+        }
+    except (ValueError, RecursionError):  # Absent, or not the metadata of pandas.
+        return {}
+    return {name: values for name, values in ranges.items() if len(values) == file.metadata.num_rows}
+
+
 def _read_batches(file: pyarrow.parquet.ParquetFile, batch_row_count: int) -> Iterator[pa.RecordBatch]:
-    row_count = 0
+    row_count, range_indices = 0, _read_range_indices(file)
     for batch in file.iter_batches(batch_row_count, use_threads=False):
+        for name, values in range_indices.items():
+            batch = batch.append_column(name, pa.array(values[row_count : row_count + batch.num_rows], pa.int64()))
         row_count += batch.num_rows
         yield batch
     if row_count < file.metadata.num_rows:
@@ -172,7 +200,10 @@ def _count_batch_rows(file: pyarrow.parquet.ParquetFile) -> int:
     return _PARQUET_BATCH_CELLS // max(file.metadata.num_columns, 1)
 
 
-def drop_pandas_index(table: pa.Table) -> pa.Table:
+def drop_pandas_index(table: pa.Table, omissions: set[str]) -> pa.Table:
     """Drop the column in which pandas saves the unnamed row numbers of a filtered DataFrame. Other labels are data."""
     index = table.schema.get_field_index(PANDAS_INDEX_NAME)
-    return table.remove_column(index) if index >= 0 and pa.types.is_integer(table.schema.types[index]) else table
+    if index < 0 or not pa.types.is_integer(table.schema.types[index]):
+        return table
+    omissions.add(f"the row labels of pandas in {PANDAS_INDEX_NAME}")
+    return table.remove_column(index)

@@ -33,14 +33,19 @@ class BodyDecoder:
             executor.shutdown(wait=False, cancel_futures=True)
 
     async def decode_body(
-        self, schema: TableSchema, chunks: list[bytes], content_type: str, content_encoding: str | None
+        self,
+        schema: TableSchema,
+        chunks: list[bytes],
+        content_type: str,
+        content_encoding: str | None,
+        omissions: set[str],
     ) -> pa.Table:
         """Return `decode_rows` of the concatenated `chunks`, which replace the items of that list."""
 
         def decode_chunks(budget: DecodingBudget) -> pa.Table | None:
             chunks[:] = [b"".join(chunks)]
             with suppress(BudgetExceededError), apply_budget(budget):
-                return decode_rows(schema, chunks[0], content_type, content_encoding)
+                return decode_rows(schema, chunks[0], content_type, content_encoding, omissions)
             return None
 
         size_bytes, loop, rows = sum(map(len, chunks)), asyncio.get_running_loop(), None

@@ -9,14 +9,14 @@ import xxhash
 
 from draftmark.ingest.decoding.blocks import NumberedRows, TextKind, create_text_field
 from draftmark.ingest.decoding.body import translate_read_errors
-from draftmark.ingest.decoding.columnar import PANDAS_INDEX_NAME, drop_pandas_index, read_parquet_file
+from draftmark.ingest.decoding.columnar import drop_pandas_index, read_parquet_file
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.delimited import read_delimited
 from draftmark.ingest.decoding.limits import make_input_error
 from draftmark.ingest.decoding.names import is_excluded, match_columns, spell_name
 from draftmark.ingest.decoding.ndjson import read_ndjson
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.ingest.decoding.sequence import convert_blocks
+from draftmark.ingest.decoding.sequence import Result, convert_blocks
 from draftmark.schema import TableSchema
 
 _COMPRESSION_SIGNATURES = {b"\x1f\x8b": "gzip", b"\x28\xb5\x2f\xfd": "zstd"}
@@ -50,7 +50,8 @@ class InputFile:
         if signature.startswith(b"PAR1"):
             self.format_name = "Parquet"
         else:
-            with translate_read_errors(f"{notation.encoding} text"), self._open_stream() as stream:
+            description = f"{notation.encoding} text" + (f" in {self._compression}" if self._compression else "")
+            with translate_read_errors(description), self._open_stream() as stream:
                 is_json = stream.read(4096).lstrip(b"\xef\xbb\xbf \t\r\n[").startswith(b"{")
             is_json = is_json or not {".ndjson", ".jsonl", ".json"}.isdisjoint(suffixes)
             self.format_name = "NDJSON" if is_json else "CSV"
@@ -86,9 +87,7 @@ class InputFile:
                 included = block.select(
                     [index for index, name in enumerate(names) if not is_excluded(name, self.notation)]
                 )
-                rows = drop_pandas_index(included)
-                if rows.num_columns < included.num_columns:
-                    self.notation.omissions.add(f"the row labels of pandas in {PANDAS_INDEX_NAME}")
+                rows = drop_pandas_index(included, self.notation.omissions)
                 yield rows, range(row_count + 1, row_count + block.num_rows + 1)
                 row_count += block.num_rows
 
@@ -98,7 +97,7 @@ class InputFile:
         if not own_names or rows[own_names[0]].null_count == rows.num_rows:
             if rows.num_rows and value is not None:
                 self._added_partitions[spell_name(name)] = value
-            return rows.drop_columns(own_names).append_column(create_text_field(name, TextKind.UNTYPED), values)
+            return rows.drop_columns(own_names).append_column(create_text_field(name, TextKind.DIRECTORY_NAME), values)
         if schema is not None:
             column_schema = TableSchema(schema.name, (schema.get_column(match_columns(schema, own_names)[0]),))
             own_values, expected_values = (
@@ -112,17 +111,9 @@ class InputFile:
                 )
         return rows
 
-    def validate_rows(self, schema: TableSchema, report_progress: Callable[[int], None]) -> int:
-        """Convert the whole file, which also determines its notation, and return its row count."""
-
-        def count_rows(tables: Iterator[pa.Table]) -> int:
-            row_count = 0
-            for table in tables:
-                row_count += table.num_rows
-                report_progress(row_count)
-            return row_count
-
-        return convert_blocks(schema, lambda: self.read_blocks(schema), self.notation, count_rows)
+    def validate_rows(self, schema: TableSchema, consume: Callable[[Iterator[pa.Table]], Result]) -> Result:
+        """Convert the whole file, which also determines its notation. `consume` is as in `convert_blocks`."""
+        return convert_blocks(schema, lambda: self.read_blocks(schema), self.notation, consume)
 
     def read_rows(self, schema: TableSchema) -> Iterator[pa.Table]:
         """Yield canonical rows, after `validate_rows`."""

@@ -122,7 +122,7 @@ class TextEvidence:
             return None
         # A JSON string is text, unless it is a date, for which JSON has no type.
         is_string = TextKind.JSON_STRING in self.kinds
-        is_mixed_json = len(counts) > 1 and TextKind.UNTYPED not in self.kinds
+        is_mixed_json = len(counts) > 1 and self.kinds <= {TextKind.JSON_STRING, TextKind.JSON_LITERAL}
         majority_type, majority_count = counts.most_common(1)[0]
         if 2 * majority_count <= counts.total() or is_mixed_json:
             return ColumnType.TEXT
@@ -133,6 +133,7 @@ class TextEvidence:
         if majority_type is ColumnType.BOOLEAN and len(counts) == 1 and self.boolean_spellings not in ({"t"}, {"f"}):
             return ColumnType.BOOLEAN
         has_codes = self.has_number_codes or (self.has_exponent_codes and not self.has_fractions)
+        has_codes |= self.has_fractions and self.kinds == {TextKind.DIRECTORY_NAME}  # version=1.10 is not version=1.1.
         if majority_type is ColumnType.DOUBLE and not has_codes:
             return ColumnType.DOUBLE if self.has_fractions else ColumnType.BIGINT
         return ColumnType.TEXT

@@ -70,11 +70,13 @@ class Handlers:
                 chunks = await _read_body(request, MAX_BODY_BYTES, record_size)
                 content_type = request.headers.get("Content-Type", "")
                 content_encoding = request.headers.get("Content-Encoding")
-                rows = await self._decoder.decode_body(schema, chunks, content_type, content_encoding)
+                omissions: set[str] = set()
+                rows = await self._decoder.decode_body(schema, chunks, content_type, content_encoding, omissions)
                 chunks.clear()
                 record_size(rows.get_total_buffer_size())
                 result = await self._gateway.insert_rows(schema, rows, idempotency_key, request[USER_KEY])
-        return create_json_response(result)
+        notices = {"skipped": sorted(omissions)} if omissions else {}
+        return create_json_response(msgspec.structs.asdict(result) | notices)
 
     async def list_tables(self, request: web.Request) -> web.Response:
         return create_json_response({"tables": await self._gateway.list_tables()})
