@@ -77,12 +77,15 @@ class QueryGenerator:
 
     def generate_query(self):
         self._parameters = {}
-        template, rounded_indices = self._draw_aggregation() if self._random.random() < 0.7 else ("<other_query>", [])
+        template, rounded_indices = self._draw_aggregation()
+        if self._random.random() < 0.5:
+            kind = self._random.choice(["other", "other", "joined", "nested", "window", "set", "sorted"])
+            template, rounded_indices = f"<{kind}_query>", []
         return Query(
             self._expand_text(template),
             self._parameters,
             time_zone=self._random.choice(TIME_ZONES),
             is_binary=self._random.random() < 0.5,
-            is_ordered="ORDER BY" in template,
+            is_ordered="ORDER BY" in template or template == "<sorted_query>",
             rounded_indices=rounded_indices,
         )

@@ -5,6 +5,7 @@ from decimal import Decimal
 from typing import NamedTuple
 
 ROW_COUNT = 150
+JOINED_ROW_COUNT = 20
 # The rules of these zones for the dates below are the same in the server's zone data and in the tzdata package.
 TIME_ZONES = ["UTC", "America/Chicago", "America/Santiago", "Asia/Kathmandu", "Australia/Lord_Howe", "CET"]
 INSTANTS = [
@@ -76,3 +77,13 @@ def generate_table(random):
     groupable = [column.name for column in columns if column.kind in ("integer", "numeric", "text", "boolean")]
     options.append(f"group_columns = '{','.join(random.sample(groupable, random.randint(0, 3)))}'")
     return columns, f"WITH ({', '.join(options)})"
+
+
+def generate_joined_table(random, columns):
+    """Return a unique key for each of `columns`, with some of its values, and two columns whose values repeat."""
+    joined = {"label TEXT": random.choices([*TEXTS[:3], None], k=JOINED_ROW_COUNT)}
+    joined["rate NUMERIC(4, 2)"] = random.choices([Decimal(0), Decimal("1.25"), Decimal(-3), None], k=JOINED_ROW_COUNT)
+    for column in columns:
+        keys = list(dict.fromkeys(random.sample(column.values, JOINED_ROW_COUNT)))
+        joined[f"joined_{column.name} {column.type_name}"] = keys + [None] * (JOINED_ROW_COUNT - len(keys))
+    return joined

@@ -7,7 +7,7 @@ import pytest
 
 from tests.differential.comparison import InvalidQueryError, RefusalError
 from tests.differential.grammar import QueryGenerator
-from tests.differential.tables import generate_table
+from tests.differential.tables import generate_joined_table, generate_table
 
 QUERY_COUNT = 250
 
@@ -19,7 +19,11 @@ def test_exact_mode_agrees_with_postgres(databases, seed):
     generator = QueryGenerator(random, table_name, columns)
     definitions = ", ".join(f"{column.name} {column.type_name}" for column in columns)
     row_counts, refusal_count, mismatches = [], 0, []
-    with databases.create_table(table_name, definitions, [column.values for column in columns], options):
+    joined = generate_joined_table(random, columns)
+    with (
+        databases.create_table(table_name, definitions, [column.values for column in columns], options),
+        databases.create_table(f"{table_name}_joined", ", ".join(joined), list(joined.values())),
+    ):
         for query in (generator.generate_query() for _ in range(QUERY_COUNT)):
             try:
                 row_counts.append(len(databases.compare_results(query)))

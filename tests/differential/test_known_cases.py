@@ -35,6 +35,13 @@ def table(databases):
     "sql",
     [
         "SELECT * FROM cases LIMIT 10",
+        "SELECT sum(price * price), max(price * -price), round(avg(price * n), 2) FROM cases WHERE n < 9",
+        "SELECT sum(x + 1e16 - 9999999999999998) FROM cases",
+        "SELECT percentile_cont(0.9) WITHIN GROUP (ORDER BY wide - 4611686018427387904) FROM cases",
+        "SELECT count(*) FROM cases WHERE wide::numeric / (wide - 1) > 1 AND n / 3.0 <> 1 / 3.0",
+        "SELECT count(*) FROM cases WHERE n / (price + 2) = (SELECT max(n / (price + 2)) FROM cases)",
+        "SELECT count(*) FROM cases WHERE n / (price + 2) IN (SELECT max(n / (price + 2)) FROM cases GROUP BY flag)",
+        r"SELECT count(*) FROM cases WHERE s || '\' LIKE '%%\\'",
         "SELECT flag, day, count(*) FROM cases WHERE flag = 't' GROUP BY 1, 2",
         "SELECT 100 * sum(CASE WHEN flag THEN 1 ELSE 0 END) / count(flag), sum(n) / 3 FROM cases",
         "SELECT count(*) FILTER (WHERE r = 1.1::real), count(*) FILTER (WHERE r = 1.1) FROM cases",

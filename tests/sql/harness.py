@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.scan.aggregate import merge_partials, scan_rows
-from draftmark.scan.predicates import match_rows
+from draftmark.scan.preview import Preview, collect_preview
 from draftmark.sql.aggregation import Aggregation
 from draftmark.sql.executor import execute_select
 from draftmark.sql.parser import parse_statement
@@ -25,6 +25,16 @@ SCHEMA = parse_statement(
 NOW = datetime(2025, 11, 5, 12, 34, 56, tzinfo=UTC)
 NOW_US = int(NOW.timestamp()) * 10**6
 LANES = ["CHI-DAL", "chi-nyc", "Others", "a_b", "a%b", "", "Zürich", *(f"L{index}" for index in range(13))]
+LANE_SCHEMA = parse_statement("CREATE TABLE lanes (lane TEXT, id BIGINT, region TEXT, rate DOUBLE PRECISION)").schema
+# It lacks some of LANES, and has a lane without shipments and a NULL.
+LANE_ROWS = pa.table(
+    {
+        "lane": [*LANES[1:11], "unused", None],
+        "id": range(12),
+        "region": ["West", "East", None, "North"] * 3,
+        "rate": [0.0, 0.5, 2.0] * 4,
+    }
+).cast(LANE_SCHEMA.to_arrow())
 
 
 @cache
@@ -66,12 +76,16 @@ class ExactSource:
         assert all(0 <= index < estimates.group_count for index in select_groups(estimates))
         return estimates
 
-    async def preview_rows(self, columns, predicate, limit):
-        return self.rows.filter(match_rows(predicate, self.rows)).select(list(columns)).slice(0, limit)
+    async def preview_rows(self, *arguments):
+        preview = msgspec.msgpack.decode(msgspec.msgpack.encode(Preview(*arguments)), type=Preview)
+        return collect_preview(self.schema, preview, [self.rows[:5], self.rows[5:]])
+
+    def get_table_source(self, table_name):
+        return ExactSource(LANE_ROWS, LANE_SCHEMA)
 
 
 def plan_query(sql, time_zone="UTC", schema=SCHEMA):
-    return plan_select(parse_statement(sql), schema, NOW_US, time_zone)
+    return plan_select(parse_statement(sql), schema, NOW_US, time_zone, [LANE_SCHEMA] if " lanes" in sql else [])
 
 
 def run_query(sql, source=None, time_zone="UTC", schema=SCHEMA):
@@ -88,12 +102,14 @@ def connect_duckdb(time_zone):
     rows = generate_rows()
     rows = rows.set_column(1, "delivered_at", rows["delivered_at"].cast(pa.timestamp("us", "UTC")))
     connection.register("generated_rows", rows)
+    connection.register("lane_rows", LANE_ROWS)
     connection.execute(f"""
         SET TimeZone = '{time_zone}';
         SET default_null_order = 'nulls_last_on_asc_first_on_desc';
         CREATE SCHEMA public;
         USE public;
         CREATE TABLE shipments AS SELECT * REPLACE (lane::TEXT AS lane, carrier::TEXT AS carrier) FROM generated_rows;
+        CREATE TABLE lanes AS SELECT * REPLACE (lane::TEXT AS lane, region::TEXT AS region) FROM lane_rows;
     """)
     return connection
 

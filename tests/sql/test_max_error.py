@@ -103,8 +103,7 @@ def test_omitted_group_counts_by_the_margin_that_it_could_win_by(clauses, expect
     [
         f"SELECT * FROM ({BY_LANE}) t ORDER BY n DESC LIMIT 2",
         f"SELECT * FROM ({BY_LANE}) t WHERE n >= 400",
-        f"SELECT sum(n) FROM ({BY_LANE} ORDER BY n DESC LIMIT 2) t",
-        f"SELECT count(*) FROM shipments s JOIN ({BY_LANE} ORDER BY n DESC LIMIT 2) t ON s.lane = t.lane",
+        f"SELECT lane FROM shipments JOIN ({BY_LANE} ORDER BY n DESC LIMIT 2) t USING (lane) GROUP BY lane",
     ],
 )
 def test_selection_in_any_stage_counts(sql):
@@ -199,6 +198,9 @@ def test_true_values_contradict_no_selection_by_more_than_its_error(direction):
         "SELECT count(*) AS n FROM shipments GROUP BY lane, carrier, weight > 3",
         "SELECT n FROM (SELECT count(*) AS n FROM shipments GROUP BY date_trunc('day', ts), weight) t",
         f"SELECT sum(n) AS n FROM ({BY_LANE}, carrier) t GROUP BY lane",
+        "SELECT count(*) AS n FROM shipments GROUP BY ROLLUP (lane)",
+        "SELECT sum(count(*)) OVER (ORDER BY lane) AS n FROM shipments GROUP BY lane",
+        "SELECT count(*) + (SELECT 1) AS n FROM shipments JOIN lanes USING (lane) GROUP BY region, carrier",
     ],
 )
 def test_group_ids_name_groups_whose_keys_are_not_selected(sql):

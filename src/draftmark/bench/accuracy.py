@@ -20,10 +20,12 @@ from draftmark.bench.summary import summarize_cells
 from draftmark.bench.truth import normalize_truth
 from draftmark.client import Client
 from draftmark.errors import DraftmarkError
+from draftmark.scan.aggregate import merge_partials, scan_rows
+from draftmark.scan.preview import Preview, collect_preview
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 from draftmark.sql.executor import execute_select
-from draftmark.sql.model_aggregations import check_model_support
+from draftmark.sql.model_aggregations import estimate_aggregation
 from draftmark.sql.parser import parse_statement
 from draftmark.sql.planner import plan_select
 from draftmark.sql.statements import Select
@@ -95,33 +97,53 @@ class AccuracyResult:
 
 
 @dataclass(frozen=True)
+class SmallTable:
+    """A joined table, which is scanned in memory."""
+
+    schema: TableSchema
+    rows: pa.Table
+
+    async def aggregate(self, aggregation: Aggregation, select_groups: object) -> GroupEstimates:
+        return merge_partials(self.schema, aggregation, [scan_rows(self.schema, aggregation, [self.rows])])
+
+    async def preview_rows(self, *arguments: Any) -> pa.Table:
+        return collect_preview(self.schema, Preview(*arguments), [self.rows])
+
+
+@dataclass(frozen=True)
 class AggregateSource:
     estimate_groups: Callable[[Aggregation], GroupEstimates]
+    small_tables: Sequence[SmallTable] = ()
 
     async def aggregate(self, aggregation: Aggregation, select_groups: object) -> GroupEstimates:
         return self.estimate_groups(aggregation)
 
+    def get_table_source(self, table_name: str) -> SmallTable:
+        return next(table for table in self.small_tables if table.schema.name == table_name)
 
-async def execute_query(schema: TableSchema, sql: str, source: Any) -> pa.Table:
-    """Run `sql` through the product's parser, planner and executor. `source` only needs the method `aggregate`."""
-    plan = plan_select(cast(Select, parse_statement(sql)), schema, time.time_ns() // 1000, "UTC")
+
+async def execute_query(
+    schema: TableSchema, sql: str, source: Any, other_schemas: Sequence[TableSchema] = ()
+) -> pa.Table:
+    """Run `sql` through the product's parser, planner and executor. `source` needs only the methods that `sql` uses."""
+    plan = plan_select(cast(Select, parse_statement(sql)), schema, time.time_ns() // 1000, "UTC", other_schemas)
     return (await execute_select(plan, source)).table
 
 
 def answer_from_models(
-    schema: TableSchema, estimator: Estimator, sql: str, confidence: float
+    schema: TableSchema, estimator: Estimator, sql: str, confidence: float, small_tables: Sequence[SmallTable] = ()
 ) -> tuple[pa.Table, float]:
     """Return the answer and its CPU time in milliseconds, from SQL text to Arrow table."""
 
     def estimate_groups(aggregation: Aggregation) -> GroupEstimates:
-        check_model_support(aggregation)
-        return estimator.estimate_groups(aggregation, confidence)
+        return estimate_aggregation(schema, aggregation, lambda part: estimator.estimate_groups(part, confidence))
 
     async def measure_query() -> tuple[pa.Table, float]:
         start_s = time.thread_time()
-        source = AggregateSource(estimate_groups)
+        source = AggregateSource(estimate_groups, small_tables)
         try:
-            return await execute_query(schema, sql, source), 1000 * (time.thread_time() - start_s)
+            answer = await execute_query(schema, sql, source, [table.schema for table in small_tables])
+            return answer, 1000 * (time.thread_time() - start_s)
         except Exception as error:
             error.add_note(sql)
             raise
@@ -137,15 +159,18 @@ def score_models(
     queries: Sequence[Query],
     truths: Iterable[pa.Table],
     result: AccuracyResult | None = None,
+    small_tables: Sequence[SmallTable] = (),
 ) -> AccuracyResult:
     """Score `queries` in `model` mode. The cost of a query is that of its first answer."""
     result = result or AccuracyResult()
     for query in queries[-_WARMUP_QUERY_COUNT:]:
         with contextlib.suppress(DraftmarkError):
-            answer_from_models(schema, estimator, query.sql, CONFIDENCES[1])
+            answer_from_models(schema, estimator, query.sql, CONFIDENCES[1], small_tables)
     for query, truth in zip(queries, truths, strict=True):
         try:
-            answers = [answer_from_models(schema, estimator, query.sql, confidence) for confidence in CONFIDENCES]
+            answers = [
+                answer_from_models(schema, estimator, query.sql, confidence, small_tables) for confidence in CONFIDENCES
+            ]
         except DraftmarkError as error:
             result.add_answer(query, CONFIDENCES[0], error, truth)
             continue

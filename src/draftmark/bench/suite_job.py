@@ -11,7 +11,7 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
-from draftmark.bench.accuracy import AccuracyResult, score_models
+from draftmark.bench.accuracy import AccuracyResult, SmallTable, score_models
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.offline_models import EstimatorBuilder, ModelState, split_rows
 from draftmark.bench.own_queries import OWN_MIX, draw_own_queries, read_own_statements
@@ -19,6 +19,8 @@ from draftmark.bench.query import Query
 from draftmark.bench.query_builder import QueryBuilder
 from draftmark.bench.query_mix import iterate_queries
 from draftmark.bench.truth import load_truths
+from draftmark.column_types import ColumnType
+from draftmark.schema import Column, TableSchema
 
 MAX_STRATUM_SIZE = 8
 
@@ -73,9 +75,16 @@ def score_offline(job: SuiteJob) -> Iterator[StateResult]:
     """Build the models of each state in this process, and answer through the product's SQL executor."""
     (queries,) = job.draw_queries([job.generator.total_row_count])
     build_estimator: EstimatorBuilder = pkgutil.resolve_name(job.settings.builder_name)
+    small_tables = []
+    for suffix, rows in job.generator.lookup_tables.items():
+        columns = tuple(Column(name, ColumnType.TEXT) for name in rows.column_names)
+        schema = TableSchema(job.generator.schema.name + suffix, columns)
+        small_tables.append(SmallTable(schema, rows.cast(schema.to_arrow())))
     for state in job.settings.states if queries else ():
         truths = job.load_truths(queries)
         with ThreadPoolExecutor(job.settings.thread_count) as pool:
             estimator, model_bytes = build_estimator(job.generator, split_rows(job.generator, state, pool), pool)
-        result = score_models(job.generator.schema, estimator, queries, truths, AccuracyResult(MAX_STRATUM_SIZE))
+        result = score_models(
+            job.generator.schema, estimator, queries, truths, AccuracyResult(MAX_STRATUM_SIZE), small_tables
+        )
         yield StateResult(state.name, result, model_bytes)

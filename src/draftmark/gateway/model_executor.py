@@ -11,6 +11,7 @@ from draftmark.model.model_set import ModelSet
 from draftmark.query_budget import ByteScope, CpuLimitError, limit_cpu_time
 from draftmark.scan.predicates import collect_columns
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Or, Predicate
+from draftmark.sql.model_aggregations import estimate_aggregation
 
 # Contention for the GIL doubles the CPU time of a short query in a thread; see journal/gateway-tail-latency.md.
 MAX_INLINE_COST_S = 0.025
@@ -45,7 +46,7 @@ class ModelExecutor:
         filtered_keys = frozenset(collect_columns(aggregation.predicate).intersection(model_set.schema.group_columns))
         is_additive = all(measure.function in ("count", "sum", "avg") for measure in aggregation.measures)
         is_ranked = aggregation.top_groups is not None
-        shape = (table_id, aggregation.group_keys, is_ranked, is_additive, work_class, filtered_keys)
+        shape = (table_id, hash(aggregation.group_keys), is_ranked, is_additive, work_class, filtered_keys)
         if len(self._costs_s) > _MAX_SHAPE_COUNT:
             self._costs_s.clear()
 
@@ -53,7 +54,11 @@ class ModelExecutor:
             start_cpu_s = time.thread_time()
             try:
                 with ByteScope():
-                    return model_set.estimate_groups(aggregation, confidence, widening)
+                    return estimate_aggregation(
+                        model_set.schema,
+                        aggregation,
+                        lambda part: model_set.estimate_groups(part, confidence, widening),
+                    )
             finally:
                 cost_s = time.thread_time() - start_cpu_s
                 self._costs_s[shape] = (cost_s + self._costs_s.get(shape, cost_s)) / 2

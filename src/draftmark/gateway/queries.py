@@ -24,7 +24,7 @@ from draftmark.gateway.view_cache import ViewCache
 from draftmark.query_budget import MIN_MODEL_TIMEOUT_S, set_deadline
 from draftmark.schema import TableSchema
 from draftmark.sql.group_ids import request_group_ids
-from draftmark.sql.model_aggregations import check_model_support
+from draftmark.sql.model_aggregations import check_model_support, replace_derived_measures
 from draftmark.sql.plan import SelectPlan
 from draftmark.ticks import format_watermark, parse_watermark
 
@@ -46,6 +46,7 @@ class PlannedQuery:
     arrival_time: float  # By time.monotonic().
     backlog_entry: Reservation
     now: datetime | None = None  # The value of now(), if `plan` uses it.
+    other_schemas: tuple[TableSchema, ...] = ()
 
 
 def get_timeout_s(request: QueryRequest, default_s: float) -> float:
@@ -93,7 +94,9 @@ class QueryRunner:
             widening = self._engines.auditor.get_widening(schema, aggregation)
             lines.append(f"Query class {classify_query(schema, aggregation)}, widened by the auditor {widening:g}x")
             confidence = query.plan.adjust_confidence(request.confidence)
-            explain = partial(view.get_model_set(schema).explain_aggregation, aggregation, confidence)
+            explain = partial(
+                view.get_model_set(schema).explain_aggregation, replace_derived_measures(aggregation), confidence
+            )
             lines += await run_array_work(explain, 0)
             if request.mode == "auto":
                 lines.append(f"Refine from rows the groups that miss max_error {request.max_error:g}, if time allows")
@@ -118,7 +121,15 @@ class QueryRunner:
         await self._loop_slicer.wait_for_slice()
         model_set = view.get_model_set(schema) if schema is not NO_TABLE and view.has_models(schema) else None
         options = (request.mode, request.confidence, request.max_error, request.timeout_ms, request.time_zone)
-        cache_key = (request.sql, options, request.now, request.include_group_ids, view.status, model_set)
+        cache_key = (
+            request.sql,
+            options,
+            request.now,
+            request.include_group_ids,
+            view.status,
+            model_set,
+            query.other_schemas,
+        )
         if result := self._result_cache.get_result(view.tick, cache_key):
             self._metrics.cache_hits.inc()
             return result
@@ -130,8 +141,17 @@ class QueryRunner:
         scope = RowScope.from_view(view, schema)
         confidence = query.plan.adjust_confidence(request.confidence)
         max_error = request.max_error if request.mode == "auto" else None
-        source = ModelSource(self._engines, scope, job, view, confidence, max_error, query.backlog_entry)
-        if query.plan.aggregations or schema is NO_TABLE:
+        source = ModelSource(
+            self._engines,
+            scope,
+            job,
+            _list_other_scopes(query, view, scope),
+            view,
+            confidence,
+            max_error,
+            query.backlog_entry,
+        )
+        if query.plan.aggregations or query.other_schemas or schema is NO_TABLE:
             result = await _answer_aggregates(query, source)
         else:
             query.backlog_entry.release()
@@ -147,14 +167,16 @@ class QueryRunner:
         set_deadline(job.deadline)
         min_tick = 0 if request.min_watermark is None else parse_watermark(request.min_watermark)
         if request.as_of is None:
-            scope, status = await self._choose_current_scope(query.schema, min_tick, job.deadline)
+            view, scope, status = await self._choose_current_scope(query.schema, min_tick, job.deadline)
         else:
-            scope, status = await self._choose_past_scope(query.schema, request, min_tick, job.deadline)
-        return await _execute_plan(query, ExactSource(self._engines, scope, job), status)
+            view, scope, status = await self._choose_past_scope(query.schema, request, min_tick, job.deadline)
+        return await _execute_plan(
+            query, ExactSource(self._engines, scope, job, _list_other_scopes(query, view, scope)), status
+        )
 
     async def _choose_current_scope(
         self, schema: TableSchema, min_tick: int, deadline: float
-    ) -> tuple[RowScope, AnswerStatus]:
+    ) -> tuple[ServedView, RowScope, AnswerStatus]:
         """Scan at the tick of a served view, so that exact answers keep watermarks monotonic too."""
         try:
             async with asyncio.timeout(deadline - time.monotonic()):
@@ -172,11 +194,11 @@ class QueryRunner:
                     f"no replica of shard-{shard_ids[0]} can be scanned; retry, use mode "
                     '"model", or omit the shard by passing as_of and null for it in lagging_shards',
                 )
-        return scope, view.status
+        return view, scope, view.status
 
     async def _choose_past_scope(
         self, schema: TableSchema, request: QueryRequest, min_tick: int, deadline: float
-    ) -> tuple[RowScope, AnswerStatus]:
+    ) -> tuple[ServedView, RowScope, AnswerStatus]:
         assert request.as_of is not None
         tick = parse_watermark(request.as_of)
         if tick < max(min_tick, 0):
@@ -184,10 +206,28 @@ class QueryRunner:
         view = await self._view_cache.acquire_view(tick, deadline - time.monotonic())
         lagging_shards = _parse_lagging_shards(request.lagging_shards or {}, view, tick)
         scope = dataclasses.replace(RowScope.from_view(view, schema), tick=tick, lagging_shards=lagging_shards)
-        if scope.after_tick and tick < scope.after_tick:
-            message = f"retention has dropped the rows up to {format_watermark(scope.after_tick)}, which includes as_of"
-            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
-        return scope, "partial" if lagging_shards else "complete" if self._view_cache.is_fresh(tick) else "stale"
+        return (
+            view,
+            _check_retention(scope),
+            "partial" if lagging_shards else "complete" if self._view_cache.is_fresh(tick) else "stale",
+        )
+
+
+def _check_retention(scope: RowScope) -> RowScope:
+    if scope.after_tick and scope.tick < scope.after_tick:
+        message = f"retention has dropped the rows up to {format_watermark(scope.after_tick)}, which includes as_of"
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+    return scope
+
+
+def _list_other_scopes(query: PlannedQuery, view: ServedView, scope: RowScope) -> dict[str, RowScope]:
+    """Return the rows of the query's other tables at the watermark of `scope`."""
+    return {
+        schema.name: _check_retention(
+            dataclasses.replace(RowScope.from_view(view, schema), tick=scope.tick, lagging_shards=scope.lagging_shards)
+        )
+        for schema in query.other_schemas
+    }
 
 
 async def _answer_aggregates(query: PlannedQuery, source: ModelSource) -> QueryResult:
@@ -202,7 +242,9 @@ async def _answer_aggregates(query: PlannedQuery, source: ModelSource) -> QueryR
             raise
         if job.is_background:
             query.backlog_entry.release()
-        return await _execute_plan(query, FallbackSource(source.engines, source.scope, job, view, refusal), view.status)
+        return await _execute_plan(
+            query, FallbackSource(source.engines, source.scope, job, source.other_scopes, view, refusal), view.status
+        )
     if source.max_error and source.is_fully_refined and not result.max_error_met and time.monotonic() < job.deadline:
         # An outer query's arithmetic or selection can miss max_error although each of its inputs meets it.
         retried = await _execute_plan(query, dataclasses.replace(source, max_error=0.0), view.status)

@@ -1,15 +1,16 @@
 """Collectors combine the payloads that shards return for one scan, within the query's byte budget."""
 
 from contextlib import suppress
+from functools import partial
 from typing import Protocol
 
 import pyarrow as pa
 
 from draftmark.fair_share import FairExecutor
 from draftmark.gateway.select_driver import MAX_INLINE_ARRAY_COST_S
-from draftmark.node.scan_service import PREVIEW_COPY_COUNT, Preview, create_preview_schema
 from draftmark.query_budget import CpuLimitError, charge_bytes, limit_cpu_time
 from draftmark.scan.aggregate import PartialMerger, merge_partials
+from draftmark.scan.preview import PREVIEW_COPY_COUNT, Preview, create_preview_schema, merge_previews
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 
@@ -64,12 +65,18 @@ class RowCollector:
         self._tables = [create_preview_schema(schema, preview.columns).empty_table()]
         self._size_bytes = 0
         self._remaining_count = preview.limit
+        self._preview = preview
 
     def is_complete(self) -> bool:
         return not self._remaining_count
 
     async def add_payload(self, payload: memoryview) -> None:
         rows = pa.ipc.open_stream(payload).read_all()
+        if self._preview.order:
+            merge = partial(merge_previews, self._preview, [*self._tables, rows])
+            self._tables = [await self._executor.run_function(merge, len(payload) <= _MAX_INLINE_BYTES)]
+            self._size_bytes = self._tables[0].nbytes
+            return
         kept_bytes = len(payload)
         if rows.num_rows > self._remaining_count:
             rows = rows.slice(0, self._remaining_count)

@@ -21,12 +21,12 @@ from draftmark.gateway.served_view import ServedView
 from draftmark.node.scan_service import (
     CANCEL_SCAN,
     SCAN_SHARD,
-    Preview,
     ScanRequest,
     ScanResponse,
 )
 from draftmark.query_budget import ByteScope, charge_bytes, get_user_name
 from draftmark.replication.client import ShardClient
+from draftmark.scan.preview import Preview
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates
 from draftmark.tasks import cancel_tasks
@@ -119,7 +119,7 @@ class ShardScanner:
                 return await collector.finish_groups()
 
     async def preview_rows(self, scope: RowScope, preview: Preview, job: ScanJob) -> pa.Table:
-        is_short = preview.predicate == And() and preview.limit <= _MAX_CHEAP_PREVIEW_ROW_COUNT
+        is_short = preview.predicate == And() and not preview.order and preview.limit <= _MAX_CHEAP_PREVIEW_ROW_COUNT
         is_cheap = is_short or scope.row_count <= _MAX_CHEAP_PREVIEW_ROW_COUNT
         collector = RowCollector(scope.schema, preview, self._merge_executor)
         scan = _Scan(job, preview, is_cheap)

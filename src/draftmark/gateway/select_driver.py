@@ -42,6 +42,9 @@ class _YieldingSource:
     async def preview_rows(self, *arguments: Any, **keywords: Any) -> Any:
         return await _yield_call(partial(self._source.preview_rows, *arguments, **keywords))
 
+    def get_table_source(self, table_name: str) -> RowSource:
+        return _YieldingSource(self._source.get_table_source(table_name))
+
 
 async def run_array_work(function: Callable[[], ResultT], group_count: int) -> ResultT:
     """Call `function`, which has no side effects, on the event loop. If it proves slow, call it again in a thread."""

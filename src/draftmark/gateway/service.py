@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
 from datetime import UTC, datetime
 from functools import partial
@@ -13,7 +13,7 @@ import pyarrow as pa
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import FairExecutor
+from draftmark.fair_share import FairExecutor, ResultT
 from draftmark.gateway.admission import CapacityLimit, QueryAdmission
 from draftmark.gateway.api import InsertResult, QueryRequest, QueryResult, Role, ScramCredentials, User
 from draftmark.gateway.auditor import Auditor
@@ -130,7 +130,8 @@ class GatewayService:
     async def describe_statement(self, sql: str, time_zone: str) -> tuple[pa.Schema, tuple[int, ...]]:
         statement = await _parse_statement(sql)
         if isinstance(statement, Select):
-            _, plan = await self._plan_select(statement, sql, datetime.now(UTC), time_zone, _CATALOG_TIMEOUT_S)
+            plan_query = partial(_plan_select, statement, QueryRequest(sql, time_zone=time_zone), datetime.now(UTC))
+            plan = await self._choose_main_table(statement, _CATALOG_TIMEOUT_S, plan_query)
             return plan.result_schema, tuple(plan.bound_indices)
         return EXPLAIN_SCHEMA if isinstance(statement, Explain) else pa.schema([]), ()
 
@@ -152,11 +153,16 @@ class GatewayService:
             await self._authorize_user(user, "reader", timeout_s)
             select = statement.select if isinstance(statement, Explain) else statement
             now = request.now or datetime.now(UTC)
-            schema, plan = await self._plan_select(select, request.sql, now, request.time_zone, timeout_s)
-            query = PlannedQuery(request, schema, plan, arrival_time, backlog_entry, now if plan.reads_clock else None)
-            if isinstance(statement, Explain):
-                return await self._query_runner.explain_query(query)
-            return await self._query_runner.run_query(query)
+
+            async def run_query(schemas: list[TableSchema]) -> QueryResult:
+                plan, (schema, *others) = await _plan_select(select, request, now, schemas), schemas or [NO_TABLE]
+                clock_value = now if plan.reads_clock else None
+                query = PlannedQuery(request, schema, plan, arrival_time, backlog_entry, clock_value, tuple(others))
+                if isinstance(statement, Explain):
+                    return await self._query_runner.explain_query(query)
+                return await self._query_runner.run_query(query)
+
+            return await self._choose_main_table(select, timeout_s, run_query)
 
     async def insert_rows(
         self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User
@@ -240,14 +246,25 @@ class GatewayService:
         await self._catalog.ensure_lease(timeout_s)
         require_role(update_user(user, self._catalog.users.get(user.name)), role)
 
-    async def _plan_select(
-        self, select: Select, sql: str, now: datetime, time_zone: str, timeout_s: float
-    ) -> tuple[TableSchema, SelectPlan]:
-        schema = None if select.table_name is None else await self._catalog.get_table(select.table_name, timeout_s)
-        arguments = (select, schema, convert_to_microseconds(now), time_zone)
-        if len(sql) > _MAX_INLINE_SQL_LENGTH:
-            return schema or NO_TABLE, await _long_statement_executor.run_function(partial(plan_select, *arguments))
-        return schema or NO_TABLE, plan_select(*arguments)
+    async def _choose_main_table(
+        self, select: Select, timeout_s: float, run: Callable[[list[TableSchema]], Awaitable[ResultT]]
+    ) -> ResultT:
+        """Call `run` with the query's tables, the largest first. If it refuses, try each other table as the first."""
+        schemas = [await self._catalog.get_table(name, timeout_s) for name in select.query.table_names]
+        if len(schemas) <= 1:
+            return await run(schemas)
+        schemas.sort(key=self._view_cache.latest_view.count_rows, reverse=True)
+        refusals: list[DraftmarkError] = []
+        for index in range(len(schemas)):
+            try:
+                return await run(schemas[index:] + schemas[:index])
+            except DraftmarkError as error:
+                if error.code is not ErrorCode.UNSUPPORTED and not (
+                    refusals and error.code is ErrorCode.LIMIT_EXCEEDED
+                ):
+                    raise
+                refusals.append(error)
+        raise refusals[0]
 
     async def _execute_command(
         self, statement: CatalogStatement | OptimizeTable, request: QueryRequest, user: User
@@ -278,3 +295,9 @@ async def _parse_statement(sql: str) -> Statement:
     if len(sql) > _MAX_INLINE_SQL_LENGTH:
         return await _long_statement_executor.run_function(partial(parse_statement, sql))
     return parse_statement(sql)
+
+
+async def _plan_select(select: Select, request: QueryRequest, now: datetime, schemas: list[TableSchema]) -> SelectPlan:
+    schema, now_us = next(iter(schemas), None), convert_to_microseconds(now)
+    plan = partial(plan_select, select, schema, now_us, request.time_zone, schemas[1:], request.mode == "exact")
+    return await _long_statement_executor.run_function(plan) if len(request.sql) > _MAX_INLINE_SQL_LENGTH else plan()

@@ -1,5 +1,7 @@
 """The row sources with which the SQL executor runs a query: exact scans, models with refinement, and their fallback."""
 
+import dataclasses
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 import pyarrow as pa
@@ -15,9 +17,10 @@ from draftmark.gateway.scan_planner import ModelQuery, ScanPlanner, list_placeme
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
 from draftmark.gateway.served_view import ServedView
 from draftmark.model.model_set import ModelSet
-from draftmark.node.scan_service import Preview
-from draftmark.sql.aggregation import Aggregation, GroupEstimates, Predicate
-from draftmark.sql.model_aggregations import check_model_support
+from draftmark.query_budget import get_deadline
+from draftmark.scan.preview import Preview
+from draftmark.sql.aggregation import Aggregation, GroupEstimates, Predicate, RowOrder
+from draftmark.sql.plan import MAX_JOINED_ROW_COUNT
 from draftmark.sql.projection import GroupSelector
 
 
@@ -37,13 +40,23 @@ class ExactSource:
     engines: Engines
     scope: RowScope
     job: ScanJob
+    other_scopes: Mapping[str, RowScope]  # Of the query's other tables, by name.
 
     async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
         placement_keys = list_placement_keys(self.scope.schema, aggregation.predicate)
         return await self.engines.planner.aggregate_rows(self.scope, aggregation, placement_keys, self.job)
 
-    async def preview_rows(self, columns: tuple[str, ...], predicate: Predicate, limit: int) -> pa.Table:
-        return await self.engines.scanner.preview_rows(self.scope, Preview(columns, predicate, limit), self.job)
+    async def preview_rows(
+        self, columns: tuple[str, ...], predicate: Predicate, limit: int, order: tuple[RowOrder, ...]
+    ) -> pa.Table:
+        return await self.engines.scanner.preview_rows(self.scope, Preview(columns, predicate, limit, order), self.job)
+
+    def get_table_source(self, table_name: str) -> "ExactSource":
+        """A small table is scanned in every mode. The answer needs it, so the timeout of refinement does not apply."""
+        scope = self.other_scopes[table_name]
+        if scope.row_count > MAX_JOINED_ROW_COUNT:
+            return dataclasses.replace(self, scope=scope)
+        return ExactSource(self.engines, scope, ScanJob(get_deadline()), self.other_scopes)
 
 
 @dataclass
@@ -55,7 +68,6 @@ class ModelSource(ExactSource):
     is_fully_refined: bool = True  # Each aggregation so far is known to meet `max_error` by itself.
 
     async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
-        check_model_support(aggregation)
         engines, schema = self.engines, self.scope.schema
         model_set = self.view.get_model_set(schema)
         widening = engines.auditor.get_widening(schema, aggregation)

@@ -9,30 +9,24 @@ from contextlib import suppress
 import msgspec
 import pyarrow as pa
 
+from draftmark.arrow_streams import encode_stream
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor
 from draftmark.node.replica_host import ReplicaHost
-from draftmark.query_budget import MemoryPoolError, QueryBudget, charge_bytes, check_budget
+from draftmark.query_budget import MemoryPoolError, QueryBudget, check_budget
 from draftmark.rpc import Empty, Method
 from draftmark.scan.aggregate import scan_rows
-from draftmark.scan.predicates import collect_columns, collect_input_columns, match_rows
+from draftmark.scan.predicates import collect_columns, collect_input_columns
+from draftmark.scan.preview import Preview, collect_preview
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, Predicate
 from draftmark.storage.shard_store import ShardStore
-from draftmark.table_sizes import measure_decoded_table
 
 # A replica that has not closed the tick by then is behind, and the gateway asks another.
 _CATCH_UP_TIMEOUT_S = 0.5
 _MEMORY_RETRY_INTERVAL_S = 0.25
 _MAX_RETENTION_S = 600.0  # Of a payload that the gateway has yet to fetch. After that, it is computed again.
-PREVIEW_COPY_COUNT = 3  # Encoding and sending a preview, or receiving and combining it, copies it twice.
-
-
-class Preview(msgspec.Struct, frozen=True):
-    columns: tuple[str, ...]
-    predicate: Predicate
-    limit: int
 
 
 class ScanRequest(msgspec.Struct, frozen=True):
@@ -87,8 +81,9 @@ class _Scan:
         request = self._request
         start_time = time.monotonic()
         if request.preview:
-            payload, is_full = _collect_preview(request.schema, request.preview, self._count_chunks())
-            if is_full:
+            rows = collect_preview(request.schema, request.preview, self._count_chunks())
+            payload = memoryview(encode_stream(rows))
+            if rows.num_rows == request.preview.limit and not request.preview.order:
                 self._through_tick = request.through_tick
         else:
             assert request.aggregation
@@ -178,28 +173,3 @@ def _plan_read(request: ScanRequest) -> tuple[Predicate, list[str]]:
         assert request.aggregation
         predicate, names = request.aggregation.predicate, collect_input_columns(request.aggregation)
     return predicate, sorted(names | collect_columns(predicate)) or [request.schema.columns[0].name]
-
-
-def create_preview_schema(schema: TableSchema, columns: tuple[str, ...]) -> pa.Schema:
-    """Return the schema of a preview. Text is plain: a dictionary would carry the values of rows that were left out."""
-    fields = [schema.to_arrow().field(name) for name in columns]
-    return pa.schema(
-        [field.with_type(pa.string()) if pa.types.is_dictionary(field.type) else field for field in fields]
-    )
-
-
-def _collect_preview(schema: TableSchema, preview: Preview, chunks: Iterator[pa.Table]) -> tuple[memoryview, bool]:
-    """Return the matching rows, and whether they reach the limit."""
-    preview_schema = create_preview_schema(schema, preview.columns)
-    remaining_count = preview.limit
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, preview_schema) as writer:
-        for chunk in chunks:
-            indices = match_rows(preview.predicate, chunk).nonzero()[0][:remaining_count]
-            rows = chunk.select(preview.columns).take(indices)
-            charge_bytes(PREVIEW_COPY_COUNT * measure_decoded_table(rows), "the rows of the preview")
-            writer.write_table(rows.cast(preview_schema))
-            remaining_count -= len(indices)
-            if not remaining_count:
-                break
-    return memoryview(sink.getvalue()), not remaining_count

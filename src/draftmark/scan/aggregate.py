@@ -1,7 +1,7 @@
 """Exact aggregation of rows into partial results, and the merging of those across shards.
 
-A partial is a list of tables of group keys and states. The first holds every measure but the percentiles. For each
-operand and filter of a percentile, another counts the rows of each (group, value), so it is exact and bounded.
+A partial is a list of tables of group keys and states. The first holds every measure but the percentiles and distinct
+counts. For each operand and filter of those, another counts the rows of each (group, value).
 """
 
 from collections.abc import Iterable
@@ -16,20 +16,28 @@ from draftmark.arrow_streams import encode_stream
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.scan.predicates import collect_input_columns, match_rows
-from draftmark.scan.states import Groups, build_state, compute_percentiles, finish_state, merge_states
+from draftmark.scan.states import (
+    Groups,
+    build_state,
+    compute_percentiles,
+    finish_state,
+    merge_states,
+    select_percentiles,
+)
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
     MAX_GROUP_COUNT,
     Aggregation,
     And,
     ColumnKey,
+    ComputedKey,
     GroupEstimates,
     GroupKey,
     Interval,
     Measure,
     RowExpression,
 )
-from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy, encode_groups, get_null_mask
+from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy, encode_groups, find_rows, get_null_mask
 from draftmark.sql.buckets import compute_bucket_labels
 from draftmark.sql.cell_limit import MAX_CELL_COUNT, check_cell_count
 from draftmark.sql.expressions import SqlType
@@ -67,6 +75,8 @@ class _StateTable(NamedTuple):
 def _compute_key(key: GroupKey, values: pa.Array) -> pa.Array:
     if isinstance(key, ColumnKey):
         return values.dictionary_encode() if pa.types.is_string(values.type) else values
+    if isinstance(key, ComputedKey) and key.expression.name == "lookup":
+        return evaluate_rows(key.expression, pa.table({key.column: values}))
     numbers = convert_to_numpy(values)
     if values.null_count == 0:
         return pa.array(compute_bucket_labels(key, numbers))
@@ -186,7 +196,10 @@ class _Accumulator:
 
     def _charge_table(self, table: _StateTable, freed_bytes: int = 0) -> None:
         size_bytes = _COPY_COUNT * sum(array.get_total_buffer_size() for array in table.list_arrays()) - freed_bytes
-        charge_bytes(size_bytes, "the values of the exact percentiles" if self._is_value_counts else "the groups")
+        charge_bytes(
+            size_bytes,
+            "the values of the exact percentiles and distinct counts" if self._is_value_counts else "the groups",
+        )
         self._charged_bytes += size_bytes
 
     def _add_table(self, table: _StateTable) -> None:
@@ -223,7 +236,7 @@ class _Accumulator:
             operand = f'"{column}"' if (column := self.aggregation.measures[0].column) else "an expression"
             raise DraftmarkError(
                 ErrorCode.LIMIT_EXCEEDED,
-                f"an exact percentile of {operand} covers more than "
+                f"an exact COUNT(DISTINCT) or percentile of {operand} covers more than "
                 f"{MAX_PERCENTILE_VALUE_COUNT:,} distinct values in all groups; narrow the filter or use mode 'model'",
             )
         if not self._is_value_counts and group_count > MAX_GROUP_COUNT:
@@ -244,26 +257,30 @@ class _Accumulator:
         self._add_table(_StateTable(keys, [[next(columns) for _ in range(size)] for size in self._state_sizes]))
 
 
+def _needs_value_counts(measure: Measure) -> bool:
+    return measure.function.startswith(("percentile", "count_distinct"))
+
+
 def _get_value_input(measure: Measure) -> Measure:
     """Return what the measures that can share a table of value counts have in common."""
     return Measure("count", measure.column, measure.filter, expression=measure.expression)
 
 
-def _list_percentile_inputs(aggregation: Aggregation) -> list[Measure]:
-    return list(dict.fromkeys(_get_value_input(item) for item in aggregation.measures if item.function == "percentile"))
+def _list_value_inputs(aggregation: Aggregation) -> list[Measure]:
+    return list(dict.fromkeys(_get_value_input(item) for item in aggregation.measures if _needs_value_counts(item)))
 
 
 def _create_accumulators(schema: TableSchema, aggregation: Aggregation) -> list[_Accumulator]:
     count = Measure("count")
-    measures = tuple(count if measure.function == "percentile" else measure for measure in aggregation.measures)
-    percentile_inputs = _list_percentile_inputs(aggregation)
-    accumulator_count = 1 + len(percentile_inputs)
+    measures = tuple(count if _needs_value_counts(measure) else measure for measure in aggregation.measures)
+    value_inputs = _list_value_inputs(aggregation)
+    accumulator_count = 1 + len(value_inputs)
     accumulators = [
         _Accumulator(
             schema, msgspec.structs.replace(aggregation, measures=measures or (count,)), False, accumulator_count
         )
     ]
-    for measure in percentile_inputs:
+    for measure in value_inputs:
         value_counts = Aggregation(aggregation.predicate, aggregation.group_keys, (measure,))
         accumulators.append(_Accumulator(schema, value_counts, True, accumulator_count))
     return accumulators
@@ -281,12 +298,16 @@ def scan_rows(schema: TableSchema, aggregation: Aggregation, chunks: Iterable[pa
     return msgspec.msgpack.encode(_Partial(_FORMAT_VERSION, tables))
 
 
-def _finish_percentile(table: _StateTable, value_counts: _StateTable, fraction: float) -> pa.Array:
+def _finish_value_counts(table: _StateTable, value_counts: _StateTable, measure: Measure) -> pa.Array:
     keys = [pa.concat_arrays(parts) for parts in zip(table.keys, value_counts.keys[:-1], strict=True)]
-    codes, _ = encode_groups(keys, table.group_count + value_counts.group_count)
-    groups = Groups(np.argsort(codes[: table.group_count])[codes[table.group_count :]], table.group_count)
-    values, counts = convert_to_numpy(value_counts.keys[-1]), convert_to_numpy(value_counts.states[0][0])
-    return compute_percentiles(groups, values, counts, fraction)
+    groups = Groups(find_rows(keys, table.group_count, value_counts.group_count), table.group_count)
+    values, counts = value_counts.keys[-1], convert_to_numpy(value_counts.states[0][0])
+    if measure.function == "count_distinct":
+        return pa.array(groups.count_inputs())
+    if measure.function == "percentile":
+        return compute_percentiles(groups, convert_to_numpy(values), counts, measure.fraction)
+    is_descending = measure.function == "percentile_disc_descending"
+    return select_percentiles(groups, _decode_key(values), counts, measure.fraction, is_descending)
 
 
 class PartialMerger:
@@ -307,12 +328,12 @@ class PartialMerger:
     def finish_groups(self) -> GroupEstimates:
         with np.errstate(over="ignore", invalid="ignore"):
             table, *value_tables = [accumulator.merge_tables() for accumulator in self._accumulators]
-        value_counts = dict(zip(_list_percentile_inputs(self._aggregation), value_tables, strict=True))
+        value_counts = dict(zip(_list_value_inputs(self._aggregation), value_tables, strict=True))
         measures = []
         for measure, state in zip(self._aggregation.measures, table.states, strict=False):
             check_budget()
-            if measure.function == "percentile":
-                values = _finish_percentile(table, value_counts[_get_value_input(measure)], measure.fraction)
+            if _needs_value_counts(measure):
+                values = _finish_value_counts(table, value_counts[_get_value_input(measure)], measure)
             else:
                 values = finish_state(measure.function, state)
             measures.append(Interval(values, values, values))

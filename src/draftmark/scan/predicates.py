@@ -16,6 +16,7 @@ from draftmark.sql.aggregation import (
 )
 from draftmark.sql.arrays import convert_to_numpy, get_null_mask
 from draftmark.sql.letter_case import match_pattern
+from draftmark.sql.predicate_algebra import has_expressions
 from draftmark.sql.row_expressions import collect_expression_columns, match_expression
 
 _MAX_COMPARED_RANGES = 6  # Beyond this, one binary search is faster than a pass per range.
@@ -38,12 +39,6 @@ def collect_input_columns(aggregation: Aggregation) -> set[str]:
         columns |= collect_columns(measure.filter) | ({measure.column} if measure.column else set())
         columns |= collect_expression_columns(measure.expression) if measure.expression else set()
     return columns
-
-
-def has_expressions(predicate: Predicate) -> bool:
-    if isinstance(predicate, And | Or):
-        return any(map(has_expressions, predicate.operands))
-    return type(predicate) is ExpressionCondition
 
 
 def list_conjuncts(predicate: Predicate) -> list[Predicate]:

@@ -216,3 +216,15 @@ def compute_percentiles(groups: Groups, values: np.ndarray, counts: np.ndarray, 
         for ranks in (np.floor(positions), np.ceil(positions))
     )
     return pa.array(lower + (upper - lower) * (positions - np.floor(positions)), mask=totals == 0)
+
+
+def select_percentiles(
+    groups: Groups, values: pa.Array, counts: np.ndarray, fraction: float, is_descending: bool
+) -> pa.Array:
+    """Select as percentile_disc does, where `values[i]` occurs `counts[i]` times in its group."""
+    sort_keys = [("code", "ascending"), ("value", "descending" if is_descending else "ascending")]
+    order = pc.sort_indices(pa.table({"code": groups.codes, "value": values}), sort_keys=sort_keys)
+    totals = groups.add_values(counts)
+    ranks = np.cumsum(totals) - totals + np.maximum(np.ceil(fraction * totals), 1).astype(np.int64)
+    positions = np.cumsum(counts[convert_to_numpy(order)]).searchsorted(ranks)
+    return values.take(order.take(pa.array(positions, mask=totals == 0)))

@@ -43,6 +43,7 @@ class RowExpression(msgspec.Struct, frozen=True, cache_hash=True):
     type: str
     parameter: "int | str | tuple[str | bool, ...] | TimeBucketKey | None" = None
     arguments: "tuple[RowExpression, ...]" = ()
+    table: bytes = b""  # Of a "lookup": an Arrow stream with a key for each argument, and then the value.
 
 
 class ExpressionCondition(msgspec.Struct, frozen=True, tag=True):
@@ -117,7 +118,10 @@ class NumericBucketKey(msgspec.Struct, frozen=True, tag=True):
 
 
 class ComputedKey(msgspec.Struct, frozen=True, tag=True):
-    """Group by an `expression` of one column. The label is its integer value, or the bits of its float64."""
+    """Group by an `expression` of one column. The label is its integer value, or the bits of its float64.
+
+    `expression` is arithmetic on a number, or a "lookup" in a joined table. A model gets only the former.
+    """
 
     column: str
     expression: RowExpression
@@ -134,11 +138,22 @@ class Measure(msgspec.Struct, frozen=True):
     COUNT(*) has neither. `expression` may raise an error, such as division by zero, on rows that do not pass.
     """
 
-    function: Literal["count", "sum", "avg", "min", "max", "stddev", "percentile"]
+    function: Literal[
+        "count", "sum", "avg", "min", "max", "stddev", "percentile",
+        "count_distinct", "percentile_disc", "percentile_disc_descending",  # Rewritten before they reach a model.
+    ]  # fmt: skip
     column: str | None = None
     filter: Predicate = And()
     fraction: float = 0.5
     expression: RowExpression | None = None
+
+
+class RowOrder(msgspec.Struct, frozen=True):
+    """A sort key of a preview."""
+
+    expression: RowExpression
+    is_descending: bool
+    is_nulls_first: bool
 
 
 class TopGroups(msgspec.Struct, frozen=True):

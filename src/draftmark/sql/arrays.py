@@ -79,3 +79,11 @@ def encode_groups(keys: Sequence[pa.Array], row_count: int) -> tuple[np.ndarray,
     if is_used.all():
         return codes, row_indices
     return (np.cumsum(is_used) - 1).take(codes), row_indices[is_used]
+
+
+def find_rows(keys: Sequence[pa.Array], table_row_count: int, row_count: int) -> np.ndarray:
+    """`keys` has a table's distinct rows and then `row_count` others. Return each one's index in the table, or -1."""
+    codes, row_indices = encode_groups(keys, table_row_count + row_count)
+    indices = np.full(len(row_indices), -1)
+    indices[codes[:table_row_count]] = np.arange(table_row_count)
+    return indices[codes[table_row_count:]]

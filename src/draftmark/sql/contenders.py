@@ -11,9 +11,9 @@ import numpy as np
 
 from draftmark.sql.arrays import convert_to_numpy
 from draftmark.sql.evaluator import evaluate_vector
-from draftmark.sql.expressions import TRUE, Call, Expression, Slot
+from draftmark.sql.expressions import TRUE, Call, Expression, Slot, SortKey
 from draftmark.sql.frames import Frame, fill_mask
-from draftmark.sql.plan import SortKey, Stage, collect_slot_indices
+from draftmark.sql.plan import Stage, collect_slot_indices
 from draftmark.sql.precision import NATIVE_NUMBER_TYPES, compute_relative_errors
 from draftmark.sql.selection import Selection
 from draftmark.sql.vectors import Vector, store_vector

@@ -13,7 +13,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import ByteScope, check_budget
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import WIDE_INTEGER_TYPE
@@ -25,6 +24,7 @@ from draftmark.sql.expressions import (
     Slot,
     SqlType,
     build_invalid_error,
+    build_needs_exact_error,
     walk_expression,
 )
 from draftmark.sql.frames import Frame, build_exact_interval, concatenate_intervals, is_exact_interval
@@ -42,6 +42,7 @@ from draftmark.sql.vectors import (
     build_exact_vector,
     load_constant,
     load_interval,
+    require_exact,
     store_vector,
 )
 
@@ -119,8 +120,7 @@ def _bound_strict_call(call: Call, operands: list[Vector], values: np.ndarray) -
     if call.type is SqlType.BOOLEAN:
         return values & ~is_wide, values | is_wide
     if is_wide.any():
-        message = f"applying {call.name} to these estimates gives no interval; use mode 'exact'"
-        raise DraftmarkError(ErrorCode.NEEDS_EXACT, message)
+        raise build_needs_exact_error(f"applying {call.name} to these estimates gives no interval")
     return values, values
 
 
@@ -213,6 +213,10 @@ def _evaluate_node(expression: Expression, frame: Frame, is_active: np.ndarray) 
     assert type(expression) is Call
     if expression.name == "case":
         return _evaluate_case(expression, frame, is_active)
+    if expression.name == "lookup":
+        keys = [store_vector(_evaluate_vector(key, frame, is_active), key.type) for key in expression.arguments]
+        output, key_values = expression.parameter, [require_exact(key, "a join key") for key in keys]
+        return load_interval(output.table.look_up_values(key_values, output.output_index), expression.type)
     if expression.name in ("and", "or"):
         operands = []
         for argument in expression.arguments:

@@ -16,40 +16,62 @@ from draftmark.sql.aggregation import (
     Interval,
     Measure,
     Predicate,
+    RowOrder,
     TimeBucketKey,
 )
-from draftmark.sql.arrays import convert_to_numpy
+from draftmark.sql.arrays import convert_to_numpy, encode_groups, get_null_mask
 from draftmark.sql.cell_limit import check_cell_count
 from draftmark.sql.evaluator import evaluate_expression
 from draftmark.sql.expressions import (
     TIME_TYPES,
     TRUE,
     Call,
+    Constant,
     Expression,
     Slot,
     SqlType,
     TableColumn,
+    build_invalid_error,
+    build_needs_exact_error,
+    build_unsupported_error,
     find_calls,
     walk_expression,
 )
 from draftmark.sql.filters import FilterCompiler, Prerequisites
+from draftmark.sql.fixed_point import encode_sortable
 from draftmark.sql.frame_types import FRAME_TYPES, conform_array, convert_to_result
 from draftmark.sql.frames import (
     Frame,
+    LookupTable,
     build_exact_interval,
     concatenate_frames,
     conform_interval,
     fill_mask,
 )
+from draftmark.sql.group_ids import prefix_group_ids
 from draftmark.sql.grouping import KeyCase
+from draftmark.sql.lookups import resolve_subqueries
 from draftmark.sql.operators import build_and
-from draftmark.sql.plan import AggregateScan, PreviewScan, Regroup, SelectPlan, Stage, TableRows
+from draftmark.sql.plan import (
+    MAX_JOINED_ROW_COUNT,
+    AggregateScan,
+    Concatenation,
+    PreviewScan,
+    Regroup,
+    SelectPlan,
+    Stage,
+    StageSource,
+    Subquery,
+    TableRows,
+    WindowScan,
+)
 from draftmark.sql.predicate_algebra import NO_ROWS
 from draftmark.sql.projection import GroupSelector, Projection, project_rows
 from draftmark.sql.regroup import regroup_frame
+from draftmark.sql.row_expressions import encode_expression
 from draftmark.sql.tokens import check_limit
-
-MAX_JOINED_ROW_COUNT = 50_000
+from draftmark.sql.vectors import require_exact
+from draftmark.sql.windows import append_windows
 
 _COUNT_ROWS = Measure("count")
 
@@ -59,7 +81,13 @@ class RowSource(Protocol):
 
     async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates: ...
 
-    async def preview_rows(self, columns: tuple[str, ...], predicate: Predicate, limit: int) -> pa.Table: ...
+    async def preview_rows(
+        self, columns: tuple[str, ...], predicate: Predicate, limit: int, order: tuple[RowOrder, ...]
+    ) -> pa.Table: ...
+
+    def get_table_source(self, table_name: str) -> "RowSource":
+        """Return the source of another table of the query, at the same watermark."""
+        ...
 
 
 @dataclass(frozen=True)
@@ -104,14 +132,38 @@ def _build_frame(
     return frame
 
 
+def _build_lookup_table(subquery: Subquery, frame: Frame) -> LookupTable:
+    if subquery.kind == "scalar" and frame.row_count > 1:
+        raise build_invalid_error("a subquery in an expression returned more than one row")
+    if frame.row_count > MAX_JOINED_ROW_COUNT:
+        message = f"a joined table or subquery has more than {MAX_JOINED_ROW_COUNT:,} rows"
+        raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, message)
+    keys = [require_exact(column, "a key of a JOIN or of IN") for column in frame.columns[: subquery.key_count]]
+    has_key = ~np.any([get_null_mask(key) for key in keys], axis=0)
+    _, row_indices = encode_groups(keys, frame.row_count)
+    row_indices = row_indices[has_key[row_indices]]
+    if subquery.kind == "join" and len(row_indices) < has_key.sum():
+        index = int(np.setdiff1d(np.flatnonzero(has_key), row_indices)[0])
+        example = ", ".join(str(key[index])[:80] for key in keys)
+        hint = f"its key {example} has duplicates" if type(subquery.stage.outputs[0]) is not Constant else ""
+        raise build_unsupported_error("a JOIN that matches several rows of the joined table or subquery", hint)
+    return LookupTable(frame.take_rows(row_indices), subquery.key_count, not has_key.all())
+
+
 class _Executor:
     def __init__(self, source: RowSource) -> None:
         self._source = source
+        self._tables: dict[int, LookupTable] = {}
         self.max_selection_error = 0.0
 
     async def run_stage(self, stage: Stage, keeps_possible_rows: bool, is_empty: bool = False) -> Projection:
         """With `is_empty`, no row of the result is needed, so the table is not read."""
         source, is_empty = stage.source, is_empty or stage.limit == 0
+        for subquery in stage.subqueries:
+            combines_rows = keeps_possible_rows or isinstance(source, WindowScan)
+            await self._run_subquery(subquery, combines_rows or not subquery.is_series_limit, is_empty)
+        if self._tables:
+            stage = stage.replace_expressions(partial(resolve_subqueries, tables=self._tables, folds_constants=False))
         if isinstance(source, AggregateScan):
             projection = await self._run_aggregate_scan(source, stage, keeps_possible_rows, is_empty)
         else:
@@ -122,45 +174,67 @@ class _Executor:
             self.max_selection_error = projection.selection_errors.max(initial=self.max_selection_error)
         return projection
 
-    async def _load_frame(
-        self, source: PreviewScan | Regroup | Stage | None, keeps_possible_rows: bool, is_empty: bool
-    ) -> Frame:
+    async def _run_subquery(self, subquery: Subquery, needs_certain_rows: bool, is_empty: bool) -> None:
+        frame = await self._load_frame(subquery.stage, needs_certain_rows, is_empty)
+        if needs_certain_rows and frame.is_certain is not None and not frame.is_certain.all():
+            raise build_needs_exact_error("the estimates do not decide which rows a subquery has")
+        self._tables[subquery.index] = _build_lookup_table(subquery, frame)
+
+    async def _load_frame(self, source: StageSource, keeps_possible_rows: bool, is_empty: bool) -> Frame:
+        if isinstance(source, Stage):
+            projection = await self.run_stage(source, keeps_possible_rows, is_empty)
+            return projection.include_contenders() if keeps_possible_rows else projection.frame
         if isinstance(source, PreviewScan):
             return await self._run_preview_scan(source, is_empty)
         if isinstance(source, Regroup):
-            return regroup_frame(source, (await self.run_stage(source.source, True, is_empty)).frame)
-        return Frame([], 1) if source is None else (await self.run_stage(source, keeps_possible_rows, is_empty)).frame
+            return regroup_frame(source, await self._load_frame(source.source, True, is_empty))
+        if isinstance(source, WindowScan):
+            return await self._run_window_scan(source, keeps_possible_rows, is_empty)
+        if isinstance(source, Concatenation):
+            frames = []
+            for index, branch in enumerate(source.branches):
+                frames.append(prefix_group_ids(await self._load_frame(branch, keeps_possible_rows, is_empty), index))
+                check_cell_count(sum(frame.row_count for frame in frames), len(branch.outputs))
+            return concatenate_frames(frames)
+        assert source is None
+        return Frame([], 1)
+
+    async def _run_window_scan(self, scan: WindowScan, keeps_possible_rows: bool, is_empty: bool) -> Frame:
+        frame = append_windows(scan, await self._load_frame(scan.source, True, is_empty))
+        if keeps_possible_rows:
+            return frame
+        # Rows that may pass a condition were needed for the bounds, but the estimates decide which are listed.
+        is_likely, is_certain, has_rows = (fill_mask(mask, frame.row_count) for mask in frame.masks)
+        if (has_rows & ~is_certain).any():
+            self.max_selection_error = np.inf
+        return frame.take_rows(np.flatnonzero(is_likely | ~has_rows))
+
+    def _get_source(self, rows: TableRows) -> RowSource:
+        return self._source if rows.table_name is None else self._source.get_table_source(rows.table_name)
 
     async def _aggregate(
-        self, aggregation: Aggregation, select_groups: GroupSelector, is_empty: bool
+        self, rows: TableRows, aggregation: Aggregation, select_groups: GroupSelector, is_empty: bool
     ) -> GroupEstimates:
         if is_empty or aggregation.predicate == NO_ROWS:
             return _build_empty_estimates(aggregation)
-        return await self._source.aggregate(aggregation, select_groups)
+        return await self._get_source(rows).aggregate(aggregation, select_groups)
 
     async def _find_occupied_days(self, rows: TableRows, column: str, prerequisites: Prerequisites) -> np.ndarray:
         """A source lists every bucket that may hold a row, so no row has its `column` on another day."""
-        condition = rows.condition
+        condition = prerequisites.resolve_expression(rows.condition)
         conjuncts = condition.arguments if type(condition) is Call and condition.name == "and" else (condition,)
         condition = build_and(*(conjunct for conjunct in conjuncts if not find_calls(conjunct, "field")))
-        predicate = FilterCompiler(prerequisites).compile_condition(condition)
+        predicate = FilterCompiler(prerequisites, rows.has_subqueries).compile_condition(condition)
         aggregation = Aggregation(predicate, (TimeBucketKey(column, "day"),), (_COUNT_ROWS,))
         selector = GroupSelector(Stage(None, (), limit=0), lambda estimates: Frame([], estimates.group_count), False)
-        days = (await self._aggregate(aggregation, selector, False)).keys[0].drop_null()
+        days = (await self._aggregate(rows, aggregation, selector, False)).keys[0].drop_null()
         return np.sort(convert_to_numpy(conform_array(days, SqlType.TIMESTAMP)))
 
     async def _load_prerequisites(self, rows: TableRows, conditions: list[Expression]) -> Prerequisites | None:
         fields = [call for condition in conditions if condition is not TRUE for call in find_calls(condition, "field")]
-        if not fields and not rows.subqueries:
+        if not fields and not rows.has_subqueries:
             return None
-        prerequisites = Prerequisites()
-        for index, stage in rows.subqueries:
-            frame = (await self.run_stage(stage, keeps_possible_rows=stage.limit is None)).frame
-            if stage.limit is None and frame.is_certain is not None and not frame.is_certain.all():
-                message = "the estimates do not decide which rows the joined subquery has; use mode 'exact'"
-                raise DraftmarkError(ErrorCode.NEEDS_EXACT, message)
-            check_limit("the row count of a joined subquery", frame.row_count, MAX_JOINED_ROW_COUNT)
-            prerequisites.subquery_columns[index] = [column.estimate.to_pylist() for column in frame.columns]
+        prerequisites = Prerequisites(self._tables if rows.has_subqueries else {})
         nodes = [node for call in fields for node in walk_expression(call)]
         for column in sorted({node.name for node in nodes if type(node) is TableColumn and node.type in TIME_TYPES}):
             prerequisites.occupied_days[column] = await self._find_occupied_days(rows, column, prerequisites)
@@ -173,7 +247,7 @@ class _Executor:
         aggregations = scan.static_aggregations if prerequisites is None else scan.compile_aggregations(prerequisites)
         if len(aggregations) == 1:
             selector = GroupSelector(stage, partial(_build_frame, scan, *aggregations[0]), keeps_possible_rows)
-            return selector.project_groups(await self._aggregate(aggregations[0][1], selector, is_empty))
+            return selector.project_groups(await self._aggregate(scan.rows, aggregations[0][1], selector, is_empty))
         # Which groups of one aggregation are listed depends on the other aggregations.
         measure_slots = tuple(Slot(*item) for item in enumerate(scan.measure_types, len(scan.key_cases)))
         frames, group_count = [], 0
@@ -181,7 +255,7 @@ class _Executor:
             check_budget()
             build_frame = partial(_build_frame, scan, cases, aggregation)
             selector = GroupSelector(Stage(scan, measure_slots), build_frame, keeps_possible_rows)
-            frames.append(build_frame(await self._aggregate(aggregation, selector, is_empty)))
+            frames.append(build_frame(await self._aggregate(scan.rows, aggregation, selector, is_empty)))
             group_count += frames[-1].row_count
             check_limit("the number of groups", group_count, MAX_GROUP_COUNT)
             check_cell_count(group_count, len(aggregation.measures))
@@ -190,11 +264,18 @@ class _Executor:
     async def _run_preview_scan(self, scan: PreviewScan, is_empty: bool) -> Frame:
         predicate: Predicate = NO_ROWS
         if scan.limit and not is_empty:
-            prerequisites = await self._load_prerequisites(scan.rows, [scan.rows.condition])
-            predicate = FilterCompiler(prerequisites or Prerequisites()).compile_condition(scan.rows.condition)
+            prerequisites = await self._load_prerequisites(scan.rows, [scan.rows.condition]) or Prerequisites()
+            condition = prerequisites.resolve_expression(scan.rows.condition)
+            predicate = FilterCompiler(prerequisites, scan.rows.has_subqueries).compile_condition(condition)
         if predicate == NO_ROWS:
             return Frame([build_exact_interval(pa.array([], FRAME_TYPES[item])) for item in scan.column_types], 0)
-        table = (await self._source.preview_rows(scan.columns, predicate, scan.limit)).slice(0, scan.limit)
+        order = tuple(
+            RowOrder(
+                encode_expression(encode_sortable(prerequisites.resolve_expression(key))), is_descending, is_nulls_first
+            )
+            for key, is_descending, is_nulls_first in scan.sort_keys
+        )
+        table = await self._get_source(scan.rows).preview_rows(scan.columns, predicate, scan.limit, order)
         columns = [
             conform_array(table[name].cast(FRAME_TYPES[sql_type]).combine_chunks(), sql_type)
             for name, sql_type in zip(scan.columns, scan.column_types, strict=True)

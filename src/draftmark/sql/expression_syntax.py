@@ -11,9 +11,22 @@ from draftmark.sql.ddl import check_schema_name
 from draftmark.sql.expressions import MAX_EXPRESSION_DEPTH, SqlType, build_invalid_error, build_unsupported_error
 from draftmark.sql.literals import parse_number, split_array_literal
 from draftmark.sql.measures import AGGREGATE_NAMES
-from draftmark.sql.syntax import AggregateCall, Literal, Name, Node, Operation, Star
+from draftmark.sql.syntax import (
+    AggregateCall,
+    Literal,
+    Name,
+    Node,
+    Operation,
+    OrderItem,
+    Star,
+    SubqueryNode,
+    WindowCall,
+    WindowFrame,
+)
 from draftmark.sql.token_rewrites import FUNCTION_MARKER, INTERVAL_MARKER, apply_interval_unit
 from draftmark.sql.tokens import DIALECT, check_limit, fold_identifier
+
+QUERY_CONVERTER_KEY = "convert_query"  # In the metadata of a sqlglot query: the function that converts its subqueries.
 
 _BINARY_OPERATORS = {
     exp.EQ: "=", exp.NEQ: "<>", exp.LT: "<", exp.LTE: "<=", exp.GT: ">", exp.GTE: ">=",
@@ -36,10 +49,10 @@ _CAST_TYPES = {
     "DECIMAL": SqlType.NUMERIC,
 }
 _CONSTRUCT_NAMES = {
-    "Window": "a window function (OVER)", "Subquery": "a subquery in an expression", "Select": "a subquery here",
+    "Exists": "EXISTS", "IgnoreNulls": "IGNORE NULLS", "Select": "a subquery here",
     "Placeholder": "an unbound parameter", "Parameter": "an unbound parameter", "Order": "ORDER BY in an aggregate",
-    "Tuple": "a row constructor", "GroupingSets": "GROUPING SETS", "sample": "TABLESAMPLE", "locks": "FOR UPDATE",
-    "windows": "WINDOW", "query": "IN (subquery)", "columns": "a column alias list", "laterals": "LATERAL",
+    "Tuple": "a row constructor", "sample": "TABLESAMPLE", "locks": "FOR UPDATE",
+    "columns": "a column alias list", "laterals": "LATERAL",
     "symmetric": "BETWEEN SYMMETRIC", "with_ties": "WITH TIES", "recursive": "WITH RECURSIVE",
     "using": "JOIN ... USING", "all": "GROUP BY ALL", "on": "DISTINCT ON", "method": "NATURAL JOIN",
     "into": "SELECT INTO", "RegexpLike": "a regular expression match (~)", "SimilarTo": "SIMILAR TO",
@@ -114,6 +127,13 @@ def _convert_unary(node: exp.Expr, depth: int) -> Node:
     return _build_operation(_UNARY_OPERATORS[type(node)], depth, node.this)  # type: ignore[index]
 
 
+def _convert_subquery(node: exp.Expr, depth: int, operand: Node | None = None) -> Node:
+    outer_query = node.find_ancestor(exp.Select, exp.Union)
+    if outer_query is None or QUERY_CONVERTER_KEY not in outer_query.meta:
+        raise build_unsupported_error("a subquery here")
+    return SubqueryNode(outer_query.meta[QUERY_CONVERTER_KEY](node), operand)
+
+
 def _convert_array(array: Any, depth: int) -> list[Node]:
     check_limit("the expression's depth", depth, MAX_EXPRESSION_DEPTH)
     if type(array) is exp.Paren:
@@ -131,6 +151,8 @@ def _convert_array(array: Any, depth: int) -> list[Node]:
 
 def _convert_array_comparison(operand: Any, array: Any, depth: int) -> Node:
     """Convert `operand = ANY(array)`, which drivers send for a list parameter."""
+    if type(array) is exp.Subquery:
+        return _convert_subquery(array, depth, convert_expression(operand, depth))
     return Operation("any", (convert_expression(operand, depth), *_convert_array(array, depth)))
 
 
@@ -156,7 +178,9 @@ def _convert_between(node: exp.Expr, depth: int) -> Node:
 
 
 def _convert_in(node: exp.Expr, depth: int) -> Node:
-    check_arguments(node, "this", "expressions")
+    check_arguments(node, "this", "expressions", "query")
+    if node.args.get("query"):
+        return _convert_subquery(node.args["query"], depth, convert_expression(node.this, depth))
     if not node.expressions:
         raise DraftmarkError(ErrorCode.SYNTAX_ERROR, "syntax error: the list of IN is empty")
     return _build_operation("in", depth, node.this, *node.expressions)
@@ -244,11 +268,13 @@ def _convert_call(node: exp.Expr, depth: int, sorted_argument: Node | None = Non
     if name == node.name:
         raise build_unsupported_error(f"function {name.lower()[:80]}()")
     if node.expressions and type(node.expressions[0]) is exp.Distinct:
-        hint = "count the rows of a SELECT DISTINCT subquery instead" if name == "count" else ""
-        raise build_unsupported_error(f"{name.upper()}(DISTINCT ...)", hint)
+        if name != "count" or len(node.expressions[0].expressions) != 1 or sorted_argument is not None:
+            raise build_unsupported_error(f"{name.upper()}(DISTINCT ...)", "only COUNT(DISTINCT x) is")
+        check_arguments(node.expressions[0], "expressions")
+        return AggregateCall(name, convert_expression(node.expressions[0].expressions[0], depth), is_distinct=True)
     call = _build_operation(name, depth, *node.expressions)
-    if (name == "percentile_cont") != (sorted_argument is not None):
-        raise build_invalid_error("WITHIN GROUP is required by percentile_cont(), and allowed nowhere else")
+    if name.startswith("percentile_") != (sorted_argument is not None):
+        raise build_invalid_error("WITHIN GROUP is required by percentile functions, and allowed nowhere else")
     if name not in AGGREGATE_NAMES:
         return call
     if len(call.arguments) != 1:
@@ -265,9 +291,8 @@ def _convert_within_group(node: exp.Expr, depth: int) -> Node:
     ordered = node.expression.expressions[0]
     check_arguments(ordered, "this", "desc", "nulls_first")
     call = _convert_call(node.this, depth, convert_expression(ordered.this, depth))
-    if isinstance(call, AggregateCall) and call.fraction is not None and ordered.args.get("desc"):
-        return msgspec.structs.replace(call, fraction=Operation("-", (Literal(1), call.fraction)))
-    return call
+    assert isinstance(call, AggregateCall)
+    return msgspec.structs.replace(call, is_descending=bool(ordered.args.get("desc")))
 
 
 def _convert_filter(node: exp.Expr, depth: int) -> Node:
@@ -276,6 +301,65 @@ def _convert_filter(node: exp.Expr, depth: int) -> Node:
     if not isinstance(call, AggregateCall) or call.filter is not None or node.expression is None:
         raise build_invalid_error("FILTER (WHERE ...) is allowed only once, after an aggregate function")
     return msgspec.structs.replace(call, filter=convert_expression(node.expression.this, depth))
+
+
+def convert_order_by(clause: exp.Expr | None, depth: int = 0) -> tuple[OrderItem, ...]:
+    if clause is None:
+        return ()
+    check_arguments(clause, "expressions")
+    if not clause.expressions:
+        raise build_node_error(None)
+    for node in clause.expressions:
+        check_arguments(node, "this", "desc", "nulls_first")
+    return tuple(
+        OrderItem(convert_expression(node.this, depth), bool(node.args.get("desc")), bool(node.args.get("nulls_first")))
+        for node in clause.expressions
+    )
+
+
+def _convert_frame_bound(clause: exp.Expr, name: str) -> int | None:
+    """`name` is "start" or "end"."""
+    bound, side = clause.args.get(name) or "CURRENT ROW", str(clause.args.get(f"{name}_side")).upper()
+    if bound == "CURRENT ROW":
+        return 0
+    if bound == "UNBOUNDED" and side == ("PRECEDING" if name == "start" else "FOLLOWING"):
+        return None
+    offset = parse_number(bound.this) if type(bound) is exp.Literal else None
+    if type(offset) is not int or offset < 0 or side not in ("PRECEDING", "FOLLOWING"):
+        raise build_unsupported_error(f"this {name} of a window frame", "use UNBOUNDED, CURRENT ROW or a row count")
+    return min(offset, 2**31) * (-1 if side == "PRECEDING" else 1)
+
+
+def _convert_frame(clause: exp.Expr | None) -> WindowFrame:
+    if clause is None:
+        return WindowFrame()
+    check_arguments(clause, "kind", "start", "start_side", "end", "end_side")
+    start, end = (_convert_frame_bound(clause, name) for name in ("start", "end"))
+    if (kind := str(clause.args["kind"]).upper()) != "ROWS" and (start or end):
+        raise build_unsupported_error(f"a {kind} frame with an offset", "use ROWS")
+    return WindowFrame(start, end, kind == "ROWS")
+
+
+def _collect_window_clauses(node: exp.Expr, definitions: list[exp.Expr]) -> dict[str, Any]:
+    """Include the clauses of the window that `node` names. A definition may name only an earlier one."""
+    check_arguments(node, "this", "partition_by", "order", "spec", "alias", "over")
+    clauses = {name: value for name, value in node.args.items() if value}
+    if "alias" not in clauses:
+        return clauses
+    name, names = convert_identifier(clauses["alias"]), [convert_identifier(item.this) for item in definitions]
+    if names.count(name) != 1:
+        raise build_invalid_error(f'window "{name}" must be defined once')
+    return _collect_window_clauses(definitions[names.index(name)], definitions[: names.index(name)]) | clauses
+
+
+def _convert_window(node: exp.Expr, depth: int) -> Node:
+    function, select = convert_expression(node.this, depth), node.parent_select
+    if not isinstance(function, Operation | AggregateCall):
+        raise build_node_error(node)
+    clauses = _collect_window_clauses(node, (select.args.get("windows") if select else None) or [])
+    partition_by = tuple(convert_expression(key, depth) for key in clauses.get("partition_by", ()))
+    order_by = convert_order_by(clauses.get("order"), depth)
+    return WindowCall(function, partition_by, order_by, _convert_frame(clauses.get("spec")))
 
 
 _CONVERTERS: dict[type, Callable[[exp.Expr, int], Node]] = {
@@ -301,6 +385,8 @@ _CONVERTERS: dict[type, Callable[[exp.Expr, int], Node]] = {
     exp.Anonymous: _convert_call,
     exp.WithinGroup: _convert_within_group,
     exp.Filter: _convert_filter,
+    exp.Subquery: _convert_subquery,
+    exp.Window: _convert_window,
 }
 
 

@@ -3,9 +3,9 @@
 Dates and timestamps are microseconds since the epoch. The operands of an operator have one common type.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from enum import StrEnum
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -74,14 +74,35 @@ class Call(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
     depth: int
 
 
-class JoinMatch(msgspec.Struct, frozen=True, gc=False):
-    """The parameter of a "join_match" call, which is true if its arguments equal these outputs of a subquery row."""
+class MeasureId(NamedTuple):
+    """One of the estimates on which the bounds of an expression depend."""
+
+    operator_id: int
+    column: Hashable
+    is_discrete: bool = False  # A percentage of it has no meaning, as for a rank or the MAX of an id.
+
+
+class SubqueryOutput(msgspec.Struct, frozen=True, gc=False):
+    """The parameter of a "lookup" call, which reads the subquery's row whose leading outputs equal its arguments.
+
+    An "in_subquery" call has it too. `table` is the subquery's LookupTable, once it has run.
+    """
 
     subquery_index: int
-    output_indices: tuple[int, ...]
+    output_index: int
+    scale: int | None = None
+    measures: frozenset[MeasureId] = frozenset()
+    table: Any = None
 
 
 Expression = Constant | TableColumn | Slot | Call
+
+
+class SortKey(NamedTuple):
+    expression: Expression
+    is_descending: bool = False
+    is_nulls_first: bool = False
+
 
 TRUE = Constant(True, SqlType.BOOLEAN)
 FALSE = Constant(False, SqlType.BOOLEAN)
@@ -93,6 +114,10 @@ def build_unsupported_error(construct: str, hint: str = "") -> DraftmarkError:
 
 def build_invalid_error(message: str) -> DraftmarkError:
     return DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+
+
+def build_needs_exact_error(reason: str) -> DraftmarkError:
+    return DraftmarkError(ErrorCode.NEEDS_EXACT, f"{reason}; use mode 'exact'")
 
 
 def create_call(name: str, arguments: tuple[Expression, ...], result_type: SqlType, parameter: Any = None) -> Call:
@@ -144,7 +169,12 @@ def get_scale(expression: Expression) -> int | None:
     if type(expression) is Slot:
         return expression.scale
     assert type(expression) is Call
-    name = expression.parameter.name if expression.name == "aggregate" else expression.name
+    name = expression.name
+    if name == "lookup":
+        return expression.parameter.scale
+    if name in ("aggregate", "window"):
+        keeps_scale = name == "window" or expression.parameter.name.startswith(("sum", "min", "max", "percentile_disc"))
+        return get_scale(expression.arguments[0]) if keeps_scale else None
     if name == "round":
         return max(expression.parameter, 0)
     scales: list[Any] = [get_scale(item) for item in expression.arguments if item.type is not SqlType.BOOLEAN]
@@ -152,7 +182,7 @@ def get_scale(expression: Expression) -> int | None:
         return None
     if name in ("*", "unscale"):
         return sum(scales) + (expression.parameter or 0)
-    return max(scales) if name in ("+", "-", "%", "case", "cast", "limit_digits", "sum", "min", "max") else None
+    return max(scales) if name in ("+", "-", "%", "case", "cast", "limit_digits") else None
 
 
 def describe_expression(expression: Expression) -> str:

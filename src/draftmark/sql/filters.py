@@ -1,14 +1,17 @@
 """Translation of three-valued SQL conditions on rows into two-valued predicates."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.aggregation import ExpressionCondition, Predicate, TextCondition, TimeFieldKey
 from draftmark.sql.evaluator import evaluate_condition
 from draftmark.sql.expressions import (
+    INTEGER_TYPES,
     Call,
     Constant,
     Expression,
@@ -21,10 +24,23 @@ from draftmark.sql.expressions import (
     replace_nodes,
 )
 from draftmark.sql.fixed_point import remove_decimals
-from draftmark.sql.frames import Frame, build_exact_interval
+from draftmark.sql.frames import Frame, LookupTable, build_exact_interval
 from draftmark.sql.grouping import resolve_time_key
 from draftmark.sql.letter_case import convert_case
-from draftmark.sql.operators import build_and, build_comparison, build_in, build_not, build_or, escape_pattern
+from draftmark.sql.lookups import (
+    build_membership,
+    find_sole_lookup,
+    is_unresolved,
+    resolve_subqueries,
+    tabulate_expression,
+)
+from draftmark.sql.operators import (
+    build_is_null,
+    build_is_true,
+    build_not,
+    build_or,
+    escape_pattern,
+)
 from draftmark.sql.predicate_algebra import (
     ALL_ROWS,
     NO_ROWS,
@@ -38,6 +54,7 @@ from draftmark.sql.row_expressions import encode_expression
 from draftmark.sql.time_buckets import compute_time_edges, get_grid
 from draftmark.sql.time_zones import DAY_US
 from draftmark.sql.tokens import check_limit
+from draftmark.sql.vectors import require_exact
 
 MAX_CONDITION_COUNT = 20_000
 MAX_COMPUTED_BOUND_COUNT = 2_000
@@ -62,9 +79,12 @@ _CASE_OPERATORS = {
 class Prerequisites:
     """Results that some filters need first. Without them, a filter is compiled only to validate it."""
 
-    subquery_columns: dict[int, list[list[Any]]] = field(default_factory=dict)
+    tables: Mapping[int, LookupTable] = field(default_factory=dict)  # By subquery index.
     # For each time column, the sorted starts of the UTC days that may hold a row.
     occupied_days: dict[str, np.ndarray] = field(default_factory=dict)
+
+    def resolve_expression(self, expression: Expression) -> Expression:
+        return resolve_subqueries(expression, self.tables, folds_constants=True) if self.tables else expression
 
 
 def _compile_text_comparison(
@@ -79,12 +99,19 @@ def _compile_text_comparison(
     return TextCondition(operand.name, operator, values, is_negated) if type(operand) is TableColumn else None
 
 
+def _list_cuts(sorted_values: tuple[Any, ...], sql_type: SqlType) -> list[Cut]:
+    if sql_type in INTEGER_TYPES:  # A run of consecutive integers needs only two.
+        return list(map(Cut, sorted({value + 1 for value in sorted_values}.symmetric_difference(sorted_values))))
+    return [Cut(value, is_after) for value in sorted_values for is_after in (False, True)]
+
+
 def _negate_comparison(call: Call) -> Expression:
     return create_call(_NEGATED[call.name], call.arguments, call.type) if call.name in _NEGATED else build_not(call)
 
 
 class FilterCompiler:
-    def __init__(self, prerequisites: Prerequisites) -> None:
+    def __init__(self, prerequisites: Prerequisites, has_subqueries: bool) -> None:
+        self._has_subqueries = has_subqueries
         self._prerequisites = prerequisites
         self._usage: dict[str, int] = {}
 
@@ -107,8 +134,11 @@ class FilterCompiler:
         if name == "decode_boolean":
             assert type(operand) is TableColumn
             return TextCondition(operand.name, "in", ("true" if truth_value else "false",))
-        if name == "join_match":
-            return self.compile_condition(self._expand_join_match(condition), truth_value)
+        if self._has_subqueries:
+            if is_unresolved(condition):
+                return ALL_ROWS
+            if lookup := find_sole_lookup(condition):
+                return self._compile_joined_condition(condition if truth_value else build_not(condition), lookup)
         if name in ("is_true", "is_null"):
             predicate = self.compile_condition(operand) if name == "is_true" else self._compile_is_null(operand)
             return predicate if truth_value else negate_predicate(predicate)
@@ -137,28 +167,26 @@ class FilterCompiler:
         assert type(operand) is Call
         if operand.type is SqlType.BOOLEAN:
             return negate_predicate(self.compile_condition(build_or(operand, build_not(operand))))
+        if operand.name == "lookup":
+            return self.compile_condition(build_is_null(operand))
         if operand.name == "case":
             branches = split_branches(operand)
             return self._combine_branches(branches, [self._compile_is_null(value) for _, value in branches])
         return combine_predicates(map(self._compile_is_null, operand.arguments), is_conjunction=False)
 
-    def _expand_join_match(self, call: Call) -> Expression:
-        columns = self._prerequisites.subquery_columns.get(call.parameter.subquery_index)
-        if columns is None:
-            rows = [tuple("" if operand.type is SqlType.TEXT else 0 for operand in call.arguments)]
-        else:
-            rows = list(zip(*(columns[index] for index in call.parameter.output_indices), strict=True))
-        members: dict[tuple[Any, ...], list[Expression]] = {}
-        *leading_operands, last_operand = call.arguments
-        for row in rows:
-            if None not in row:
-                members.setdefault(row[:-1], []).append(Constant(row[-1], last_operand.type))
-        alternatives = []
-        for prefix, last_values in members.items():
-            pairs = zip(leading_operands, prefix, strict=True)
-            equalities = [build_comparison("=", operand, Constant(value, operand.type)) for operand, value in pairs]
-            alternatives.append(build_and(*equalities, build_in(last_operand, last_values)))
-        return build_or(*alternatives)
+    def _compile_joined_condition(self, condition: Expression, lookup: Call) -> Predicate:
+        """Turn a condition on the columns of a joined row into a list of the keys for which it is true."""
+        table = lookup.parameter.table
+        try:
+            results = tabulate_expression(build_is_true(condition), table, raises_errors=True)
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.INVALID_REQUEST:
+                raise
+            # No matching row need have a key for which the condition is undefined.
+            return ExpressionCondition(encode_expression(condition))
+        is_true = require_exact(results, "a filter on a subquery's value").to_numpy(zero_copy_only=False)
+        predicate = self.compile_condition(build_membership(lookup.arguments, table, is_true[:-1] != is_true[-1]))
+        return negate_predicate(predicate) if is_true[-1] else predicate
 
     def _compile_comparison(self, call: Call, truth_value: bool) -> Predicate | None:
         """Return None unless `call` selects ranges or texts of one column."""
@@ -182,11 +210,12 @@ class FilterCompiler:
                 self._charge_limit("the number of text patterns", len(condition.operands), MAX_PATTERN_COUNT)
             return condition
         if type(operand) is Call and not (operand.depth == 1 and (operand.name == "unscale" or is_exact_cast(operand))):
+            if self._has_subqueries and len(values) * operand.depth * 2 > MAX_COMPUTED_BOUND_COUNT // 4:
+                return None
             description = "the number of operators to invert for the bounds of filters"
             self._charge_limit(description, len(values) * operand.depth * 2, MAX_COMPUTED_BOUND_COUNT)
         if operator == "in":
-            cuts = [Cut(value, is_after) for value in values for is_after in (False, True)]
-            return compute_preimage(operand, ValueSet(is_negated, cuts))
+            return compute_preimage(operand, ValueSet(is_negated, _list_cuts(values, operand.type)))
         return compute_preimage(operand, ValueSet(not is_negated, [Cut(values[0], operator == "<=")]))
 
     def _compile_calendar_condition(self, condition: Expression, field_call: Call) -> Predicate | None:
@@ -196,8 +225,8 @@ class FilterCompiler:
         if key is None or collect_column_names(condition):
             return None
         days = self._prerequisites.occupied_days.get(key.column)
-        if days is None:
-            return ALL_ROWS
+        if days is None:  # A condition that a subquery's result gave rise to had no chance to request them.
+            return None if self._prerequisites.tables else ALL_ROWS
         if len(days) == 0:
             return NO_ROWS
         bucket_count = len(days) * DAY_US // get_grid(key)[0]

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.sql.aggregation import Interval
-from draftmark.sql.arrays import convert_to_numpy
+from draftmark.sql.arrays import convert_to_numpy, find_rows
 from draftmark.sql.expressions import SqlType
 from draftmark.sql.frame_types import FRAME_TYPES, conform_array, unify_array_types
 
@@ -37,15 +37,31 @@ class Frame:
     def is_exact(self) -> bool:
         return all(map(is_exact_interval, self.columns)) and (self.has_rows is None or bool(self.has_rows.all()))
 
-    def take_rows(self, indices: np.ndarray, column_indices: frozenset[int]) -> "Frame":
-        """Select rows. Only the columns in `column_indices` are valid in the result."""
+    def take_rows(self, indices: np.ndarray, column_indices: frozenset[int] | None = None) -> "Frame":
+        """Select rows. With `column_indices`, only those columns are valid in the result."""
         arrow_indices = pa.array(indices)
         columns = [
-            take_interval(column, arrow_indices) if index in column_indices else column
+            take_interval(column, arrow_indices) if column_indices is None or index in column_indices else column
             for index, column in enumerate(self.columns)
         ]
         arrays = [None if array is None else array[indices] for array in (*self.masks, self.group_ids)]
         return Frame(columns, len(indices), *arrays)
+
+
+@dataclass(frozen=True, eq=False)
+class LookupTable:
+    """The result of a subquery. Its first `key_count` columns are exact, unique together, and never NULL."""
+
+    frame: Frame
+    key_count: int
+    has_null_key: bool = False  # Whether the subquery had rows with a NULL key, which `frame` omits.
+
+    def look_up_values(self, keys: Sequence[pa.Array], output_index: int) -> Interval:
+        """Return NULL for `keys` that the table lacks."""
+        pairs = zip(self.frame.columns, keys, strict=False)
+        combined = [pa.concat_arrays(unify_array_types([column.estimate, key])) for column, key in pairs]
+        indices = find_rows(combined, self.frame.row_count, len(keys[0]))
+        return take_interval(self.frame.columns[output_index], pa.array(indices, mask=indices < 0))
 
 
 def build_exact_interval(values: pa.Array) -> Interval:
@@ -98,7 +114,10 @@ def concatenate_frames(frames: list[Frame]) -> Frame:
     columns = list(map(concatenate_intervals, zip(*(frame.columns for frame in frames), strict=True)))
     row_counts = [frame.row_count for frame in frames]
     masks = zip(*(frame.masks for frame in frames), strict=True)
-    return Frame(columns, sum(row_counts), *[concatenate_masks(parts, row_counts, True) for parts in masks])
+    is_likely, is_certain, has_rows = (concatenate_masks(parts, row_counts, True) for parts in masks)
+    id_arrays = [frame.group_ids for frame in frames if frame.group_ids is not None]
+    group_ids = np.concatenate(id_arrays) if len(id_arrays) == len(frames) else None
+    return Frame(columns, sum(row_counts), is_likely, is_certain, has_rows, group_ids)
 
 
 def concatenate_masks(masks: Sequence[np.ndarray | None], row_counts: list[int], default: bool) -> np.ndarray | None:

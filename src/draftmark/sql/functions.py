@@ -16,6 +16,7 @@ from draftmark.sql.expressions import (
     SqlType,
     build_invalid_error,
     build_unsupported_error,
+    create_call,
 )
 from draftmark.sql.kernels import COMPARISONS
 from draftmark.sql.operators import build_call, build_case, build_cast, build_comparison, require_constant, require_type
@@ -192,6 +193,7 @@ _FUNCTIONS: dict[str, _Builder] = {
     "nullif": lambda zone, left, right: operators.build_null_if(left, right, zone),
     "greatest": lambda zone, first, *others: operators.build_extreme(">=", (first, *others), zone),
     "least": lambda zone, first, *others: operators.build_extreme("<=", (first, *others), zone),
+    "grouping": lambda zone, first, *others: create_call("grouping", (first, *others), SqlType.INTEGER),
     "date": lambda zone, operand: build_cast(operand, SqlType.DATE, zone),
     "date_part": lambda zone, field, time: build_cast(time_functions.build_extract(zone, field, time), SqlType.DOUBLE),
     "date_trunc": time_functions.build_date_trunc,

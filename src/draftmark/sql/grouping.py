@@ -5,12 +5,15 @@ and no intervals have to be merged. CASE is split into disjoint sets of rows, ea
 """
 
 import math
+from contextlib import suppress
 from typing import NamedTuple
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError
-from draftmark.sql.aggregation import ColumnKey, GroupKey, NumericBucketKey, TimeBucketKey, TimeFieldKey
+from draftmark.sql.aggregation import ColumnKey, ComputedKey, GroupKey, NumericBucketKey, TimeBucketKey, TimeFieldKey
+from draftmark.sql.arrays import encode_groups
 from draftmark.sql.computed_keys import plan_computed_key
 from draftmark.sql.expressions import (
     FLOAT_TYPES,
@@ -25,14 +28,27 @@ from draftmark.sql.expressions import (
     SqlType,
     TableColumn,
     build_unsupported_error,
+    collect_column_names,
     create_call,
     describe_expression,
     find_calls,
     walk_expression,
 )
-from draftmark.sql.operators import build_and, build_call, build_cast, build_is_not_distinct, build_not, build_or
+from draftmark.sql.lookups import build_lookup, build_membership, find_sole_lookup, tabulate_expression
+from draftmark.sql.operators import (
+    build_and,
+    build_call,
+    build_cast,
+    build_coalesce,
+    build_is_not_distinct,
+    build_is_true,
+    build_not,
+    build_or,
+)
 from draftmark.sql.rewrites import extract_linear_form, is_rounding_cast, split_branches
+from draftmark.sql.row_expressions import encode_expression
 from draftmark.sql.time_buckets import get_grid
+from draftmark.sql.vectors import list_values, require_exact
 
 
 class KeyCase(NamedTuple):
@@ -215,18 +231,48 @@ def _resolve_key(expression: Expression) -> tuple[GroupKey, Expression]:
     return key, create_call(expression.name, arguments, expression.type, expression.parameter)
 
 
-def _plan_key_case(condition: Expression, expression: Expression) -> KeyCase:
+def _plan_joined_key(condition: Expression, expression: Expression, lookup: Call) -> tuple[KeyCase, ...]:
+    """Plan a key that depends only on the columns of a joined row."""
+    columns, table, label = collect_column_names(lookup), lookup.parameter.table, Slot(0, SqlType.BIGINT)
+    if len(columns) > 1:
+        raise build_unsupported_error("grouping by a column of a JOIN on several columns", "group by those too")
+    if table is None:  # A placeholder, until the subquery has run.
+        return (KeyCase(condition, None, Constant(None, expression.type)),)
+    values = require_exact(tabulate_expression(expression, table, raises_errors=False), "a group key")
+    join_keys = [column.estimate for column in table.frame.columns[: table.key_count]]
+    codes, row_indices = encode_groups([values], len(values))
+    if len(row_indices) == len(values) and table.key_count == 1:  # The groups are those of the join key.
+        with suppress(DraftmarkError):
+            key, key_value = _resolve_key(lookup.arguments[0])
+            value = build_lookup((key_value,), [*join_keys, values[:-1]], expression.type)
+            has_row = build_is_true(build_membership(lookup.arguments, table))
+            default = Constant(list_values(values[-1:], expression.type)[0], expression.type)
+            return KeyCase(build_and(condition, has_row), key, value), KeyCase(
+                build_and(condition, build_not(has_row)), None, default
+            )
+    # A key that has no row gets the label NULL, so every other key with the same value must get it too.
+    labels = build_lookup(
+        lookup.arguments, [*join_keys, pa.array(codes[:-1], mask=codes[:-1] == codes[-1])], label.type
+    )
+    code = build_coalesce((label, Constant(int(codes[-1]), label.type)))
+    value = build_lookup((code,), [pa.array(codes[row_indices]), values.take(row_indices)], expression.type)
+    return (KeyCase(condition, ComputedKey(columns[0], encode_expression(labels), is_increasing=False), value),)
+
+
+def _plan_variable_key(condition: Expression, expression: Expression) -> tuple[KeyCase, ...]:
+    if type(expression) is Call and (lookup := find_sole_lookup(expression)):
+        return _plan_joined_key(condition, expression, lookup)
     key, value = _resolve_key(expression)
     if any(map(_may_collide, walk_expression(value))):
         label = next(node for node in walk_expression(value) if type(node) is Slot)
         value = create_call("require_distinct", (value, label), value.type)
-    return KeyCase(condition, key, value)
+    return (KeyCase(condition, key, value),)
 
 
 def plan_key_cases(expression: Expression) -> tuple[KeyCase, ...]:
     """Partition the rows so that no value of `expression` occurs in two cases."""
-    if type(expression) is Call and expression.name == "decode_boolean":
-        return (_plan_key_case(TRUE, expression),)
+    if type(expression) is Call and (expression.name == "decode_boolean" or find_sole_lookup(expression)):
+        return _plan_variable_key(TRUE, expression)
     conditions: dict[Expression, list[Expression]] = {}
     for condition, value in split_branches(expression):
         conditions.setdefault(value, []).append(condition)
@@ -237,7 +283,7 @@ def plan_key_cases(expression: Expression) -> tuple[KeyCase, ...]:
     if not variables:
         return tuple(KeyCase(build_or(*conditions[constant]), None, constant) for constant in constants)
     if not constants:
-        return (_plan_key_case(TRUE, variables[0]),)
+        return _plan_variable_key(TRUE, variables[0])
     # A row whose own value equals a constant, such as a lane named 'Others', belongs to that constant's group.
     is_variable = build_or(*conditions[variables[0]])
     collisions = [build_is_not_distinct(variables[0], constant) for constant in constants]
@@ -245,4 +291,4 @@ def plan_key_cases(expression: Expression) -> tuple[KeyCase, ...]:
         KeyCase(build_or(*conditions[constant], build_and(is_variable, collision)), None, constant)
         for constant, collision in zip(constants, collisions, strict=True)
     ]
-    return (_plan_key_case(build_and(is_variable, *map(build_not, collisions)), variables[0]), *constant_cases)
+    return (*_plan_variable_key(build_and(is_variable, *map(build_not, collisions)), variables[0]), *constant_cases)

@@ -17,10 +17,12 @@ from draftmark.sql.expressions import (
     SqlType,
     TableColumn,
     build_invalid_error,
+    build_unsupported_error,
     create_call,
+    get_scale,
     replace_nodes,
 )
-from draftmark.sql.fixed_point import decode_sortable, encode_sortable, merge_terms
+from draftmark.sql.fixed_point import approximate_number, decode_sortable, encode_sortable, merge_terms
 from draftmark.sql.numbers import convert_number, is_terminating
 from draftmark.sql.operators import (
     build_and,
@@ -46,6 +48,7 @@ _FUNCTIONS = {
     "count": "count", "sum": "sum", "avg": "avg", "min": "min", "max": "max", "stddev": "stddev",
     "stddev_samp": "stddev", "variance": "variance", "var_samp": "variance", "median": "percentile",
     "percentile_cont": "percentile", "stddev_pop": "stddev_pop", "var_pop": "var_pop",
+    "percentile_disc": "percentile_disc",
 }  # fmt: skip
 _SCALES_BY_FACTOR = {Fraction(1, 10**scale): scale for scale in range(1, MAX_NUMERIC_PRECISION + 1)}
 AGGREGATE_NAMES = frozenset({*_FUNCTIONS, "bool_and", "bool_or"})
@@ -66,9 +69,10 @@ class MeasureRequest(NamedTuple):
 
 
 def get_aggregate_type(function: str, operand_type: SqlType) -> SqlType:
-    if function == "count":
+    if function == "count" or (function == "count_distinct" and operand_type is not SqlType.INTERVAL):
         return SqlType.BIGINT
-    if function in ("min", "max") and operand_type not in (SqlType.BOOLEAN, SqlType.INTERVAL):
+    is_selection = function.startswith(("min", "max", "percentile_disc"))
+    if is_selection and operand_type not in (SqlType.BOOLEAN, SqlType.INTERVAL):
         return operand_type
     if operand_type not in NUMBER_TYPES:
         raise build_invalid_error(f"function {function}({operand_type}) does not exist")
@@ -79,7 +83,9 @@ def get_aggregate_type(function: str, operand_type: SqlType) -> SqlType:
     return SqlType.DOUBLE if function == "percentile" or operand_type in FLOAT_TYPES else SqlType.NUMERIC
 
 
-def build_aggregate(name: str, operand: Expression, condition: Expression, fraction: Expression | None) -> Expression:
+def build_aggregate(
+    name: str, operand: Expression, condition: Expression, fraction: Expression | None, is_descending: bool = False
+) -> Expression:
     if name in ("bool_and", "bool_or"):
         operand = require_type(operand, SqlType.BOOLEAN, f"{name}()")
         indicator = build_cast(operand if name == "bool_or" else build_not(operand), SqlType.INTEGER)
@@ -90,7 +96,9 @@ def build_aggregate(name: str, operand: Expression, condition: Expression, fract
         raise build_invalid_error(f"the percentile fraction {value} is not between 0 and 1")
     if operand.type is SqlType.UNKNOWN:
         operand = build_cast(operand, SqlType.TEXT)
-    function = AggregateFunction(_FUNCTIONS[name], value)
+    if is_descending:
+        name, value = (name, 1 - value) if name == "percentile_cont" else ("percentile_disc_descending", value)
+    function = AggregateFunction(_FUNCTIONS.get(name, name), value)
     return create_call("aggregate", (operand, condition), get_aggregate_type(function.name, operand.type), function)
 
 
@@ -125,17 +133,21 @@ def _add_values(values: list[Expression]) -> Expression:
     return reduce(lambda left, right: build_arithmetic("+", left, right), values)
 
 
-def _get_form(value: Expression, max_column_count: int = MAX_MEASURE_COUNT) -> LinearForm:
-    """Return `value` as a linear combination of numeric columns or, failing that, of one row expression."""
-    form = extract_linear_form(value)
-    has_plain_terms = all(type(term) is TableColumn and term.type in NUMBER_TYPES for term in form.coefficients)
-    return form if has_plain_terms and len(form.coefficients) <= max_column_count else merge_terms(value)
+def _split_values(call: Call) -> list[Branch]:
+    """Return a branch for each result of an aggregate's operand other than NULL, under the aggregate's filter."""
+    operand, condition = call.arguments
+    conditions: dict[Expression, list[Expression]] = {}
+    for branch_condition, value in split_branches(operand):
+        if value != Constant(None, value.type):
+            conditions.setdefault(value, []).append(branch_condition)
+    return [Branch(build_and(condition, build_or(*parts)), value) for value, parts in conditions.items()]
 
 
 class MeasurePlanner:
     """Collects the distinct measures of one aggregation. Measure i is Slot `first_slot_index` + i."""
 
-    def __init__(self, first_slot_index: int) -> None:
+    def __init__(self, first_slot_index: int, is_exact: bool) -> None:
+        self._is_exact = is_exact
         self._first_slot_index = first_slot_index
         self.slots: dict[MeasureRequest, Slot] = {}
 
@@ -163,11 +175,9 @@ class MeasurePlanner:
             return self.add_measure(function, operand, condition, fraction)
         if function == "count":
             return self._count_values(call)
-        conditions: dict[Expression, list[Expression]] = {}
-        for branch_condition, value in split_branches(operand):
-            if value != Constant(None, value.type):
-                conditions.setdefault(value, []).append(branch_condition)
-        branches = [Branch(build_and(condition, build_or(*parts)), value) for value, parts in conditions.items()]
+        if function.startswith(("count_distinct", "percentile_disc")):
+            return self._expand_value_function(call)
+        branches = _split_values(call)
         if not branches:
             return build_unless_empty(Constant(None, call.type), self._count_values(call))
         if function in ("min", "max"):
@@ -175,7 +185,11 @@ class MeasurePlanner:
             return build_extreme("<=" if function == "min" else ">=", extremes)
         if function not in ("sum", "avg"):
             return self._expand_branch(call, branches[0] if len(branches) == 1 else Branch(condition, operand))
-        if function == "avg" and len(branches) == 1 and len(_get_form(branches[0].value).coefficients) == 1:
+        if (
+            function == "avg"
+            and len(branches) == 1
+            and len(self._get_form(function, branches[0].value).coefficients) == 1
+        ):
             return self._expand_branch(call, branches[0])
         total = self._expand_sum(call, branches)
         return total if function == "sum" else build_average(total, self._count_values(call))
@@ -198,6 +212,30 @@ class MeasurePlanner:
             return self.add_measure("count", None, condition)
         return self.add_measure("count", None, build_and(condition, build_is_not_null(operand)))
 
+    def _get_form(self, function: str, value: Expression) -> LinearForm:
+        """Return `value` as a linear combination of numeric columns or, failing that, of one row expression."""
+        form = extract_linear_form(value)
+        is_rounded = value.type in FLOAT_TYPES or function == "percentile"
+        if self._is_exact and is_rounded and len(form.coefficients) + bool(form.constant) > 1:
+            # Large terms could cancel after their aggregates have been rounded.
+            return LinearForm({approximate_number(value): Fraction(1)}, Fraction(0))
+        has_plain_terms = all(type(term) is TableColumn and term.type in NUMBER_TYPES for term in form.coefficients)
+        is_separable = function in ("sum", "avg") or len(form.coefficients) <= 1
+        return form if has_plain_terms and is_separable else merge_terms(value)
+
+    def _expand_value_function(self, call: Call) -> Expression:
+        """Expand COUNT(DISTINCT) or percentile_disc."""
+        (operand, condition), (function, fraction) = call.arguments, call.parameter
+        if type(operand) is Call and operand.name == "case" and len(branches := _split_values(call)) == 1:
+            condition, operand = branches[0]
+        if function != "count_distinct":
+            return decode_sortable(self.add_measure(function, encode_sortable(operand), condition, fraction), operand)
+        if operand.type is SqlType.NUMERIC and get_scale(operand) is None:
+            raise build_unsupported_error("COUNT(DISTINCT) of a numeric without a fixed scale", "use round(x, digits)")
+        if type(operand) is Call and operand.name == "decode_boolean":
+            operand = operand.arguments[0]
+        return self.add_measure(function, encode_sortable(operand), condition)
+
     def _expand_extreme(self, function: str, branch: Branch) -> Expression:
         """The extreme of a monotonic function is that function of an extreme, and so is rounded as each row is."""
         if type(branch.value) is Constant:
@@ -212,7 +250,7 @@ class MeasurePlanner:
     def _expand_branch(self, call: Call, branch: Branch) -> Expression:
         """Expand AVG, STDDEV or a percentile of a * term + b."""
         function, fraction = call.parameter
-        form = _get_form(branch.value, max_column_count=1)
+        form = self._get_form(function, branch.value)
         ((term, slope),) = form.coefficients.items() or [(Constant(0, SqlType.BIGINT), Fraction(1))]
         if function == "percentile" and term.type is SqlType.WIDE_INTEGER:
             term = build_cast(term, SqlType.DOUBLE)
@@ -226,7 +264,7 @@ class MeasurePlanner:
         result_type = SqlType.DOUBLE if call.type in FLOAT_TYPES else get_aggregate_type("sum", call.arguments[0].type)
         terms: list[Expression] = []
         for condition, value in branches:
-            form = _get_form(value)
+            form = self._get_form("sum", value)
             # A row counts only if none of the expression's columns is NULL.
             for column, coefficient in form.coefficients.items():
                 others = [build_is_not_null(other) for other in form.coefficients if other != column]

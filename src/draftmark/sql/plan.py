@@ -1,11 +1,11 @@
 """The operators of a query plan."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import product
 from math import prod
-from typing import NamedTuple
+from typing import Literal, TypeAlias
 
 import pyarrow as pa
 
@@ -16,39 +16,43 @@ from draftmark.sql.expressions import (
     TRUE,
     Call,
     Expression,
+    MeasureId,
     Slot,
+    SortKey,
     SqlType,
     TableColumn,
-    find_calls,
     walk_expression,
 )
 from draftmark.sql.filters import FilterCompiler, Prerequisites
-from draftmark.sql.grouping import KeyCase
+from draftmark.sql.grouping import KeyCase, plan_key_cases
 from draftmark.sql.measures import MeasureRequest
 from draftmark.sql.operators import build_and
-from draftmark.sql.predicate_algebra import ALL_ROWS
+from draftmark.sql.predicate_algebra import ALL_ROWS, NO_ROWS
 from draftmark.sql.rewrites import MAX_BRANCH_COUNT
 from draftmark.sql.row_expressions import encode_expression
 from draftmark.sql.tokens import check_limit
+from draftmark.sql.window_functions import RANKING_NAMES
 
+MAX_JOINED_ROW_COUNT = 1_000_000
 # The metadata tells this column from an output of the same name.
 MAY_BE_EMPTY_FIELD = pa.field("may_be_empty", pa.bool_(), metadata={b"draftmark": b"may_be_empty"})
-
-_GROUP_EXISTENCE = -1  # In place of a measure, for an aggregate that depends only on which groups exist.
 
 
 @dataclass(frozen=True)
 class TableRows:
-    """The rows of the table that satisfy `condition`, which may refer to the results of `subqueries`."""
+    """The rows of a table that satisfy `condition`. `table_name` is None for the query's main table."""
 
     condition: Expression = TRUE
-    subqueries: "tuple[tuple[int, Stage], ...]" = ()
-    is_ordered: bool = False  # The query or an inlined subquery has ORDER BY, which a preview cannot honor.
+    table_name: str | None = None
+    has_subqueries: bool = False  # Whether an expression on these rows may read one.
 
 
-def _compile_measure(request: MeasureRequest, compiler: FilterCompiler) -> Measure:
+def _compile_measure(request: MeasureRequest, compiler: FilterCompiler, prerequisites: Prerequisites) -> Measure:
     function, operand, condition, fraction = request
-    predicate = ALL_ROWS if condition is TRUE else compiler.compile_condition(condition)
+    predicate = (
+        ALL_ROWS if condition is TRUE else compiler.compile_condition(prerequisites.resolve_expression(condition))
+    )
+    operand = operand and prerequisites.resolve_expression(operand)
     if type(operand) is TableColumn:
         return Measure(function, operand.name, predicate, fraction)
     return Measure(function, None, predicate, fraction, None if operand is None else encode_expression(operand))
@@ -59,6 +63,7 @@ class AggregateScan:
     """Produces a column for each GROUP BY expression, then one for each measure."""
 
     rows: TableRows
+    keys: tuple[Expression, ...]
     key_cases: tuple[tuple[KeyCase, ...], ...]
     measures: tuple[MeasureRequest, ...]
     measure_types: tuple[SqlType, ...]
@@ -70,32 +75,44 @@ class AggregateScan:
 
     def compile_aggregations(self, prerequisites: Prerequisites) -> list[tuple[tuple[KeyCase, ...], Aggregation]]:
         """Return an aggregation for each combination of key cases. They cover disjoint rows and groups."""
-        check_limit("the number of CASE branches in GROUP BY", prod(map(len, self.key_cases)), MAX_BRANCH_COUNT)
-        compiler = FilterCompiler(prerequisites)
-        measures = tuple([_compile_measure(request, compiler) for request in self.measures])
+        key_cases, condition = self.key_cases, prerequisites.resolve_expression(self.rows.condition)
+        if prerequisites.tables:
+            key_cases = tuple(plan_key_cases(prerequisites.resolve_expression(key)) for key in self.keys)
+        check_limit("the number of CASE branches in GROUP BY", prod(map(len, key_cases)), MAX_BRANCH_COUNT)
+        compiler = FilterCompiler(prerequisites, self.rows.has_subqueries)
+        measures = tuple([_compile_measure(request, compiler, prerequisites) for request in self.measures])
         aggregations = []
-        for cases in product(*self.key_cases):
+        for cases in product(*key_cases):
             conditions = [case.condition for case in cases if case.condition is not TRUE]
-            predicate = compiler.compile_condition(
-                build_and(self.rows.condition, *conditions) if conditions else self.rows.condition
-            )
+            predicate = compiler.compile_condition(build_and(condition, *conditions) if conditions else condition)
             keys = tuple(dict.fromkeys(case.key for case in cases if case.key is not None))
             aggregations.append((cases, Aggregation(predicate, keys, measures, self.top_groups)))
-        return aggregations
+        return aggregations[:1] + [item for item in aggregations[1:] if item[1].predicate != NO_ROWS]
 
     def list_conditions(self) -> list[Expression]:
         case_conditions = [case.condition for cases in self.key_cases for case in cases]
         return [self.rows.condition, *case_conditions, *(measure.filter for measure in self.measures)]
 
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        if (measure_index := index - len(self.keys)) < 0:
+            return frozenset()
+        is_extreme = self.measures[measure_index].function in ("min", "max")
+        is_discrete = is_extreme and self.measure_types[measure_index] in INTEGER_TYPES + TIME_TYPES
+        return frozenset([MeasureId(id(self), index, is_discrete)])
+
 
 @dataclass(frozen=True)
 class PreviewScan:
-    """Produces `columns` of any `limit` rows."""
+    """Produces `columns` of the first `limit` rows by `sort_keys`, in that order."""
 
     rows: TableRows
     columns: tuple[str, ...]
     column_types: tuple[SqlType, ...]
     limit: int
+    sort_keys: tuple[SortKey, ...]
+
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        return frozenset()
 
 
 @dataclass(frozen=True)
@@ -107,18 +124,65 @@ class Regroup:
     functions: tuple[str, ...]
     result_types: tuple[SqlType, ...]
 
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        """An aggregate of exact values still depends on which groups exist."""
+        measures = self.source.output_measures[index]
+        return measures if measures or index < self.key_count else frozenset([MeasureId(id(self), "existence")])
 
-class SortKey(NamedTuple):
-    expression: Expression
-    is_descending: bool
-    is_nulls_first: bool
+
+@dataclass(frozen=True)
+class Concatenation:
+    """Produces the rows of each of `branches`, for UNION ALL and grouping sets."""
+
+    branches: "tuple[Stage, ...]"
+
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        """A cell depends on the measures of only one branch."""
+        measure_sets = [branch.output_measures[index] for branch in self.branches]
+        is_discrete = any(measure.is_discrete for measures in measure_sets for measure in measures)
+        return frozenset(MeasureId(id(self), (index, rank), is_discrete) for rank in range(max(map(len, measure_sets))))
+
+
+@dataclass(frozen=True)
+class WindowScan:
+    """Produces the rows of `source`, with one more column for each of the "window" `calls`."""
+
+    source: "Stage"
+    calls: tuple[Call, ...]
+
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        """The estimates of other rows can miss when the row's own do not, so they count as further measures."""
+        if index < len(self.source.outputs):
+            return self.source.output_measures[index]
+        call = self.calls[index - len(self.source.outputs)]
+        measures, name = collect_measures(call, self.source), call.parameter.name
+        if not measures and name in ("count", "sum") and self.source.is_grouped:
+            return frozenset([MeasureId(id(self), "existence")])
+        return frozenset(
+            MeasureId(id(self), (index, item), item.is_discrete or name in RANKING_NAMES) for item in measures
+        )
+
+
+@dataclass(frozen=True)
+class Subquery:
+    """A subquery that expressions read. The first `key_count` outputs of `stage` are the keys of its lookups."""
+
+    index: int
+    kind: Literal["join", "scalar", "in"]
+    stage: "Stage"
+    key_count: int
+    # It has a LIMIT and the query groups by its keys, so it decides only which groups are listed, as LIMIT does.
+    is_series_limit: bool
+
+
+StageSource: TypeAlias = "AggregateScan | PreviewScan | Regroup | Concatenation | WindowScan | Stage | None"
 
 
 @dataclass(frozen=True)
 class Stage:
     """Filters, sorts, limits and projects the rows of `source`. Without a source there is one row."""
 
-    source: "AggregateScan | PreviewScan | Regroup | Stage | None"
+    source: StageSource
     outputs: tuple[Expression, ...]
     names: tuple[str, ...] = ()
     condition: Expression = TRUE
@@ -128,6 +192,7 @@ class Stage:
     is_grouped: bool = False  # Its rows come from GROUP BY or DISTINCT, here or in a subquery.
     assigns_group_ids: bool = False
     group_ids: tuple[str, ...] | None = None  # With `assigns_group_ids`, the only groups of the source to keep.
+    subqueries: tuple[Subquery, ...] = ()  # These run first, in order.
 
     @cached_property
     def output_slot_indices(self) -> frozenset[int]:
@@ -137,66 +202,41 @@ class Stage:
     def hidden_sort_keys(self) -> list[SortKey]:
         """The sort keys that are estimates, but not outputs."""
         keys = [key for key in self.sort_keys if key.expression not in self.outputs]
-        return [key for key in keys if self._collect_measures(key.expression)]
-
-    @cached_property
-    def _discrete_extremes(self) -> frozenset[int]:
-        """The slot indices of the measures that are the MIN or MAX of times or integers."""
-        source = self.source.source if isinstance(self.source, Regroup) else self.source
-        if not isinstance(source, AggregateScan):
-            return source._discrete_extremes if isinstance(source, Stage) else frozenset()
-        # A NUMERIC column is aggregated as integers, which "unscale" then divides.
-        expressions = (*self.outputs, self.condition, *(key.expression for key in self.sort_keys))
-        fractions = collect_slot_indices(
-            call for item in expressions for call in find_calls(item, "unscale") if call.parameter
-        )
-        measures = enumerate(zip(source.measures, source.measure_types, strict=True), len(source.key_cases))
-        return frozenset(
-            index
-            for index, (measure, sql_type) in measures
-            if measure.function in ("min", "max") and sql_type in INTEGER_TYPES + TIME_TYPES and index not in fractions
-        )
+        return [key for key in keys if collect_measures(key.expression, self.source)]
 
     def has_relative_error(self, expression: Expression) -> bool:
         """Return whether a percentage of `expression` has a meaning. For a group key, a time or an id it has none."""
-        measures = self._collect_measures(expression)
-        if any(call.parameter for call in find_calls(expression, "unscale")):  # A NUMERIC with a fraction is no id.
-            return bool(measures) and expression.type not in TIME_TYPES
-        return bool(measures) and expression.type not in TIME_TYPES and measures.isdisjoint(self._discrete_extremes)
+        measures = collect_measures(expression, self.source)
+        return bool(measures) and expression.type not in TIME_TYPES and not any(item.is_discrete for item in measures)
 
     @cached_property
-    def output_measures(self) -> list[frozenset[int]]:
-        """The slot indices of the measures on which each output's bounds depend. Keys depend on none."""
-        return [self._collect_measures(output) for output in self.outputs]
+    def output_measures(self) -> list[frozenset[MeasureId]]:
+        """The measures on which each output's bounds depend. Keys depend on none."""
+        return [collect_measures(output, self.source) for output in self.outputs]
 
-    def _collect_measures(self, expression: Expression) -> frozenset[int]:
-        if type(expression) is Call:
-            measures = [self._collect_measures(argument) for argument in expression.arguments]
-            # The count of "unless_empty" only decides between NULL and a value.
-            return (measures[0] or measures[1]) if expression.name == "unless_empty" else frozenset().union(*measures)
-        source, index = self.source, expression.index if type(expression) is Slot else None
-        if index is None or source is None or isinstance(source, PreviewScan):
-            return frozenset()
-        if isinstance(source, AggregateScan):
-            return frozenset([index] if index >= len(source.key_cases) else [])
-        if isinstance(source, Regroup) and index >= source.key_count:
-            return source.source.output_measures[index] or frozenset([_GROUP_EXISTENCE])
-        return (source if isinstance(source, Stage) else source.source).output_measures[index]
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        return self.output_measures[index]
+
+    def replace_expressions(self, convert: Callable[[Expression], Expression]) -> "Stage":
+        outputs = tuple(map(convert, self.outputs))
+        sort_keys = tuple([key._replace(expression=convert(key.expression)) for key in self.sort_keys])
+        return replace(self, outputs=outputs, sort_keys=sort_keys, condition=convert(self.condition))
+
+
+def collect_measures(expression: Expression, source: StageSource) -> frozenset[MeasureId]:
+    """Return the measures on which the bounds of `expression`, over the columns of `source`, depend."""
+    if type(expression) is not Call:
+        return source.get_column_measures(expression.index) if source and type(expression) is Slot else frozenset()
+    measures = [collect_measures(argument, source) for argument in expression.arguments]
+    if expression.name == "unless_empty":  # Its count only decides between NULL and a value.
+        return measures[0] or measures[1]
+    if expression.name == "unscale" and expression.parameter:  # A NUMERIC with a fraction is no id.
+        return frozenset([MeasureId(operator_id, column) for operator_id, column, _ in measures[0]])
+    return expression.parameter.measures if expression.name == "lookup" else frozenset().union(*measures)
 
 
 def collect_slot_indices(expressions: Iterable[Expression]) -> frozenset[int]:
     return frozenset(node.index for item in expressions for node in walk_expression(item) if type(node) is Slot)
-
-
-def has_unique_rows(stage: Stage, expressions: list[Expression]) -> bool:
-    """Return whether `expressions`, over the source of `stage`, include all of its group keys."""
-    indices = {expression.index for expression in expressions if type(expression) is Slot}
-    source = stage.source
-    if isinstance(source, Stage):
-        return has_unique_rows(source, [source.outputs[index] for index in indices])
-    if isinstance(source, AggregateScan):
-        return indices.issuperset(range(len(source.key_cases)))
-    return source is None or (isinstance(source, Regroup) and indices.issuperset(range(source.key_count)))
 
 
 def find_may_be_empty_index(result_schema: pa.Schema) -> int | None:
@@ -227,7 +267,9 @@ class SelectPlan:
         """Return the plan with another WHERE clause. The query must aggregate the table, without subqueries."""
         scan = self.stage.source
         assert isinstance(scan, AggregateScan)
-        scan = AggregateScan(TableRows(condition), scan.key_cases, scan.measures, scan.measure_types, scan.top_groups)
+        scan = AggregateScan(
+            TableRows(condition), scan.keys, scan.key_cases, scan.measures, scan.measure_types, scan.top_groups
+        )
         aggregations = tuple([aggregation for _, aggregation in scan.static_aggregations])
         return replace(self, stage=replace(self.stage, source=scan), aggregations=aggregations)
 

@@ -1,13 +1,14 @@
-"""Planning of a query: subqueries of plain rows are inlined, and a joined subquery becomes a filter."""
+"""Planning of a query: subqueries of plain rows are inlined, and the others become stages or lookups."""
 
 from collections.abc import Sequence
-from functools import lru_cache
-from typing import NamedTuple
+from dataclasses import replace
+from functools import lru_cache, partial
+from typing import Any
 
 import pyarrow as pa
 
 from draftmark.column_types import ColumnType
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation
 from draftmark.sql.binder import Binder, ScopeColumn
@@ -16,39 +17,49 @@ from draftmark.sql.expressions import (
     Call,
     Constant,
     Expression,
-    JoinMatch,
     Slot,
     SqlType,
+    SubqueryOutput,
     TableColumn,
-    build_unsupported_error,
+    build_invalid_error,
     create_call,
     get_scale,
-    walk_expression,
 )
 from draftmark.sql.frame_types import get_result_type
 from draftmark.sql.functions import Clock
-from draftmark.sql.operators import build_and, build_case
-from draftmark.sql.plan import AggregateScan, SelectPlan, Stage, TableRows, has_unique_rows
+from draftmark.sql.operators import build_and, unify_types
+from draftmark.sql.plan import (
+    MAX_JOINED_ROW_COUNT,
+    AggregateScan,
+    Concatenation,
+    SelectPlan,
+    Stage,
+    Subquery,
+    TableRows,
+)
+from draftmark.sql.relations import SINGLE_ROW_KEYS, LookupSource, Relation, join_relations, unify_keys
+from draftmark.sql.rewrites import split_branches
 from draftmark.sql.select_clauses import BoundSelect, bind_select
-from draftmark.sql.stages import build_aggregate_stage, build_plain_stage, build_preview_stage, build_regroup_stage
+from draftmark.sql.stages import (
+    build_aggregate_stage,
+    build_grouping_sets_stage,
+    build_plain_stage,
+    build_preview_stage,
+    build_regroup_stage,
+    split_window_stage,
+)
 from draftmark.sql.statements import MAX_TEMPLATE_COUNT, QueryTemplate, Select
-from draftmark.sql.syntax import Join, Query, Source
+from draftmark.sql.syntax import Join, Literal, Query, Source
 from draftmark.sql.time_zones import normalize_time_zone
 from draftmark.sql.tokens import check_limit
 
 __all__ = ["SelectPlan", "plan_select"]
 
 MAX_QUERY_COUNT = 32
+MAX_PREVIEW_ROW_COUNT = 100_000
 
 _MAX_TEMPLATE_PLAN_SIZE = 128  # Expression nodes. A short statement can expand to thousands.
 _NUMERIC_METADATA = {b"postgres_type": b"numeric"}
-
-
-class _Relation(NamedTuple):
-    """A FROM clause: expressions over the table's rows, or the slots of a subquery's stage."""
-
-    scope: Sequence[ScopeColumn]
-    source: TableRows | Stage | None
 
 
 def _get_stored_values(column: Column) -> TableColumn:
@@ -70,113 +81,187 @@ def _build_table_scope(schema: TableSchema | None, alias: str) -> tuple[ScopeCol
     )
 
 
-def _build_subquery_scope(select: BoundSelect, alias: str) -> list[ScopeColumn]:
-    columns = enumerate(zip(select.names, select.outputs, strict=True))
-    return [ScopeColumn(alias, name, Slot(index, output.type, get_scale(output))) for index, (name, output) in columns]
-
-
-def _match_join_keys(condition: Expression) -> dict[int, Expression]:
-    """Return the row expression that each output of the subquery must equal."""
-    keys: dict[int, Expression] = {}
-    for equality in condition.arguments if type(condition) is Call and condition.name == "and" else (condition,):
-        sides = equality.arguments if type(equality) is Call and equality.name == "=" else ()
-        slots = [side for side in sides if type(side) is Slot and side.index not in keys]
-        others = [side for side in sides if all(type(node) is not Slot for node in walk_expression(side))]
-        if len(slots) != 1 or len(others) != 1:
-            raise build_unsupported_error("a JOIN condition other than equalities with the subquery's group keys")
-        keys[slots[0].index] = others[0]
-    return keys
+def _is_untyped_output(query: Query, select: BoundSelect, index: int) -> bool:
+    """Return whether an output is a string literal or NULL, which takes the type of the other branches of a UNION."""
+    node = query.items[index].node if len(query.items) == len(select.outputs) else None
+    return type(node) is Literal and isinstance(node.value, str | None)
 
 
 class _Planner:
-    def __init__(self, schema: TableSchema | None, clock: Clock) -> None:
-        self._schema = schema
+    def __init__(self, schemas: Sequence[TableSchema], clock: Clock, is_exact: bool) -> None:
+        """The first of `schemas` is that of the main table."""
+        self._schemas = schemas
         self._clock = clock
+        self._is_exact = is_exact
         self._query_count = 0
         self.aggregations: list[Aggregation] = []
 
-    def bind_query(self, query: Query) -> tuple[BoundSelect, TableRows | Stage | None]:
+    def _count_query(self) -> int:
         self._query_count += 1
         check_limit("the number of subqueries", self._query_count, MAX_QUERY_COUNT)
+        return self._query_count
+
+    def bind_query(self, query: Query) -> tuple[BoundSelect, Relation]:
+        """The result's `where` includes the condition of the relation, whose `subqueries` include those of `query`."""
+        self._count_query()
         relation = self._plan_source(query.source)
         for join in query.joins:
             relation = self._plan_join(relation, join)
-        select, source = bind_select(query, Binder(relation.scope, self._clock)), relation.source
-        if isinstance(source, TableRows):
-            condition = select.where if source.condition is TRUE else build_and(source.condition, select.where)
-            source = TableRows(condition, source.subqueries, source.is_ordered or bool(select.sort_keys))
-        return select, source
+        sources: list[LookupSource] = []
+        expressions: dict[tuple[str, Expression | None], Expression] = {}
 
-    def build_stage(self, select: BoundSelect, source: TableRows | Stage | None, is_subquery: bool) -> Stage:
-        if not isinstance(source, TableRows):
-            return build_plain_stage(select, source) if select.group_by is None else build_regroup_stage(select, source)
-        if select.group_by is None:
-            assert self._schema is not None
-            return build_preview_stage(select, source, _get_stored_values(self._schema.columns[0]))
-        stage = build_aggregate_stage(select, source, is_subquery)
-        assert isinstance(stage.source, AggregateScan)
-        self.aggregations += [aggregation for _, aggregation in stage.source.static_aggregations]
+        def plan_subquery(subquery: Query, operand: Expression | None) -> Expression:
+            source, expression = self._plan_subquery(subquery, operand)
+            # A repeated subquery runs once. The key is a text, since the literals 1, 1.0 and TRUE are equal.
+            if (key := (repr(subquery), operand)) not in expressions:
+                expressions[key] = expression
+                sources.append(source)
+            return expressions[key]
+
+        select = bind_select(query, Binder(relation.scope, self._clock, plan_subquery))
+        if relation.condition is not TRUE:
+            select = replace(select, where=build_and(relation.condition, select.where))
+        if relation.sort_keys and not select.sort_keys and select.group_by is None:
+            select = replace(select, sort_keys=relation.sort_keys)
+        return select, relation._replace(subqueries=(*relation.subqueries, *sources)) if sources else relation
+
+    def build_stage(
+        self, select: BoundSelect, relation: Relation, is_subquery: bool, max_row_count: int = MAX_PREVIEW_ROW_COUNT
+    ) -> Stage:
+        is_subquery = is_subquery or select.has_windows
+        if select.grouping_sets:
+            stage = build_grouping_sets_stage(select, lambda branch: self._build_operator(branch, relation, True, 0))
+        else:
+            stage = self._build_operator(select, relation, is_subquery, max_row_count)
+        if select.has_windows:
+            stage = split_window_stage(stage)
+        if relation.subqueries:
+            stage = replace(stage, subqueries=tuple(self._build_subquery(item, select) for item in relation.subqueries))
         return stage
 
-    def _plan_source(self, source: Source | None) -> _Relation:
+    def _build_operator(self, select: BoundSelect, relation: Relation, is_subquery: bool, max_row_count: int) -> Stage:
+        source = relation.source
+        if not isinstance(source, TableSchema):
+            return build_plain_stage(select, source) if select.group_by is None else build_regroup_stage(select, source)
+        rows = TableRows(select.where, None if source is self._schemas[0] else source.name, bool(relation.subqueries))
+        if select.group_by is None:
+            return build_preview_stage(select, rows, _get_stored_values(source.columns[0]), max_row_count)
+        stage = build_aggregate_stage(select, rows, is_subquery, self._is_exact)
+        assert isinstance(stage.source, AggregateScan)
+        if rows.table_name is None:
+            self.aggregations += [aggregation for _, aggregation in stage.source.static_aggregations]
+        return stage
+
+    def _build_subquery(self, source: LookupSource, reader: BoundSelect) -> Subquery:
+        relation, outputs = source.relation, tuple(source.outputs)
+        select = BoundSelect((), outputs, relation.condition)
+        if isinstance(relation.source, TableSchema):  # One row beyond the limit shows that it is exceeded.
+            row_count = 2 if source.kind == "scalar" else MAX_JOINED_ROW_COUNT + 1
+            select = replace(select, group_by=outputs) if source.kind == "in" else replace(select, limit=row_count)
+        stage = self.build_stage(select, relation, True, MAX_JOINED_ROW_COUNT + 1)
+        is_series_limit = isinstance(relation.source, Stage) and relation.source.limit is not None
+        if is_series_limit:
+            group_values = {value for key in reader.group_by or () for _, value in [(TRUE, key), *split_branches(key)]}
+            is_series_limit = not reader.grouping_sets and group_values.issuperset(source.outer_keys)
+        is_keyed = source.outer_keys is not SINGLE_ROW_KEYS
+        return Subquery(source.index, source.kind, stage, len(source.outer_keys), is_series_limit and is_keyed)
+
+    def _plan_source(self, source: Source | None) -> Relation:
         if source is None:
-            return _Relation([], None)
-        if source.query is None:
-            return _Relation(_build_table_scope(self._schema, source.alias), TableRows())
-        select, rows = self.bind_query(source.query)
-        if isinstance(rows, TableRows) and select.group_by is None and select.limit is None and not select.offset:
-            columns = zip(select.names, select.outputs, strict=True)
-            return _Relation([ScopeColumn(source.alias, name, output) for name, output in columns], rows)
-        stage = self.build_stage(select, rows, is_subquery=True)
-        return _Relation(_build_subquery_scope(select, source.alias), stage)
-
-    def _plan_join(self, relation: _Relation, join: Join) -> _Relation:
-        """A subquery with one row for each key cannot multiply rows, so joining it only tests membership."""
-        joined = self._plan_source(join.source)
-        if isinstance(relation.source, Stage) and isinstance(joined.source, TableRows) and not join.is_left:
-            relation, joined = joined, relation
-        rows, stage = relation.source, joined.source
-        if not isinstance(rows, TableRows) or not isinstance(stage, Stage):
-            raise build_unsupported_error("a JOIN other than of the table's rows with a grouped subquery")
-        binder = Binder([*relation.scope, *joined.scope], self._clock)
-        keys = _match_join_keys(binder.bind_condition(join.condition, "JOIN ... ON"))
-        key_outputs = [stage.outputs[index] for index in keys]
-        if not has_unique_rows(stage, key_outputs) or any(stage.output_measures[index] for index in keys):
-            raise build_unsupported_error("a JOIN on other columns than all of the subquery's group keys")
-        match = create_call(
-            "join_match", tuple(keys.values()), SqlType.BOOLEAN, JoinMatch(self._query_count, tuple(keys))
+            return Relation([], None)
+        if not source.queries:
+            schema = next((item for item in self._schemas[1:] if item.name == source.table_name), self._schemas[0])
+            return Relation(_build_table_scope(schema, source.alias), schema)
+        selects, relations = zip(*map(self.bind_query, source.queries), strict=True)
+        select, relation = selects[0], relations[0]
+        is_plain = select.group_by is None and select.limit is None and not select.offset and not select.has_windows
+        if len(selects) == 1 and isinstance(relation.source, TableSchema) and is_plain:
+            scope = [ScopeColumn(source.alias, *column) for column in zip(select.names, select.outputs, strict=True)]
+            return Relation(scope, relation.source, select.where, relation.subqueries, select.sort_keys)
+        columns = self._unify_outputs(source.queries, selects)
+        stages = tuple(
+            self.build_stage(replace(item, outputs=outputs), item_relation, is_subquery=True)
+            for item, outputs, item_relation in zip(selects, zip(*columns, strict=True), relations, strict=True)
         )
-        if join.is_left:
-            keys = {index: build_case([(match, key)], Constant(None, key.type)) for index, key in keys.items()}
-        scope = [column._replace(expression=keys.get(index)) for index, column in enumerate(joined.scope)]
-        condition = rows.condition if join.is_left else build_and(rows.condition, match)
-        return _Relation(
-            [*relation.scope, *scope],
-            TableRows(condition, (*rows.subqueries, (self._query_count, stage)), rows.is_ordered),
+        slots = []
+        for index, outputs in enumerate(columns):
+            scales: list[Any] = list(map(get_scale, outputs))
+            slots.append(Slot(index, outputs[0].type, None if None in scales else max(scales)))
+        union = Stage(Concatenation(stages), tuple(slots), is_grouped=any(stage.is_grouped for stage in stages))
+        scope = [ScopeColumn(source.alias, *column) for column in zip(select.names, slots, strict=True)]
+        return Relation(scope, stages[0] if len(stages) == 1 else union)
+
+    def _unify_outputs(self, queries: Sequence[Query], selects: Sequence[BoundSelect]) -> list[list[Expression]]:
+        """Return, for each column of a UNION, the outputs of its branches in their common type."""
+        if len({len(select.outputs) for select in selects}) > 1:
+            raise build_invalid_error("each UNION query must have the same number of columns")
+        columns = []
+        for index in range(len(selects[0].outputs)):
+            outputs = [select.outputs[index] for select in selects]
+            for branch, output in enumerate(outputs):
+                if type(output) is Constant and _is_untyped_output(queries[branch], selects[branch], index):
+                    outputs[branch] = Constant(output.value, SqlType.UNKNOWN)
+            columns.append(unify_types(outputs, "UNION", self._clock.time_zone))
+        return columns
+
+    def _plan_subquery(self, query: Query, operand: Expression | None) -> tuple[LookupSource, Expression]:
+        """Plan `operand` IN (`query`), or a scalar subquery if `operand` is None."""
+        index, relation = self._query_count + 1, self._plan_source(Source("", (query,)))
+        if len(relation.scope) != 1:
+            raise build_invalid_error(f"a subquery in an expression must have one column, not {len(relation.scope)}")
+        value = relation.scope[0].get_expression()
+        if operand is None:
+            source = LookupSource(index, "scalar", relation)
+            return source, source.build_lookup(value)
+        operand, value = unify_keys(operand, value, self._clock.time_zone)
+        source = LookupSource(index, "in", relation, (value,), (operand,))
+        return source, create_call("in_subquery", (operand,), SqlType.BOOLEAN, SubqueryOutput(index, 0))
+
+    def _plan_join(self, left: Relation, join: Join) -> Relation:
+        """An inner join keeps the rows of the main table, or else those of a stage, and looks up the other side."""
+        right = self._plan_source(join.source)
+        left_rank, right_rank = (
+            (item.source in self._schemas[:1], isinstance(item.source, Stage) and item.source.is_grouped)
+            for item in (left, right)
         )
+        looks_up_left = right_rank > left_rank and not join.is_left
+        create_binder = partial(Binder, clock=self._clock)
+        index = self._count_query()
+        return join_relations(left, right, join, looks_up_left, index, create_binder, self._clock.time_zone)
 
 
-def plan_select(statement: Select, schema: TableSchema | None, now_us: int, time_zone: str) -> SelectPlan:
-    """Plan a query. `schema` is None only if `statement.table_name` is."""
+def plan_select(
+    statement: Select,
+    schema: TableSchema | None,
+    now_us: int,
+    time_zone: str,
+    other_schemas: Sequence[TableSchema] = (),
+    is_exact: bool = False,
+) -> SelectPlan:
+    """Plan a query on the main table `schema`, which is None if it has no table. `is_exact` rules out the models."""
     query, template, clock = statement.query, statement.template, Clock(now_us, normalize_time_zone(time_zone))
-    if template and query.source and (plan := _plan_template(template, schema, clock.time_zone)):
-        binder = Binder(_build_table_scope(schema, query.source.alias), clock)
-        return plan.replace_condition(binder.bind_condition(query.where, "WHERE"))
-    return _plan_query(query, schema, clock)
+    if len(query.table_names) > (schema is not None) + len(other_schemas):
+        raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f"not all of the tables {query.table_names} exist")
+    if template and schema and query.source and len(query.table_names) <= 1:
+        plan = _plan_template(template, schema, clock.time_zone, is_exact)
+        if plan is not None:
+            binder = Binder(_build_table_scope(schema, query.source.alias), clock)
+            return plan.replace_condition(binder.bind_condition(query.where, "WHERE"))
+    return _plan_query(query, [schema, *other_schemas] if schema else [], clock, is_exact)
 
 
 @lru_cache(MAX_TEMPLATE_COUNT)
-def _plan_template(template: QueryTemplate, schema: TableSchema | None, time_zone: str) -> SelectPlan | None:
+def _plan_template(template: QueryTemplate, schema: TableSchema, time_zone: str, is_exact: bool) -> SelectPlan | None:
     """Return the plan if it is small, aggregates the table directly and does not depend on the current time."""
     query = template.query
-    if query.source is None or query.source.query is not None or query.joins:
+    if query.source is None or query.source.queries or query.joins:
         return None
     try:
-        plan = _plan_query(query, schema, Clock(0, time_zone))
+        plan = _plan_query(query, [schema], Clock(0, time_zone), is_exact)
     except DraftmarkError:
         return None
     stage, scan = plan.stage, plan.stage.source
-    if plan.reads_clock or not isinstance(scan, AggregateScan) or len(plan.aggregations) > 1:
+    if plan.reads_clock or stage.subqueries or not isinstance(scan, AggregateScan) or len(plan.aggregations) > 1:
         return None
     expressions = [*stage.outputs, stage.condition, *(key.expression for key in stage.sort_keys)]
     expressions += [*scan.list_conditions(), *(case.value for cases in scan.key_cases for case in cases)]
@@ -184,10 +269,10 @@ def _plan_template(template: QueryTemplate, schema: TableSchema | None, time_zon
     return plan if size <= _MAX_TEMPLATE_PLAN_SIZE else None
 
 
-def _plan_query(query: Query, schema: TableSchema | None, clock: Clock) -> SelectPlan:
-    planner = _Planner(schema, clock)
-    select, source = planner.bind_query(query)
-    stage = planner.build_stage(select, source, is_subquery=False)
+def _plan_query(query: Query, schemas: Sequence[TableSchema], clock: Clock, is_exact: bool) -> SelectPlan:
+    planner = _Planner(schemas, clock, is_exact)
+    select, relation = planner.bind_query(query)
+    stage = planner.build_stage(select, relation, is_subquery=False)
     has_bounds = tuple(map(bool, stage.output_measures))
     fields: list[pa.Field] = []
     bound_indices: list[int] = []

@@ -10,6 +10,12 @@ from draftmark.sql.aggregation import And, ExpressionCondition, Or, Predicate, R
 ALL_ROWS, NO_ROWS = And(), Or()
 
 
+def has_expressions(predicate: Predicate) -> bool:
+    if isinstance(predicate, And | Or):
+        return any(map(has_expressions, predicate.operands))
+    return type(predicate) is ExpressionCondition
+
+
 def build_range_condition(column: str, starts_inside: bool, edges: Iterable[Any], matches_null: bool) -> Predicate:
     """Build the condition whose truth toggles at each of the sorted `edges`. Two equal edges cancel."""
     bounds: list[Any] = [None] if starts_inside else []

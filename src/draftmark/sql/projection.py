@@ -10,11 +10,12 @@ from draftmark.sql.aggregation import GroupEstimates
 from draftmark.sql.cell_limit import check_cell_count
 from draftmark.sql.contenders import compute_selection_errors
 from draftmark.sql.evaluator import evaluate_expression
-from draftmark.sql.frames import Frame, is_exact_interval
+from draftmark.sql.expressions import build_needs_exact_error
+from draftmark.sql.frames import Frame, fill_mask, is_exact_interval
 from draftmark.sql.group_ids import assign_group_ids
 from draftmark.sql.plan import Stage
 from draftmark.sql.precision import compute_relative_errors
-from draftmark.sql.selection import select_rows
+from draftmark.sql.selection import Selection, select_rows
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,7 @@ class Projection:
     frame: Frame
     indices: np.ndarray
     selection_errors: np.ndarray | None
+    selection: Selection
 
     @cached_property
     def row_errors(self) -> np.ndarray:
@@ -38,6 +40,26 @@ class Projection:
                 )
         return errors
 
+    def include_contenders(self) -> Frame:
+        """Return `frame` with every row that LIMIT and OFFSET might select, for an operator that combines rows."""
+        stage, errors, source = self.stage, self.selection_errors, self.selection.frame
+        is_cut = stage.offset > 0 or (len(self.indices) == stage.limit and stage.limit < source.row_count)
+        if errors is None or not is_cut or not errors.any():
+            return self.frame
+        if not fill_mask(source.is_certain, source.row_count)[
+            np.append(self.selection.skipped_indices, self.indices)
+        ].all():
+            raise build_needs_exact_error("the estimates do not decide which rows a subquery's LIMIT or OFFSET selects")
+        indices = np.concatenate([self.indices, np.setdiff1d(np.flatnonzero(errors), self.indices)])
+        frame = source.take_rows(indices, stage.output_slot_indices)
+        frame = replace(frame, is_likely=np.arange(len(indices)) < len(self.indices), is_certain=errors[indices] == 0)
+        return _evaluate_outputs(stage, frame)
+
+
+def _evaluate_outputs(stage: Stage, frame: Frame) -> Frame:
+    check_cell_count(frame.row_count, len(stage.outputs))
+    return replace(frame, columns=[evaluate_expression(output, frame) for output in stage.outputs])
+
 
 def project_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> Projection:
     if stage.assigns_group_ids:
@@ -48,9 +70,8 @@ def project_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> Proje
         indices = np.arange(frame.row_count)
     else:
         frame = frame.take_rows(indices, stage.output_slot_indices)
-    check_cell_count(frame.row_count, len(stage.outputs))
-    frame = replace(frame, columns=[evaluate_expression(output, frame) for output in stage.outputs])
-    return Projection(stage, frame, indices, compute_selection_errors(stage, selection, keeps_possible_rows))
+    errors = compute_selection_errors(stage, selection, keeps_possible_rows)
+    return Projection(stage, _evaluate_outputs(stage, frame), indices, errors, selection)
 
 
 class GroupSelector:

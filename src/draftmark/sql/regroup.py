@@ -6,16 +6,15 @@ from decimal import localcontext
 import numpy as np
 import pyarrow as pa
 
-from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import check_budget
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import encode_groups
 from draftmark.sql.evaluator import evaluate_vector
-from draftmark.sql.expressions import Slot
+from draftmark.sql.expressions import Slot, build_needs_exact_error
 from draftmark.sql.frames import Frame, fill_mask, take_interval
 from draftmark.sql.numbers import DECIMAL_CONTEXT
 from draftmark.sql.plan import Regroup
-from draftmark.sql.vectors import Vector, store_vector
+from draftmark.sql.vectors import Vector, store_vector, widen_for_sum
 
 
 class _Groups:
@@ -30,10 +29,10 @@ class _Groups:
         return np.bincount(self.codes[mask], minlength=self.group_count)
 
     def add_values(self, values: np.ndarray, mask: np.ndarray) -> np.ndarray:
-        is_wide = values.dtype.kind == "i" and np.abs(values.astype(np.float64)).sum() >= 2.0**62
-        totals = np.zeros(self.group_count, dtype=object if is_wide else values.dtype)
+        values = widen_for_sum(values)
+        totals = np.zeros(self.group_count, dtype=values.dtype)
         with localcontext(DECIMAL_CONTEXT):
-            np.add.at(totals, self.codes[mask], values[mask].astype(totals.dtype))
+            np.add.at(totals, self.codes[mask], values[mask])
         return totals
 
     def sum_vector(self, vector: Vector, is_count: bool) -> Vector:
@@ -55,8 +54,7 @@ class _Groups:
         is_possible = ~vector.is_always_null
         is_uncertain = is_possible & (~self.is_certain | vector.can_be_null | (vector.low != vector.high))
         if ((self.count_rows(is_uncertain) > 0) & (self.count_rows(is_possible) > 1)).any():
-            message = f"{function}() of several estimates has no interval at the stated confidence; use mode 'exact'"
-            raise DraftmarkError(ErrorCode.NEEDS_EXACT, message)
+            raise build_needs_exact_error(f"{function}() of several estimates has no interval at the stated confidence")
         candidates = np.flatnonzero(is_possible)
         candidates = candidates[np.argsort(vector.values[candidates])][:: 1 if function == "min" else -1]
         codes, first_indices = np.unique(self.codes[candidates], return_index=True)

@@ -75,7 +75,7 @@ def split_branches(expression: Expression) -> list[Branch]:
     if expression.type is SqlType.BOOLEAN:
         null_branch = Branch(build_is_null(expression), Constant(None, SqlType.BOOLEAN))
         return [Branch(expression, TRUE), Branch(build_not(expression), FALSE), null_branch]
-    return split_arguments(expression)
+    return [Branch(TRUE, expression)] if expression.name == "lookup" else split_arguments(expression)
 
 
 def is_rounding_cast(call: Call) -> bool:

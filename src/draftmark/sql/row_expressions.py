@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
+from draftmark.arrow_streams import encode_stream
 from draftmark.query_budget import ByteScope
 from draftmark.sql.aggregation import RowExpression
 from draftmark.sql.arrays import encode_groups
@@ -17,6 +18,7 @@ from draftmark.sql.expressions import (
     Expression,
     Slot,
     SqlType,
+    SubqueryOutput,
     TableColumn,
     create_call,
     get_scale,
@@ -24,6 +26,8 @@ from draftmark.sql.expressions import (
 from draftmark.sql.fixed_point import approximate_number
 from draftmark.sql.frames import Frame, build_exact_interval
 from draftmark.sql.kernels import COMPARISONS
+from draftmark.sql.lookups import build_lookup
+from draftmark.sql.vectors import require_exact
 
 # Constants travel as text, since MessagePack has neither decimals nor integers of more than 64 bits.
 _PARSERS: dict[SqlType, Any] = {
@@ -35,6 +39,14 @@ _PARSERS: dict[SqlType, Any] = {
 _QUOTIENT_TOLERANCE = 1e-14  # Above the relative errors of a float64 quotient and of PostgreSQL's NUMERIC quotient.
 
 
+def _encode_table(output: SubqueryOutput) -> bytes:
+    if output.table is None:  # The plan is only being described.
+        return b""
+    columns = [output.table.frame.columns[index] for index in (*range(output.table.key_count), output.output_index)]
+    arrays = [require_exact(column, "a subquery's value in an expression on rows") for column in columns]
+    return encode_stream(pa.record_batch(arrays, names=[""] * len(arrays))).to_pybytes()
+
+
 def encode_expression(expression: Expression) -> RowExpression:
     if type(expression) is TableColumn:
         return RowExpression("column", expression.type, expression.name)
@@ -43,17 +55,22 @@ def encode_expression(expression: Expression) -> RowExpression:
     assert type(expression) is Call
     parameter = tuple(map(str, sorted(expression.parameter))) if expression.name == "in" else expression.parameter
     arguments = tuple(map(encode_expression, expression.arguments))
+    if type(parameter) is SubqueryOutput:
+        return RowExpression(expression.name, expression.type, parameter.scale, arguments, _encode_table(parameter))
     return RowExpression(expression.name, expression.type, parameter, arguments)
 
 
-def _decode_node(node: RowExpression, columns: list[str]) -> Expression:
+def decode_expression(node: RowExpression, columns: list[str] | None = None) -> Expression:
+    """With `columns`, each column becomes the Slot of its index in that list."""
     sql_type = SqlType(node.type)
     parameter: Any = node.parameter
     if node.name == "column":
-        return Slot(columns.index(parameter), sql_type)
+        return TableColumn(parameter, sql_type) if columns is None else Slot(columns.index(parameter), sql_type)
     if node.name == "constant":
         return Constant(None if parameter is None else _PARSERS.get(sql_type, int)(parameter), sql_type)
-    arguments = tuple([_decode_node(argument, columns) for argument in node.arguments])
+    arguments = tuple([decode_expression(argument, columns) for argument in node.arguments])
+    if node.name == "lookup":
+        return build_lookup(arguments, pa.ipc.open_stream(node.table).read_next_batch().columns, sql_type, parameter)
     if node.name == "in":
         parameter = frozenset(map(_PARSERS.get(arguments[0].type, int), parameter))
     return create_call(node.name, arguments, sql_type, parameter)
@@ -65,27 +82,33 @@ def collect_expression_columns(expression: RowExpression) -> set[str]:
     return set().union(*map(collect_expression_columns, expression.arguments))
 
 
-def _load_inputs(expression: RowExpression, rows: pa.Table) -> tuple[Expression, Frame]:
+def _load_inputs(
+    expression: RowExpression, rows: pa.Table, is_active: np.ndarray | None
+) -> tuple[Expression, Frame, np.ndarray | None]:
+    """Texts repeat and are slow, so if all inputs are texts, return the distinct rows and each row's index in them."""
     names = sorted(collect_expression_columns(expression))
     columns = [rows[name].chunk(0) if rows[name].num_chunks == 1 else rows[name].combine_chunks() for name in names]
     columns = [column.view(pa.int64()) if pa.types.is_timestamp(column.type) else column for column in columns]
-    return _decode_node(expression, names), Frame(list(map(build_exact_interval, columns)), rows.num_rows)
-
-
-def _take_rows(frame: Frame, indices: np.ndarray) -> Frame:
-    return frame.take_rows(indices, frozenset(range(len(frame.columns))))
+    frame, codes = Frame(list(map(build_exact_interval, columns)), rows.num_rows), None
+    if is_active is not None and not is_active.all():
+        frame = frame.take_rows(np.flatnonzero(is_active))
+    if expression.arguments and all(pa.types.is_dictionary(column.type) for column in columns):
+        codes, row_indices = encode_groups([column.estimate for column in frame.columns], frame.row_count)
+        frame = frame.take_rows(row_indices)
+    return decode_expression(expression, names), frame, codes
 
 
 def evaluate_rows(expression: RowExpression, rows: pa.Table, is_active: np.ndarray | None = None) -> pa.Array:
     """Return the value of each row, or of each row in the mask `is_active`. `rows` has the columns' storage types.
 
-    A number is float64 or int64, or decimal128 if an integer needs it. A time is int64 microseconds.
+    A number is float64 or int64, or decimal128 if an integer needs it. A time is int64 microseconds, and a text is
+    dictionary-encoded.
     """
-    decoded, frame = _load_inputs(expression, rows)
+    decoded, frame, codes = _load_inputs(expression, rows, is_active)
     with ByteScope():
-        return evaluate_expression(
-            decoded, frame if is_active is None else _take_rows(frame, np.flatnonzero(is_active))
-        ).estimate
+        values = evaluate_expression(decoded, frame).estimate
+    values = values.dictionary_encode() if pa.types.is_string(values.type) else values
+    return values if codes is None else values.take(codes)
 
 
 def _is_quotient_comparison(condition: Call) -> bool:
@@ -97,10 +120,6 @@ def _is_quotient_comparison(condition: Call) -> bool:
 
 
 def _test_condition(condition: Expression, frame: Frame) -> np.ndarray:
-    columns = [column.estimate for column in frame.columns]
-    if all(pa.types.is_dictionary(column.type) for column in columns):  # Texts repeat, and are slow to compare.
-        codes, row_indices = encode_groups(columns, frame.row_count)
-        return evaluate_condition(condition, _take_rows(frame, row_indices))[0][codes]
     if type(condition) is not Call or not _is_quotient_comparison(condition):
         return evaluate_condition(condition, frame)[0]
     # Only the rows whose floats are too close to decide the comparison need Decimals.
@@ -108,16 +127,15 @@ def _test_condition(condition: Expression, frame: Frame) -> np.ndarray:
     has_values = ~(left.is_null | right.is_null)
     is_true = COMPARISONS[condition.name](left.values, right.values) & has_values
     indices = np.flatnonzero(np.isclose(left.values, right.values, _QUOTIENT_TOLERANCE, 0) & has_values)
-    is_true[indices] = evaluate_condition(condition, _take_rows(frame, indices))[0]
+    is_true[indices] = evaluate_condition(condition, frame.take_rows(indices))[0]
     return is_true
 
 
 def match_expression(expression: RowExpression, rows: pa.Table, is_active: np.ndarray | None) -> np.ndarray:
     """Return whether `expression` is true in each row. Rows outside the mask `is_active` are not evaluated."""
-    condition, frame = _load_inputs(expression, rows)
+    condition, frame, codes = _load_inputs(expression, rows, is_active)
     with ByteScope():
-        if is_active is None or is_active.all():
-            return _test_condition(condition, frame)
-        is_true, indices = np.zeros(rows.num_rows, dtype=np.bool_), np.flatnonzero(is_active)
-        is_true[indices] = _test_condition(condition, _take_rows(frame, indices))
-        return is_true
+        results = _test_condition(condition, frame)
+    is_true = np.zeros(rows.num_rows, dtype=np.bool_)
+    is_true[slice(None) if is_active is None else is_active] = results if codes is None else results[codes]
+    return is_true

@@ -2,20 +2,21 @@
 
 from dataclasses import dataclass
 
-from draftmark.sql.binder import Binder
+from draftmark.sql.binder import Binder, finalize_type
 from draftmark.sql.expressions import (
     MAX_EXPRESSION_SIZE,
     TRUE,
     Call,
     Constant,
     Expression,
+    SortKey,
     SqlType,
     build_invalid_error,
     build_unsupported_error,
     find_calls,
+    walk_expression,
 )
-from draftmark.sql.operators import build_cast, require_constant, require_type
-from draftmark.sql.plan import SortKey
+from draftmark.sql.operators import require_constant, require_type
 from draftmark.sql.syntax import Literal, Name, Node, Query, Star
 from draftmark.sql.tokens import check_limit
 
@@ -29,19 +30,15 @@ class BoundSelect:
 
     names: tuple[str, ...]
     outputs: tuple[Expression, ...]
-    where: Expression
-    group_by: tuple[Expression, ...] | None
-    having: Expression
-    sort_keys: tuple[SortKey, ...]
-    limit: int | None
-    offset: int
-    is_distinct: bool
-
-
-def _finalize_type(expression: Expression) -> Expression:
-    if expression.type is SqlType.INTERVAL:
-        raise build_unsupported_error("an interval as an output column, group key or sort key")
-    return build_cast(expression, SqlType.TEXT) if expression.type is SqlType.UNKNOWN else expression
+    where: Expression = TRUE
+    group_by: tuple[Expression, ...] | None = None
+    having: Expression = TRUE
+    sort_keys: tuple[SortKey, ...] = ()
+    limit: int | None = None
+    offset: int = 0
+    is_distinct: bool = False
+    grouping_sets: tuple[tuple[Expression, ...], ...] = ()
+    has_windows: bool = False
 
 
 def _resolve_ordinal(node: Node, outputs: list[Expression], clause: str) -> Expression | None:
@@ -57,16 +54,17 @@ def _resolve_ordinal(node: Node, outputs: list[Expression], clause: str) -> Expr
 def _bind_group_key(node: Node, outputs: list[Expression], binder: Binder) -> Expression:
     """An input column takes precedence over an output of the same name."""
     key = _resolve_ordinal(node, outputs, "GROUP BY") or binder.bind_node(node, "GROUP BY")
-    if find_calls(key, "aggregate"):
-        raise build_invalid_error("aggregate functions are not allowed in GROUP BY")
-    return _finalize_type(key)
+    for item in walk_expression(key):
+        if type(item) is Call and item.name in ("aggregate", "window", "grouping"):
+            raise build_invalid_error(f"{item.name} functions are not allowed in GROUP BY")
+    return finalize_type(key)
 
 
 def _bind_sort_key(node: Node, outputs: list[Expression], binder: Binder) -> Expression:
     """An output takes precedence over an input column of the same name."""
     if type(node) is Name and not node.qualifier and node.name in binder.aliases:
         return binder.get_alias(node.name)
-    return _resolve_ordinal(node, outputs, "ORDER BY") or _finalize_type(binder.bind_node(node))
+    return _resolve_ordinal(node, outputs, "ORDER BY") or finalize_type(binder.bind_node(node))
 
 
 def _bind_row_count(node: Node | None, clause: str, binder: Binder) -> int | None:
@@ -84,7 +82,7 @@ def bind_select(query: Query, binder: Binder) -> BoundSelect:
         )
         for name, expression in columns:
             names.append(name)
-            outputs.append(_finalize_type(expression))
+            outputs.append(finalize_type(expression))
         check_limit("the number of output columns", len(outputs), MAX_OUTPUT_COUNT)
     for name, expression in zip(names, outputs, strict=True):
         binder.aliases.setdefault(name, []).append(expression)
@@ -99,7 +97,19 @@ def bind_select(query: Query, binder: Binder) -> BoundSelect:
     check_limit("the total size of the expressions", size, MAX_EXPRESSION_SIZE)
     if query.is_distinct and any(key.expression not in outputs for key in sort_keys):
         raise build_invalid_error("for SELECT DISTINCT, ORDER BY expressions must appear in the select list")
-    is_aggregated = bool(keys) or binder.has_aggregates or query.having is not None
+    is_aggregated = bool(keys or query.grouping_sets) or binder.has_aggregates or query.having is not None
+    if binder.has_windows and find_calls(having, "window"):
+        raise build_invalid_error("window functions are not allowed in HAVING")
+    if binder.has_grouping_calls and not keys:
+        raise build_invalid_error("grouping() needs GROUP BY")
+    grouping_sets = [
+        tuple(dict.fromkeys(keys[query.group_by.index(node)] for node in nodes))
+        for nodes in query.grouping_sets or [query.group_by] * binder.has_grouping_calls
+    ]
+    if query.is_distinct and (binder.has_windows or grouping_sets):
+        raise build_unsupported_error("DISTINCT with a window function or grouping sets")
+    if query.is_distinct and not set(keys).issubset(outputs):
+        raise build_unsupported_error("DISTINCT with GROUP BY keys that are not in the select list")
     group_by = tuple(dict.fromkeys(keys if is_aggregated else outputs)) if is_aggregated or query.is_distinct else None
     check_limit("the number of group or sort keys", max(len(group_by or ()), len(sort_keys)), MAX_KEY_COUNT)
     return BoundSelect(
@@ -112,4 +122,6 @@ def bind_select(query: Query, binder: Binder) -> BoundSelect:
         limit=_bind_row_count(query.limit, "LIMIT", binder),
         offset=_bind_row_count(query.offset, "OFFSET", binder) or 0,
         is_distinct=query.is_distinct,
+        grouping_sets=tuple(grouping_sets),
+        has_windows=binder.has_windows,
     )

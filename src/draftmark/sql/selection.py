@@ -9,9 +9,9 @@ import pyarrow.compute as pc
 
 from draftmark.sql.arrays import convert_to_numpy
 from draftmark.sql.evaluator import evaluate_condition, evaluate_expression
-from draftmark.sql.expressions import TRUE
+from draftmark.sql.expressions import TRUE, SortKey
 from draftmark.sql.frames import Frame, fill_mask
-from draftmark.sql.plan import SortKey, Stage, collect_slot_indices
+from draftmark.sql.plan import Stage, collect_slot_indices
 from draftmark.sql.precision import NATIVE_NUMBER_TYPES
 
 # Each sort column, with whether it is descending.
@@ -67,6 +67,11 @@ def _sort_rows(columns: _SortColumns, indices: np.ndarray, row_count: int) -> np
         names = [str(index) for index in range(len(arrays))]
         order = pc.sort_indices(pa.record_batch(arrays, names=names), sort_keys=list(zip(names, orders, strict=True)))
     return indices[convert_to_numpy(order)[:row_count]]
+
+
+def sort_frame(sort_keys: tuple[SortKey, ...], frame: Frame, row_count: int) -> np.ndarray:
+    """Return the indices of the first `row_count` rows, by their estimates."""
+    return _sort_rows(_evaluate_sort_columns(sort_keys, frame), np.arange(frame.row_count), row_count)
 
 
 def _choose_rows(stage: Stage, frame: Frame) -> np.ndarray:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 
 from draftmark.sql.aggregation import TopGroups
 from draftmark.sql.expressions import (
@@ -15,19 +16,18 @@ from draftmark.sql.expressions import (
     TableColumn,
     build_invalid_error,
     build_unsupported_error,
+    create_call,
     find_calls,
     replace_nodes,
     walk_expression,
 )
 from draftmark.sql.filters import FilterCompiler, Prerequisites
 from draftmark.sql.grouping import plan_key_cases
-from draftmark.sql.measures import MeasurePlanner, build_average, get_aggregate_type
+from draftmark.sql.measures import MAX_MEASURE_COUNT, MeasurePlanner, build_average, get_aggregate_type
 from draftmark.sql.operators import build_case, build_cast, build_is_not_null
-from draftmark.sql.plan import AggregateScan, PreviewScan, Regroup, Stage, TableRows
+from draftmark.sql.plan import AggregateScan, Concatenation, PreviewScan, Regroup, Stage, TableRows, WindowScan
 from draftmark.sql.select_clauses import BoundSelect
 from draftmark.sql.tokens import check_limit
-
-MAX_PREVIEW_ROW_COUNT = 100_000
 
 
 def _drop_dependent_keys(keys: tuple[Expression, ...]) -> tuple[Expression, ...]:
@@ -39,7 +39,6 @@ def _drop_dependent_keys(keys: tuple[Expression, ...]) -> tuple[Expression, ...]
         key
         for key in keys
         if key in columns
-        or find_calls(key, "join_match")
         or any(type(node) in (TableColumn, Slot) and node not in columns for node in walk_expression(key))
     )
 
@@ -53,18 +52,14 @@ def _build_grouped_stage(
     def get_replacement(node: Expression) -> Expression | None:
         if node in key_slots:
             return key_slots[node]
-        if type(node) is Call and node.name == "aggregate":
+        if type(node) is Call and node.name in ("aggregate", "grouping"):
             return expand_aggregate(node)
-        if type(node) is Call and node.name == "join_match":
-            raise build_invalid_error("a joined subquery's column must appear in the GROUP BY clause")
         if type(node) in (TableColumn, Slot):
             name = f'column "{node.name}"' if type(node) is TableColumn else "a subquery's column"
             raise build_invalid_error(f"{name} must appear in the GROUP BY clause or be used in an aggregate function")
         return None
 
     outputs = tuple([replace_nodes(output, get_replacement) for output in select.outputs])
-    if select.is_distinct and not all(slot in outputs for slot in key_slots.values()):
-        raise build_unsupported_error("DISTINCT with GROUP BY keys that are not in the select list")
     sort_keys = tuple(
         [key._replace(expression=replace_nodes(key.expression, get_replacement)) for key in select.sort_keys]
     )
@@ -86,18 +81,20 @@ def _choose_top_groups(stage: Stage, key_count: int, planner: MeasurePlanner) ->
     return TopGroups(measure_index, min(stage.limit + stage.offset, 2**31 - 1), is_nulls_first) if is_additive else None
 
 
-def build_aggregate_stage(select: BoundSelect, rows: TableRows, is_subquery: bool) -> Stage:
+def build_aggregate_stage(select: BoundSelect, rows: TableRows, is_subquery: bool, is_exact: bool) -> Stage:
     keys = _drop_dependent_keys(select.group_by or ())
     key_cases = tuple(map(plan_key_cases, keys))
-    planner = MeasurePlanner(len(keys))
+    planner = MeasurePlanner(len(keys), is_exact)
     stage = _build_grouped_stage(select, keys, planner.expand_aggregate)
     has_constant_key = any(case.key is None for cases in key_cases for case in cases)
-    needs_existence = is_subquery or has_constant_key or select.limit is not None or select.offset > 0
+    needs_existence = (
+        is_subquery or has_constant_key or rows.has_subqueries or select.limit is not None or select.offset > 0
+    )
     if not planner.slots or (keys and needs_existence):
         planner.add_measure("count", None, TRUE)
     measure_types = tuple([slot.type for slot in planner.slots.values()])
-    top_groups = _choose_top_groups(stage, len(keys), planner)
-    return replace(stage, source=AggregateScan(rows, key_cases, tuple(planner.slots), measure_types, top_groups))
+    top_groups = None if select.has_windows else _choose_top_groups(stage, len(keys), planner)
+    return replace(stage, source=AggregateScan(rows, keys, key_cases, tuple(planner.slots), measure_types, top_groups))
 
 
 def build_regroup_stage(select: BoundSelect, source: Stage | None) -> Stage:
@@ -128,6 +125,41 @@ def build_regroup_stage(select: BoundSelect, source: Stage | None) -> Stage:
     return replace(stage, source=Regroup(operands, len(keys), functions, result_types))
 
 
+def build_grouping_sets_stage(select: BoundSelect, build_branch: Callable[[BoundSelect], Stage]) -> Stage:
+    """Aggregate once for each grouping set, so that a total has an interval of its own."""
+    keys = select.group_by or ()
+    slots: dict[Call, Slot] = {}
+    stage = _build_grouped_stage(
+        select, keys, lambda call: slots.setdefault(call, Slot(len(keys) + len(slots), call.type))
+    )
+    if any(call.name == "grouping" and not set(call.arguments).issubset(keys) for call in slots):
+        raise build_invalid_error("the arguments of grouping() must be GROUP BY expressions")
+    branches = []
+    for grouping_set in select.grouping_sets:
+        outputs = [key if key in grouping_set else Constant(None, key.type) for key in keys]
+        for call in slots:
+            bits = "".join("0" if key in grouping_set else "1" for key in call.arguments)
+            outputs.append(Constant(int(bits, 2), call.type) if call.name == "grouping" else call)
+        branches.append(build_branch(BoundSelect((), tuple(outputs), select.where, grouping_set)))
+    return replace(stage, source=Concatenation(tuple(branches)))
+
+
+def split_window_stage(stage: Stage) -> Stage:
+    """Move the window functions of `stage` into an operator between its condition and its ORDER BY."""
+    nodes = [*stage.outputs, stage.condition, *(key.expression for key in stage.sort_keys)]
+    inputs = tuple(dict.fromkeys(item for node in nodes for item in walk_expression(node) if type(item) is Slot))
+    windows = tuple(dict.fromkeys(call for node in nodes for call in find_calls(node, "window")))
+    check_limit("the number of window functions", len(windows), MAX_MEASURE_COUNT)
+    columns: tuple[Expression, ...] = (*inputs, *windows)
+    slots = {column: Slot(index, column.type) for index, column in enumerate(columns)}
+    convert = partial(replace_nodes, get_replacement=slots.get)
+    calls = tuple(
+        create_call("window", tuple(map(convert, call.arguments)), call.type, call.parameter) for call in windows
+    )
+    source = Stage(stage.source, inputs, condition=stage.condition, is_grouped=stage.is_grouped)
+    return replace(stage.replace_expressions(convert), source=WindowScan(source, calls))
+
+
 def build_plain_stage(select: BoundSelect, source: Stage | None) -> Stage:
     is_grouped = source is not None and source.is_grouped
     return Stage(
@@ -135,25 +167,24 @@ def build_plain_stage(select: BoundSelect, source: Stage | None) -> Stage:
     )
 
 
-def build_preview_stage(select: BoundSelect, rows: TableRows, default_column: TableColumn) -> Stage:
+def build_preview_stage(select: BoundSelect, rows: TableRows, default_column: TableColumn, max_row_count: int) -> Stage:
     """`default_column` is read if no output needs a column, since a table without columns has no rows."""
+    if select.has_windows:
+        raise build_unsupported_error("a window function over a table's rows", "apply it to aggregates")
     limit = 0 if rows.condition == FALSE else select.limit
     if limit is None:
         raise build_unsupported_error("selecting rows without an aggregate or LIMIT", "add LIMIT n for a preview")
-    if rows.is_ordered and limit:
-        raise build_unsupported_error("ORDER BY on rows without an aggregate", "a preview returns arbitrary rows")
-    check_limit("the row count of a preview", limit + select.offset, MAX_PREVIEW_ROW_COUNT)
-    FilterCompiler(Prerequisites()).compile_condition(rows.condition)
+    check_limit("the row count of a preview", limit + select.offset, max_row_count)
+    FilterCompiler(Prerequisites(), rows.has_subqueries).compile_condition(rows.condition)
     slots: dict[TableColumn, Slot] = {}
 
     def get_replacement(node: Expression) -> Expression | None:
-        if type(node) is Call and node.name == "join_match":
-            raise build_unsupported_error("a column of a LEFT JOIN in a preview")
         return slots.setdefault(node, Slot(len(slots), node.type)) if type(node) is TableColumn else None
 
     outputs = tuple(replace_nodes(output, get_replacement) for output in select.outputs)
+    for key in select.sort_keys:  # The gateway merges the shards' rows by these.
+        replace_nodes(key.expression, get_replacement)
     columns = list(slots) or [default_column]
     names, types = tuple(column.name for column in columns), tuple(column.type for column in columns)
-    return Stage(
-        PreviewScan(rows, names, types, limit and limit + select.offset), outputs, select.names, offset=select.offset
-    )
+    scan = PreviewScan(rows, names, types, limit and limit + select.offset, select.sort_keys)
+    return Stage(scan, outputs, select.names, offset=select.offset)

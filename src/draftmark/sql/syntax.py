@@ -28,15 +28,39 @@ class Operation(msgspec.Struct, frozen=True, gc=False):
 
 
 class AggregateCall(msgspec.Struct, frozen=True, gc=False):
-    """`argument` is None for COUNT(*). `fraction` belongs to percentile_cont."""
+    """`argument` is None for COUNT(*). `fraction` and `is_descending` belong to percentiles."""
 
     name: str
     argument: "Node | None"
     filter: "Node | None" = None
     fraction: "Node | None" = None
+    is_descending: bool = False
+    is_distinct: bool = False
 
 
-Node = Name | Star | Literal | Operation | AggregateCall
+class WindowFrame(msgspec.Struct, frozen=True, gc=False):
+    """Inclusive offsets from the current row, or None if unbounded. Without `is_rows`, 0 includes the row's peers."""
+
+    start: int | None = None
+    end: int | None = 0
+    is_rows: bool = False
+
+
+class WindowCall(msgspec.Struct, frozen=True, gc=False):
+    function: Operation | AggregateCall
+    partition_by: "tuple[Node, ...]"
+    order_by: "tuple[OrderItem, ...]"
+    frame: WindowFrame
+
+
+class SubqueryNode(msgspec.Struct, frozen=True, gc=False):
+    """`operand` IN (`query`), or a scalar subquery if `operand` is None."""
+
+    query: "Query"
+    operand: "Node | None" = None
+
+
+Node = Name | Star | Literal | Operation | AggregateCall | WindowCall | SubqueryNode
 
 
 class SelectItem(msgspec.Struct, frozen=True, gc=False):
@@ -53,26 +77,32 @@ class OrderItem(msgspec.Struct, frozen=True, gc=False):
 
 
 class Source(msgspec.Struct, frozen=True, gc=False):
-    """An item of the FROM clause: the table if `query` is None, and otherwise a subquery or an inlined CTE."""
+    """An item of the FROM clause: a table, or the UNION ALL of one or more subqueries. A CTE is inlined."""
 
     alias: str
-    query: "Query | None" = None
+    queries: "tuple[Query, ...]" = ()
+    table_name: str | None = None
 
 
 class Join(msgspec.Struct, frozen=True, gc=False):
+    """A cross join has neither `condition` nor `using`."""
+
     source: Source
-    condition: Node
+    condition: Node | None
+    using: tuple[str, ...]
     is_left: bool
 
 
 class Query(msgspec.Struct, frozen=True, gc=False):
     items: tuple[SelectItem, ...]
     source: Source | None
-    joins: tuple[Join, ...]
-    where: Node | None
-    group_by: tuple[Node, ...]
-    having: Node | None
-    order_by: tuple[OrderItem, ...]
-    limit: Node | None
-    offset: Node | None
-    is_distinct: bool
+    joins: tuple[Join, ...] = ()
+    where: Node | None = None
+    group_by: tuple[Node, ...] = ()
+    grouping_sets: tuple[tuple[Node, ...], ...] = ()  # Subsets of `group_by`, unless it is a plain list.
+    having: Node | None = None
+    order_by: tuple[OrderItem, ...] = ()
+    limit: Node | None = None
+    offset: Node | None = None
+    is_distinct: bool = False
+    table_names: tuple[str, ...] = ()  # In the outermost query, those of the whole statement.

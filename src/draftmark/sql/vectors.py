@@ -13,6 +13,7 @@ from draftmark.sql.expressions import (
     Constant,
     Expression,
     SqlType,
+    build_needs_exact_error,
 )
 from draftmark.sql.frame_types import FRAME_TYPES, convert_to_floats
 from draftmark.sql.frames import build_exact_interval, is_exact_interval
@@ -43,6 +44,12 @@ def build_exact_vector(values: np.ndarray, is_null: np.ndarray) -> Vector:
     return Vector(values, is_null, values, values, is_null, is_null)
 
 
+def widen_for_sum(values: np.ndarray) -> np.ndarray:
+    """Convert int64 to Python integers if a sum of `values` could overflow."""
+    is_wide = values.dtype.kind == "i" and np.abs(values.astype(np.float64)).sum() >= 2.0**62
+    return values.astype(object) if is_wide else values
+
+
 def _load_array(values: pa.Array, sql_type: SqlType) -> np.ndarray:
     if pa.types.is_dictionary(values.type):
         texts = np.append(_load_array(values.dictionary, sql_type), "")
@@ -56,15 +63,21 @@ def _load_array(values: pa.Array, sql_type: SqlType) -> np.ndarray:
     return convert_to_numpy(values) if is_number else values.to_numpy(zero_copy_only=False)
 
 
-def _has_zero_width(interval: Interval) -> bool:
+def has_zero_width(interval: Interval) -> bool:
     if interval.may_be_null is not None and interval.may_be_null.any():
         return False
     return interval.low.equals(interval.high) and interval.low.equals(interval.estimate)
 
 
+def require_exact(interval: Interval, description: str) -> pa.Array:
+    if not (is_exact_interval(interval) or has_zero_width(interval)):
+        raise build_needs_exact_error(f"{description} must not be an estimate")
+    return interval.estimate
+
+
 def load_interval(interval: Interval, sql_type: SqlType) -> Vector:
     is_null = get_null_mask(interval.estimate)
-    if is_exact_interval(interval) or (len(is_null) <= _MAX_DECIMAL_ESTIMATE_COUNT and _has_zero_width(interval)):
+    if is_exact_interval(interval) or (len(is_null) <= _MAX_DECIMAL_ESTIMATE_COUNT and has_zero_width(interval)):
         values = _load_array(interval.estimate, sql_type)
         return build_exact_vector(convert_to_decimals(values) if sql_type is SqlType.NUMERIC else values, is_null)
     values, low, high = (
@@ -73,10 +86,18 @@ def load_interval(interval: Interval, sql_type: SqlType) -> Vector:
     )
     lacks_low, lacks_high = get_null_mask(interval.low), get_null_mask(interval.high)
     is_always_null = is_null & lacks_low & lacks_high
+    if interval.may_be_null is not None:  # An unbounded integer has no bounds either.
+        is_always_null &= ~interval.may_be_null
     if ((lacks_low | lacks_high) & ~is_always_null).any() and low.dtype.kind in "if":
         low, high = np.where(lacks_low, -np.inf, low), np.where(lacks_high, np.inf, high)
     can_be_null = is_null if interval.may_be_null is None else is_null | interval.may_be_null
     return Vector(values, is_null, low, high, can_be_null, is_always_null)
+
+
+def list_values(values: pa.Array, sql_type: SqlType) -> list[Any]:
+    """Return each value as a Constant of `sql_type` holds it."""
+    vector = load_interval(build_exact_interval(values), sql_type)
+    return np.where(vector.is_null, None, vector.values).tolist()  # type: ignore[call-overload]
 
 
 def load_constant(constant: Constant, row_count: int) -> Vector:
@@ -123,4 +144,4 @@ def store_vector(vector: Vector, sql_type: SqlType) -> Interval:
         return build_exact_interval(estimate)
     low, high = [_store_array(bound, vector.is_always_null, sql_type) for bound in (vector.low, vector.high)]
     interval = Interval(estimate, low, high, vector.can_be_null & ~vector.is_always_null)
-    return build_exact_interval(estimate) if _has_zero_width(interval) else interval
+    return build_exact_interval(estimate) if has_zero_width(interval) else interval
