@@ -233,7 +233,7 @@ def test_new_batches_avoid_an_unwritable_shard_until_it_answers(run_with_cluster
 
 def test_arrival_placement_keeps_a_large_batch_on_the_gateways_host(run_with_cluster, monkeypatch):
     monkeypatch.setattr(writer_module, "CHUNK_BYTES", 50_000)
-    monkeypatch.setattr(outbox, "MAX_ENTRY_BYTES", 50_000)
+    monkeypatch.setattr(outbox, "MAX_ENTRY_BYTES", 15_000)
     monkeypatch.setattr(pacing, "MAX_ROUND_BYTES", 50_000)
 
     async def scenario(cluster, writer):

@@ -5,11 +5,14 @@ from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
+import zstandard
 
 from draftmark.schema import TableSchema
 from draftmark.sorting import sort_by_key
 from draftmark.storage.commands import AppendRows, Piece
 from draftmark.storage.row_blocks import encode_blocks
+
+_MIN_COMPRESSED_COLUMN_BYTES = 1024  # Below this, the fixed cost of a zstd frame dominates.
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,7 +40,11 @@ def split_chunks(schema: TableSchema, chunks: Sequence[Chunk]) -> dict[int, tupl
     row_order, bounds = sort_by_key(np.concatenate(routes), max(pieces) + 1)
     rows = pa.concat_tables(chunk.rows for chunk in chunks)
     blocks = encode_blocks(rows, row_order.view(np.uint32), np.unique(bounds))
-    return {
-        shard_id: (AppendRows(schema, pieces[shard_id], columns), chunk_indices[shard_id])
-        for shard_id, columns in zip(sorted(pieces), blocks, strict=True)
-    }
+    text_indices = [index for index, field in enumerate(rows.schema) if pa.types.is_dictionary(field.type)]
+    compressor, commands = zstandard.ZstdCompressor(level=1), {}
+    for shard_id, columns in zip(sorted(pieces), blocks, strict=True):
+        indices = [index for index in text_indices if len(columns[index]) >= _MIN_COMPRESSED_COLUMN_BYTES]
+        for index in indices:
+            columns[index] = memoryview(compressor.compress(columns[index]))
+        commands[shard_id] = (AppendRows(schema, pieces[shard_id], columns, indices), chunk_indices[shard_id])
+    return commands

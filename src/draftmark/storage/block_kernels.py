@@ -1,7 +1,4 @@
-"""Kernels that write and read the columns of row blocks.
-
-A run stores int64 values as a base (8 bytes), a width (8 bytes: 0, 1, 2, 4 or 8), and `value - base` in that many
-bytes each, padded to a multiple of 8. All numbers are little-endian.
+"""Kernels that write and read the columns of row blocks, which consist of the runs of `run_kernels`.
 
 A column is its row count and its scale (8 bytes each), a run of validity flags, and a run of values: integers,
 microseconds, dictionary indices, or doubles. Doubles are multiplied by the scale if that is lossless, as it is for
@@ -13,82 +10,21 @@ column of only NULLs has the negated row count and nothing else, for any type.
 import numpy as np
 
 from draftmark.kernel_cache import create_kernel_decorator
+from draftmark.storage.run_kernels import (
+    align_size,
+    compute_max_bytes,
+    copy_with_offset,
+    find_bounds,
+    read_integer,
+    read_run,
+    skip_constant_run,
+    write_constant_run,
+    write_integer,
+    write_run,
+)
 
-RUN_HEADER_BYTES = 16
-COLUMN_OVERHEAD_BYTES = 128  # An upper bound on the headers and padding of one column.
 DECIMAL_SCALES = (1, 10, 100, 1000, 10_000)
 _SCALE_SAMPLE_COUNT = 16
-
-
-@create_kernel_decorator(inline="always")
-def _align_size(size: int) -> int:
-    return (size + 7) & ~7
-
-
-@create_kernel_decorator()
-def _write_integer(output: np.ndarray, position: int, value: int) -> int:
-    output[position : position + 8].view(np.int64)[0] = value
-    return position + 8
-
-
-@create_kernel_decorator()
-def _read_integer(data: np.ndarray, position: int) -> int:
-    if position + 8 > len(data):
-        raise ValueError("row block is truncated")
-    return data[position : position + 8].view(np.int64)[0]
-
-
-@create_kernel_decorator()
-def _copy_with_offset(source: np.ndarray, destination: np.ndarray, offset: int) -> None:
-    for index in range(len(destination)):
-        destination[index] = np.int64(source[index]) + offset
-
-
-@create_kernel_decorator()
-def _write_run(output: np.ndarray, position: int, values: np.ndarray) -> int:
-    base = high = values[0]
-    for index in range(len(values)):
-        base = min(base, values[index])
-        high = max(high, values[index])
-    span = np.uint64(high) - np.uint64(base)
-    width = 0 if span == 0 else 1 if span < 2**8 else 2 if span < 2**16 else 4 if span < 2**32 else 8
-    if width == 8:
-        base = 0
-    position = _write_integer(output, _write_integer(output, position, base), width)
-    size = width * len(values)
-    output[position + size : position + _align_size(size)] = 0
-    body = output[position : position + size]
-    if width == 1:
-        _copy_with_offset(values, body, -base)
-    elif width == 2:
-        _copy_with_offset(values, body.view(np.uint16), -base)
-    elif width == 4:
-        _copy_with_offset(values, body.view(np.uint32), -base)
-    elif width == 8:
-        _copy_with_offset(values, body.view(np.int64), 0)
-    return position + _align_size(size)
-
-
-@create_kernel_decorator()
-def _read_run(data: np.ndarray, position: int, values: np.ndarray) -> int:
-    base = _read_integer(data, position)
-    width = _read_integer(data, position + 8)
-    position += RUN_HEADER_BYTES
-    size = width * len(values)
-    if width not in (0, 1, 2, 4, 8) or position + size > len(data):
-        raise ValueError("row block has an invalid run")
-    body = data[position : position + size]
-    if width == 0:
-        values[:] = base
-    elif width == 1:
-        _copy_with_offset(body, values, base)
-    elif width == 2:
-        _copy_with_offset(body.view(np.uint16), values, base)
-    elif width == 4:
-        _copy_with_offset(body.view(np.uint32), values, base)
-    else:
-        _copy_with_offset(body.view(np.int64), values, base)
-    return position + _align_size(size)
 
 
 @create_kernel_decorator(error_model="numpy")
@@ -122,26 +58,29 @@ def _unscale_doubles(values: np.ndarray, scale: int) -> None:
 @create_kernel_decorator()
 def _write_values(output: np.ndarray, position: int, values: np.ndarray, flags: np.ndarray, is_double: bool) -> int:
     """Write a column up to its dictionary. Values under NULL are replaced, so that they do not widen the run."""
-    first_valid = 0
-    while first_valid < len(flags) and not flags[first_valid]:
-        first_valid += 1
-    if first_valid == len(flags):
-        return _write_integer(output, position, -len(flags))
-    filler = values[first_valid]
-    for index in range(len(values)):
-        values[index] = values[index] if flags[index] else filler
-    position = _write_integer(output, position, len(values))
-    position = _write_integer(output, position, scale_doubles(values) if is_double else 0)
-    return _write_run(output, _write_run(output, position, flags), values)
+    if len(flags):
+        first_valid = 0
+        while first_valid < len(flags) and not flags[first_valid]:
+            first_valid += 1
+        if first_valid == len(flags):
+            return write_integer(output, position, -len(flags))
+        filler = values[first_valid]
+        for index in range(len(values)):
+            filler = values[index] if flags[index] else filler
+            values[index] = filler
+    position = write_integer(output, position, len(values))
+    position = write_integer(output, position, scale_doubles(values) if is_double else 0)
+    position = write_run(output, position, flags) if len(flags) else write_constant_run(output, position, np.int64(1))
+    return write_run(output, position, values)
 
 
 @create_kernel_decorator()
-def _gather_flags(is_valid: np.ndarray, rows: np.ndarray, flags: np.ndarray) -> None:
-    if len(is_valid) == 0:
-        flags[:] = 1
-        return
-    for index in range(len(rows)):
-        flags[index] = is_valid[rows[index]]
+def _gather_values(values: np.ndarray, rows: np.ndarray) -> np.ndarray:
+    """Return values[rows] as int64, or nothing if `values` is empty."""
+    gathered = np.empty(len(rows) if len(values) else 0, np.int64)
+    for index in range(len(gathered)):
+        gathered[index] = values[rows[index]]
+    return gathered
 
 
 @create_kernel_decorator()
@@ -152,16 +91,12 @@ def encode_numbers(
 
     `is_valid` is empty if there are no NULLs. Return the bytes and the offset of each block in them.
     """
-    output = np.empty(9 * len(row_order) + COLUMN_OVERHEAD_BYTES * len(bounds), np.uint8)
+    output = np.empty(compute_max_bytes(len(row_order) * 9 // 8, 2 * len(bounds)), np.uint8)
     offsets = np.zeros(len(bounds), np.int64)
-    scratch = np.empty((2, len(row_order)), np.int64)
     for block in range(len(bounds) - 1):
         rows = row_order[bounds[block] : bounds[block + 1]]
-        block_values, flags = scratch[0][: len(rows)], scratch[1][: len(rows)]
-        _gather_flags(is_valid, rows, flags)
-        for index in range(len(rows)):
-            block_values[index] = values[rows[index]]
-        offsets[block + 1] = _write_values(output, offsets[block], block_values, flags, is_double)
+        flags = _gather_values(is_valid, rows)
+        offsets[block + 1] = _write_values(output, offsets[block], _gather_values(values, rows), flags, is_double)
     return output, offsets
 
 
@@ -177,8 +112,7 @@ def encode_text(
     """Like encode_numbers, for a dictionary column. Each block gets only the dictionary entries that it uses."""
     block_count = len(bounds) - 1
     local_indices = np.zeros(len(row_order), np.int64)
-    flags = np.empty(len(row_order), np.int64)
-    _gather_flags(is_valid, row_order, flags)
+    flags = _gather_values(is_valid, row_order)
     # used_entries lists each block's dictionary. An entry is in the current one if its position is not before it.
     used_entries = np.empty(len(row_order), np.int32)
     entry_positions = np.full(len(text_offsets), -1, np.int32)
@@ -187,7 +121,7 @@ def encode_text(
     for block in range(block_count):
         first_position = used_count
         for index in range(bounds[block], bounds[block + 1]):
-            if flags[index]:
+            if not len(flags) or flags[index]:
                 entry = indices[row_order[index]]
                 if entry_positions[entry] < first_position:
                     entry_positions[entry] = used_count
@@ -197,24 +131,45 @@ def encode_text(
                 local_indices[index] = entry_positions[entry] - first_position
         entry_bounds[block + 1] = used_count
 
-    output = np.empty(5 * len(row_order) + 4 * used_count + text_size + COLUMN_OVERHEAD_BYTES * block_count, np.uint8)
+    output = np.empty(compute_max_bytes(len(row_order) + used_count, 3 * block_count) + text_size, np.uint8)
     offsets = np.zeros(len(bounds), np.int64)
     lengths = np.empty(used_count, np.int64)
     for block in range(block_count):
         start, stop = bounds[block], bounds[block + 1]
-        position = _write_values(output, offsets[block], local_indices[start:stop], flags[start:stop], False)
+        position = _write_values(output, offsets[block], local_indices[start:stop], flags[start:stop], np.bool_(False))
         entries = used_entries[entry_bounds[block] : entry_bounds[block + 1]]
         if len(entries):
             for index, entry in enumerate(entries):
                 lengths[index] = text_offsets[entry + 1] - text_offsets[entry]
-            position = _write_run(output, _write_integer(output, position, len(entries)), lengths[: len(entries)])
+            position = write_run(output, write_integer(output, position, len(entries)), lengths[: len(entries)])
             for entry in entries:
                 for source in range(text_offsets[entry], text_offsets[entry + 1]):
                     output[position] = text_bytes[source]
                     position += 1
-            output[position : _align_size(position)] = 0
-        offsets[block + 1] = _align_size(position)
+            output[position : align_size(position)] = 0
+        offsets[block + 1] = align_size(position)
     return output, offsets
+
+
+@create_kernel_decorator()
+def _read_values(data: np.ndarray, position: int, values: np.ndarray, flags: np.ndarray) -> tuple[int, int]:
+    """Read a column up to its dictionary. Return the next position, and the scale that doubles still have."""
+    signed_count = read_integer(data, position)
+    if abs(signed_count) != len(values) or not signed_count:
+        raise ValueError("row block has an invalid row count")
+    if signed_count < 0:
+        for index in range(len(values)):
+            values[index] = flags[index] = 0
+        return position + 8, 0
+    values_position = skip_constant_run(data, position + 16, 1)
+    if values_position == position + 16:
+        values_position = read_run(data, values_position, values)
+        for index in range(len(values)):
+            flags[index] = values[index] != 0
+    else:
+        for index in range(len(values)):
+            flags[index] = 1
+    return read_run(data, values_position, values), read_integer(data, position + 8)
 
 
 @create_kernel_decorator()
@@ -232,30 +187,20 @@ def decode_column(
     text_bytes = np.empty(len(data) if is_text else 0, np.uint8)
     text_offsets[0] = position = start = entry_count = 0
     while start < row_count:
-        signed_count = _read_integer(data, position)
-        position += 8
-        if not start - row_count <= signed_count <= row_count - start:
-            raise ValueError("row block has an invalid row count")
+        signed_count = read_integer(data, position)
         stop = start + abs(signed_count)
-        if signed_count <= 0:
-            values[start:stop] = 0
-            flags[start:stop] = 0
-            start = stop
-            continue
         block_values = values[start:stop]
-        scale = _read_integer(data, position)
-        position = _read_run(data, _read_run(data, position + 8, flags[start:stop]), block_values)
+        position, scale = _read_values(data, np.int64(position), block_values, flags[start:stop])
         if scale:
             _unscale_doubles(block_values, scale)
-        if is_text:
-            added_count = _read_integer(data, position)
-            low = high = 0
+        if is_text and signed_count > 0:
+            added_count = read_integer(data, position)
+            low, high = find_bounds(block_values)
             for index in range(len(block_values)):
-                low, high = min(low, block_values[index]), max(high, block_values[index])
                 block_values[index] += entry_count
             if low < 0 or not high < added_count <= signed_count:
                 raise ValueError("row block has an invalid dictionary index")
-            position = _read_run(data, position + 8, text_offsets[entry_count + 1 : entry_count + 1 + added_count])
+            position = read_run(data, position + 8, text_offsets[entry_count + 1 : entry_count + 1 + added_count])
             for index in range(entry_count, entry_count + added_count):
                 if not 0 <= text_offsets[index + 1] <= len(data):
                     raise ValueError("row block has an invalid text length")
@@ -263,8 +208,8 @@ def decode_column(
             size = text_offsets[entry_count + added_count] - text_offsets[entry_count]
             if position + size > len(data):
                 raise ValueError("row block is truncated")
-            _copy_with_offset(data[position:], text_bytes[text_offsets[entry_count] :][:size], 0)
-            position += _align_size(size)
+            copy_with_offset(data[position:], text_bytes[text_offsets[entry_count] :][:size], 0)
+            position += align_size(size)
             entry_count += added_count
         start = stop
     return values, flags, text_offsets[: entry_count + 1], text_bytes[: text_offsets[entry_count]]

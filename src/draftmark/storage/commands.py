@@ -1,11 +1,12 @@
 """The commands in a shard's log entries, and their results. docs/ingest.md describes the write protocol."""
 
 import msgspec
+import zstandard
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
 
-ENTRY_FORMAT_VERSION = 1
+ENTRY_FORMAT_VERSION = 2  # Format 1 is a subset: it has no bit-packed runs and no compressed columns.
 BATCH_KEY_BYTES = 16
 DIGEST_BYTES = 16
 
@@ -46,6 +47,7 @@ class AppendRows(_TaggedStruct, frozen=True, tag=2):
     schema: TableSchema
     pieces: list[Piece]
     columns: list[memoryview]
+    compressed_indices: list[int] = []  # The columns that are zstd frames. `decode_entry` decompresses them.
 
 
 class FinishBatch(_TaggedStruct, frozen=True, tag=3):
@@ -111,11 +113,16 @@ def encode_entry(commands: list[Command]) -> bytes:
 
 
 def decode_entry(payload: bytes | memoryview) -> list[Command]:
-    if not payload or payload[0] != ENTRY_FORMAT_VERSION:
-        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"log entry does not have format version {ENTRY_FORMAT_VERSION}")
+    if not payload or not 1 <= payload[0] <= ENTRY_FORMAT_VERSION:
+        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"log entry has no format version up to {ENTRY_FORMAT_VERSION}")
     try:
-        return _ENTRY_DECODER.decode(memoryview(payload)[1:])
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        commands = _ENTRY_DECODER.decode(memoryview(payload)[1:])
+        for command in commands:
+            while isinstance(command, AppendRows) and command.compressed_indices:
+                index = command.compressed_indices.pop()
+                command.columns[index] = memoryview(zstandard.decompress(command.columns[index]))
+        return commands
+    except (msgspec.DecodeError, UnicodeDecodeError, IndexError, zstandard.ZstdError) as error:
         raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"log entry is malformed: {error}") from None
 
 

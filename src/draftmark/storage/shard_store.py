@@ -87,12 +87,13 @@ class ShardStore:
 
     def apply(self, index: int, payload: bytes | memoryview) -> bytes:
         """Apply one entry, keeping views of `payload`. Raise CORRUPT_DATA if its result depends on a damaged file."""
-        results = []
+        results, block_bytes = [], 0
         for command in decode_entry(payload):
             result, block = self._state.apply_command(command, self._find_archived_record)
             results.append(result)
             if block is not None and isinstance(command, AppendRows):
                 self._buffer_block(command.schema, block)
+                block_bytes += block.size_bytes
             elif isinstance(command, CloseTick):
                 for buffer in self._buffers.values():
                     buffer.evict_blocks(self.closed_tick - RECENT_ROWS_US)
@@ -100,7 +101,7 @@ class ShardStore:
             elif isinstance(command, DropRows) and command.through_tick is None:
                 self._buffers.pop(command.table_id, None)
         self.applied_index = index
-        self.unflushed_bytes += len(payload)
+        self.unflushed_bytes += max(len(payload), block_bytes)
         return encode_results(results)
 
     async def wait_closed(self, tick: int, timeout_s: float) -> None:
