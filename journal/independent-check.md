@@ -25,7 +25,7 @@ One table of ten rows had the extreme values of every type. Counts are from the 
 | Difference | Decision |
 |---|---|
 | `COMMIT` after an error kept the block's settings | An error aborts the block. Undoing the settings but accepting statements would silently leave mode `exact`. |
-| Without a table, one unsupported function sent the whole query to DuckDB: `substring('hello', -1, 3)` was `o` | A list of allowed constructs. The first list let 9 of 45 further expressions differ, such as `b'10'`, so it was narrowed. Some invalid input, such as `1 = true` beside `version()`, is still answered. Queries of catalog tables are not restricted. |
+| Without a table, one unsupported function sent the whole query to DuckDB: `substring('hello', -1, 3)` was `o` | A list of allowed constructs. The first list let 10 of 45 further expressions differ, such as `b'10'`, so it was narrowed. Some invalid input, such as `1 = true` beside `version()`, is still answered. Queries of catalog tables are not restricted. |
 | A `TIMESTAMP` column was UTC against `TIMESTAMPTZ` | It is in the session's zone. |
 | An offset in a `TIMESTAMP` literal was applied | Discarding every offset would miss a row by the text that inserted it, since ingest applies offsets. Refusing every offset would break drivers that append the session's. So UTC's and the session's are discarded, and others are refused. |
 | `LIKE '%\\'` missed a trailing backslash | Fixed. |
