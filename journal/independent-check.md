@@ -29,6 +29,7 @@ One table of ten rows had the extreme values of every type. Counts are from the 
 | A `TIMESTAMP` column was UTC against `TIMESTAMPTZ` | It is in the session's zone. |
 | An offset in a `TIMESTAMP` literal was applied | Discarding every offset would miss a row by the text that inserted it, since ingest applies offsets. Refusing every offset would break drivers that append the session's. So UTC's and the session's are discarded, and others are refused. |
 | `LIKE '%\\'` missed a trailing backslash | Fixed. |
+| `SUM(x - 1e16)` was 0 for 1e16 and 1e16 + 2; `AVG` and a percentile lost the same digits | Fixed. |
 
 These remain:
 
@@ -71,6 +72,7 @@ Two faults of reruns were known from the design:
 | Subject | Inputs | Result |
 |---|---|---|
 | `may_be_empty`, selection, `MIN` and `MAX` | 672 queries of 1.5M rows: `model` and `auto`, before and after `OPTIMIZE` | No missing or unmarked group, and no wrong selection or extreme with `max_error_met`. Without a filter, the models' extremes are exact for the table but not for each group. |
+| A sum over a subquery's `LIMIT` | 2 queries | 2,178 [2,178, 2,178] for 1,314. Mode `model` now refuses with `needs_exact`. |
 | `answer_columns = off` | 7 queries | As specified. `SELECT DISTINCT` in mode `model` has no half-width, so only the notice marks its empty groups. |
 | Sessions of a dropped or changed user | 11 requests | All refused |
 | Text in `draftmark sql` | 19 values in 3 formats | All stayed text |
