@@ -5,14 +5,13 @@ from functools import cached_property
 import msgspec
 import pyarrow as pa
 
-from draftmark.model.columns import UNLISTED_TEXT, ColumnSummary, list_value_ranges
+from draftmark.model.columns import UNLISTED_TEXT, ColumnSummary, map_value_ranges
 from draftmark.model.container import Arrays
 from draftmark.model.dictionaries import CodeMap
 from draftmark.model.key_tables import KeyTable
 from draftmark.model.keys import load_key_set
 from draftmark.model.weights import WeightSet
 from draftmark.schema import TableSchema
-from draftmark.storage_types import StorageType
 
 
 class ModelHeader(msgspec.Struct):
@@ -53,8 +52,7 @@ class Model:
 
     @cached_property
     def value_ranges(self) -> dict[str, list[tuple[float, float]]]:
-        """Sorted half-open ranges that cover each numeric or timestamp column, NULL included."""
-        return {each.name: list_value_ranges(each) for each in self.summaries if each.type is not StorageType.TEXT}
+        return map_value_ranges(self.summaries)
 
     def describe_contents(self) -> str:
         raise NotImplementedError

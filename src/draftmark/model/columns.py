@@ -83,9 +83,14 @@ def merge_summaries(schema: TableSchema, parts: Sequence[tuple[Sequence[ColumnSu
     return merged
 
 
-def list_value_ranges(summary: ColumnSummary) -> list[tuple[float, float]]:
-    numbers = [(summary.minimum, math.nextafter(summary.maximum, math.inf))] * (summary.minimum <= summary.maximum)
-    return [(NULL_VALUE, LOWEST_NUMBER)] * (summary.null_count > 0) + numbers
+def map_value_ranges(summaries: Sequence[ColumnSummary]) -> dict[str, list[tuple[float, float]]]:
+    """Return sorted half-open ranges that cover each numeric or timestamp column, NULL included."""
+    return {
+        each.name: [(NULL_VALUE, LOWEST_NUMBER)] * (each.null_count > 0)
+        + [(each.minimum, math.nextafter(each.maximum, math.inf))] * (each.minimum <= each.maximum)
+        for each in summaries
+        if each.type is not StorageType.TEXT
+    }
 
 
 def get_time_index(schema: TableSchema) -> int:

@@ -1,22 +1,24 @@
 """A box of a query in the form that all models share, and what remains of it in one model."""
 
 from bisect import bisect_right
+from collections.abc import Collection
 from typing import Generic, TypeVar
 
 import numpy as np
 
-from draftmark.model.base_model import Model
 from draftmark.model.cells.time_groups import TimeSegments, cut_segments
 from draftmark.model.dictionaries import NULL_CODE
 from draftmark.model.key_tables import KeyTable
+from draftmark.model.query.delta_runs import CodeMaps, DeltaRun
 from draftmark.model.query.group_ids import REJECTED, add_digits
 from draftmark.model.query.grouping import Grouping, check_group_count
 from draftmark.model.query.regions import ALL_VALUES, ONLY_NULL, Box, RangeSet
 from draftmark.model.query.table_index import IndexedModel
+from draftmark.model.window_model import WindowModel
 
 _MAX_TIME_US = 2.0**62
 
-_Model = TypeVar("_Model", bound=Model, covariant=True)
+_Model = TypeVar("_Model", bound=WindowModel | DeltaRun, covariant=True)
 
 
 def _convert_times(times: object) -> np.ndarray:
@@ -57,7 +59,7 @@ class Conjunction:
         digits[self.accepted_codes[name]] = self.accepted_codes[name] * stride
         return digits
 
-    def find_segments(self, model: Model) -> tuple[slice, bool]:
+    def find_segments(self, model: WindowModel | DeltaRun) -> tuple[slice, bool]:
         """Return the sorted segments that overlap the model's times, and whether one of them holds all its rows."""
         if not self._time_column:
             return slice(0, 1), True
@@ -128,13 +130,23 @@ class Restriction(Generic[_Model]):
         is_in_base = name in self.conjunction.grouping.strides and name not in self.positions
         return np.minimum(digits, 0) if is_in_base else digits
 
-    def select_keys(self, table: KeyTable) -> tuple[np.ndarray, np.ndarray]:
-        """Return the ascending keys that pass the conditions on the columns that they determine, and their ids."""
-        keys = table.list_candidates(self.codes)
-        ids, is_filtered = np.full(len(keys), self.base_id), False
+    def translate_codes(self, names: Collection[str], code_maps: CodeMaps) -> dict[str, np.ndarray]:
+        """Return the `codes` of the columns `names` for the member of a run that has `code_maps`."""
+        accepted_codes = self.conjunction.accepted_codes
+        all_codes = {name: code_maps[name].find_indices(accepted_codes[name]) for name in self.codes if name in names}
+        return {name: codes[codes >= 0] for name, codes in all_codes.items()}
+
+    def select_keys(self, table: KeyTable, code_maps: CodeMaps | None = None) -> tuple[np.ndarray, np.ndarray]:
+        """Return the ascending keys that pass the conditions on the columns that they determine, and their ids.
+
+        `code_maps` are those of the member of a run that `table` belongs to.
+        """
+        keys = table.list_candidates(self.translate_codes(table.key_codes, code_maps) if code_maps else self.codes)
+        ids, is_filtered = np.empty(len(keys), np.int64), False
+        ids.fill(self.base_id)
         for name, (key_column, mapping) in table.attributes.items():
             if name in self.codes or name in self.positions:
-                codes = self.code_maps[name].codes
+                codes = (code_maps or self.code_maps)[name].codes
                 codes = codes if key_column == name else codes.take(mapping)
                 add_digits(ids, self.get_digits(name), codes, table.key_codes[key_column], keys)
                 is_filtered |= name in self.codes
@@ -142,11 +154,11 @@ class Restriction(Generic[_Model]):
             return keys.take(indices), ids.take(indices)
         return keys, ids
 
-    def list_id_offsets(self, table: KeyTable) -> np.ndarray:
-        """Return the possible sums of the digits that the keys of `table` do not determine."""
+    def list_id_offsets(self, key_columns: Collection[str]) -> np.ndarray:
+        """Return the possible sums of the digits of the columns other than `key_columns`."""
         offsets = np.zeros(1, np.int64)
         for name, positions in self.positions.items():
-            if name not in table.attributes:
+            if name not in key_columns:
                 check_group_count(len(offsets) * len(positions))
                 digits = positions * np.int64(self.conjunction.grouping.strides[name])
                 offsets = np.add.outer(offsets, digits).ravel()

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from itertools import chain
 
 import numpy as np
 
@@ -10,12 +11,14 @@ from draftmark.model.cells.groups import GROUP
 from draftmark.model.dictionaries import NULL_CODE
 from draftmark.model.query.conjunctions import Conjunction
 from draftmark.model.query.delta_plans import DeltaPlan
+from draftmark.model.query.delta_runs import DeltaRun
 from draftmark.model.query.group_ids import IdTable
 from draftmark.model.query.grouping import Grouping, check_group_count
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.points import Points, concatenate_points
 from draftmark.model.query.pools import SamplePool, WindowPool, pool_deltas
 from draftmark.model.query.regions import ALL_NUMBERS, Box, intersect_boxes
+from draftmark.model.query.table_index import IndexedModel
 from draftmark.model.query.window_plans import WindowPlan
 from draftmark.query_budget import charge_bytes, check_budget
 from draftmark.sql.aggregation import Predicate
@@ -26,6 +29,25 @@ _MAX_FILTER_COUNT = 8
 _MAX_PART_COUNT = 1024
 _MAX_UNIT_RATIO = 2.0**400  # Of a column's largest value to the unit, so that no sum of squares overflows.
 _POINT_BYTES = 200  # For each column of a collected point, with the copies that an aggregate makes.
+
+
+def _plan_run(
+    conjunction: Conjunction, run: IndexedModel[DeltaRun], parts: list[IndexedModel[DeltaRun]]
+) -> list[DeltaPlan]:
+    """Plan a run as one model, unless the time range omits most of its rows, or the totals of a part are exact."""
+    if (restriction := conjunction.restrict_to(run)) is None:
+        return []
+    plan = DeltaPlan(restriction)
+    if restriction.covers_time or not parts:
+        return [plan]
+    row_count, has_whole_part = 0, False
+    for part in parts:
+        segments, covers_time = conjunction.find_segments(part.model)
+        row_count += part.model.row_count * (segments.start < segments.stop)
+        has_whole_part |= covers_time
+    if 2 * row_count > run.model.row_count and not (has_whole_part and plan.filters_only_keys):
+        return [plan]
+    return [DeltaPlan(each) for part in parts if (each := conjunction.restrict_to(part))]
 
 
 class FilterPlan:
@@ -55,7 +77,10 @@ class FilterPlan:
     def list_ids(self) -> list[np.ndarray]:
         """Return the ids of all groups that may have a row."""
         ids = [plan.list_ids().ravel() for plan in self.mixtures] + [pool.ids.ravel() for pool in self.pools]
-        return ids + [plan.matches[1] for plan in self.exact_deltas]
+        return ids + self.list_exact_ids()
+
+    def list_exact_ids(self) -> list[np.ndarray]:
+        return [ids for plan in self.exact_deltas for _, _, ids, _ in plan.matches]
 
     def find_value_range(self, name: str) -> tuple[float, float]:
         """Return limits on the matching values of a numeric or timestamp column, or (0, 0) if there are none."""
@@ -94,13 +119,13 @@ class FilterPlan:
 
     def collect_points(self, table: IdTable, names: Sequence[str]) -> tuple[Points, float]:
         """Return the matching points, and the most rows that a point can stand for, or 0 if all rows are points."""
-        plans: list[WindowPlan | DeltaPlan] = [*self.windows, *self.deltas]
         parts = []
-        for plan in plans:
-            parts.append(plan.collect_points(table, names))
-            charge_bytes(_POINT_BYTES * len(names) * len(parts[-1].groups), "the sampled rows")
+        window_parts = (plan.collect_points(table, names) for plan in self.windows)
+        for part in chain(window_parts, *(plan.collect_points(table, names) for plan in self.deltas)):
+            charge_bytes(_POINT_BYTES * len(names) * len(part.groups), "the sampled rows")
+            parts.append(part)
         multiplicities = [1 / plan.model.mixture.sample.rate for plan in self.windows if not plan.has_exact_bins(names)]
-        multiplicities += [plan.model.grains[0] for plan in self.deltas]
+        multiplicities += [plan.run.max_contributions[0] for plan in self.deltas]
         return concatenate_points(parts, names), max(multiplicities, default=0.0)
 
     def _exclude_null(self, name: str) -> Box:
@@ -108,15 +133,17 @@ class FilterPlan:
         return {name: ALL_NUMBERS if dictionary is None else np.arange(len(dictionary)) != NULL_CODE}
 
     def _plan_deltas(self, conjunction: Conjunction) -> None:
-        plans = [DeltaPlan(each) for delta in self._index.deltas if (each := conjunction.restrict_to(delta))]
-        self.deltas += plans
-        self.exact_deltas += [plan for plan in plans if plan.model.is_exact]
-        self.pools += pool_deltas([plan for plan in plans if not plan.model.is_exact])
+        plans = [plan for run, parts in self._index.delta_runs for plan in _plan_run(conjunction, run, parts)]
+        exact_plans = [plan for plan in plans if plan.run.is_exact and plan.matches]
+        sampled_plans = [plan for plan in plans if not plan.run.is_exact]
+        self.deltas += exact_plans + sampled_plans
+        self.exact_deltas += exact_plans
+        self.pools += pool_deltas(sampled_plans)
 
     def _plan_windows(self, conjunction: Conjunction) -> None:
         for window in self._index.windows:
             restriction = conjunction.restrict_to(window)
-            if restriction and (key_count := len((plan := WindowPlan(restriction)).selected_keys[0])):
+            if restriction and (key_count := len((plan := WindowPlan(restriction)).keys)):
                 check_group_count(key_count * plan.part_count, 16 * 2**20)
                 self.windows.append(plan)
                 is_affordable = plan.part_count == 1 or self._part_count + plan.part_count <= _MAX_PART_COUNT

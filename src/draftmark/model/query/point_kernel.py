@@ -1,6 +1,6 @@
 """The kernels that add points to groups: exactly, or as a ratio estimate within each stratum's exact totals.
 
-A stratum is the rows of the keys that share a group's key columns. Arrays by kind follow the kinds of weights.py.
+A stratum is the rows of the keys that share a group's key columns.
 """
 
 from typing import NamedTuple
@@ -11,28 +11,42 @@ from draftmark.model.cells.groups import Triple, add_errors, add_moments, add_tr
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.format.model import COUNT, SUM, VALID
 from draftmark.model.jit import compile_helper, compile_hot_kernel
-from draftmark.model.query.point_scan import OBSERVED, PRODUCTS, SAMPLED, SQUARES
+from draftmark.model.query.point_scan import OBSERVED, PRODUCTS, SAMPLED, SQUARES, TOTAL
 from draftmark.model.simd.lanes import Record
 from draftmark.model.weights import NEGATIVE, NOT_NULL, ONE, POSITIVE
 
 _MAX_PRIOR_POINTS = 4.0  # The prior weighs at most this many of a group's own points, whatever other groups' values.
-_PSEUDO_POINT_COUNT = (
-    2.5  # Matching and other points that each variance includes, as Agresti and Coull's interval does.
-)
+_PSEUDO_POINT_COUNT = 3.0  # Matching and other points that each variance includes, as in Agresti and Coull's interval.
 _VARIANCE_MARGIN = 1.2  # Variances are themselves estimates, and the promise is a floor on coverage, not an average.
 _LIMIT_DEVIATION_COUNT = 1.9  # No standard deviation need exceed the distance to the farther hard limit over this.
+# If strata expect x matching points each, under 5% of them hide over 20x. Pseudo-points of 6x cover that.
+_CONCENTRATION_FACTOR = 6.0
+_MIN_PSEUDO_POINT_ROW_COUNT = 1.5
 _TINY = 1e-300
+
+# One for each kind of weights.py. `slot` indexes the sums; it is -1 for a weight that is zero. Without totals, the
+# ratio is to the stratum's row count. The maxima are those of one matching point and of one matching row.
+KIND = np.dtype([("slot", "i8"), ("has_totals", "i8"), ("max_contribution", "f8"), ("max_value", "f8")])
+
+# The fields of the priors, over all strata: the ratio, a bound on it, and the size of the typical matching point.
+_SHARE, _POINT_SIZE, _MAX_SHARE = range(3)
 
 
 class Pool(NamedTuple):
-    totals: np.ndarray  # [stratum, kind]
-    stratum_sums: np.ndarray  # [stratum, *SUMS_SHAPE]: of all points.
-    group_indices: np.ndarray  # [stratum, combination of the other grouped columns]
+    strata: np.ndarray  # [stratum, slot, field]: of all points.
+    group_indices: np.ndarray  # [combination of the other grouped columns, stratum]
     time_groups: np.ndarray  # Those that the rows can lie in.
-    has_totals: np.ndarray  # [kind]. Without, the ratio is to the stratum's row count.
-    max_contributions: np.ndarray  # [kind]: of one matching point.
-    max_values: np.ndarray  # [kind]: of one matching row.
+    kinds: np.ndarray  # KIND
     is_whole: bool  # Whether every row of a stratum lies in its only group.
+
+
+class _Cell(NamedTuple):
+    """One group of one stratum. Each array is [slot, field]."""
+
+    sums: np.ndarray
+    stratum: np.ndarray
+    priors: np.ndarray
+    pseudo_point_count: float
 
 
 class _Ratio(NamedTuple):
@@ -73,121 +87,134 @@ def add_exact_count(row_count: float, index: int, groups: np.ndarray) -> None:
 
 
 @compile_hot_kernel
-def add_totals(source: np.ndarray, keys: np.ndarray, strata: np.ndarray, kind: int, totals: np.ndarray) -> None:
-    for index in range(len(keys)):
-        totals[np.uint32(strata[index]), kind] += source[np.uint64(keys[index])]
+def add_totals(
+    totals: np.ndarray, keys: np.ndarray, indices: np.ndarray, scale: float, slot: int, strata: np.ndarray
+) -> None:
+    for position in range(len(keys)):
+        strata[np.uint32(indices[position]), slot, TOTAL] += scale * totals[np.uint64(keys[position])]
+
+
+@compile_hot_kernel
+def add_key_sums(
+    sums: np.ndarray, keys: np.ndarray, indices: np.ndarray, scale: float, slot: int, strata: np.ndarray
+) -> None:
+    for position in range(len(keys)):
+        source, target = sums[np.uint64(keys[position])], strata[np.uint32(indices[position]), slot]
+        for field, factor in enumerate((scale, scale * scale, scale, scale)):
+            target[field] += factor * source[field]
 
 
 @compile_helper
-def _estimate_ratio(pool: Pool, stratum: int, sums: np.ndarray, prior_shares: np.ndarray, kind: int) -> _Ratio:
-    has_total, row_count = pool.has_totals[kind], pool.totals[stratum, ONE]
-    divisor_kind, multiplicity = kind if has_total else ONE, pool.max_contributions[ONE]
-    total, divisors = pool.totals[stratum, divisor_kind], pool.stratum_sums[stratum]
-    if (has_total and (pool.is_whole or total == 0)) or pool.max_values[kind] == 0:
-        total *= pool.max_values[kind] > 0
+def _estimate_ratio(pool: Pool, cell: _Cell, kind: Record) -> _Ratio:
+    if kind.slot < 0:
+        return _Ratio(0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0)
+    sums, divisors, prior = cell.sums[kind.slot], cell.stratum[kind.slot * kind.has_totals], cell.priors[kind.slot]
+    total, row_count, multiplicity = divisors[TOTAL], cell.stratum[0, TOTAL], pool.kinds[ONE].max_contribution
+    if kind.has_totals and (pool.is_whole or total == 0):
         return _Ratio(total, total, total, 0.0, 0.0, 0.0, 0.0)
-    high = min(total if has_total else np.inf, row_count * pool.max_values[kind])
-    low, contribution = min(sums[OBSERVED, kind], high), pool.max_contributions[kind]
-    mean_divisor = multiplicity * total / row_count
-    prior_mass = min(max(contribution, mean_divisor), _MAX_PRIOR_POINTS * mean_divisor) if has_total else multiplicity
-    inverse = 1 / (divisors[SAMPLED, divisor_kind] + prior_mass)
-    share, scale = (sums[SAMPLED, kind] + prior_mass * prior_shares[kind]) * inverse, max(1.0, total * inverse)
+    high = min(total if kind.has_totals else np.inf, row_count * kind.max_value)
+    low, mean_size = min(sums[OBSERVED], high), multiplicity * total / row_count
+    prior_mass = (
+        min(max(kind.max_contribution, mean_size), _MAX_PRIOR_POINTS * mean_size) if kind.has_totals else mean_size
+    )
+    inverse = 1 / (divisors[SAMPLED] + prior_mass)
+    share, scale = (sums[SAMPLED] + prior_mass * prior[_SHARE]) * inverse, max(1.0, total * inverse)
     estimate = min(max(total * share, low), high)
-    point_size = (sums[SQUARES, kind] + contribution**2) / (sums[SAMPLED, kind] + contribution + _TINY)
-    if has_total:
-        other_squares = max(divisors[SQUARES, kind] - sums[SQUARES, kind], 0.0)
-        variance = (1 - share) ** 2 * sums[SQUARES, kind] + share * (share * other_squares)
-        other_size = (other_squares + prior_mass**2) / (
-            max(divisors[SAMPLED, kind] - sums[SAMPLED, kind], 0.0) + prior_mass
-        )
-        extra_variance = _PSEUDO_POINT_COUNT * (
-            (1 - share) * point_size**2 + share * min(other_size, contribution) ** 2
-        )
-        extra_variance += (share * other_size) ** 2 * (other_size > contribution)
+    prior_size = max(prior[_POINT_SIZE], min(prior_mass, kind.max_contribution) * kind.has_totals)
+    point_size = (sums[SQUARES] + prior_size**2) / (sums[SAMPLED] + prior_size + _TINY)
+    if kind.has_totals:
+        other_squares = abs(divisors[SQUARES] - sums[SQUARES])
+        other_size = (other_squares + prior_mass**2) / (abs(divisors[SAMPLED] - sums[SAMPLED]) + prior_mass)
+        variance = (1 - share) ** 2 * sums[SQUARES] + share * (share * other_squares)
+        pseudo_square = ((1 - share) * point_size) ** 2 + (share * other_size) ** 2
     else:
-        variance = sums[SQUARES, kind] - share * (2 * sums[PRODUCTS, kind] - share * divisors[SQUARES, ONE])
-        extra_variance = _PSEUDO_POINT_COUNT * (point_size**2 + (share * multiplicity) ** 2)
-    variance, extra_variance = max(variance, 0.0) * scale**2, extra_variance * scale**2
-    max_variance = (max(estimate - low, high - estimate) / _LIMIT_DEVIATION_COUNT) ** 2 / _VARIANCE_MARGIN
+        variance = abs(sums[SQUARES] - share * (2 * sums[PRODUCTS] - share * divisors[SQUARES]))
+        pseudo_square = point_size**2 + (share * multiplicity) ** 2
+    variance, extra_variance = variance * scale**2, cell.pseudo_point_count * pseudo_square * scale**2
+    max_variance = max(estimate - low, high - estimate) ** 2 * (1 / _LIMIT_DEVIATION_COUNT**2 / _VARIANCE_MARGIN)
     if not variance + extra_variance < max_variance:
         return _Ratio(estimate, low, high, share, 0.0, 0.0, max_variance)
     return _Ratio(estimate, low, high, share, scale, variance, extra_variance)
 
 
 @compile_helper
-def _compute_covariance(pool: Pool, stratum: int, sums: np.ndarray, valid: _Ratio, part: _Ratio, kind: int) -> float:
+def _compute_covariance(pool: Pool, cell: _Cell, valid: _Ratio, part: _Ratio, kind: Record) -> float:
     """Return the covariance of the count of values and the `part` of their sum that has the `kind`."""
-    divisors, products = pool.stratum_sums[stratum], sums[PRODUCTS, kind]
-    if pool.has_totals[kind]:
-        other_products = max(divisors[PRODUCTS, kind] - products, 0.0)
+    if part.scale * valid.scale == 0:
+        return 0.0
+    products, valid_kind = cell.sums[kind.slot, PRODUCTS], pool.kinds[NOT_NULL]
+    if kind.has_totals:
+        other_products = max(cell.stratum[kind.slot, PRODUCTS] - products, 0.0)
         covariance = (1 - part.share) * (1 - valid.share) * products + part.share * valid.share * other_products
     else:
-        squares = divisors[SQUARES, NOT_NULL if pool.has_totals[NOT_NULL] else ONE]
-        covariance = (1 - valid.share) * products + part.share * (valid.share * squares - sums[SQUARES, NOT_NULL])
+        squares = valid.share * cell.stratum[0, SQUARES] - cell.sums[valid_kind.slot, SQUARES]
+        covariance = (1 - valid.share) * products + part.share * squares
     return covariance * part.scale * valid.scale
 
 
 @compile_helper
-def _add_group(
-    pool: Pool, stratum: int, sums: np.ndarray, prior_shares: np.ndarray, count_kind: int, group: Record
-) -> None:
-    count = _estimate_ratio(pool, stratum, sums, prior_shares, count_kind)
-    valid = _estimate_ratio(pool, stratum, sums, prior_shares, np.int64(NOT_NULL))
-    plus = _estimate_ratio(pool, stratum, sums, prior_shares, np.int64(POSITIVE))
-    minus = _estimate_ratio(pool, stratum, sums, prior_shares, np.int64(NEGATIVE))
+def _add_cell(pool: Pool, cell: _Cell, counts_values: bool, group: Record) -> None:
+    kinds = pool.kinds
+    count = _estimate_ratio(pool, cell, kinds[NOT_NULL if counts_values else ONE])
+    valid = count if counts_values or kinds[NOT_NULL].slot == 0 else _estimate_ratio(pool, cell, kinds[NOT_NULL])
+    plus, minus = _estimate_ratio(pool, cell, kinds[POSITIVE]), _estimate_ratio(pool, cell, kinds[NEGATIVE])
     estimates = count.estimate, valid.estimate, plus.estimate - minus.estimate
     lows, highs = (count.low, valid.low, plus.low - minus.high), (count.high, valid.high, plus.high - minus.low)
     _add_estimate(group, estimates, plus.estimate + minus.estimate, lows, highs)
-    mean = min(max(estimates[SUM] / (valid.estimate + _TINY), -pool.max_values[NEGATIVE]), pool.max_values[POSITIVE])
-    covariance = _compute_covariance(pool, stratum, sums, valid, plus, np.int64(POSITIVE))
-    covariance -= _compute_covariance(pool, stratum, sums, valid, minus, np.int64(NEGATIVE))
-    variance, extra, valid_extra = (
-        plus.variance + minus.variance,
-        plus.extra_variance + minus.extra_variance,
-        mean**2 * valid.extra_variance,
-    )
+    mean = min(max(estimates[SUM] / (valid.estimate + _TINY), -kinds[NEGATIVE].max_value), kinds[POSITIVE].max_value)
+    covariance = _compute_covariance(pool, cell, valid, plus, kinds[POSITIVE])
+    covariance -= _compute_covariance(pool, cell, valid, minus, kinds[NEGATIVE])
+    variance, extra = plus.variance + minus.variance, plus.extra_variance + minus.extra_variance
     residual_variance = max(variance - 2 * mean * covariance + mean**2 * valid.variance, 0.0)
-    residual_variance += extra + valid_extra - np.sqrt(extra) * np.sqrt(valid_extra)
     variances = (
         _VARIANCE_MARGIN * (count.variance + count.extra_variance),
         _VARIANCE_MARGIN * (variance + extra),
-        _VARIANCE_MARGIN * residual_variance,
+        _VARIANCE_MARGIN * (residual_variance + max(extra, mean**2 * valid.extra_variance)),
     )
     add_errors(group, mean, variances, (0.0, 0.0, 0.0))
 
 
 @compile_helper
-def _measure_prior_shares(pool: Pool, sums: np.ndarray, shares: np.ndarray) -> None:
-    """Fill the zeroed shares[combination, index in pool.time_groups, kind] with the ratios over all strata."""
+def _measure_priors(pool: Pool, sums: np.ndarray, priors: np.ndarray) -> None:
+    """Fill priors[combination, index in pool.time_groups, slot, field]."""
     unlisted = len(sums) - 1
-    for combination in range(shares.shape[0]):
-        for index, time_group in enumerate(pool.time_groups):
-            for kind in range(4):
-                shares[combination, index, kind] = sums[unlisted, time_group, SAMPLED, kind] / shares.shape[0]
-            for group in pool.group_indices[:, combination]:
-                for kind in range(4 * (group != unlisted)):
-                    shares[combination, index, kind] += sums[group, time_group, SAMPLED, kind]
-    for kind in range(4):
-        divisor_kind, divisor = kind if pool.has_totals[kind] else ONE, _TINY
-        for stratum in range(len(pool.totals)):
-            divisor += pool.stratum_sums[stratum, SAMPLED, divisor_kind]
-        for combination in range(shares.shape[0]):
-            for index in range(shares.shape[1]):
-                shares[combination, index, kind] /= divisor
+    for kind_index in range(len(pool.kinds)):
+        kind, divisor = pool.kinds[kind_index], _TINY
+        if kind.slot < (kind_index != ONE):
+            continue
+        for stratum in range(len(pool.strata)):
+            divisor += pool.strata[stratum, kind.slot * kind.has_totals, SAMPLED]
+        for combination in range(len(priors)):
+            for index, time_group in enumerate(pool.time_groups):
+                sampled = sums[unlisted, time_group, kind.slot, SAMPLED] / len(priors)
+                squares = sums[unlisted, time_group, kind.slot, SQUARES] / len(priors)
+                for group in pool.group_indices[combination]:
+                    if group != unlisted:
+                        sampled += sums[np.uint32(group), time_group, kind.slot, SAMPLED]
+                        squares += sums[np.uint32(group), time_group, kind.slot, SQUARES]
+                prior, contribution = priors[combination, index, kind.slot], kind.max_contribution
+                prior[_SHARE], prior[_MAX_SHARE] = sampled / divisor, (sampled + 3 * contribution) / (divisor + 1)
+                prior[_POINT_SIZE] = (squares + contribution**2) / (sampled + contribution + _TINY)
 
 
 @compile_hot_kernel
 def add_sample_estimates(
-    pool: Pool, sums: np.ndarray, count_kind: int, prior_shares: np.ndarray, groups: np.ndarray
+    pool: Pool, sums: np.ndarray, counts_values: bool, priors: np.ndarray, groups: np.ndarray
 ) -> None:
-    """Estimate each group of each stratum, sampled or not, from `sums` [group, time group, *SUMS_SHAPE].
+    """Estimate each group of each stratum, sampled or not, from `sums` [group, time group, slot, field].
 
-    A group with few points leans toward the ratio of all strata, for which `prior_shares` is zeroed scratch space.
+    A group with few points leans toward the ratio of all strata, for which `priors` is scratch space.
     """
-    _measure_prior_shares(pool, sums, prior_shares)
-    for stratum in range(len(pool.totals)):
-        for combination in range(pool.group_indices.shape[1]):
-            group = pool.group_indices[stratum, combination]
-            for index in range(len(pool.time_groups) * (group < len(groups) - 1)):
-                time_group, shares = pool.time_groups[index], prior_shares[combination, index]
-                _add_group(pool, stratum, sums[group, time_group], shares, count_kind, groups[group, time_group])
+    _measure_priors(pool, sums, priors)
+    rate = 1 / pool.kinds[ONE].max_contribution
+    for combination in range(len(pool.group_indices)):
+        for stratum, group in enumerate(pool.group_indices[combination]):
+            row_count = pool.strata[stratum, 0, TOTAL]
+            for index in range(len(pool.time_groups) if group < len(groups) - 1 and row_count > 0 else 0):
+                time_group, own_priors = pool.time_groups[index], priors[combination, index]
+                hidden_count = max(
+                    _CONCENTRATION_FACTOR * own_priors[0, _MAX_SHARE] * row_count, _MIN_PSEUDO_POINT_ROW_COUNT
+                )
+                pseudo_point_count = _PSEUDO_POINT_COUNT * min(hidden_count * rate, 1.0) ** 2
+                cell = _Cell(sums[group, time_group], pool.strata[stratum], own_priors, pseudo_point_count)
+                _add_cell(pool, cell, counts_values, groups[group, time_group])

@@ -5,32 +5,48 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.columns import NULL_VALUE
-from draftmark.model.jit import compile_helper, compile_kernel
+from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
 from draftmark.model.query.group_ids import add_digit, find_index
 from draftmark.model.search import count_below, count_not_above
+from draftmark.model.weights import POSITIVE, evaluate_weight
 
 # Over a group's points: the Horvitz-Thompson sum of a weight, the estimate of its variance, that of its covariance with
-# the count, and the plain sum. Each has an item for the kinds ONE, NOT_NULL, POSITIVE and NEGATIVE of one column.
-SAMPLED, SQUARES, PRODUCTS, OBSERVED = range(4)
-SUMS_SHAPE = (4, 4)
+# the count, and the plain sum. In place of the last, a stratum has its exact total.
+SAMPLED, SQUARES, PRODUCTS, OBSERVED, FIELD_COUNT = range(5)
+TOTAL = OBSERVED
 
 # The kinds of steps. Comparisons come first, and test all points of a block at once. The others add digits to ids.
-COMPARE_KEYS, COMPARE_VALUES, LOOK_UP_KEY, LOOK_UP_TEXT, SEARCH_VALUE = range(5)
+COMPARE_VALUES, LOOK_UP_KEY, LOOK_UP_TEXT, SEARCH_VALUE = range(4)
+
+NO_KEY = (-1, 0)  # Otherwise, a scan's `key` is a row of PointSource.keys and the only key in it that passes.
 
 _BLOCK_SIZE = 512
 
 
-class Scan(NamedTuple):
+class PointSource(NamedTuple):
     values: np.ndarray  # [column, point]
     keys: np.ndarray  # [group column, point]
+    multiplicities: np.ndarray
+    shared_codes: np.ndarray  # Of the codes or keys of all categories.
+    lookups: np.ndarray  # [column, (offset into `shared_codes`, code of NULL)]
+
+
+class Scan(NamedTuple):
+    base_id: int
     time_column: int
     time_ranges: np.ndarray  # [segment, (low, high)], ascending.
     time_groups: np.ndarray  # [segment]
-    # [step, (kind, row of `values` or `keys`, start in `bounds`, stop in `bounds`, offset into `digits`)]. Instead of
-    # the start and stop, COMPARE_KEYS has a range of keys, and LOOK_UP_TEXT has the code of NULL.
+    # [step, (kind, column, start in `bounds`, stop in `bounds`, offset into `digits`)]. In place of the start,
+    # LOOK_UP_KEY has the row of PointSource.keys.
     steps: np.ndarray
     bounds: np.ndarray
     digits: np.ndarray
+
+
+class _Block(NamedTuple):
+    flags: np.ndarray
+    points: np.ndarray
+    ids: np.ndarray
 
 
 @compile_helper
@@ -40,113 +56,147 @@ def _compare_range(values: np.ndarray, low: float, high: float, flags: np.ndarra
 
 
 @compile_helper
-def _compare_block(scan: Scan, first: int, flags: np.ndarray) -> bool:
+def _compare_block(source: PointSource, scan: Scan, key: tuple[int, int], first: int, flags: np.ndarray) -> bool:
     """Set `flags` for the points from `first` on that pass the comparisons. Return whether there is one."""
-    for index in range(len(flags)):
-        flags[index] = 1
+    has_match = key[0] < 0
+    if has_match:
+        for index in range(len(flags)):
+            flags[index] = 1
+    else:
+        keys, accepted_key = source.keys[key[0]][first:], np.int32(key[1])
+        for index in range(len(flags)):
+            has_match |= keys[index] == accepted_key
+            flags[index] = keys[index] == accepted_key
     for step in range(len(scan.steps)):
-        kind, row, start, stop = scan.steps[step, 0], scan.steps[step, 1], scan.steps[step, 2], scan.steps[step, 3]
-        if kind == COMPARE_KEYS:
-            _compare_range(scan.keys[row][first:], np.int32(start), np.int32(stop), flags)
-        elif kind == COMPARE_VALUES:
-            for position in range(start, stop, 2):
-                _compare_range(scan.values[row][first:], scan.bounds[position], scan.bounds[position + 1], flags)
-        else:
+        if scan.steps[step, 0] != COMPARE_VALUES or not has_match:
             break
-        has_match = False
+        values, has_match = source.values[scan.steps[step, 1]][first:], False
+        for position in range(scan.steps[step, 2], scan.steps[step, 3], 2):
+            _compare_range(values, scan.bounds[position], scan.bounds[position + 1], flags)
         for index in range(len(flags)):
             has_match |= flags[index] == 3
             flags[index] = flags[index] == 3
-        if not has_match:
-            return False
-    return True
+    return has_match
 
 
 @compile_helper
-def _select_block(scan: Scan, first: int, flags: np.ndarray, points: np.ndarray, ids: np.ndarray) -> int:
-    """Fill `points` and `ids` with the matches among the len(flags) points from `first` on, and return their count."""
-    count = np.uint64(0)
-    for index in range(len(flags) if _compare_block(scan, first, flags) else 0):
-        points[count] = first + index
-        count += np.uint64(flags[index])
-    for index in range(np.int64(count)):
-        ids[index] = 0
+def _add_step_digits(source: PointSource, scan: Scan, step: np.ndarray, points: np.ndarray, ids: np.ndarray) -> None:
+    kind, values, digits = step[0], source.values[step[1]], scan.digits[step[4] :]
+    offset, null_code = source.lookups[step[1], 0], source.lookups[step[1], 1]
+    if kind == LOOK_UP_KEY:
+        keys = source.keys[step[2]]
+        for index in range(len(ids)):
+            code = source.shared_codes[np.uint64(offset + keys[points[index]])]
+            ids[index] = add_digit(ids[index], digits[np.uint32(code)])
+    elif kind == LOOK_UP_TEXT:
+        for index in range(len(ids)):
+            value = values[points[index]]
+            code = source.shared_codes[np.uint64(offset + (null_code if value == NULL_VALUE else np.int64(value)))]
+            ids[index] = add_digit(ids[index], digits[np.uint32(code)])
+    elif kind == SEARCH_VALUE:
+        bounds = scan.bounds[step[2] : step[3]]
+        for index in range(len(ids)):
+            ids[index] = add_digit(ids[index], digits[count_not_above(bounds, values[points[index]])])
+
+
+@compile_hot_kernel
+def _select_block(source: PointSource, scan: Scan, key: tuple[int, int], first: int, stop: int, block: _Block) -> int:
+    """Fill `block` with the points from `first` on that pass the comparisons, and their ids. Return their count."""
+    count, flags = 0, block.flags[: stop - first]
+    for index in range(len(flags) if _compare_block(source, scan, key, first, flags) else 0):
+        block.points[np.uint64(count)] = first + index
+        count += flags[index]
+    for index in range(count):
+        block.ids[index] = scan.base_id
     for step in range(len(scan.steps)):
-        kind, row, start, stop = scan.steps[step, 0], scan.steps[step, 1], scan.steps[step, 2], scan.steps[step, 3]
-        offset = scan.steps[step, 4]
-        for index in range(np.int64(count) if kind >= LOOK_UP_KEY else 0):
-            if kind == LOOK_UP_KEY:
-                code = np.int64(scan.keys[row, points[index]])
-            elif kind == LOOK_UP_TEXT:
-                value = scan.values[row, points[index]]
-                code = start if value == NULL_VALUE else np.int64(value)
-            else:
-                code = count_not_above(scan.bounds[start:stop], scan.values[row, points[index]])
-            ids[index] = add_digit(ids[index], scan.digits[np.uint64(offset + code)])
-    return np.int64(count)  # type: ignore[return-value]
+        _add_step_digits(source, scan, scan.steps[step], block.points, block.ids[:count])
+    return count
 
 
 @compile_helper
-def _find_span(scan: Scan, segment: int) -> tuple[int, int]:
-    times, (low, high) = scan.values[scan.time_column], scan.time_ranges[segment]
+def _find_span(source: PointSource, scan: Scan, segment: int) -> tuple[int, int]:
+    times, (low, high) = source.values[scan.time_column], scan.time_ranges[segment]
+    if len(times) == 0 or high <= times[0] or low > times[-1]:
+        return 0, 0
     return count_below(times, np.float64(low)), count_below(times, np.float64(high))
 
 
 @compile_helper
-def _add_point(sums: np.ndarray, value: float, multiplicity: float, share: float) -> None:
-    """`sums` is flat. The point passes with the probability `share`."""
-    is_valid = value != NULL_VALUE
-    weights = (1.0, np.float64(is_valid), max(value, 0.0), max(-value, 0.0) if is_valid else 0.0)
-    variance = share * multiplicity * (multiplicity - share)
-    for kind in range(4):
-        sums[4 * SAMPLED + kind] += share * multiplicity * weights[kind]
-        sums[4 * SQUARES + kind] += variance * weights[kind] * weights[kind]
-        sums[4 * PRODUCTS + kind] += variance * weights[kind]
-        sums[4 * OBSERVED + kind] += weights[kind] if share == 1 else 0.0
+def add_weight(sums: np.ndarray, weight: float, row_count: float, variance: float, certain_count: float) -> None:
+    """Add a point that stands for `row_count` rows, with that estimate's `variance`, to sums[field]."""
+    factors = row_count, variance * weight, variance, certain_count
+    for field in range(FIELD_COUNT):
+        sums[field] += weight * factors[field]
 
 
 @compile_helper
-def _sum_points(scan: Scan, base_id: int, table: tuple, source: tuple, sums: np.ndarray, scratch: tuple) -> None:
-    (flags, points, ids), (listed_ids, slots, is_dense), (column, scale, multiplicities) = scratch, table, source
-    for segment in range(len(scan.time_groups)):
-        (start, stop), time_group = _find_span(scan, segment), np.uint64(scan.time_groups[segment])
-        for first in range(start, stop, _BLOCK_SIZE):
-            for index in range(_select_block(scan, first, flags[: stop - first], points, ids)):
-                if ids[index] >= 0:
-                    group = np.uint64(find_index(listed_ids, slots, is_dense, base_id + ids[index]))
-                    value = scale * scan.values[column, points[index]] if column >= 0 else NULL_VALUE
-                    _add_point(sums[group, time_group], value, np.float64(multiplicities[points[index]]), 1.0)
-
-
-@compile_kernel
-def sum_points(scan: Scan, base_id: int, table: tuple, source: tuple, sums: np.ndarray) -> None:
-    """Add to sums[index in the IdTable `table`, time group, flat SUMS_SHAPE].
-
-    `source` has the summed column, or -1 for one that is all NULL, its factor, and the points' multiplicities.
-    """
-    scratch = np.empty(_BLOCK_SIZE, np.uint8), np.empty(_BLOCK_SIZE + 1, np.uint64), np.empty(_BLOCK_SIZE, np.int64)
-    _sum_points(scan, base_id, table, source, sums, scratch)
-
-
-@compile_kernel
-def list_points(scan: Scan, base_id: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """Return the matching points, their ids and their time groups."""
-    flags, points = np.empty(_BLOCK_SIZE, np.uint8), np.empty(_BLOCK_SIZE + 1, np.uint64)
-    ids, matches, count = np.empty(_BLOCK_SIZE, np.int64), np.empty((3, scan.values.shape[1]), np.int64), 0
-    for segment in range(len(scan.time_groups)):
-        start, stop = _find_span(scan, segment)
-        for first in range(start, stop, _BLOCK_SIZE):
-            for index in range(_select_block(scan, first, flags[: stop - first], points, ids)):
-                matches[0, count], matches[1, count] = points[index], base_id + ids[index]
-                matches[2, count] = scan.time_groups[segment]
-                count += ids[index] >= 0
-    return matches[0, :count].copy(), matches[1, :count].copy(), matches[2, :count].copy()
-
-
-@compile_kernel
-def sum_values(
-    groups: np.ndarray, values: np.ndarray, multiplicity: float, shares: np.ndarray, sums: np.ndarray
+def _sum_block(
+    source: PointSource, block: _Block, count: int, table: tuple, summed: tuple, time_group: int, sums: np.ndarray
 ) -> None:
-    """Add points of one multiplicity to sums[group, flat SUMS_SHAPE]."""
+    (listed_ids, slots, is_dense), (column, scale, kinds) = table, summed
+    for index in range(count):
+        if block.ids[index] >= 0:
+            target = sums[np.uint64(find_index(listed_ids, slots, is_dense, block.ids[index])), np.uint64(time_group)]
+            multiplicity = np.float64(source.multiplicities[block.points[index]])
+            variance = multiplicity * (multiplicity - 1)
+            add_weight(target[0], 1.0, multiplicity, variance, 1.0)
+            for slot in range(1, len(kinds)):
+                weight = evaluate_weight(kinds[slot], scale * source.values[np.uint64(column), block.points[index]])
+                add_weight(target[np.uint64(slot)], weight, multiplicity, variance, 1.0)
+
+
+@compile_kernel
+def _allocate_block() -> _Block:
+    return _Block(np.empty(_BLOCK_SIZE, np.uint8), np.empty(_BLOCK_SIZE, np.uint64), np.empty(_BLOCK_SIZE, np.int64))
+
+
+@compile_kernel
+def sum_points(
+    source: PointSource, scan: Scan, key: tuple[int, int], table: tuple, summed: tuple, sums: np.ndarray
+) -> None:
+    """Add the matches to sums[index in the IdTable `table`, time group, index in the kinds, field].
+
+    `summed` has a column, its factor, and the kinds of its weights, of which the first is ONE.
+    """
+    block = _allocate_block()
+    for segment in range(len(scan.time_groups)):
+        start, stop = _find_span(source, scan, segment)
+        for first in range(start, stop, _BLOCK_SIZE):
+            count = _select_block(source, scan, key, first, stop, block)
+            _sum_block(source, block, count, table, summed, scan.time_groups[segment], sums)
+
+
+@compile_kernel
+def list_points(source: PointSource, scan: Scan, key: tuple[int, int]) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Return the matching points, their ids and their time groups."""
+    block, capacity, count = _allocate_block(), len(source.multiplicities), 0
+    points, ids, time_groups = np.empty(capacity, np.int64), np.empty(capacity, np.int64), np.empty(capacity, np.int64)
+    for segment in range(len(scan.time_groups)):
+        start, stop = _find_span(source, scan, segment)
+        for first in range(start, stop, _BLOCK_SIZE):
+            for index in range(_select_block(source, scan, key, first, stop, block)):
+                points[count], ids[count], time_groups[count] = (
+                    block.points[index],
+                    block.ids[index],
+                    scan.time_groups[segment],
+                )
+                count += block.ids[index] >= 0
+    return points[:count], ids[:count], time_groups[:count]
+
+
+@compile_hot_kernel
+def sum_values(
+    groups: np.ndarray, values: np.ndarray, multiplicity: float, shares: np.ndarray, kinds: np.ndarray, sums: np.ndarray
+) -> None:
+    """Add approximate `values`, which pass with the probabilities `shares`, to sums[group, index in `kinds`, field]."""
     for index in range(len(groups)):
-        _add_point(sums[groups[index]], values[index], multiplicity, np.float64(shares[index]))
+        row_count = multiplicity * shares[index]
+        for slot, kind in enumerate(kinds):
+            weight, is_certain = evaluate_weight(kind, values[index]), shares[index] == 1 and kind < POSITIVE
+            add_weight(
+                sums[groups[index], slot],
+                weight,
+                row_count,
+                row_count * (multiplicity - shares[index]),
+                1.0 * is_certain,
+            )

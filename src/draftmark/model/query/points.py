@@ -7,7 +7,7 @@ import numpy as np
 
 
 class PointValues(NamedTuple):
-    """One column. Of a window's sampled row, only the bin is known. NULL is NULL_VALUE."""
+    """One column. Of a window's sampled row, only the bin is known. NULL is NULL_VALUE, and a text its shared code."""
 
     means: np.ndarray
     lows: np.ndarray

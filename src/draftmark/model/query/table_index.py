@@ -14,6 +14,7 @@ from draftmark.model.columns import merge_summaries
 from draftmark.model.dictionaries import CodeMap, share_dictionary
 from draftmark.model.integer_values import ROUNDING_STEP, is_rounding_safe, merge_extents
 from draftmark.model.point_model import PointModel
+from draftmark.model.query.delta_runs import DeltaRun, RunMember
 from draftmark.model.query.regions import Box, split_predicate
 from draftmark.model.window_model import WindowModel
 from draftmark.schema import TableSchema
@@ -23,7 +24,7 @@ from draftmark.storage_types import StorageType
 _OVERFLOW_MARGIN = 1024.0  # Bounds and sampled sums can be many times the true total.
 _PREPARED_PROPERTIES = ("key_tables", "value_ranges", "number_bins")
 
-_Model = TypeVar("_Model", bound=Model, covariant=True)
+_Model = TypeVar("_Model", bound=WindowModel | DeltaRun, covariant=True)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -58,6 +59,23 @@ def _is_listed(condition: RangeCondition | TextCondition, model: Model) -> bool:
     return condition.operator == "in" and not pc.is_in(operands, model.dictionaries[condition.column]).false_count
 
 
+def _build_runs(members: Sequence[RunMember]) -> list[tuple[IndexedModel[DeltaRun], list[IndexedModel[DeltaRun]]]]:
+    """Return the longest runs. One of several sampled models comes with a run of each of them."""
+
+    def index_run(run: DeltaRun) -> IndexedModel[DeltaRun]:
+        return IndexedModel(run, run.code_maps)
+
+    member_lists: dict[tuple, list[RunMember]] = {}
+    for member in members:
+        model = member.model
+        member_lists.setdefault((model.is_exact, len(model.summaries), model.schema.group_columns), []).append(member)
+    runs = []
+    for (is_exact, *_), own_members in member_lists.items():
+        parts = [] if is_exact or len(own_members) == 1 else [index_run(DeltaRun([each])) for each in own_members]
+        runs.append((index_run(DeltaRun(own_members, sums_keys=not is_exact)), parts))
+    return runs
+
+
 class TableIndex:
     """Building one prepares the models that no earlier index had, so that no query has to."""
 
@@ -74,7 +92,8 @@ class TableIndex:
                 self._share_dictionary(summary.name, summary.type, code_maps)
         self.windows = [IndexedModel(each, code_maps[each]) for each in models if isinstance(each, WindowModel)]
         self.windows.sort(key=lambda window: -window.model.row_count)
-        self.deltas = [IndexedModel(each, code_maps[each]) for each in models if isinstance(each, PointModel)]
+        members = [RunMember(each, code_maps[each]) for each in models if isinstance(each, PointModel)]
+        self.delta_runs = _build_runs(members)
         self._truncating_models: dict[str, list[Model]] = {}  # By text column.
         for model in models:
             model.code_maps = code_maps[model]

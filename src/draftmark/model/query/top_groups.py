@@ -6,14 +6,13 @@ from draftmark.model.query.filter_plans import FilterPlan
 from draftmark.model.query.group_ids import IdTable
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.window_plans import WindowPlan
-from draftmark.model.weights import ONE, POSITIVE
 
 _LIMIT_MARGIN = 1 + 1e-6  # Covers the rounding of totals.
 _GUESS_MARGIN = 0.6  # A guess above the true threshold costs a second round.
 
 
 def _limit_keys(plan: WindowPlan, operand: Operand) -> np.ndarray:
-    keys, weights = plan.selected_keys[0], plan.model.mixture.structure.encoding.measure_weights
+    keys, weights = plan.keys, plan.model.mixture.structure.encoding.measure_weights
     row_counts = plan.key_table.row_counts.take(keys).astype(np.float64)
     if operand.column not in weights:
         return row_counts * (operand.column is None)
@@ -36,25 +35,24 @@ def compute_limits(plan: FilterPlan, table: IdTable, operand: Operand) -> np.nda
     limits, max_value = np.zeros(len(table.ids)), 1.0 if operand.column is None else max(operand.maximum, 0.0)
 
     def add_limits(ids: np.ndarray, addends: np.ndarray | float) -> None:
-        np.add.at(limits, table.find_indices(np.ascontiguousarray(ids)), addends)
+        np.add.at(limits, table.find_indices(ids), addends)
 
     for window in plan.mixtures:
         key_limits = _limit_keys(window, operand)
         for ids in window.list_ids():
             add_limits(ids, key_limits)
     for pool in plan.pools:
-        totals, has_totals, _ = pool.sum_totals(operand)
-        has_sums = operand.column is not None and has_totals[POSITIVE]
-        for ids in pool.ids.T:
-            add_limits(ids, totals[:, POSITIVE] * operand.unit if has_sums else totals[:, ONE] * max_value)
-    for delta in plan.exact_deltas:
-        add_limits(delta.matches[1], max_value)
+        stratum_limits = pool.limit_strata(operand)
+        for ids in pool.ids:
+            add_limits(ids, stratum_limits)
+    for ids in plan.list_exact_ids():
+        add_limits(ids, max_value)
     return limits * _LIMIT_MARGIN + 1
 
 
 def guess_threshold(plan: FilterPlan, limits: np.ndarray, top_count: int) -> float:
     """Return a value that the `top_count` largest groups probably exceed, from the samples' share of matching rows."""
-    key_row_count = sum(window.key_table.row_counts.take(window.selected_keys[0]).sum() for window in plan.mixtures)
+    key_row_count = sum(window.key_table.row_counts.take(window.keys).sum() for window in plan.mixtures)
     if all(window.matches_whole_keys for window in plan.mixtures):
         share = 1.0
     else:

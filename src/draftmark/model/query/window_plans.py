@@ -1,7 +1,6 @@
 """One conjunction in one window: its keys, and a part for each value of the columns that they do not determine."""
 
 from collections.abc import Collection, Iterator, Sequence
-from functools import cached_property
 from itertools import product
 
 import numpy as np
@@ -14,6 +13,7 @@ from draftmark.model.cells.sampled_rows import add_sampled_rows
 from draftmark.model.cells.time_groups import TimeGroups, locate_time_groups, select_all_time
 from draftmark.model.query.conjunctions import ALL_TIME, Restriction
 from draftmark.model.query.group_ids import IdTable
+from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.point_kernel import add_exact_count
 from draftmark.model.query.points import Points
@@ -34,14 +34,13 @@ class WindowPlan:
     def __init__(self, restriction: Restriction[WindowModel]) -> None:
         self.restriction, self.model = restriction, restriction.model
         self._encoding = self.model.mixture.structure.encoding
-        family, keys, ids, self.part_count = select_family(restriction)
+        family, self.keys, self.key_ids, self.part_count = select_family(restriction)
         self.family, self.key_table = self.model.mixture.families[family], self.model.key_tables[family]
-        self.selected_keys = keys, ids
         names = restriction.codes.keys() | restriction.ranges.keys() | restriction.positions.keys()
         self.filtered_columns = names - self.key_table.attributes.keys()
         self.matches_whole_keys = restriction.covers_time and not self.filtered_columns
 
-    @cached_property
+    @LazyProperty
     def sample(self) -> WindowSample:
         restriction, filters = self.restriction, self._add_conditions(self._filters, self.key_table.attributes)
         return WindowSample(restriction, filters, restriction.conjunction.segments, restriction.positions)
@@ -55,16 +54,16 @@ class WindowPlan:
     def list_ids(self) -> np.ndarray:
         """Return [part, key]."""
         if self.part_count == 1:
-            return self.selected_keys[1][None]
-        return np.add.outer(self.restriction.list_id_offsets(self.key_table), self.selected_keys[1])
+            return self.key_ids[None]
+        return np.add.outer(self.restriction.list_id_offsets(self.key_table.attributes), self.key_ids)
 
     def add_estimates(self, table: IdTable, operand: Operand, groups: np.ndarray, constants: ErrorConstants) -> None:
-        mixture, (all_keys, ids) = self.model.mixture, self.selected_keys
+        mixture, ids = self.model.mixture, self.key_ids
         measure = ScaledMeasure(None if operand.counts_values else operand.column, operand.unit)
         if measure.column is None and self._add_bin_counts(table, groups):
             return
         for offset, filters in self._iterate_parts():
-            keys, indices = all_keys, table.find_indices(ids + offset if offset else ids)
+            keys, indices = self.keys, table.find_indices(ids + offset if offset else ids)
             if len(listed := (indices < len(table.ids)).nonzero()[0]) < len(keys):
                 keys, indices = keys.take(listed), indices.take(listed)
             self._add_part(keys, filters, measure, indices, groups, constants)
@@ -128,12 +127,12 @@ class WindowPlan:
         columns = {names[0]: describe_bins(self.model, names[0]).take(bins)}
         return Points(groups, counts.take(bins), np.zeros(len(bins)), counts.take(bins), columns)
 
-    @cached_property
+    @LazyProperty
     def _filters(self) -> WindowFilters:
         """The conditions that the keys do not resolve."""
         return self._add_conditions(_NO_FILTERS, self.filtered_columns)
 
-    @cached_property
+    @LazyProperty
     def _time_groups(self) -> TimeGroups:
         return self._locate_times(self._filters)
 

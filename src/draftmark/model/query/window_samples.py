@@ -4,17 +4,18 @@ from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 
 from draftmark.model.cells.sampled_rows import select_sampled_rows
 from draftmark.model.cells.time_groups import TimeSegments
 from draftmark.model.columns import NULL_VALUE
+from draftmark.model.dictionaries import NULL_CODE
 from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.query.conjunctions import Restriction
 from draftmark.model.query.group_ids import IdTable, add_digits
 from draftmark.model.query.operands import Operand
-from draftmark.model.query.point_scan import OBSERVED, SUMS_SHAPE, sum_values
+from draftmark.model.query.point_scan import sum_values
 from draftmark.model.query.points import Points, PointValues, wrap_exact_values
-from draftmark.model.weights import POSITIVE
 from draftmark.model.window_model import WindowModel
 
 _GOLDEN_RATIO = 0.6180339887498949
@@ -54,7 +55,7 @@ class WindowSample:
         grouped_columns: Collection[str],
     ) -> None:
         self._model, self._sample = restriction.model, restriction.model.mixture.sample
-        self._time_group_count = segments.group_count
+        self._time_group_count, self._code_maps = segments.group_count, restriction.code_maps
         self.selected = select_sampled_rows(self._model.mixture, filters.pass_shares, segments, filters.lag_mask)
         self.ids, grouping = np.full(len(self.selected.rows), restriction.base_id), restriction.conjunction.grouping
         for name in grouped_columns:
@@ -69,6 +70,9 @@ class WindowSample:
 
     def read_values(self, name: str | None) -> PointValues:
         encoding, rows = self._model.mixture.structure.encoding, self.selected.rows
+        if name in self._code_maps and pa.types.is_string(self._model.dictionaries[name].type):
+            codes = self._code_maps[name].codes.take(self._sample.columns[name].take(rows))
+            return wrap_exact_values(np.where(codes == NULL_CODE, NULL_VALUE, codes))
         if name in encoding.column_indices:
             return describe_bins(self._model, name).take(self._sample.columns[name].take(rows))
         if name in encoding.lagged_columns:
@@ -77,11 +81,10 @@ class WindowSample:
             return wrap_exact_values(convert_to_floats(self._sample.times.take(rows)))
         return wrap_exact_values(np.full(len(rows), NULL_VALUE))
 
-    def add_points(self, table: IdTable, operand: Operand, sums: np.ndarray) -> None:
-        """Fill the zeroed sums[index in `table`, time group, flat SUMS_SHAPE]."""
-        values, sums = self.read_values(operand.column).means / operand.unit, sums.reshape(-1, sums.shape[-1])
-        sum_values(self._find_groups(table), values, 1 / self._sample.rate, self.selected.weights, sums)
-        sums.reshape(-1, *SUMS_SHAPE)[:, OBSERVED, POSITIVE:] = 0  # The mean of a row's bin is no hard limit.
+    def sum_points(self, table: IdTable, operand: Operand, kinds: np.ndarray, sums: np.ndarray) -> None:
+        """Add to sums[index in `table`, time group, index in `kinds`, field]."""
+        values, sums = self.read_values(operand.column).means / operand.unit, sums.reshape(-1, *sums.shape[2:])
+        sum_values(self._find_groups(table), values, 1 / self._sample.rate, self.selected.weights, kinds, sums)
 
     def collect_points(self, table: IdTable, names: Sequence[str]) -> Points:
         groups, weights, multiplicity = self._find_groups(table), self.selected.weights, 1 / self._sample.rate
