@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.column_types import ColumnType
-from draftmark.model.cells.sampled_rows import multiply_shares
+from draftmark.model.cells.sampled_rows import compile_sample_kernels
 from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.query.group_ids import add_digits
@@ -65,6 +65,7 @@ def _compile_code_types() -> None:
     """Models store codes in the smallest type that holds them."""
     for dtype in (np.uint8, np.uint16, np.uint32, np.int32):
         codes = np.frombuffer(b"", dtype)
-        multiply_shares(np.zeros(0, np.float32), codes, np.zeros(0, np.float32), 1)
+        if dtype is not np.int32:
+            compile_sample_kernels(codes)
         for indices in (np.zeros(0, np.int64), np.zeros(0, np.uint32)):
             add_digits(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.int32), codes, indices)

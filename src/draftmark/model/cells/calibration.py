@@ -13,7 +13,7 @@ from draftmark.model.cells.cell_errors import SQUARED_BIAS, VARIANCE, FittedCell
 from draftmark.model.cells.groups import compute_mean_and_variance, compute_row_squares, set_moments
 from draftmark.model.cells.integration import Integral, integrate_key
 from draftmark.model.cells.marginals import OVERALL, read_marginals
-from draftmark.model.cells.regression import FIT, fit_cell, sum_supersets
+from draftmark.model.cells.regression import FIT, fit_cell, rake_patterns, sum_supersets
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_slices import (
     MIXTURE,
@@ -45,6 +45,7 @@ class _Workspace(NamedTuple):
     factor: np.ndarray
     fits: np.ndarray  # [tree]
     errors: np.ndarray
+    dependence_changes: np.ndarray  # [time group]
 
 
 @compile_kernel
@@ -86,6 +87,7 @@ def calibrate_keys(
         np.empty((len(features) + 3 + MIXTURE + 1, len(features))),
         np.zeros(2, FIT),
         np.empty((2, 3)),
+        np.zeros(groups.shape[1]),
     )
     arguments = request, keys, pass_counts, integrals, tree_count, key_groups, groups
     _calibrate_keys(*arguments, allocate_time_slice(request.grid.parents.shape[1], size), workspace)
@@ -111,7 +113,7 @@ def _calibrate_keys(
         patterns = work.table_patterns[tree]
         for time_group in range(len(patterns) - 1, -1, -1):
             _convert_to_patterns(patterns[time_group], patterns[-1], time_group == len(patterns) - 1, min_variance)
-    overall_dependence = _measure_dependence(work.table_patterns[0, -1])
+    _measure_dependence_changes(time_slice.means, work)
     for position, key in enumerate(keys):
         while key >= tiers[tier_index].first_key + tiers[tier_index].key_count:
             tier_index += 1
@@ -156,8 +158,7 @@ def _calibrate_keys(
                 fit_cell(request, time_slice, features, count, work.table, work.scales, work.factor, work.fits[tree])
                 work.fits[tree].misfit = integrals[tree].misfit
             _blend_fits(work.fits[0], work.fits[tree_count - 1])
-            patterns, key_row_count = work.table_patterns[0], np.float64(request.marginals.row_counts[key])
-            change = _measure_dependence(patterns[min(time_group, len(patterns) - 1)]) - overall_dependence
+            key_row_count, change = np.float64(request.marginals.row_counts[key]), work.dependence_changes[time_group]
             fitted = FittedCell(count, key_row_count, has_sums, change, table_squares)
             compute_errors(request, fitted, work.fits[0], work.table, work.overall, time_slice, work.errors)
             cell = _create_cell(count, limits, work.fits[0].rates, work.errors)
@@ -233,13 +234,17 @@ def _blend_fits(fit: Record, other: Record) -> None:
 
 
 @compile_inline
-def _measure_dependence(patterns: np.ndarray) -> float:
-    """Return how far the share that passes all filters is from the product of theirs, in its standard deviations."""
-    product, bit = 1.0, 1
-    while bit < len(patterns):
-        share = 0.0
-        for pattern in range(len(patterns)):
-            share += patterns[pattern, COUNT] * (pattern & bit > 0)
-        product, bit = product * share, 2 * bit
-    middle = (patterns[-1, COUNT] + product) / 2
-    return (patterns[-1, COUNT] - product) / np.sqrt(middle * (abs(1 - middle) + 0.003))
+def _measure_dependence_changes(means: np.ndarray, work: _Workspace) -> None:
+    """Write `work.dependence_changes`: how far the table's patterns of all time miss each time group once raked."""
+    patterns = work.table_patterns[0]
+    for time_group in range(len(patterns) - 1):
+        for pattern in range(len(work.table)):
+            for moment in range(MOMENT_COUNT):
+                work.table[pattern, moment] = patterns[-1, pattern, moment]
+            for index in range(1, means.shape[1]):
+                share = patterns[time_group, pattern, COUNT] * (2 * pattern >> index & 1)
+                means[COUNTS, index, COUNT] = share + (means[COUNTS, index, COUNT] if pattern else 0.0)
+        rake_patterns(work.table, means, work.scales)
+        actual, expected = patterns[time_group, -1, COUNT], work.table[-1, COUNT]
+        middle = (actual + expected) / 2
+        work.dependence_changes[time_group] = (actual - expected) / np.sqrt(middle * (abs(1 - middle) + 0.003))

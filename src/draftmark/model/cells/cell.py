@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.cells.grid_access import bound_float32_error
-from draftmark.model.cells.groups import Triple, add_errors, add_moments, add_triple
+from draftmark.model.cells.groups import Triple, add_errors, add_estimate, add_triple
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_slices import Totals
 from draftmark.model.format.model import VALID
@@ -40,10 +40,10 @@ def compute_moved_squares(request: Request, valid_share: float, mean: float, var
 
 
 @compile_inline
-def _limit_moments(request: Request, totals: Totals, cell: Cell) -> tuple[Triple, Triple]:
-    """Return the hard limits of COUNT, VALID and SUM."""
+def limit_moments(request: Request, totals: Totals, min_count: float, max_count: float) -> tuple[Triple, Triple]:
+    """Return the hard limits of COUNT, VALID and SUM. Without TOTALS, `totals` has the length 0 and no valid rows."""
     filters, (minimum, maximum) = request.filters, request.filters.passing_range
-    min_valid, max_valid, error = cell.min_count, cell.max_count, bound_float32_error(totals.row_count)
+    min_valid, max_valid, error = min_count, max_count, bound_float32_error(totals.row_count)
     if filters.weights[VALID]:
         min_valid = max(min_valid - filters.passes_null * (totals.row_count - totals.valid_count + error), 0)
         max_valid = min(max_valid, totals.valid_count + error) if totals.length else max_valid
@@ -54,22 +54,20 @@ def _limit_moments(request: Request, totals: Totals, cell: Cell) -> tuple[Triple
         slack = _MAX_ROUNDING_DEVIATION_COUNT * np.sqrt(totals.rounding_variance) + 1e-5 * abs(totals.total)
         low = max(low, totals.total - slack - max(maximum, 0) * other_count)
         high = min(high, totals.total + slack - min(minimum, 0) * other_count)
-    return (cell.min_count, min_valid, low), (cell.max_count, max_valid, high)
+    return (min_count, min_valid, low), (max_count, max_valid, high)
 
 
 @compile_inline
 def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, group: Record) -> None:
-    """`totals` has the length 0 and no valid rows if the key lacks that grid."""
-    (lows, highs), scale = _limit_moments(request, totals, cell), request.scale
+    (lows, highs), scale = limit_moments(request, totals, cell.min_count, cell.max_count), request.scale
     count = min(max(cell.row_count, lows[0]), highs[0])
     valid_count = min(max(cell.valid_share * count, lows[1], TINY), highs[1])
     mean = min(max(cell.mean, request.filters.passing_range[0]), request.filters.passing_range[1])
     total, mean = min(max(valid_count * mean, lows[2]), highs[2]) * scale, mean * scale
     variation = valid_count * cell.row_variance * scale**2
-    add_moments(group.sums, count, valid_count, total, variation + total * mean)
+    add_estimate(group, (count, valid_count, total, variation + total * mean), request.sample_weight)
     add_triple(group.lows, (lows[0], lows[1], lows[2] * scale))
     add_triple(group.highs, (highs[0], highs[1], highs[2] * scale))
-    group.sample_variance += count * request.sample_weight
     count_scale, sum_scale = 1.0 * (lows[0] < highs[0]), scale**2 * (lows[2] < highs[2])
     relative_variance = count_scale * request.shared_errors.count_variances[time_group]
     moved, squares = relative_variance * (count * scale) ** 2, (0.0, 0.0, 0.0)

@@ -10,22 +10,24 @@ class ErrorConstants(NamedTuple):
     noise: float = 1.15
     rounding: float = 1.3
     # Cut time buckets
-    time_bin: float = 1.3
+    time_bin: float = 1.6
     arrival_variation: float = 1.5
     time_variation: float = 1.5
     series_variation: float = 0.4
-    joint_variation: float = 1.5
+    series_trend: float = 1.0
+    arrival_trend: float = 1.0
     edge_values: float = 1.5
     table_trend: float = 0.6
     trend: float = 0.7
     anomaly: float = 0.6
-    lag: float = 0.4
+    lag: float = 0.55
     # Cut bins
     fine_bin: float = 1.0
     fine_dependence: float = 1.0
     fine_selection: float = 1.0
     key_bin: float = 1.9
     bin_mean: float = 0.2
+    bin_slope: float = 0.6
     drift: float = 0.5
     bin_drift: float = 1.0
     moved_rows: float = 0.5
@@ -42,6 +44,7 @@ class ErrorConstants(NamedTuple):
     disagreement: float = 0.8
     # The sample
     mixture_check: float = 1.0
+    untested: float = 3.0
     evidence: float = 1.0  # 1 or 0.
     # Groups and intervals
     bias_correlation: float = 0.8  # Between the cells of a group.

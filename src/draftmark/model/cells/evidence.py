@@ -29,15 +29,26 @@ def combine_evidence(aggregate: int, groups: np.ndarray, estimates: np.ndarray, 
 
     Groups of different sizes err for different reasons, so three size classes are tested separately.
     """
-    evidence, members, counts = np.empty(len(groups), _EVIDENCE), np.empty((3, len(groups)), np.uint32), [0, 0, 0]
+    evidence, members, counts = (
+        np.empty(len(groups), _EVIDENCE),
+        np.empty((4, len(groups)), np.uint32),
+        np.zeros(4, np.int64),
+    )
     for index in range(len(groups)):
-        if variances[index] > 0 and groups[index].sample_variance > 0:
+        group = groups[index]
+        is_sampled = (
+            group.sampled[COUNT] > group.independent_count or group.sums[COUNT] ** 2 > group.sample_variance / 4
+        )
+        if is_sampled and variances[index] > 0 and group.sample_variance > 0:
             variances[index] += _compare_sample(aggregate, groups[index], estimates[index], evidence[index])
             size = evidence[index].size
             size_class = (size >= _MIN_TESTED_SAMPLE_SIZE) + (size >= _LARGE_SAMPLE_SIZE)
             members[size_class, counts[size_class]] = index
             counts[size_class] += 1
-    for size_class, count in enumerate(counts):
+        elif group.sample_variance > 0:  # No sampled row is expected or seen.
+            members[3, counts[3]] = index
+            counts[3] += 1
+    for size_class, count in enumerate(counts[:3]):
         indices = members[size_class, :count]
         if size_class:
             tested = indices[:_MAX_TESTED_GROUP_COUNT]
@@ -45,6 +56,8 @@ def combine_evidence(aggregate: int, groups: np.ndarray, estimates: np.ndarray, 
             _, common_error, common_variance = _fit_common_error(tested, variances, evidence, square)
         else:
             square, common_error, common_variance = _measure_dispersion(indices, variances, evidence), 0.0, 1.0
+            for index in members[3, : counts[3] if square > 1 else 0]:
+                variances[index] *= square
         for index in indices:
             loading = np.sqrt(variances[index] * (square - 1) / 2) if square > 1 else 0.0
             change, variances[index] = _update_group(

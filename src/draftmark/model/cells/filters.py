@@ -32,8 +32,9 @@ FILTER_BIN = np.dtype(
 )
 
 # The columns of PreparedFilters.cuts. All but the first are relative to the table's passing rows. An edge is the sum of
-# n * s * (1 - s) over the bins that the filter cuts at the share s.
-PASS_SHARE, FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PROFILE_EDGE = range(4)
+# n * s * (1 - s) over the bins that the filter cuts at the share s. The slope is the profile's edge, times the
+# change of the measure's mean from each cut bin to its neighbors.
+PASS_SHARE, FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PROFILE_EDGE, PROFILE_SLOPE, _CUT_FIELD_COUNT = range(6)
 
 _MIN_CUT_SHARE = 0.02
 _MIN_CUT_RISK = 0.09  # A fine bin may have only a few distinct values.
@@ -62,7 +63,7 @@ class Factors(NamedTuple):
 class PreparedFilters(NamedTuple):
     filters: Filters
     factors: Factors
-    cuts: np.ndarray  # [filter, 4]
+    cuts: np.ndarray  # [filter, field]
 
 
 def compute_range_shares(bins: FineBins, ranges: np.ndarray) -> np.ndarray:
@@ -103,7 +104,7 @@ def prepare_filters(
     all_levels = [encoding.columns[column].levels for column in filter_columns]
     bins = np.empty((len(all_levels), max((len(levels.edges) for levels in all_levels), default=0)), FILTER_BIN)
     drifts = model.bin_drifts[sum(size * time_share < 2 for size in DRIFT_BUCKET_COUNTS[:-1])]
-    functions, cuts = [], np.empty((len(filter_columns), 4))
+    functions, cuts = [], np.empty((len(filter_columns), _CUT_FIELD_COUNT))
     for column in columns:
         levels, statistics = encoding.columns[column].levels, model.fine_bins[column]
         moments, shares = (statistics.counts, statistics.sums, statistics.squares), pass_shares.get(column, _NO_SHARES)
@@ -228,9 +229,15 @@ def _measure_cuts(
 ) -> None:
     """Write a row of PreparedFilters.cuts. `cut_levels` are those of the components' histograms and of the profile."""
     for position, level in enumerate(cut_levels):
-        count, passing_count, edge_count = TINY, TINY, 0.0
-        for index in range(levels.starts[level], levels.starts[level + 1]):
+        count, passing_count, edge_count, slope = TINY, TINY, 0.0, 0.0
+        start, stop = levels.starts[level], levels.starts[level + 1] - 1
+        for index in range(start, stop):
             count, passing_count = count + sums[index, 0, COUNT], passing_count + sums[index, 1, COUNT]
-            edge_count += sums[index, 1, COUNT] * abs(1 - sums[index, 1, COUNT] / (sums[index, 0, COUNT] + TINY))
+            edge, change = sums[index, 1, COUNT] * abs(1 - sums[index, 1, COUNT] / (sums[index, 0, COUNT] + TINY)), 0.0
+            for other in range(max(index - 1, start), min(index + 2, stop) if edge else 0):
+                own, neighbor = sums[index, 0], sums[other, 0]
+                change += abs(own[SUM] / own[COUNT] - neighbor[SUM] / neighbor[COUNT]) / 2 if neighbor[COUNT] else 0.0
+            edge_count, slope = edge_count + edge, slope + edge * change
+        cuts[PROFILE_SLOPE] = slope / passing_count
         cuts[PASS_SHARE], cuts[FINE_BIN_DEVIATION] = passing_count / count, np.sqrt(variance) / passing_count
         cuts[HISTOGRAM_EDGE + position] = edge_count / passing_count

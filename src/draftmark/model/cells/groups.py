@@ -23,10 +23,11 @@ GROUP = np.dtype(
         # times the cell's mean and times its square.
         ("weighted_variances", "f8", 2),
         ("weighted_biases", "f8", 2),
-        ("sample_variance", "f8"),  # Of sampled[COUNT], if the cells' counts are right.
-        ("independent_count", "f8"),  # The rows that do not come from a mixture.
+        # A sampled row adds one vector to the last four fields.
         ("sampled", "f8", MOMENT_COUNT),  # As `sums`, with the samples' estimates in place of the mixtures'.
         ("certain_counts", "f8", 2),  # The sampled rows that certainly pass, and those of them that have a value.
+        ("sample_variance", "f8"),  # Of sampled[COUNT], if the cells' counts are right.
+        ("independent_count", "f8"),  # The rows that no sample checks.
     ]
 )
 
@@ -56,6 +57,16 @@ def add_moments(moments: np.ndarray, count: float, valid_count: float, total: fl
     moments[VALID] += valid_count
     moments[SUM] += total
     moments[SQUARE] += square
+
+
+@compile_inline
+def add_estimate(group: Record, moments: tuple[float, float, float, float], sample_weight: float) -> None:
+    """Add a mixture's `moments`. A sampled row of its model stands for `sample_weight` rows; 0 if none is added."""
+    add_moments(group.sums, *moments)
+    group.sample_variance += moments[COUNT] * sample_weight
+    if not sample_weight:
+        add_moments(group.sampled, *moments)
+        group.independent_count += moments[COUNT]
 
 
 @compile_inline

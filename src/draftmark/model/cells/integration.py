@@ -127,7 +127,7 @@ def integrate_key(
     size = split_values.shape[1]
     for value in range(size):
         values[value] = split_values[0, value]
-    if key + 1 < len(weights.starts):
+    if 0 < key + 1 < len(weights.starts):
         for entry in range(weights.starts[key], min(weights.starts[key + 1], weights.starts[key] + max_entry_count)):
             for lane in range(0, size, LANE_COUNT):
                 add_lanes(values, lane, split_values, weights.splits[entry] * size + lane, weights.excesses[entry])

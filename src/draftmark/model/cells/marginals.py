@@ -11,7 +11,7 @@ from draftmark.model.cells.grid_access import (
 )
 from draftmark.model.cells.groups import add_triple
 from draftmark.model.cells.request import Request
-from draftmark.model.format.model import COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, TOTALS, find_parent
+from draftmark.model.format.model import COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, SUM, TOTALS, find_parent
 from draftmark.model.simd.lanes import TINY, Record, compile_inline
 
 # The grid COUNTS has these in place of a filter's other moments: the rows of the coarse bins that pass entirely, the
@@ -97,6 +97,17 @@ def _find_span(request: Request, tier: Record, grid: int) -> tuple[int, int]:
 
 
 @compile_inline
+def _has_one_sign(request: Request, index: int, moment: int) -> bool:
+    """Return whether the passing part of a bin's sum can be taken as a ratio of that sum."""
+    filters = request.filters
+    return (
+        moment != SUM
+        or filters.columns[index] == filters.columns[0]
+        or not filters.value_range[0] < 0 < filters.value_range[1]
+    )
+
+
+@compile_inline
 def _add_slot(
     request: Request,
     tier: Record,
@@ -119,7 +130,7 @@ def _add_slot(
     table, (first, stop) = tables[SERIES, index], _find_span(request, tier, np.int64(SERIES))
     for moment in range(moment_count):
         passing, total, weight, ratio = sums[0, moment], sums[1, moment], request.filters.weights[moment], share
-        if is_cut and 0 <= passing / total <= 1.0001:
+        if is_cut and _has_one_sign(request, index, moment) and 0 <= passing / total <= 1.0001:
             ratio = passing / total
         elif is_cut:  # With values of both signs, the passing sum may exceed the total.
             source = values[locate_values(tier, SERIES, key, 0, slot) + first :]
@@ -162,7 +173,7 @@ def sum_profile(
         for moment in range(moment_count):
             total = read_profile(marginals, tier, grid, key, filters.weights[moment], start + position - 1)
             passing = share * total
-            if is_cut and 0 <= sums[2, moment] / sums[3, moment] <= 1:
+            if is_cut and _has_one_sign(request, index, moment) and 0 <= sums[2, moment] / sums[3, moment] <= 1:
                 passing = sums[2, moment] / sums[3, moment] * total
             elif is_cut:  # The values have both signs.
                 passing += sums[2, moment] - share * sums[3, moment]

@@ -8,7 +8,7 @@ import numpy as np
 from draftmark.model.cells.calibration import calibrate_keys
 from draftmark.model.cells.constants import DEFAULT_CONSTANTS, ErrorConstants
 from draftmark.model.cells.filters import PROFILE_EDGE, PreparedFilters, prepare_filters
-from draftmark.model.cells.groups import GROUP, ScaledMeasure, add_moments, add_triple
+from draftmark.model.cells.groups import GROUP, ScaledMeasure, add_estimate, add_triple, compute_mean_and_variance
 from draftmark.model.cells.integration import Integral, integrate_splits, integrate_time_groups
 from draftmark.model.cells.request import Request, SharedErrors
 from draftmark.model.cells.scaling import KeyMixtures, scale_keys
@@ -19,7 +19,8 @@ from draftmark.model.format.model import COUNT, MOMENT_COUNT, SUM, VALID, Family
 from draftmark.model.simd.lanes import TINY, compile_kernel
 
 _CALIBRATION_LIMITS = (48, 2500)  # See scale_keys.
-_MAX_TARGETED_CELL_COUNT = 8
+_MAX_TARGETED_KEY_COUNTS = (8, 32)  # If they are most of the family, and if not.
+_MIN_UNSAMPLED_TIME_SHARE = 0.1
 _MIN_CHECKED_EDGE = 0.03  # With one filter, the table's profile answers for all but this share of the passing rows.
 _MEASURE_IMPORTANCE = 0.2  # In the choice of trees, relative to a filter.
 _OUTER_VALUES = np.array([*range(MOMENT_COUNT), *range(-MOMENT_COUNT, 0)])  # The empty and the full subset.
@@ -35,23 +36,33 @@ def add_cells(
     key_groups: np.ndarray,
     groups: np.ndarray,
     constants: ErrorConstants = DEFAULT_CONSTANTS,
-) -> None:
+) -> bool:
     """Add the cells of the ascending `keys` to the GROUP array `groups[key_groups[position of key], time group]`.
 
     `pass_shares` has the float32 passing share of each fine bin, by column index, for the conditions that the keys do
-    not resolve. A share is 0 or 1 only if that is certain.
+    not resolve. A share is 0 or 1 only if that is certain. Return whether the caller must add the sampled rows too.
     """
     pass_counts = {column: model.fine_bins[column].counts @ shares for column, shares in pass_shares.items()}
     if not (len(keys) and all(pass_counts.values()) and time_groups.sums[:, ROWS].any()):
-        return
+        return True
     row_count, key_groups = model.time_grid.row_counts[0], key_groups.astype(np.int32, copy=False)
     pass_shares = {column: shares for column, shares in pass_shares.items() if pass_counts[column] < row_count}
+    # Without a filter, only the buckets at the ends of a time group are uncertain.
+    is_long = time_groups.is_whole or time_groups.sums[:, ROWS].max() > _MIN_UNSAMPLED_TIME_SHARE * row_count
+    uses_sample = bool(pass_counts or len(family.key_codes) > 1 or time_groups.is_periodic or not is_long)
+    sample_weight = uses_sample / model.sample.rate
     if time_groups.is_whole and not pass_shares:
         exact_count = keys.searchsorted(family.exact_totals.shape[1])
-        _add_exact_cells(model, family, keys[:exact_count], measure, key_groups, groups)
+        _add_exact_cells(model, family, keys[:exact_count], measure, sample_weight, key_groups, groups)
         keys, key_groups = keys[exact_count:], key_groups[exact_count:]
     if len(keys):
-        _Part(model, family, pass_shares, time_groups, measure, constants).add_cells(keys, key_groups, groups)
+        part = _Part(model, family, pass_shares, time_groups, measure, constants)
+        part.add_cells(keys, sample_weight, key_groups, groups)
+    return uses_sample
+
+
+def _compute_variance(moments: list[float]) -> float:
+    return compute_mean_and_variance.py_func(moments)[1]
 
 
 def _get_scale(model: Model, measure: ScaledMeasure) -> float:
@@ -59,14 +70,20 @@ def _get_scale(model: Model, measure: ScaledMeasure) -> float:
 
 
 def _add_exact_cells(
-    model: Model, family: Family, keys: np.ndarray, measure: ScaledMeasure, key_groups: np.ndarray, groups: np.ndarray
+    model: Model,
+    family: Family,
+    keys: np.ndarray,
+    measure: ScaledMeasure,
+    sample_weight: float,
+    key_groups: np.ndarray,
+    groups: np.ndarray,
 ) -> None:
     encoding, weights, variance = model.structure.encoding, (0, 0, 0), 0.0
     if measure.column is not None:
         bins = model.fine_bins[encoding.column_indices[measure.column]]
         weights, count = encoding.measure_weights[measure.column], bins.counts[1:].sum() + TINY
         variance = abs(bins.squares.sum() / count - (bins.sums.sum() / count) ** 2)
-    scale, sample_weight = _get_scale(model, measure), 1 / model.sample.rate
+    scale = _get_scale(model, measure)
     _add_exact_totals(family.exact_totals, keys, weights, scale, variance, sample_weight, key_groups, groups)
 
 
@@ -84,10 +101,10 @@ def _add_exact_totals(
     for position, key in enumerate(keys):
         sums = totals[weights[COUNT], key], totals[weights[VALID], key], scale * totals[weights[SUM], key]
         group = groups[key_groups[position], 0]
-        add_moments(group.sums, *sums, sums[SUM] ** 2 / (sums[VALID] + TINY) + sums[VALID] * row_variance * scale**2)
+        square = sums[SUM] ** 2 / (sums[VALID] + TINY) + sums[VALID] * row_variance * scale**2
+        add_estimate(group, (*sums, square), sample_weight)
         add_triple(group.lows, sums)
         add_triple(group.highs, sums)
-        group.sample_variance += sums[COUNT] * sample_weight
 
 
 class _Part:
@@ -110,9 +127,11 @@ class _Part:
         layout, factors = model.structure.layout, self._prepared.factors
         self._split_values = [integrate_splits(model.densities[tree], layout, factors) for tree in self._trees]
 
-    def add_cells(self, keys: np.ndarray, key_groups: np.ndarray, groups: np.ndarray) -> None:
+    def add_cells(self, keys: np.ndarray, sample_weight: float, key_groups: np.ndarray, groups: np.ndarray) -> None:
         family = self._family
-        request = self._create_request(len(keys) <= _MAX_TARGETED_CELL_COUNT and groups.shape[1] == 1)
+        is_selection = 2 * len(keys) < len(family.marginals.row_counts)
+        is_targeted = groups.shape[1] == 1 and len(keys) <= _MAX_TARGETED_KEY_COUNTS[is_selection]
+        request = self._create_request(sample_weight, is_targeted)
         dependence = math.hypot(*family.dependence[self._columns])
         outer_values = self._split_values[0].take(_OUTER_VALUES, 1)
         mixtures = KeyMixtures(family.component_weights[self._trees[0]], outer_values, dependence)
@@ -120,31 +139,31 @@ class _Part:
         if len(large := (pass_counts >= 0).nonzero()[0]):
             self._calibrate_keys(request, family, keys[large], pass_counts[large], key_groups[large], groups)
 
-    def _create_request(self, is_targeted: bool) -> Request:
+    def _create_request(self, sample_weight: float, is_targeted: bool) -> Request:
         model, time_groups, constants, filters = self._model, self._time_groups, self._constants, self._prepared.filters
         table, marginals = model.families[0].marginals, self._family.marginals
         key_columns = [model.structure.encoding.column_indices[name] for name in self._family.key_codes]
+        values = self._split_values[0][0].tolist()
         request = Request(
             marginals,
             model.time_grid,
             filters,
             time_groups,
-            compute_table_trends(table, marginals, model.time_grid, filters, time_groups),
+            compute_table_trends(
+                table, marginals, model.time_grid, filters, time_groups, _compute_variance(values[:MOMENT_COUNT])
+            ),
             SharedErrors(np.zeros(1), 0.0),
             constants,
             model.cluster_sizes,
             model.rounding_ratio,
-            1 / model.sample.rate,
+            sample_weight,
             _get_scale(model, self._measure),
             is_targeted,
         )
-        share = abs(float(self._split_values[0][0, -MOMENT_COUNT]))
+        passing = abs(values[-MOMENT_COUNT]), _compute_variance(values[-MOMENT_COUNT:])
         selecting_columns = key_columns + [-1] * (not time_groups.is_whole)
-        bin_variances = compute_bin_variances(model, self._prepared, share, selecting_columns, constants)
-        count_variance, mean_variance = (
-            variance + constants.mixture_check**2 * observed
-            for variance, observed in zip(bin_variances, self._check_mixture(request), strict=True)
-        )
+        bin_variances = compute_bin_variances(model, self._prepared, *passing, selecting_columns, constants)
+        count_variance, mean_variance = np.add(bin_variances, self._check_mixture(request))
         variances = compute_time_variances(model, time_groups, self._columns + key_columns, constants)
         return request._replace(shared_errors=SharedErrors(variances + count_variance, float(mean_variance)))
 
@@ -155,7 +174,7 @@ class _Part:
         table, groups = model.families[0], np.zeros((1, 1), GROUP)
         request = request._replace(marginals=table.marginals, time_groups=select_all_time(model))
         self._calibrate_keys(request, table, np.zeros(1, np.int64), np.full(1, 1e6), np.zeros(1, np.int32), groups)
-        return check_mixture(model, self._pass_shares, self._measure, groups[0, 0])
+        return check_mixture(model, self._pass_shares, self._measure, groups[0, 0], self._constants)
 
     def _calibrate_keys(
         self,

@@ -47,7 +47,7 @@ def fit_cell(
     fit: Record,
 ) -> None:
     """Write `fit` from the patterns in `table`, which become raked subsets. `scales` and `factor` are scratch space."""
-    _rake_patterns(table, time_slice.means, scales)
+    rake_patterns(table, time_slice.means, scales)
     _factor_products(table, features, time_slice.means, factor)
     _regress_answers(request, time_slice, features, row_count, table, factor, fit)
 
@@ -64,7 +64,7 @@ def sum_supersets(table: np.ndarray, sign: int) -> None:
 
 
 @compile_inline
-def _rake_patterns(table: np.ndarray, means: np.ndarray, scales: np.ndarray) -> None:
+def rake_patterns(table: np.ndarray, means: np.ndarray, scales: np.ndarray) -> None:
     """Write the marginals of the patterns to `means[MIXTURE]`. Then scale them to the exact counts, as subsets."""
     scales[:], means[MIXTURE] = 1 / sum(table[:, COUNT]), 0
     for pattern in range(len(table)):

@@ -31,6 +31,6 @@ class Request(NamedTuple):
     constants: ErrorConstants
     cluster_sizes: np.ndarray
     rounding_ratio: float
-    sample_weight: float  # The rows that one sampled row stands for.
+    sample_weight: float  # The rows that one sampled row stands for, or 0 if the sample is not used.
     scale: float  # The model's unit of the measure, divided by that of the groups.
     is_targeted: bool  # Whether it has so few cells that it may be aimed at an anomaly.

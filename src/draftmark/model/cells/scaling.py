@@ -5,17 +5,21 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.cells.cell import Cell, add_cell
+from draftmark.model.cells.grid_access import find_position
 from draftmark.model.cells.groups import Triple, compute_mean_and_variance, compute_row_squares
 from draftmark.model.cells.integration import integrate_key
 from draftmark.model.cells.marginals import OVERALL, clear_overall, get_count_limits, sum_profile
 from draftmark.model.cells.request import Request
-from draftmark.model.cells.table_trends import follow_share
+from draftmark.model.cells.small_keys import KeyRates, PassRate, add_small_keys
+from draftmark.model.cells.table_trends import MEAN_SERIES, follow_share
 from draftmark.model.cells.time_groups import ROWS, WHOLE_SHARE
 from draftmark.model.cells.time_slices import Arrivals, TimeSlice, Totals, allocate_time_slice, sum_arrivals, sum_totals
-from draftmark.model.format.model import COUNT, MOMENT_COUNT, PROFILE, SUM, TOTALS, VALID, ComponentWeights
+from draftmark.model.format.model import ARRIVALS, COUNT, MOMENT_COUNT, PROFILE, SUM, TOTALS, VALID, ComponentWeights
 from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
 
 _ENTRY_COUNT = 32
+_MIN_OWN_ENTRY_COUNT = 2
+_MAX_ANOMALY_ROW_COUNT = 5000  # Larger buckets show an anomaly against their neighbors.
 _MIN_RESIDUAL = 1e-3  # Of the variance per row, where the mixture expects nearly none or nearly all of them to pass.
 _MIN_KEY_DEPENDENCE = 0.02
 
@@ -26,26 +30,13 @@ class KeyMixtures(NamedTuple):
     dependence: float  # The root of the share of the query's columns' variance that the keys explain.
 
 
-class _KeyRates(NamedTuple):
-    """What the mixture and the profile say about one key over all time."""
-
-    share: float  # Of its rows that pass.
-    max_passing_count: float
-    max_failing_count: float
-    valid_share: float  # Of all its rows.
-    valid_ratio: float  # The valid share of its passing rows, divided by `valid_share`.
-    mean: float
-    variance: float
-    passing_mean: float
-    passing_variance: float
-
-
 class _Workspace(NamedTuple):
     values: np.ndarray
     sums: np.ndarray
     overall: np.ndarray
     time_slice: TimeSlice
     table_rates: np.ndarray  # [time group, (in the group, over all time)]: the table's share of passing rows.
+    mean_changes: np.ndarray  # [time group]: the table's mean in the group, less that over all time.
     dependences: np.ndarray  # [time group]: the squared dependence on the key and on its time.
 
 
@@ -65,8 +56,10 @@ def scale_keys(
     """
     time_slice = allocate_time_slice(request.grid.parents.shape[1], 1)
     arrays = np.empty(2 * MOMENT_COUNT), np.zeros((4, 3)), np.zeros(1, OVERALL)
-    work = _Workspace(*arrays, time_slice, np.zeros((groups.shape[1], 2)), np.empty(groups.shape[1]))
-    pass_counts = np.empty(len(keys))
+    work = _Workspace(
+        *arrays, time_slice, np.zeros((groups.shape[1], 2)), np.zeros(groups.shape[1]), np.empty(groups.shape[1])
+    )
+    pass_counts = np.full(len(keys), -1.0)
     _follow_table(request, mixtures, work)
     _scale_keys(request, keys, mixtures, calibration_limits, key_groups, groups, work, pass_counts)
     return pass_counts
@@ -74,12 +67,13 @@ def scale_keys(
 
 @compile_inline
 def _follow_table(request: Request, mixtures: KeyMixtures, work: _Workspace) -> None:
-    """Write the last two fields of `work`. Each filter's change in time is taken as independent of the others'."""
+    """Write the last three fields of `work`. Each filter's change in time is taken as independent of the others'."""
     groups, overall_share = request.time_groups, min(abs(mixtures.split_values[0, MOMENT_COUNT]) + 1e-9, 1)
     for group in range(len(groups.sums)):
         share, dependence, entry = overall_share, mixtures.dependence**2, groups.starts[0, group]
         if entry < groups.starts[0, group + 1] and groups.shares[entry] < WHOLE_SHARE:
-            max_share = 1.0
+            max_share, means = 1.0, request.trends.rates[entry, MEAN_SERIES]
+            work.mean_changes[group] = means[0] - means[1] if request.filters.weights[SUM] else 0.0
             for index in range(1, len(request.filters.columns)):
                 rates = request.trends.rates[entry, index]
                 share, max_share = share * rates[0] / (rates[1] + TINY), min(max_share, rates[0])
@@ -100,47 +94,49 @@ def _scale_keys(
     work: _Workspace,
     pass_counts: np.ndarray,
 ) -> None:
-    tiers, tier_index, has_filters = request.marginals.tiers, np.int64(0), len(request.filters.columns) > 1
-    table_values, time_slice = mixtures.split_values[0], work.time_slice
-    table_squares = compute_row_squares(table_values[MOMENT_COUNT:])
-    table_variance = compute_mean_and_variance(table_values)[1]
+    marginals, has_filters, stop = request.marginals, len(request.filters.columns) > 1, np.int64(0)
+    table_squares = compute_row_squares(mixtures.split_values[0, MOMENT_COUNT:])
+    table_variance = compute_mean_and_variance(mixtures.split_values[0])[1]
     max_time_share = max(request.time_groups.sums[:, ROWS]) / request.grid.row_counts[0]
-    rates, is_shared = _KeyRates(0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0), False
-    for position, key in enumerate(keys):
-        while key >= tiers[tier_index].first_key + tiers[tier_index].key_count:
-            tier_index += 1
-        tier, pass_counts[position] = tiers[tier_index], -1
+    for tier_index in range(len(marginals.tiers)):
+        tier, start = marginals.tiers[tier_index], stop
+        stop = find_position(keys, start, len(keys), tier.first_key + tier.key_count)
         has_profile = has_filters and tier.bucket_counts[PROFILE] > 0
-        if not is_shared:  # The smallest keys all have the table's rates.
-            rates = _compute_key_rates(request, tier, key, mixtures, has_profile, work)
-            is_shared = key + 1 >= len(mixtures.weights.starts) and not has_profile
-        pass_count = request.marginals.row_counts[key] * max_time_share * rates.share
-        if rates.max_passing_count == 0:
-            continue
-        if has_profile and (position < calibration_limits[0] or pass_count >= calibration_limits[1]):
-            pass_counts[position] = pass_count
-            continue
-        for group in range(groups.shape[1]):
-            arrivals = sum_arrivals(request, tier_index, key, group, time_slice)
-            if arrivals.max_count == 0:
+        is_small = tier.bucket_counts[ARRIVALS] <= (not request.is_targeted) and not has_profile
+        is_small &= tier.max_entry_count < _MIN_OWN_ENTRY_COUNT or not tier.bucket_counts[TOTALS]
+        for position in range(start, min(start + 1, stop) if is_small else stop):
+            rates = _compute_key_rates(request, tier, -1 if is_small else keys[position], mixtures, has_profile, work)
+            pass_count = marginals.row_counts[keys[position]] * max_time_share * rates.share
+            if rates.max_passing_count == 0:
                 continue
-            totals = Totals(0, arrivals.max_count, 0.0, 0.0, 0.0)
-            if tier.bucket_counts[TOTALS] and request.filters.weights[SUM]:
-                totals = sum_totals(request, tier, key, group, arrivals, rates.variance, table_variance, time_slice)
-            cell = _scale_cell(request, rates, arrivals, totals.length > 0, group, table_squares, work)
-            add_cell(request, totals, group, cell, groups[key_groups[position], group])
+            if has_profile and (position < calibration_limits[0] or pass_count >= calibration_limits[1]):
+                pass_counts[position] = pass_count
+                continue
+            for group in range(groups.shape[1]):
+                pass_rate = _compute_pass_rate(request, rates, group, work)
+                if is_small:
+                    cells = tier_index, keys[start:stop], rates, pass_rate, work.mean_changes[group], group
+                    add_small_keys(request, *cells, key_groups[start:stop], groups)
+                    continue
+                arrivals = sum_arrivals(request, tier_index, keys[position], group, work.time_slice)
+                if arrivals.max_count:
+                    variances = rates.variance, table_variance
+                    totals = sum_totals(request, tier, keys[position], group, arrivals, *variances, work.time_slice)
+                    cell = _scale_cell(request, rates, pass_rate, arrivals, totals, table_squares, work.time_slice)
+                    add_cell(request, totals, group, cell, groups[key_groups[position], group])
 
 
 @compile_inline
 def _compute_key_rates(
     request: Request, tier: Record, key: int, mixtures: KeyMixtures, has_profile: bool, work: _Workspace
-) -> _KeyRates:
+) -> KeyRates:
+    """A `key` of -1 stands for the table."""
     values, overall, row_count = work.values, work.overall[0], request.marginals.row_counts[key] + TINY
     integrate_key(mixtures.weights, key, _ENTRY_COUNT, mixtures.split_values, values)
     passing, (mean, variance) = values[MOMENT_COUNT:], compute_mean_and_variance(values)
     valid_share = min(abs(values[VALID]) + TINY, 1)
     if len(request.filters.columns) == 1:
-        return _KeyRates(1.0, np.inf, 0.0, valid_share, 1.0, mean, variance, mean, variance)
+        return KeyRates(1.0, np.inf, 0.0, valid_share, 1.0, mean, variance, mean, variance)
     share, min_share, max_passing, max_failing = min(abs(passing[COUNT]), 1), 1.0, np.inf, 0.0
     for index in range(1, len(request.filters.columns) * has_profile):
         clear_overall(overall)
@@ -154,37 +150,50 @@ def _compute_key_rates(
             passing[moment] = mixtures.split_values[0, MOMENT_COUNT + moment]
     valid_ratio = abs(passing[VALID] / (passing[COUNT] + TINY)) / valid_share
     moments = compute_mean_and_variance(passing)
-    return _KeyRates(share, max_passing, max_failing, valid_share, valid_ratio, mean, variance, *moments)
+    return KeyRates(share, max_passing, max_failing, valid_share, valid_ratio, mean, variance, *moments)
+
+
+@compile_inline
+def _compute_pass_rate(request: Request, rates: KeyRates, group: int, work: _Workspace) -> PassRate:
+    constants, columns, cluster_size = request.constants, request.filters.columns, 1.0
+    if len(columns) == 1:
+        return PassRate(1.0, 0.0, 0.0, 0.0)
+    for index in range(1, len(columns)):
+        cluster_size = max(cluster_size, request.cluster_sizes[columns[index]])
+    share = follow_share(rates.share, work.table_rates[group])
+    residual = share * (1 - share) + _MIN_RESIDUAL
+    dependence = constants.key_dependence**2 * work.dependences[group] * residual
+    squared_bias = constants.small_key_bias**2 * dependence + (constants.table_trend * (share - rates.share)) ** 2
+    return PassRate(share, constants.noise**2 * cluster_size * residual, dependence, squared_bias)
 
 
 @compile_inline
 def _scale_cell(
     request: Request,
-    rates: _KeyRates,
+    rates: KeyRates,
+    pass_rate: PassRate,
     arrivals: Arrivals,
-    has_totals: bool,
-    group: int,
+    totals: Totals,
     table_squares: Triple,
-    work: _Workspace,
+    time_slice: TimeSlice,
 ) -> Cell:
-    constants, time_slice, count = request.constants, work.time_slice, arrivals.row_count
-    valid_share, mean, variance = rates.valid_share, rates.passing_mean, rates.passing_variance
-    measure_rows = 2 * (count + count**2)  # The variance of the cell's total, divided by that of one row.
-    if has_totals:
-        valid_share, cut_variances = time_slice.means[TOTALS, 0, VALID] + TINY, time_slice.cut_variances[TOTALS, 0]
-        mean += min(variance / rates.variance, 1) * (time_slice.means[TOTALS, 0, SUM] / valid_share - rates.mean)
-        measure_rows = time_slice.cut_rows[TOTALS, 0] + cut_variances[SUM] / (rates.variance * valid_share)
-        measure_rows += cut_variances[VALID] / (abs(valid_share * (1 - valid_share)) + 1e-3)
+    constants, count, share, variance = request.constants, arrivals.row_count, pass_rate.share, rates.passing_variance
+    valid_share, cut_variances = time_slice.means[TOTALS, 0, VALID] + TINY, time_slice.cut_variances[TOTALS, 0]
+    excess = time_slice.means[TOTALS, 0, SUM] / valid_share - rates.mean
+    mean, total_variance = rates.passing_mean + min(variance / rates.variance, 1) * excess, cut_variances[SUM]
+    if request.is_targeted and totals.length == 1 and totals.row_count < _MAX_ANOMALY_ROW_COUNT:
+        # All that the bucket's sum has beyond the mixture's may lie in the selected part.
+        square = (totals.total - totals.valid_count * rates.mean) ** 2
+        total_variance += constants.anomaly**2 * square * (1 - count / totals.row_count) ** 2
+    # Both are variances, divided by that of one row.
+    measure_rows = time_slice.cut_rows[TOTALS, 0] + total_variance / (rates.variance * valid_share)
+    measure_rows += cut_variances[VALID] / (abs(valid_share * (1 - valid_share)) + 1e-3)
+    residual_rows, bias_rows = (
+        count * (pass_rate.noise + count * pass_rate.dependence),
+        count**2 * pass_rate.squared_bias,
+    )
     passing_valid_share = min(valid_share * rates.valid_ratio, 1) if request.filters.passes_null else 1.0
     squares = 1.0, passing_valid_share * (variance + mean**2), passing_valid_share * variance
-    share, residual_rows, bias_rows = 1.0, 0.0, 0.0  # Variances, divided by the square of one passing row.
-    if len(request.filters.columns) > 1:
-        share = follow_share(rates.share, work.table_rates[group])
-        residual = share * (1 - share) + _MIN_RESIDUAL
-        dependent_rows = (constants.key_dependence * count) ** 2 * work.dependences[group] * residual
-        bias_rows = constants.small_key_bias**2 * dependent_rows
-        bias_rows += (constants.table_trend * count * (share - rates.share)) ** 2
-        residual_rows = dependent_rows + constants.noise**2 * _get_cluster_size(request) * count * residual
     min_count = max(arrivals.min_count - rates.max_failing_count, 0)
     max_count = min(arrivals.max_count, rates.max_passing_count)
     row_weight, row_mean = constants.noise**2 * (min_count < max_count), passing_valid_share * mean
@@ -197,11 +206,3 @@ def _scale_cell(
     )
     biases = bias_rows, bias_rows * squares[1], bias_rows * squares[2]
     return Cell(count * share, min_count, max_count, passing_valid_share, mean, variance, variances, biases)
-
-
-@compile_inline
-def _get_cluster_size(request: Request) -> float:
-    cluster_size = 1.0
-    for index in range(1, len(request.filters.columns)):
-        cluster_size = max(cluster_size, request.cluster_sizes[request.filters.columns[index]])
-    return cluster_size

@@ -5,15 +5,17 @@ import math
 import numpy as np
 
 from draftmark.model.cells.constants import ErrorConstants
-from draftmark.model.cells.filters import FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PASS_SHARE, PreparedFilters
+from draftmark.model.cells.filters import FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PASS_SHARE, PROFILE_SLOPE, PreparedFilters
+from draftmark.model.cells.grid_access import find_position
 from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, ScaledMeasure
 from draftmark.model.cells.residuals import estimate_squared_error
-from draftmark.model.cells.sampled_rows import BLOCK_SIZE, get_sampled_bins, multiply_shares, read_sampled_measure
+from draftmark.model.cells.sampled_rows import list_passing_rows, read_sampled_measure, weigh_rows
 from draftmark.model.cells.time_groups import CUT_VARIANCE, LAG_RISK, LAG_VARIANCE, ROWS, TimeGroups
-from draftmark.model.format.model import SUM, Model
+from draftmark.model.format.model import COUNT, SUM, VALID, Model
 from draftmark.model.simd.lanes import TINY, Record, compile_kernel
 
-_MAX_CHECKED_ROW_COUNT = 160_000
+_BLOCK_SIZE = 256
+_MAX_CHECKED_ROW_COUNT = 25_000  # Of passing rows.
 
 
 def compute_time_variances(
@@ -30,11 +32,17 @@ def compute_time_variances(
 
 
 def compute_bin_variances(
-    model: Model, prepared: PreparedFilters, share: float, selecting_columns: list[int], constants: ErrorConstants
+    model: Model,
+    prepared: PreparedFilters,
+    share: float,
+    row_variance: float,
+    selecting_columns: list[int],
+    constants: ErrorConstants,
 ) -> tuple[float, float]:
     """Return the relative variances of the count and of the mean that arise within the bins that the filters cut.
 
-    `share` of the table's rows pass all filters. `selecting_columns` select the cells' keys and times.
+    `share` of the table's rows pass all filters, and their values have `row_variance`.
+    `selecting_columns` select the cells' keys and times.
     """
     count_variance, mean_variance, (measure, *columns) = 0.0, 0.0, prepared.filters.columns.tolist()
     for column, cuts in zip(columns, prepared.cuts.tolist(), strict=True):
@@ -46,56 +54,61 @@ def compute_bin_variances(
         scale = (constants.fine_dependence * cuts[HISTOGRAM_EDGE]) ** 2
         count_variance += (constants.fine_bin * cuts[FINE_BIN_DEVIATION]) ** 2 + scale * square
         mean_variance += scale * dependence[measure]
+        mean_variance += (column != measure) * (constants.bin_slope * cuts[PROFILE_SLOPE]) ** 2 / row_variance
     return count_variance, mean_variance
 
 
 def check_mixture(
-    model: Model, pass_shares: dict[int, np.ndarray], measure: ScaledMeasure, table: Record
+    model: Model, pass_shares: dict[int, np.ndarray], measure: ScaledMeasure, table: Record, constants: ErrorConstants
 ) -> tuple[float, float]:
     """Compare `table`, the GROUP of all passing rows of any key and time, with the sample.
 
     Return the relative variances of the count and of the mean that the differences suggest.
     """
     size, row_count = len(model.sample.times), model.time_grid.row_counts[0]
-    stride = -(-size // _MAX_CHECKED_ROW_COUNT)
-    block_count, remainder = divmod(size, stride * BLOCK_SIZE)
-    weights = np.ones(block_count * BLOCK_SIZE + min(remainder, BLOCK_SIZE), np.float32)
-    for column, shares in pass_shares.items():
-        multiply_shares(weights, get_sampled_bins(model, column), shares, stride)
     count, valid_count, total, square = (table["sums"] + TINY).tolist()
-    variances, rate, mean = table["variances"] + table["biases"] ** 2, len(weights) / row_count, total / valid_count
-    bins, moments = read_sampled_measure(model, measure)
-    sums, noises = _sum_blocks(weights, bins, moments, mean, stride)
+    stride = int(count * model.sample.rate / _MAX_CHECKED_ROW_COUNT) + 1
+    bounds = np.minimum(np.add.outer(np.arange(0, size, stride * _BLOCK_SIZE), (0, _BLOCK_SIZE)), size)
+    rows, blocks = list_passing_rows(model, pass_shares, bounds, np.arange(len(bounds)))
+    variances, mean = table["variances"] + table["biases"] ** 2, total / valid_count
+    rate = ((len(bounds) - 1) * _BLOCK_SIZE + bounds[-1, 1] - bounds[-1, 0]) / row_count
+    (bins, moments), weights = read_sampled_measure(model, measure, 1.0), weigh_rows(model, pass_shares, rows)
+    sums, noises = _sum_blocks(bins.take(rows).astype(np.uint16), weights, blocks, len(bounds), moments, mean)
     # The rows of a filter that follows time can all fall between two blocks.
     time_variance = model.families[0].marginals.time_variances[0, list(pass_shares)].max()
-    noise = max(noises[0], (sums[0] + rate * count) / 2 * (1 - count / row_count))
-    noise += 1 + (stride > 1) * BLOCK_SIZE**2 * time_variance
-    count_error = estimate_squared_error(sums[0] / rate - count, variances[COUNT_AGGREGATE] + noise / rate**2)
-    if measure.column is None or sums[1] < 1:
-        return count_error / count**2, 0.0
+    noise = max(noises[COUNT], (sums[COUNT] + rate * count) / 2 * (1 - count / row_count))
+    noise += 1 + (stride > 1) * _BLOCK_SIZE**2 * time_variance
+    error = estimate_squared_error(sums[COUNT] / rate - count, variances[COUNT_AGGREGATE] + noise / rate**2)
+    # The trees were learned from a sample too, and know nothing of a region in which it has few rows.
+    untested = (constants.untested / (constants.untested + rate * count)) ** 2
+    count_variance = untested + constants.mixture_check**2 * error / count**2
+    if sums[VALID] < 1:
+        return count_variance, untested
     row_variance = abs(square / valid_count - mean**2) + TINY
-    noise, variance = max(noises[2] / sums[1], row_variance) / sums[1], variances[AVG_AGGREGATE] / valid_count**2
-    return count_error / count**2, estimate_squared_error(sums[2] / sums[1], variance + noise) / row_variance
+    noise = max(noises[SUM] / sums[VALID], row_variance) / sums[VALID]
+    error = estimate_squared_error(sums[SUM] / sums[VALID], variances[AVG_AGGREGATE] / valid_count**2 + noise)
+    return count_variance, untested + constants.mixture_check**2 * error / row_variance
 
 
 @compile_kernel
 def _sum_blocks(
-    weights: np.ndarray, bins: np.ndarray, moments: np.ndarray, mean: float, stride: int
+    bins: np.ndarray, weights: np.ndarray, blocks: np.ndarray, block_count: int, moments: np.ndarray, mean: float
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return the sums of the rows, the values and the values less `mean`, and their variances.
 
-    Blocks are in time order, so the variances come from the differences between successive ones.
+    The rows' `blocks` are in time order, and the variances come from their successive differences.
     """
+    stop, has_values = np.int64(0), len(moments) > 1
     sums, noises, previous = np.zeros(3), np.zeros(3), np.zeros(3)
-    for start in range(0, len(weights), BLOCK_SIZE):
-        block, source = weights[start : start + BLOCK_SIZE], bins[start * stride :]
+    for block in range(block_count):
+        start, stop = stop, find_position(blocks, stop, min(stop + _BLOCK_SIZE, len(blocks)), block + 1)
         count, valid_count, total = 0.0, 0.0, 0.0
-        for row in range(len(block)):
-            count += block[row]
-            valid_count += block[row] * (source[row] > 0)
-            total += block[row] * moments[source[row], SUM]
-        for index, value in enumerate((count, valid_count, total - mean * valid_count)):
-            sums[index] += value
-            noises[index] += (start > 0) * (value - previous[index]) ** 2 / 2
-            previous[index] = value
+        for index in range(np.uint64(start), np.uint64(stop)):
+            fine_bin = np.uint64(bins[index] * has_values)
+            count, valid_count = count + weights[index], valid_count + weights[index] * (fine_bin > 0)
+            total += weights[index] * moments[fine_bin, 0, SUM]
+        for moment, value in enumerate((count, valid_count, total - mean * valid_count)):
+            sums[moment] += value
+            noises[moment] += (block > 0) * (value - previous[moment]) ** 2 / 2
+            previous[moment] = value
     return sums, noises

@@ -15,6 +15,7 @@ from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
 MEAN_SERIES, VALID_SERIES = 0, -1
 
 _MAX_EXPLAINED_SHARE = 0.75  # Of a family's variation in time.
+_MIN_CHI_SQUARE = 3  # A smaller change is the noise of other keys' rows.
 _MIN_FAILING_SHARE = 2e-3  # Above the rounding of float16.
 
 
@@ -34,8 +35,9 @@ def follow_share(share: float, rates: np.ndarray) -> float:
 
 @compile_kernel
 def compute_table_trends(
-    table: Marginals, family: Marginals, grid: TimeGrid, filters: Filters, groups: TimeGroups
+    table: Marginals, family: Marginals, grid: TimeGrid, filters: Filters, groups: TimeGroups, variance: float
 ) -> TableTrends:
+    """`variance` is that of the measure."""
     tier, series_count, level_count = table.tiers[0], len(filters.columns) + 1, len(grid.parents)
     rates = np.empty((len(groups.buckets), series_count, 2))
     trends = TableTrends(rates, np.zeros((level_count, series_count)), np.zeros((level_count, series_count)))
@@ -46,7 +48,7 @@ def compute_table_trends(
         for level in range(level_count):
             elasticities[level] = _explain_variances(table, family, column, level, source, series, trends)
         sums = _read_series(table, grid, filters, series, source)
-        _compare_parts(grid, groups, source, sums, elasticities, series, rates)
+        _compare_parts(grid, groups, source, sums, elasticities, series, variance, rates)
     return trends
 
 
@@ -97,6 +99,7 @@ def _compare_parts(
     sums: np.ndarray,
     elasticities: np.ndarray,
     series: int,
+    variance: float,
     rates: np.ndarray,
 ) -> None:
     """Write the `rates` of `series` for every cut entry, from its `sums` at the time level `source`."""
@@ -123,7 +126,8 @@ def _compare_parts(
                     part_total += groups.shares[part] * sums[0, groups.buckets[part]]
                     part_count += groups.shares[part] * sums[1, groups.buckets[part]]
                 rate = total / count
-                rates[entry, series, 0] = rate + elasticities[level] * (part_total - rate * part_count) / (
-                    part_count + 1
-                )
+                change = (part_total - rate * part_count) / (part_count + 1)
+                noise = (rate * (1 - rate) if series else variance) * abs(1 / part_count - 1 / count)
+                change *= elasticities[level] * max(1 - _MIN_CHI_SQUARE * noise / (change**2 + TINY), 0)
+                rates[entry, series, 0] = rate + change
                 rates[entry, series, 1] = rate

@@ -71,7 +71,14 @@ def allocate_time_slice(bucket_count: int, size: int) -> TimeSlice:
 
 
 @compile_inline
-def get_arrival_variance(request: Request, tier_index: int, key: int) -> float:
+def get_rounding_variance(request: Request, key: np.uint64) -> float:
+    """Return the variance per row that the hosts' rounding adds to the key's TOTALS."""
+    bits = request.marginals.rounding_deviations[key, np.uint64(request.filters.weights[SUM])]
+    return request.rounding_ratio * TOTALS_ROUNDING_SHARE * np.float64(decode_float16(bits)) ** 2
+
+
+@compile_inline
+def _get_arrival_variance(request: Request, tier_index: int, key: int) -> float:
     variances, tier_count = request.marginals.arrival_variances, len(request.marginals.tiers)
     return np.float64(variances[tier_count + key if tier_count + key < len(variances) else tier_index])
 
@@ -91,12 +98,9 @@ def _count_cut_rows(request: Request, tier: Record, grid: int, index: int, count
     level, column, constants = tier.time_levels[grid], request.filters.columns[index], request.constants
     scale = constants.time_variation
     variances = request.trends.time_variances[level, index], request.trends.cut_variances[level, index]
-    if grid == SERIES:  # The finer grids explain most of the variation, unless both the measure and a filter vary.
-        time_variances, joint_variance = request.marginals.time_variances[level], 0.0
-        for other in request.filters.columns[1:]:
-            joint_variance = max(joint_variance, time_variances[other] * time_variances[request.filters.columns[0]])
-        scale = np.sqrt(constants.series_variation**2 + constants.joint_variation**2 * np.sqrt(joint_variance))
-        variances = time_variances[column], request.marginals.cut_variances[level, column]
+    if grid == SERIES:  # The finer grids explain most of the variation.
+        scale = constants.series_variation
+        variances = request.marginals.time_variances[level, column], request.marginals.cut_variances[level, column]
     noise = constants.noise**2 * request.cluster_sizes[column] * count * share * (1 - share)
     return noise + (scale * count) ** 2 * _compute_variation(request, level, share, *variances)
 
@@ -160,8 +164,6 @@ def sum_arrivals(request: Request, tier_index: int, key: int, group: int, time_s
         return Arrivals(0, count, count - bound_float32_error(count), count + bound_float32_error(count), 0.0)
     level, cluster_size = tier.time_levels[ARRIVALS], request.cluster_sizes[-1]
     arrivals = request.marginals.totals[locate_values(tier, ARRIVALS, key, 0, 0) :][: tier.bucket_counts[ARRIVALS]]
-    if not len(arrivals):
-        arrivals, level = request.marginals.row_counts[key : key + 1], 0
     table_counts = request.grid.row_counts[request.grid.starts[level] :]
     first, stop = groups.starts[level, group], groups.starts[level, group + 1]
     length, row_count, min_count, max_count, variance = 0, 0.0, 0.0, 0.0, 0.0
@@ -176,22 +178,22 @@ def sum_arrivals(request: Request, tier_index: int, key: int, group: int, time_s
         max_count += count + bound_float32_error(count)
         if share < WHOLE_SHARE:
             risk = share * (1 - share) * abs(1 - count / table_counts[bucket])
-            variation = risk * get_arrival_variance(request, tier_index, key)
+            variation = risk * _get_arrival_variance(request, tier_index, key)
             if groups.is_periodic:
                 variation += _compute_variation(request, level, share, request.marginals.time_variances[level, -1], 0.0)
             variance += constants.noise**2 * cluster_size * count * risk
             variance += (constants.arrival_variation * count) ** 2 * variation
-            variance += _compute_trend_variance(
+            variance += constants.arrival_trend**2 * _compute_trend_variance(
                 request, arrivals, table_counts, np.int64(bucket), share, stop - first, -cluster_size
             )
     return Arrivals(length, row_count, min_count, max_count, variance)
 
 
 @compile_inline
-def _count_edge_rows(request: Request, arrivals: Arrivals, index: int) -> float:
+def _count_edge_rows(request: Request, count_variance: float, index: int) -> float:
     """The rows by which the count errs are at the slice's ends, whose values differ from its mean."""
     time_variance = request.marginals.time_variances[0, request.filters.columns[index]]
-    return request.constants.edge_values**2 * arrivals.variance * time_variance
+    return request.constants.edge_values**2 * count_variance * time_variance
 
 
 @compile_inline
@@ -215,8 +217,7 @@ def sum_totals(
     count, valid_count, total, rounded_count = _sum_measure(
         request, tier, grid, group, (counts, valid_counts, sums), arrivals, length, variances, time_slice
     )
-    deviation = np.float64(decode_float16(request.marginals.rounding_deviations[key, weights[SUM]]))
-    rounding = request.rounding_ratio * TOTALS_ROUNDING_SHARE * deviation**2
+    rounding = get_rounding_variance(request, np.uint64(key))
     time_slice.cut_variances[TOTALS, 0, SUM] += request.constants.rounding**2 * rounding * rounded_count
     time_slice.cut_rows[ARRIVALS, 0] = arrivals.variance
     return Totals(length, count, valid_count, total, rounding * count)
@@ -268,7 +269,7 @@ def _sum_measure(
     means[COUNT], means[VALID], means[SUM] = 1, (valid_count + valid_change) * inverse, (total + change) * inverse
     variances[VALID] = valid_variance + (constants.table_trend * valid_change) ** 2
     variances[SUM] = variance + (constants.table_trend * change) ** 2 + (_FLOAT32_ERROR * total) ** 2
-    time_slice.cut_rows[grid, 0] = cut_rows + _count_edge_rows(request, arrivals, np.int64(0))
+    time_slice.cut_rows[grid, 0] = cut_rows + _count_edge_rows(request, arrivals.variance, np.int64(0))
     return all_count, all_valid_count, all_total, rounded_count
 
 
@@ -363,7 +364,7 @@ def _sum_counts(
                 change += share * (count * rate - passing[bucket])
     time_slice.means[COUNTS, index, COUNT] = (total + change) / arrivals.row_count
     time_slice.means[COUNTS, index, EDGE] = edge / arrivals.row_count
-    time_slice.cut_rows[COUNTS, index] = cut_rows + _count_edge_rows(request, arrivals, index)
+    time_slice.cut_rows[COUNTS, index] = cut_rows + _count_edge_rows(request, arrivals.variance, index)
     time_slice.cut_variances[COUNTS, index, COUNT] = variance + (request.constants.table_trend * change) ** 2
     error = bound_float16_error(certain_count + cut_count) + bound_float32_error(all_count)
     return certain_count + cut_count + error * (total > 0), all_count - certain_count + error
@@ -395,7 +396,10 @@ def _sum_series(
         cut_rows += _count_cut_rows(request, tier, np.int64(SERIES), index, count, share)
         for moment in range(VALID if request.filters.weights[VALID] else SUM, SQUARE if index else 0):
             sums, variance = table[moment][: tier.bucket_counts[SERIES]], row_variance if moment == SUM else -1.0
-            variances[moment] += _compute_trend_variance(
+            variances[moment] += request.constants.series_trend**2 * _compute_trend_variance(
                 request, sums, table[moment - 1], bucket, share, length, cluster_size * variance
             )
     time_slice.cut_rows[SERIES, index] = cut_rows
+    if index:  # The regression gives the rows that COUNTS adds or removes the slice's mean.
+        change = row_count * (time_slice.means[COUNTS, index, COUNT] - means[COUNT])
+        variances[SUM] += row_variance * _count_edge_rows(request, change**2, np.int64(0))

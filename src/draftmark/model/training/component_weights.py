@@ -36,7 +36,9 @@ def write_component_weights(
             elif sample_counts[node] > 0:
                 size = sample_counts[node]
                 difference = sample_counts[left] / size - share
-                chi_square = size * difference**2 / (share * (1 - share) + 1e-12)
+                # The arcsine keeps one or two sampled rows in a rare branch from being significant.
+                angle = np.arcsin(np.sqrt(sample_counts[left] / size)) - np.arcsin(np.sqrt(share))
+                chi_square = size * min(4 * angle**2, difference**2 / (share * (1 - share) + 1e-12))
                 excess = count * difference * max(1 - (_MIN_CHI_SQUARE / (chi_square + 1e-12)) ** 2, 0)
             else:
                 continue

@@ -212,6 +212,7 @@ def _measure_misfits(
 def route_rows(top_bins: np.ndarray, feature_columns: np.ndarray, feature_values: np.ndarray, tree: Tree) -> np.ndarray:
     """Return each row's leaf node. The rows of a batch descend together, so that their loads overlap."""
     children, _, features, thresholds, _ = tree
+    columns, flat_bins, column_count = feature_columns[features], top_bins.ravel(), np.uint64(top_bins.shape[1])
     nodes, active = np.zeros(len(top_bins), np.uint16), np.empty(_BATCH_SIZE, np.uint32)
     for start in range(0, len(top_bins) if children[0] else 0, _BATCH_SIZE):
         active_count = min(_BATCH_SIZE, len(top_bins) - start)
@@ -220,8 +221,10 @@ def route_rows(top_bins: np.ndarray, feature_columns: np.ndarray, feature_values
         while active_count:
             previous_count, active_count = active_count, 0
             for position in range(previous_count):
-                row, node = active[position], nodes[active[position]]
-                value = feature_values[features[node], top_bins[row, feature_columns[features[node]]]]
-                nodes[row], active[active_count] = children[node] + (value > thresholds[node]), row
-                active_count += children[nodes[row]] > 0
+                row = active[position]
+                node = nodes[row]
+                value = feature_values[features[node], flat_bins[row * column_count + columns[node]]]
+                node = np.uint16(children[node] + (value > thresholds[node]))
+                nodes[row], active[np.uint64(active_count)] = node, row
+                active_count += children[node] > 0
     return nodes

@@ -1,0 +1,104 @@
+"""The cells of the smallest keys, which have no time buckets and share the table's mixture.
+
+Most keys are such, so their errors are polynomials in their row count, with one set of coefficients for a whole tier.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from draftmark.model.cells.cell import compute_moved_squares, limit_moments
+from draftmark.model.cells.grid_access import locate_values
+from draftmark.model.cells.groups import add_errors, add_estimate, add_triple
+from draftmark.model.cells.request import Request
+from draftmark.model.cells.time_groups import ROWS
+from draftmark.model.cells.time_slices import Totals, get_rounding_variance
+from draftmark.model.format.model import SUM, TOTALS, VALID
+from draftmark.model.simd.lanes import TINY, compile_inline
+
+
+class KeyRates(NamedTuple):
+    """What the mixture and the profile say about one key over all time."""
+
+    share: float  # Of its rows that pass.
+    max_passing_count: float
+    max_failing_count: float
+    valid_share: float  # Of all its rows.
+    valid_ratio: float  # The valid share of its passing rows, divided by `valid_share`.
+    mean: float
+    variance: float
+    passing_mean: float
+    passing_variance: float
+
+
+class PassRate(NamedTuple):
+    """The share of a key's n rows in one time group that pass the filters."""
+
+    share: float
+    noise: float  # The variance of the passing rows is noise * n + dependence * n^2.
+    dependence: float
+    squared_bias: float  # Divided by n^2.
+
+
+@compile_inline
+def add_small_keys(
+    request: Request,
+    tier_index: int,
+    keys: np.ndarray,
+    rates: KeyRates,
+    pass_rate: PassRate,
+    mean_change: float,
+    time_group: int,
+    key_groups: np.ndarray,
+    groups: np.ndarray,
+) -> None:
+    """Add the cells of one tier's `keys` in one time group, whose mean differs by `mean_change` from the table's."""
+    marginals, constants, weights, scale = request.marginals, request.constants, request.filters.weights, request.scale
+    tier, (minimum, maximum) = marginals.tiers[tier_index], request.filters.passing_range
+    time_share = min(request.time_groups.sums[time_group, ROWS] / request.grid.row_counts[0], 1)
+    has_totals, share = tier.bucket_counts[TOTALS] > 0 and weights[SUM] > 0, time_share * pass_rate.share
+    is_whole = request.time_groups.is_whole and len(request.filters.columns) == 1
+    risk, row_weight = time_share * (1 - time_share) * pass_rate.share**2, constants.noise**2 * (not is_whole)
+    noise = time_share * pass_rate.noise + risk * constants.noise**2 * request.cluster_sizes[-1]
+    dependence = time_share**2 * pass_rate.dependence
+    dependence += risk * constants.arrival_variation**2 * marginals.arrival_variances[tier_index]
+    variation = constants.time_variation**2 * (1 - time_share) * request.trends.time_variances[0, 0]
+    mean_dependence = dependence + share**2 * (variation if has_totals else constants.key_dependence**2)
+    squared_bias = time_share**2 * pass_rate.squared_bias + share**2 * request.shared_errors.count_variances[time_group]
+    valid_share = min(rates.valid_share * rates.valid_ratio, 1) if request.filters.passes_null else 1.0
+    mean_bias = (
+        request.shared_errors.mean_variance * rates.passing_variance + (constants.table_trend * mean_change) ** 2
+    )
+    moved_square = compute_moved_squares(request, valid_share, rates.passing_mean, rates.passing_variance)[2]
+    count_bias = np.sqrt(squared_bias)
+    mean_bias = scale * np.sqrt(mean_bias * (share * valid_share) ** 2 + squared_bias * moved_square)
+    slope, variance = min(rates.passing_variance / rates.variance, 1), rates.passing_variance * scale**2
+    valid_counts = marginals.totals[locate_values(tier, TOTALS, tier.first_key, weights[VALID], 0) :]
+    sums = marginals.totals[locate_values(tier, TOTALS, tier.first_key, weights[SUM], 0) :]
+    first_key = tier.first_key
+    for position in range(len(keys) if time_share else 0):
+        key = np.uint64(keys[position])
+        row_count, mean = np.float64(marginals.row_counts[key]), rates.passing_mean + slope * mean_change
+        totals = Totals(0, row_count, 0.0, 0.0, 0.0)
+        if has_totals:
+            index, rounding = np.uint64(keys[position] - first_key), get_rounding_variance(request, key) * row_count
+            totals = Totals(1, row_count, np.float64(valid_counts[index]), np.float64(sums[index]), rounding)
+            mean += slope * (totals.total / (totals.valid_count + TINY) - rates.mean)
+            if request.filters.passes_null:
+                valid_share = min(totals.valid_count / (row_count + TINY) * rates.valid_ratio, 1)
+        lows, highs = limit_moments(request, totals, row_count * is_whole, row_count)
+        count, mean = row_count * share, min(max(mean, minimum), maximum)
+        valid_count = count * valid_share
+        total, mean = scale * min(max(valid_count * mean, lows[SUM]), highs[SUM]), scale * mean
+        group, row_mean = groups[np.uint64(key_groups[position]), time_group], valid_share * mean
+        add_estimate(group, (count, valid_count, total, valid_count * variance + total * mean), request.sample_weight)
+        add_triple(group.lows, (lows[0], lows[1], scale * lows[2]))
+        add_triple(group.highs, (highs[0], highs[1], scale * highs[2]))
+        count_variance = row_count * (noise + row_count * dependence) + row_weight
+        rows = row_count * (noise + row_count * mean_dependence) + row_weight
+        mean_variance = rows * valid_share * variance
+        mean_variance += (constants.rounding * scale * share) ** 2 * totals.rounding_variance
+        sum_variance = mean_variance + count_variance * row_mean**2 + rows * row_mean * (mean - row_mean)
+        biases = count_bias, count_bias * abs(row_mean) + mean_bias, mean_bias
+        variances = count_variance, sum_variance, mean_variance
+        add_errors(group, mean, variances, (row_count * biases[0], row_count * biases[1], row_count * biases[2]))
