@@ -62,12 +62,14 @@ class WindowPlan:
         measure = ScaledMeasure(None if operand.counts_values else operand.column, operand.unit)
         if measure.column is None and self._add_bin_counts(table, groups):
             return
+        uses_sample = False
         for offset, filters in self._iterate_parts():
             keys, indices = self.keys, table.find_indices(ids + offset if offset else ids)
             if len(listed := (indices < len(table.ids)).nonzero()[0]) < len(keys):
                 keys, indices = keys.take(listed), indices.take(listed)
-            self._add_part(keys, filters, measure, indices, groups, constants)
-        add_sampled_rows(mixture, self.sample.selected, table.find_indices(self.sample.ids), measure, groups)
+            uses_sample |= self._add_part(keys, filters, measure, indices, groups, constants)
+        if uses_sample:
+            add_sampled_rows(mixture, self.sample.selected, table.find_indices(self.sample.ids), measure, groups)
 
     def _add_bin_counts(self, table: IdTable, groups: np.ndarray) -> bool:
         """Add exact counts and return True, if each part is a set of whole fine bins of one column."""
@@ -92,7 +94,7 @@ class WindowPlan:
         indices: np.ndarray,
         groups: np.ndarray,
         constants: ErrorConstants,
-    ) -> None:
+    ) -> bool:
         mixture = self.model.mixture
         if self.restriction.covers_time and filters.lag_mask is None:
             time_groups = select_all_time(mixture)
@@ -102,7 +104,9 @@ class WindowPlan:
             time_groups = (
                 self._time_groups if filters.lag_mask is self._filters.lag_mask else self._locate_times(filters)
             )
-        add_cells(mixture, self.family, keys, filters.pass_shares, time_groups, measure, indices, groups, constants)
+        return add_cells(
+            mixture, self.family, keys, filters.pass_shares, time_groups, measure, indices, groups, constants
+        )
 
     def has_exact_bins(self, names: Sequence[str]) -> bool:
         """Return whether the matching rows are in one group, and are whole fine bins of the only one of `names`."""
