@@ -43,7 +43,7 @@ def test_packages_import_only_lower_layers():
     assert violations == []
 
 
-def test_model_subpackages_import_only_the_shared_modules_and_leaves():
+def test_model_subpackages_import_only_lower_ones():
     subpackages = {path.parent.name for path in (ROOT / "model").glob("*/__init__.py")}
     edges = {
         (path.relative_to(ROOT / "model").parts[0].removesuffix(".py"), name)
@@ -51,4 +51,7 @@ def test_model_subpackages_import_only_the_shared_modules_and_leaves():
         for name in re.findall(r"from draftmark\.model\.(\w+)", path.read_text())
         if name in subpackages and name != path.parent.name
     }
-    assert edges == {("query", "leaves"), ("model_set", "query"), ("warmup", "training"), ("warmup", "wire")}
+    layers = {"simd": 0, "wire": 0, "format": 1, "cells": 3, "training": 3, "query": 4, "model_set": 5, "warmup": 5}
+    shared_layer = 2
+    assert [edge for edge in edges if layers.get(edge[0], shared_layer) <= layers[edge[1]]] == []
+    assert ("query", "training") not in edges

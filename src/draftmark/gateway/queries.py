@@ -24,7 +24,7 @@ from draftmark.gateway.view_cache import ViewCache
 from draftmark.query_budget import MIN_MODEL_TIMEOUT_S, set_deadline
 from draftmark.schema import TableSchema
 from draftmark.sql.group_ids import request_group_ids
-from draftmark.sql.model_aggregations import check_model_support, replace_derived_measures
+from draftmark.sql.model_aggregations import replace_derived_measures
 from draftmark.sql.plan import SelectPlan
 from draftmark.ticks import format_watermark, parse_watermark
 
@@ -90,7 +90,6 @@ class QueryRunner:
             if request.mode == "exact":
                 lines.append(f"Scan the rows of {schema.name} on every shard")
                 continue
-            check_model_support(aggregation)
             widening = self._engines.auditor.get_widening(schema, aggregation)
             lines.append(f"Query class {classify_query(schema, aggregation)}, widened by the auditor {widening:g}x")
             confidence = query.plan.adjust_confidence(request.confidence)

@@ -25,7 +25,7 @@ from draftmark.sql.expressions import Call, Constant, build_needs_exact_error
 from draftmark.sql.filters import FilterCompiler, Prerequisites
 from draftmark.sql.frames import concatenate_intervals, take_interval
 from draftmark.sql.operators import build_is_not_distinct
-from draftmark.sql.predicate_algebra import NO_ROWS, combine_predicates, has_expressions
+from draftmark.sql.predicate_algebra import NO_ROWS, combine_predicates
 from draftmark.sql.row_expressions import decode_expression
 from draftmark.storage_types import StorageType
 
@@ -35,13 +35,6 @@ _PERCENTILE_MARGIN = 0.002
 _COUNT_ROWS = Measure("count")
 
 Estimator = Callable[[Aggregation], GroupEstimates]
-
-
-def check_model_support(aggregation: Aggregation) -> None:
-    if has_expressions(aggregation.predicate) or any(
-        measure.expression or has_expressions(measure.filter) for measure in aggregation.measures
-    ):
-        raise build_needs_exact_error("the models do not evaluate expressions row by row, such as a * b or a > b")
 
 
 def _is_derived(measure: Measure) -> bool:
@@ -105,7 +98,6 @@ def _bound_discrete_percentile(
 
 
 def _estimate_measures(schema: TableSchema, aggregation: Aggregation, estimate: Estimator) -> GroupEstimates:
-    check_model_support(aggregation)
     derived = [(index, measure) for index, measure in enumerate(aggregation.measures) if _is_derived(measure)]
     if not derived:
         return estimate(aggregation)

@@ -116,9 +116,11 @@ class DeltaPlan:
     @LazyProperty
     def matches(self) -> list[tuple[RunMember, np.ndarray, np.ndarray, np.ndarray]]:
         """Each member with matching points, those points, their ids and their time groups."""
-        members = self._iterate_members(self._categories)
-        matches = ((member, *list_points(member.source, self._scan, key)) for member, key in members)
-        return [match for match in matches if len(match[1])]
+        matches = []
+        for member, key in self._iterate_members(self._categories):
+            points, ids, time_groups = list_points(member.source, self._scan, key)
+            matches += [(member, points, ids, time_groups)] if len(points) else []
+        return matches
 
     def sum_matches(self, table: IdTable, operand: Operand, kinds: np.ndarray, sums: np.ndarray) -> None:
         summed = self._describe_sum(operand, kinds)

@@ -1,5 +1,7 @@
 """The interval of each kind of measure, as Arrow arrays."""
 
+from collections.abc import Sequence
+
 import numpy as np
 import pyarrow as pa
 
@@ -11,7 +13,7 @@ from draftmark.model.query.arrow_arrays import build_validity, wrap_values
 from draftmark.model.query.evaluation import NO_FILTER, Evaluation, Pass
 from draftmark.model.query.point_measures import bound_point_measure
 from draftmark.model.query.regions import RangeSet
-from draftmark.query_budget import ByteScope
+from draftmark.query_budget import ByteScope, ModelForecast
 from draftmark.sql.aggregation import Interval, Measure
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
@@ -22,7 +24,7 @@ _INTEGER_TOLERANCE = 1e-6
 
 
 @compile_hot_kernel
-def _round_to_integers(result: np.ndarray) -> None:
+def round_to_integers(result: np.ndarray) -> None:
     """Round the bounds of [(estimate, low, high), group] outward, since zero width claims an exact value."""
     for group in range(result.shape[1]):
         estimate, low, high = np.rint(result[0, group]), result[1, group], result[2, group]
@@ -49,7 +51,7 @@ def _bound_count(evaluation: Evaluation, measure: Measure) -> Interval:
     if (result := _find_exact_value_counts(evaluation, measure)) is None:
         counts = evaluation.count_values(measure.filter, measure.column)
         result = counts.bound_aggregate(COUNT_AGGREGATE, evaluation.settings)
-    _round_to_integers(result)
+    round_to_integers(result)
     if evaluation.may_be_empty is not None:
         has_rows = ~evaluation.may_be_empty
         result[1] *= has_rows
@@ -97,7 +99,7 @@ def bound_measure(evaluation: Evaluation, measure: Measure) -> Interval:
             )
     value_type = pa.float64()
     if summary.type is not StorageType.DOUBLE and function in ("sum", "min", "max"):
-        _round_to_integers(result)
+        round_to_integers(result)
         if np.abs(result).max(initial=0) < 2.0**63:
             result, value_type = result.astype(np.int64), ARROW_TYPES[summary.type]
     return _mark_nulls(evaluation, measure, counts, moment, result, value_type)
@@ -120,3 +122,15 @@ def _mark_nulls(
     validity = build_validity(has_bounds)
     bounds = wrap_values(low, value_type, validity), wrap_values(high, value_type, validity)
     return Interval(wrap_values(estimate, value_type, build_validity(has_estimate)), *bounds, may_be_null)
+
+
+def bound_measures(evaluation: Evaluation, measures: Sequence[Measure]) -> tuple[Interval, ...]:
+    """Take the measures by filter and column, and counts of rows last, so that each pass runs once."""
+    filter_ranks = {each: rank for rank, each in enumerate(dict.fromkeys(measure.filter for measure in measures))}
+    ordered = sorted(measures, key=lambda each: (filter_ranks[each.filter], each.column is None, each.column or ""))
+    forecast = ModelForecast(len(measures), f"{len(measures)} aggregates of {len(evaluation.listed):,} groups")
+    intervals = {}
+    for measure in ordered:
+        intervals[measure] = bound_measure(evaluation, measure)
+        forecast.finish_step()
+    return tuple(intervals[measure] for measure in measures)

@@ -5,6 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+_GOLDEN_RATIO = 0.6180339887498949
+
 
 class PointValues(NamedTuple):
     """One column. Of a window's sampled row, only the bin is known. NULL is NULL_VALUE, and a text its shared code."""
@@ -30,6 +32,11 @@ class Points(NamedTuple):
     def take(self, indices: np.ndarray) -> "Points":
         columns = {name: values.take(indices) for name, values in self.columns.items()}
         return Points._make([*(array.take(indices) for array in self[:4]), columns])
+
+
+def spread_fractions(indices: np.ndarray) -> np.ndarray:
+    """Return a fraction for each of the distinct `indices`. They are evenly distributed in (0, 1)."""
+    return (indices + 1) * _GOLDEN_RATIO % 1
 
 
 def wrap_exact_values(values: np.ndarray) -> PointValues:

@@ -10,7 +10,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.columns import LOWEST_NUMBER, NULL_VALUE
 from draftmark.model.integer_values import round_up_to_float
 from draftmark.scan.predicates import match_values
-from draftmark.sql.aggregation import And, Or, Predicate, RangeCondition
+from draftmark.sql.aggregation import And, ExpressionCondition, Or, Predicate, RangeCondition
 
 MAX_BOX_COUNT = 256
 
@@ -77,6 +77,8 @@ def _check_box_count(boxes: list[Box]) -> list[Box]:
 
 
 def _unite_boxes(boxes: list[Box]) -> list[Box]:
+    if not all(boxes):
+        return [{}]
     by_column: Box = {}
     for box in boxes:
         if len(box) == 1:
@@ -102,7 +104,10 @@ def _convert_ranges(condition: RangeCondition) -> RangeSet:
 
 
 def split_predicate(predicate: Predicate, get_dictionary: Callable[[str], pa.Array | None]) -> list[Box]:
-    """Return disjoint boxes whose union is `predicate`. `get_dictionary` returns None for a column of numbers."""
+    """Return disjoint boxes whose union is `predicate`, with each ExpressionCondition taken as true.
+
+    `get_dictionary` returns None for a column of numbers.
+    """
     if isinstance(predicate, And):
         boxes: list[Box] = [{}]
         for operand in predicate.operands:
@@ -112,6 +117,8 @@ def split_predicate(predicate: Predicate, get_dictionary: Callable[[str], pa.Arr
         return boxes
     if isinstance(predicate, Or):
         return _unite_boxes([box for operand in predicate.operands for box in split_predicate(operand, get_dictionary)])
+    if isinstance(predicate, ExpressionCondition):
+        return [{}]
     dictionary = get_dictionary(predicate.column)
     if dictionary is None:
         assert isinstance(predicate, RangeCondition)

@@ -18,7 +18,7 @@ from draftmark.model.query.delta_runs import DeltaRun, RunMember
 from draftmark.model.query.regions import Box, split_predicate
 from draftmark.model.window_model import WindowModel
 from draftmark.schema import TableSchema
-from draftmark.sql.aggregation import And, Measure, Predicate, RangeCondition, TextCondition
+from draftmark.sql.aggregation import And, Measure, Or, Predicate, RangeCondition, TextCondition
 from draftmark.storage_types import StorageType
 
 _OVERFLOW_MARGIN = 1024.0  # Bounds and sampled sums can be many times the true total.
@@ -40,16 +40,16 @@ def build_exact_error(cause: str) -> DraftmarkError:
 def _iterate_conditions(predicate: Predicate) -> Iterator[RangeCondition | TextCondition]:
     if isinstance(predicate, RangeCondition | TextCondition):
         yield predicate
-    else:
+    elif isinstance(predicate, And | Or):
         for operand in predicate.operands:
             yield from _iterate_conditions(operand)
 
 
 def _keep_column(predicate: Predicate, name: str | None) -> Predicate:
     """Return `predicate` with the conditions on all other columns taken as true."""
-    if isinstance(predicate, RangeCondition | TextCondition):
-        return predicate if predicate.column == name else And()
-    return type(predicate)(tuple(_keep_column(operand, name) for operand in predicate.operands))
+    if isinstance(predicate, And | Or):
+        return type(predicate)(tuple(_keep_column(operand, name) for operand in predicate.operands))
+    return predicate if isinstance(predicate, RangeCondition) and predicate.column == name else And()
 
 
 def _is_listed(condition: RangeCondition | TextCondition, model: Model) -> bool:

@@ -15,10 +15,9 @@ from draftmark.model.query.conjunctions import Restriction
 from draftmark.model.query.group_ids import IdTable, add_digits
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.point_scan import sum_values
-from draftmark.model.query.points import Points, PointValues, wrap_exact_values
+from draftmark.model.query.points import Points, PointValues, spread_fractions, wrap_exact_values
 from draftmark.model.window_model import WindowModel
 
-_GOLDEN_RATIO = 0.6180339887498949
 _ALMOST_CERTAIN = np.float32(0.999)
 
 
@@ -104,5 +103,5 @@ class WindowSample:
 
     def _spread_values(self, values: PointValues) -> np.ndarray:
         """Return values that are evenly distributed within each bin."""
-        fractions = (self.selected.rows + 1) * _GOLDEN_RATIO % 1
+        fractions = spread_fractions(self.selected.rows)
         return (values.lows * (1 - fractions) + values.highs * fractions).clip(values.lows, values.highs)

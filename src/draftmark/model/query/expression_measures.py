@@ -1,0 +1,256 @@
+"""Aggregations with row expressions, such as SUM(a * b) or a > b.
+
+The models answer the query without those conditions. The points give the ratio of each aggregate to one of that query's
+counts or sums, which is the control variate.
+"""
+
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, SUM_AGGREGATE
+from draftmark.model.columns import NULL_VALUE
+from draftmark.model.format.model import COUNT
+from draftmark.model.query.evaluation import Evaluation, Settings
+from draftmark.model.query.measures import bound_measure, round_to_integers
+from draftmark.model.query.point_expressions import (
+    CERTAIN,
+    LIKELY,
+    POSSIBLE,
+    RowValues,
+    bound_bin_biases,
+    evaluate_points,
+    match_points,
+)
+from draftmark.model.query.point_measures import compute_noise_scale, index_listed_groups
+from draftmark.model.query.table_index import TableIndex, build_exact_error
+from draftmark.query_budget import ByteScope, ModelForecast
+from draftmark.scan.predicates import collect_columns, list_conjuncts
+from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Interval, Measure, Predicate
+from draftmark.sql.frames import take_interval
+from draftmark.sql.predicate_algebra import has_expressions
+from draftmark.sql.row_expressions import collect_expression_columns
+from draftmark.storage_types import StorageType
+
+_PSEUDO_POINT_COUNT = 3.0  # Unsampled points with a typical residual that each variance includes.
+_MIN_RESIDUAL_SHARE = 0.1  # Of a typical value, where the points have no residual and no condition can fail.
+_MIN_VALUE_COUNT = 10  # Fewer sampled values say too little about the size of the others.
+_ROUNDING_SHARE = 1e-12
+_COUNT_ROWS = Measure("count")
+
+
+class _Estimate(NamedTuple):
+    result: np.ndarray  # [(estimate, low, high), group]
+    has_value: np.ndarray  # [(LIKELY, CERTAIN, POSSIBLE), group]
+
+
+def needs_points(predicate: Predicate, measure: Measure) -> bool:
+    return bool(measure.expression) or has_expressions(predicate) or has_expressions(measure.filter)
+
+
+def uses_expressions(aggregation: Aggregation) -> bool:
+    return has_expressions(aggregation.predicate) or any(needs_points(And(), each) for each in aggregation.measures)
+
+
+def _compute_typical_size(values: np.ndarray, variances: np.ndarray) -> float:
+    """Return the magnitude of the typical sampled point that the sum of squares comes from."""
+    squares = variances * values**2
+    return float(squares @ np.abs(values) / (squares.sum() + 1e-300))
+
+
+class _SampledMeasure:
+    def __init__(self, evaluation: Evaluation, predicate: Predicate, measure: Measure) -> None:
+        self._evaluation, self._measure, index = evaluation, measure, evaluation.index
+        self._condition = And(tuple(filter(has_expressions, list_conjuncts(And((predicate, measure.filter))))))
+        self._inputs = collect_expression_columns(measure.expression) if measure.expression else {measure.column or ""}
+        names = sorted((self._inputs | collect_columns(self._condition)) - {""})
+        index.check_listed_texts(predicate, names)
+        for name in names:
+            index.check_precision(name)
+        self._plan = evaluation.get_plan(measure.filter)
+        points, multiplicity = self._plan.collect_points(evaluation.table, names)
+        self._points = points = index_listed_groups(evaluation, points, points.row_counts > 0)
+        self._sum_by_group = partial(np.bincount, points.groups, minlength=len(evaluation.listed))
+        self._counts = evaluation.sum_column(measure.filter, None)
+        known_counts = self._sum_by_group(points.certain_counts * (points.variances == 0))
+        self._multiplicities = multiplicity * (self._counts.get_moment("highs", COUNT) > known_counts + 0.5)
+
+    def estimate_groups(self) -> _Estimate:
+        points, (values, biases, is_counted) = self._points, self._evaluate_points()
+        has_value = np.array(
+            [
+                self._sum_by_group(each) > 0
+                for each in is_counted * [points.row_counts, points.certain_counts, points.row_counts]
+            ]
+        )
+        has_value[POSSIBLE] |= self._multiplicities > 0
+        is_ambiguous, terms = is_counted[POSSIBLE] & ~is_counted[CERTAIN], values * is_counted[LIKELY]
+        value_size = self._measure_value_size(values, is_counted[POSSIBLE])
+        is_selective = (
+            bool(self._condition.operands)
+            or any(self._has_nulls(name) for name in self._inputs)
+            or not is_counted.all()
+        )
+        if self._measure.function == "avg" and is_selective:
+            divisors, controls = is_counted[LIKELY].astype(np.float64), np.ones((3, 1))
+        else:
+            divisors, controls = self._choose_control(terms)
+        min_size = value_size * (1 if is_selective and self._measure.function != "avg" else _MIN_RESIDUAL_SHARE)
+        result = self._bound_ratio(
+            terms, divisors, controls, min_size, biases + is_ambiguous * self._bound_changes(values, terms, divisors)
+        )
+        if self._measure.function == "count":
+            result = result.clip(self._sum_by_group(points.certain_counts * is_counted[CERTAIN]), controls[2])
+        else:
+            magnitudes = self._sum_by_group(points.row_counts * np.abs(terms))
+            rounding = _ROUNDING_SHARE * magnitudes * (magnitudes >= 2.0**53) * (self._measure.function == "sum")
+            result += np.outer([0, -1, 1], rounding)
+        if not np.isfinite(result).all():
+            raise build_exact_error("the models cannot bound the values of this expression")
+        return _Estimate(result, has_value)
+
+    def _evaluate_points(self) -> RowValues:
+        """The result's `is_valid` also requires the conditions."""
+        index, points, measure = self._evaluation.index, self._points, self._measure
+        is_counted = match_points(index, self._condition, points, np.arange(len(points.groups)))
+        indices, needs_values = is_counted[POSSIBLE].nonzero()[0], measure.function != "count"
+        values, biases = is_counted[POSSIBLE].astype(np.float64), np.zeros(len(points.groups))
+        if measure.expression:
+            values[indices], biases[indices], is_valid = evaluate_points(
+                index, measure.expression, points, indices, needs_values
+            )
+            is_counted[:, indices] &= is_valid
+        elif measure.column:
+            means, lows, highs, _ = points.columns[measure.column]
+            is_counted &= means != NULL_VALUE
+            if needs_values:
+                values = np.where(is_counted[POSSIBLE], means, 0)
+                biases = bound_bin_biases(values, np.where(is_counted[POSSIBLE], highs / 2 - lows / 2, 0))
+        return RowValues(values, biases, is_counted)
+
+    def _has_nulls(self, name: str) -> bool:
+        return bool(name and self._evaluation.index.summaries[name].null_count)
+
+    def _measure_value_size(self, values: np.ndarray, is_possible: np.ndarray) -> float:
+        if self._measure.function == "count":
+            return 1.0
+        if np.count_nonzero(is_possible * self._points.variances) >= _MIN_VALUE_COUNT or not self._multiplicities.any():
+            return _compute_typical_size(values, self._points.variances)
+        if self._points.row_counts @ is_possible >= _MIN_VALUE_COUNT * self._multiplicities.max():
+            return float(np.abs(values).max())
+        raise build_exact_error(f"the models retain fewer than {_MIN_VALUE_COUNT} rows that match this expression")
+
+    def _bound_changes(self, values: np.ndarray, terms: np.ndarray, divisors: np.ndarray) -> np.ndarray:
+        """Return how much each point changes its group's sum, or the residuals of its average, by being counted."""
+        if self._measure.function != "avg":
+            return np.abs(values)
+        return np.abs(values - self._compute_ratios(terms, divisors).take(self._points.groups))
+
+    def _compute_ratios(self, terms: np.ndarray, divisors: np.ndarray) -> np.ndarray:
+        """A group without points gets the ratio of all groups."""
+        sums, totals = (self._sum_by_group(self._points.row_counts * each) for each in (terms, divisors))
+        return np.where(totals > 0, sums / totals, sums.sum() / (totals.sum() + 1e-300))
+
+    def _choose_control(self, terms: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Return the points' values of the count or input column that leaves the least variance, and its interval."""
+        evaluation, points, is_average = self._evaluation, self._points, self._measure.function == "avg"
+        candidates = {"": np.ones(len(terms))}
+        for name in sorted(self._inputs) if self._measure.function != "count" and self._multiplicities.any() else ():
+            summary = evaluation.index.summaries[name]
+            is_number = summary.type in (StorageType.BIGINT, StorageType.DOUBLE)
+            if is_number and summary.minimum >= 0 and self._plan.has_measure(name):
+                values = np.maximum(points.columns[name].means, 0)
+                if values.any() and not terms[values == 0].any():
+                    candidates[name] = values
+
+        def compute_variance(name: str) -> float:
+            ratios = self._compute_ratios(terms, candidates[name])
+            return points.variances @ (terms - ratios.take(points.groups) * candidates[name]) ** 2
+
+        if name := min(candidates, key=compute_variance) if len(candidates) > 1 else "":
+            sums = evaluation.sum_column(self._measure.filter, name)
+            return candidates[name], sums.bound_aggregate(
+                AVG_AGGREGATE if is_average else SUM_AGGREGATE, evaluation.settings
+            )
+        return candidates[name], np.ones((3, 1)) if is_average else self._counts.bound_aggregate(
+            COUNT_AGGREGATE, evaluation.settings
+        )
+
+    def _bound_ratio(
+        self, terms: np.ndarray, divisors: np.ndarray, controls: np.ndarray, min_size: float, biases: np.ndarray
+    ) -> np.ndarray:
+        """Return the interval of `controls` times the ratio of the sums of `terms` and `divisors`."""
+        points, multiplicities, settings = self._points, self._multiplicities, self._evaluation.settings
+        ratios = self._compute_ratios(terms, divisors)
+        residuals = terms - ratios.take(points.groups) * divisors
+        # Within a group of few points the residuals are too small, so the deviations from the overall ratio count too.
+        overall_ratio = points.row_counts @ terms / (points.row_counts @ divisors + 1e-300)
+        size = max(_compute_typical_size(terms - overall_ratio * divisors, points.variances), min_size)
+        variances = (
+            self._sum_by_group(points.variances * residuals**2) + _PSEUDO_POINT_COUNT * (multiplicities * size) ** 2
+        )
+        mean_divisor = points.row_counts @ divisors / (points.row_counts @ (divisors > 0) + 1e-300) or 1.0
+        totals = np.maximum(self._sum_by_group(points.row_counts * divisors), multiplicities * mean_divisor) + 1e-300
+        is_sparse = totals < _MIN_VALUE_COUNT * multiplicities * mean_divisor
+        noise = (
+            np.where(is_sparse, controls[2], controls[0]) * compute_noise_scale(settings) * np.sqrt(variances) / totals
+        )
+        bias = controls[2] * settings.widening * self._sum_by_group(points.row_counts * biases) / totals
+        estimates = ratios * controls[0]
+        below, above = np.sort(ratios * controls[1:], 0) - estimates
+        return np.array(
+            [estimates, estimates - np.hypot(noise, below) - bias, estimates + np.hypot(noise, above) + bias]
+        )
+
+
+@np.errstate(all="ignore")  # A result that is not finite is refused.
+def _estimate_measure(evaluation: Evaluation, predicate: Predicate, measure: Measure) -> _Estimate:
+    if measure.function not in ("count", "sum", "avg"):
+        raise build_exact_error("with expressions such as a * b or a > b, the models give only COUNT, SUM and AVG")
+    try:
+        with ByteScope():
+            return _SampledMeasure(evaluation, predicate, measure).estimate_groups()
+    except DraftmarkError as error:
+        if error.code is not ErrorCode.INVALID_REQUEST:
+            raise
+        raise build_exact_error(f"an expression fails on a row that the models retain: {error}") from None
+
+
+def _convert_estimate(index: TableIndex, measure: Measure, estimate: _Estimate) -> Interval:
+    result, has_value = estimate
+    is_integer_sum = (
+        measure.function == "sum" and measure.column and index.summaries[measure.column].type is StorageType.BIGINT
+    )
+    if measure.function == "count" or (is_integer_sum and np.abs(result).max(initial=0) < 2.0**63):
+        round_to_integers(result)
+        result = result.astype(np.int64)
+    if measure.function == "count":
+        return Interval(*map(pa.array, result))
+    is_null = ~has_value[POSSIBLE if measure.function == "sum" or has_value[LIKELY].any() else LIKELY]
+    low, high = (pa.array(values, mask=~has_value[POSSIBLE]) for values in result[1:])
+    return Interval(pa.array(result[0], mask=is_null), low, high, has_value[POSSIBLE] & ~has_value[CERTAIN])
+
+
+def estimate_with_expressions(index: TableIndex, aggregation: Aggregation, settings: Settings) -> GroupEstimates:
+    evaluation, predicate = Evaluation(index, replace(aggregation, top_groups=None), settings), aggregation.predicate
+    forecast = ModelForecast(len(aggregation.measures), f"{len(aggregation.measures)} aggregates of expressions")
+    estimates, intervals = {}, []
+    if aggregation.group_keys and has_expressions(predicate):
+        estimates[_COUNT_ROWS] = _estimate_measure(evaluation, predicate, _COUNT_ROWS)
+    for measure in aggregation.measures:
+        if needs_points(predicate, measure):
+            estimate = estimates.get(measure) or _estimate_measure(evaluation, predicate, measure)
+            intervals.append(_convert_estimate(index, measure, estimate))
+        else:
+            intervals.append(bound_measure(evaluation, measure))
+        forecast.finish_step()
+    if not estimates:
+        return GroupEstimates(evaluation.keys, tuple(intervals), len(evaluation.listed), evaluation.may_be_empty)
+    has_rows = estimates[_COUNT_ROWS].has_value
+    indices = pa.array(has_rows[POSSIBLE].nonzero()[0])
+    keys, may_be_empty = tuple(key.take(indices) for key in evaluation.keys), ~has_rows[CERTAIN, has_rows[POSSIBLE]]
+    return GroupEstimates(keys, tuple(take_interval(each, indices) for each in intervals), len(indices), may_be_empty)

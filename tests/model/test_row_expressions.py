@@ -1,0 +1,105 @@
+"""Models answer products and comparisons of columns from their points, with intervals that cover."""
+
+from functools import cache
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from draftmark.model.model_set import ModelSet
+from tests.model.model_helpers import (
+    STATE_NAMES,
+    compute_truth,
+    draw_zipf,
+    encode_text,
+    list_groups,
+    list_misses,
+    sample_model,
+)
+from tests.model.test_misleading_inputs import ROW_COUNT, TIMES, ModelledTable, convert_times
+from tests.model.test_random_schemas import check_estimates
+
+SELECT_LISTS = [
+    "COUNT(*), SUM(weight * distance), AVG(weight * (1 - discount))",
+    "COUNT(*), SUM(weight), AVG(quoted), COUNT(weight / quoted)",
+    "COUNT(*), SUM(CASE WHEN weight > quoted THEN pieces * 2 ELSE 0 END), SUM(pieces * site)",
+]
+CONDITIONS = [
+    "TRUE",
+    "weight > quoted",
+    "weight = quoted",
+    "distance > 300 AND delivered > ts + INTERVAL '90 seconds'",
+    "kind = '1' OR weight * pieces < distance",
+    "pieces <> 0 AND weight / pieces > 20",
+    "length(kind) + site > 3",
+]
+
+
+@cache
+def build_table(state):
+    random = np.random.default_rng(1)
+    sites, weights = draw_zipf(random, 300, ROW_COUNT), random.lognormal(4, 0.7, ROW_COUNT)
+    quoted = np.where(random.random(ROW_COUNT) < 0.3, weights, random.lognormal(4, 0.7, ROW_COUNT))
+    columns = {
+        "site": sites,
+        "kind": encode_text(draw_zipf(random, 12, ROW_COUNT), random.random(ROW_COUNT) < 0.05),
+        "weight": weights,
+        "quoted": pa.array(quoted, mask=random.random(ROW_COUNT) < 0.1),
+        "distance": random.gamma(4, 50 + 10 * (sites % 9)),
+        "discount": random.integers(0, 11, ROW_COUNT) / 100,
+        "pieces": random.poisson(3, ROW_COUNT),
+        "delivered": convert_times(TIMES + random.integers(0, 200_000_000, ROW_COUNT)),
+    }
+    return ModelledTable(state, columns, "site")
+
+
+def plan_queries(table, condition):
+    for select_list in SELECT_LISTS:
+        for grouping in ("", "GROUP BY site", "GROUP BY kind, date_trunc('hour', ts)"):
+            yield table.plan_query(f"SELECT {select_list} FROM events WHERE {condition} {grouping}")
+
+
+@pytest.mark.parametrize("state", STATE_NAMES)
+@pytest.mark.parametrize("condition", CONDITIONS)
+def test_intervals_cover_and_empty_groups_are_marked(state, condition):
+    table, miss_count, cell_count = build_table(state), 0, 0
+    for aggregation in plan_queries(table, condition):
+        truth = compute_truth(table.schema, table.rows, aggregation)
+        check_estimates(aggregation, table.model_set.estimate_groups(aggregation, 0.95), truth, False)
+        misses, own_cell_count = list_misses(table.model_set, table.rows, aggregation)
+        miss_count, cell_count = miss_count + len(misses), cell_count + own_cell_count
+    assert miss_count < 0.04 * cell_count
+
+
+@pytest.mark.parametrize("condition", CONDITIONS)
+def test_complete_points_answer_exactly(condition):
+    table = build_table("deltas")
+    rows = table.rows[:2000]
+    model_set = ModelSet(table.schema, [sample_model(table.schema, rows, 1.0)])
+    for aggregation in plan_queries(table, condition):
+        groups, truth = (
+            list_groups(model_set.estimate_groups(aggregation, 0.95)),
+            compute_truth(table.schema, rows, aggregation),
+        )
+        assert groups.keys() == truth.keys()
+        for key, values in truth.items():
+            assert groups[key] == [pytest.approx((value and float(value),) * 3) for value in values]
+
+
+@pytest.mark.parametrize("state", STATE_NAMES)
+def test_sum_of_an_input_narrows_the_interval_of_a_product(state):
+    """The points alone would give about 3%."""
+    estimate, low, high = build_table(state).estimate_cell("SELECT SUM(weight * (1 - discount)) FROM events")
+    assert (high - low) / 2 < 0.005 * estimate
+
+
+@pytest.mark.parametrize(
+    ("sql", "message"),
+    [
+        ("SELECT MAX(weight * distance) FROM events", "only COUNT, SUM and AVG"),
+        ("SELECT SUM(site / pieces) FROM events", "division by zero"),
+        ("SELECT SUM(weight * distance) FROM events WHERE pieces > site + 15", "fewer than 10 rows"),
+    ],
+)
+def test_expression_without_an_honest_interval_is_refused(sql, message):
+    build_table("settled").assert_refusal(sql, message)
