@@ -22,7 +22,7 @@ from tests.model.test_random_schemas import check_estimates
 SELECT_LISTS = [
     "COUNT(*), SUM(weight * distance), AVG(weight * (1 - discount))",
     "COUNT(*), SUM(weight), AVG(quoted), COUNT(weight / quoted)",
-    "COUNT(*), SUM(CASE WHEN weight > quoted THEN pieces * 2 ELSE 0 END), SUM(pieces * site)",
+    "COUNT(*), SUM(CASE WHEN weight > distance / 4 THEN pieces * 2 ELSE 0 END), SUM(pieces * site)",
 ]
 CONDITIONS = [
     "TRUE",
@@ -31,7 +31,7 @@ CONDITIONS = [
     "distance > 300 AND delivered > ts + INTERVAL '90 seconds'",
     "kind = '1' OR weight * pieces < distance",
     "pieces <> 0 AND weight / pieces > 20",
-    "length(kind) + site > 3",
+    "CASE WHEN kind = '0' THEN site ELSE pieces END > 3",
 ]
 
 

@@ -102,7 +102,7 @@ def bound_minima(distribution: Distribution) -> np.ndarray:
 def _compute_tail_square(values: np.ndarray, counts: np.ndarray) -> float:
     """Return the squared deviation of the typical row that the variance comes from."""
     squares = (values - np.average(values, weights=counts)) ** 2
-    return float(squares @ (counts * squares / (counts @ squares))) if counts @ squares else 0.0
+    return float(np.average(squares, weights=counts * (squares / squares.max()))) if squares.any() else 0.0
 
 
 def bound_deviations(distribution: Distribution) -> np.ndarray:

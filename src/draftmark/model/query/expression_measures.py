@@ -59,7 +59,7 @@ def uses_expressions(aggregation: Aggregation) -> bool:
 def _compute_typical_size(values: np.ndarray, variances: np.ndarray) -> float:
     """Return the magnitude of the typical sampled point that the sum of squares comes from."""
     squares = variances * values**2
-    return float(squares @ np.abs(values) / (squares.sum() + 1e-300))
+    return float((squares * np.abs(values)).sum() / (squares.sum() + 1e-300))
 
 
 class _SampledMeasure:
@@ -140,7 +140,7 @@ class _SampledMeasure:
             return 1.0
         if np.count_nonzero(is_possible * self._points.variances) >= _MIN_VALUE_COUNT or not self._multiplicities.any():
             return _compute_typical_size(values, self._points.variances)
-        if self._points.row_counts @ is_possible >= _MIN_VALUE_COUNT * self._multiplicities.max():
+        if self._points.sum_rows(is_possible) >= _MIN_VALUE_COUNT * self._multiplicities.max():
             return float(np.abs(values).max())
         raise build_exact_error(f"the models retain fewer than {_MIN_VALUE_COUNT} rows that match this expression")
 
@@ -169,7 +169,7 @@ class _SampledMeasure:
 
         def compute_variance(name: str) -> float:
             ratios = self._compute_ratios(terms, candidates[name])
-            return points.variances @ (terms - ratios.take(points.groups) * candidates[name]) ** 2
+            return (points.variances * (terms - ratios.take(points.groups) * candidates[name]) ** 2).sum()
 
         if name := min(candidates, key=compute_variance) if len(candidates) > 1 else "":
             sums = evaluation.sum_column(self._measure.filter, name)
@@ -188,12 +188,13 @@ class _SampledMeasure:
         ratios = self._compute_ratios(terms, divisors)
         residuals = terms - ratios.take(points.groups) * divisors
         # Within a group of few points the residuals are too small, so the deviations from the overall ratio count too.
-        overall_ratio = points.row_counts @ terms / (points.row_counts @ divisors + 1e-300)
+        overall_ratio = points.sum_rows(terms) / (points.sum_rows(divisors) + 1e-300)
         size = max(_compute_typical_size(terms - overall_ratio * divisors, points.variances), min_size)
         variances = (
-            self._sum_by_group(points.variances * residuals**2) + _PSEUDO_POINT_COUNT * (multiplicities * size) ** 2
+            self._sum_by_group(points.variances * (residuals**2 + biases**2))
+            + _PSEUDO_POINT_COUNT * (multiplicities * size) ** 2
         )
-        mean_divisor = points.row_counts @ divisors / (points.row_counts @ (divisors > 0) + 1e-300) or 1.0
+        mean_divisor = points.sum_rows(divisors) / (points.sum_rows(divisors > 0) + 1e-300) or 1.0
         totals = np.maximum(self._sum_by_group(points.row_counts * divisors), multiplicities * mean_divisor) + 1e-300
         is_sparse = totals < _MIN_VALUE_COUNT * multiplicities * mean_divisor
         noise = (

@@ -29,6 +29,9 @@ class Points(NamedTuple):
     certain_counts: np.ndarray  # The rows that are known to exist and to match.
     columns: dict[str, PointValues]
 
+    def sum_rows(self, values: np.ndarray) -> float:
+        return (self.row_counts * values).sum()
+
     def take(self, indices: np.ndarray) -> "Points":
         columns = {name: values.take(indices) for name, values in self.columns.items()}
         return Points._make([*(array.take(indices) for array in self[:4]), columns])
