@@ -61,7 +61,7 @@ def test_inference_reads_every_row(tmp_path):
     ]
     schema, rows = read_file(tmp_path, "lane,id,amount,zip,status\n" + "".join(lines) + "L1,last,0.5,60601,ok\n")
     assert [column.type for column in schema.columns[2:4]] == [ColumnType.DOUBLE, ColumnType.TEXT]
-    assert (schema.group_columns, rows[1]["zip"]) == (("lane",), "00001")
+    assert (schema.group_columns, rows[1]["zip"]) == (("lane", "zip"), "00001")
 
 
 @pytest.mark.parametrize(

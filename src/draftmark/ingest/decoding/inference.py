@@ -13,6 +13,14 @@ import pyarrow.compute as pc
 from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
 from draftmark.ingest.decoding.blocks import NumberedRows, get_text_kind
 from draftmark.ingest.decoding.columns import combine_simple_chunks, replace_null_marker
+from draftmark.ingest.decoding.group_columns import (
+    MAX_CARDINALITY,
+    Candidate,
+    CategorySample,
+    choose_group_columns,
+    convert_to_bytes,
+    is_identifier_name,
+)
 from draftmark.ingest.decoding.limits import make_input_error
 from draftmark.ingest.decoding.names import match_columns, normalize_name, spell_name
 from draftmark.ingest.decoding.notation import Notation
@@ -23,8 +31,6 @@ from draftmark.ingest.decoding.values import InvalidValueError, try_cast
 from draftmark.schema import Column, TableSchema
 from draftmark.storage_types import StorageType
 
-_MAX_COUNTED_VALUES = 100_000
-_MIN_GROUP_CARDINALITY = 32
 _MAX_UNUSED_SCALE = 6
 _EPOCH_RANGE_US = (631_152_000_000_000, 4_102_444_800_000_000)  # The years 1990 to 2099.
 _INTEGER_TYPES = {16: ColumnType.SMALLINT, 32: ColumnType.INTEGER, 64: ColumnType.BIGINT}  # By bit count.
@@ -71,15 +77,19 @@ class _ColumnEvidence:
     has_time_zone: bool = False
     decimals: _DecimalEvidence = field(default_factory=_DecimalEvidence)
     texts: TextEvidence = field(default_factory=TextEvidence)
-    distinct_values: set[bytes] = field(default_factory=set)
+    distinct_values: set[bytes | None] = field(default_factory=set)
 
-    def count_values(self, values: pa.Array) -> None:
+    def count_values(self, values: pa.Array) -> bool:
+        """Return whether the column can still become a group column."""
         self.value_count += len(values) - values.null_count
         is_dictionary = pa.types.is_dictionary(values.type)
         value_type = values.type.value_type if is_dictionary else values.type
-        if value_type in STRING_TYPES and len(self.distinct_values) < _MAX_COUNTED_VALUES:
-            distinct = values.dictionary.take(pc.unique(values.indices)) if is_dictionary else pc.unique(values)
-            self.distinct_values.update(distinct.drop_null().cast(pa.large_binary()).to_pylist())
+        is_identifier = pa.types.is_integer(value_type) and is_identifier_name(self.input_name)
+        if not (is_identifier or value_type in STRING_TYPES) or len(self.distinct_values) >= MAX_CARDINALITY:
+            return False
+        distinct = values.dictionary.take(pc.unique(values.indices)) if is_dictionary else pc.unique(values)
+        self.distinct_values.update(convert_to_bytes(distinct.drop_null()))
+        return True
 
     def add_typed_values(self, values: pa.Array) -> None:
         values = values.dictionary if pa.types.is_dictionary(values.type) else values
@@ -133,6 +143,7 @@ class SchemaInference:
         self._epoch_unit = epoch_unit
         self._evidence: dict[str, _ColumnEvidence] = {}  # By spelled name.
         self._row_count = 0
+        self._sample = CategorySample()
 
     def add_file(self, blocks: Iterable[NumberedRows], notation: Notation) -> None:
         decimal = notation.decimal
@@ -144,7 +155,7 @@ class SchemaInference:
 
     def _add_block(self, rows: pa.Table, notation: Notation) -> None:
         self._row_count += rows.num_rows
-        texts, kinds = {}, {}
+        texts, kinds, categories = {}, {}, {}
         for input_field, column in zip(rows.schema, rows.columns, strict=True):
             name, values = spell_name(input_field.name), combine_simple_chunks(column)
             evidence = self._evidence.setdefault(name, _ColumnEvidence(input_field.name))
@@ -154,7 +165,9 @@ class SchemaInference:
                 with suppress(InvalidValueError):  # Validation refuses invalid UTF-8 and names the row.
                     values = replace_null_marker(decode_utf8(values), notation.null)
                     texts[name], kinds[name] = values.drop_null(), kind
-            evidence.count_values(values)
+            if evidence.count_values(values):
+                categories[name] = values
+        self._sample.add_rows(categories, rows.num_rows)
         if notation.decimal is None:
             declared_names = {spell_name(column.name) for column in self._declared_columns}
             infer_decimal_mark({name: texts[name] for name in texts if name not in declared_names}, notation)
@@ -163,10 +176,7 @@ class SchemaInference:
                 self._evidence[name].texts.add_values(values, kinds[name], notation)
 
     def build_schema(self, table_name: str) -> TableSchema:
-        """The time column is the first timestamp column without NULLs, or else the first such date column.
-
-        The two text columns with the most distinct values are the group columns, provided that their values repeat.
-        """
+        """The time column is the first timestamp column without NULLs, or else the first such date column."""
         if not self._evidence or self._row_count == 0:
             raise make_input_error("the input has no rows from which to infer a table")
         evidence = self._name_columns()
@@ -179,17 +189,14 @@ class SchemaInference:
             and evidence[item.name].value_count == self._row_count
             and not evidence[item.name].texts.has_missing_values
         )
-        cardinalities = {
-            item.name: len(evidence[item.name].distinct_values) for item in columns if item.type is ColumnType.TEXT
-        }
-        max_cardinality = min(self._row_count // 2, _MAX_COUNTED_VALUES - 1)
-        group_names = [
-            name for name, count in cardinalities.items() if _MIN_GROUP_CARDINALITY <= count <= max_cardinality
-        ]
-        group_names.sort(key=lambda name: -cardinalities[name])
-        return TableSchema(
-            table_name, columns, time_column=next(time_names, None), group_columns=tuple(group_names[:2])
-        )
+        candidates = [self._create_candidate(column, evidence[column.name]) for column in columns]
+        group_columns = choose_group_columns(candidates, self._row_count)
+        return TableSchema(table_name, columns, time_column=next(time_names, None), group_columns=group_columns)
+
+    def _create_candidate(self, column: Column, evidence: _ColumnEvidence) -> Candidate:
+        is_category = column.type is ColumnType.TEXT or is_identifier_name(evidence.input_name)
+        hashes = self._sample.get_hashes(spell_name(evidence.input_name))
+        return Candidate(column, len(evidence.distinct_values) * is_category, hashes)
 
     def _name_columns(self) -> dict[str, _ColumnEvidence]:
         """Spell out the symbols of a name only if it would otherwise be empty or that of another column."""
