@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 import pyarrow as pa
+from msgspec.structs import replace
 
 from draftmark.column_types import TYPE_DESCRIPTIONS, ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -13,11 +14,18 @@ MAX_NAME_BYTES = 63
 
 
 class Column(msgspec.Struct, frozen=True):
-    name: str
+    name: str  # In storage, models and plans. It never changes.
     type: ColumnType
     has_time_zone: bool = False  # Declared TIMESTAMPTZ. Only SQL semantics differ: both kinds are stored as UTC.
     precision: int = 0  # Of NUMERIC(precision, scale).
     scale: int = 0
+    renamed_to: str | None = None
+    is_dropped: bool = False
+
+    @property
+    def public_name(self) -> str:
+        """The name in SQL and in inserted rows."""
+        return self.renamed_to or self.name
 
     @property
     def storage_type(self) -> StorageType:
@@ -39,7 +47,10 @@ class Column(msgspec.Struct, frozen=True):
 
 
 class TableSchema(msgspec.Struct, frozen=True):
-    """A table definition. Columns are only appended; rows stored before that read as NULL in the new column."""
+    """A table definition. Every field and method refers to a column by `Column.name`.
+
+    `columns` only grows: rows stored earlier read as NULL in a new column, and a dropped column keeps its index.
+    """
 
     name: str
     columns: tuple[Column, ...]
@@ -48,12 +59,66 @@ class TableSchema(msgspec.Struct, frozen=True):
     group_columns: tuple[str, ...] = ()
     placement: Literal["key", "arrival"] = "arrival"
     retention_us: int | None = None
+    fixed_placement_column: str | None = None  # Set when `group_columns` first changes; "" if there is none.
+    truncated_tick: int = 0  # The idempotency keys of batches up to this tick no longer count.
+    # In the catalog, the number of committed DELETE and TRUNCATE statements. In a read of rows, those that it applies;
+    # a replica has their tombstones once it has closed `tombstone_tick`.
+    deletion_count: int = 0
+    tombstone_tick: int = 0
+
+    @property
+    def placement_column(self) -> str | None:
+        """The first group column at creation. Segments are sorted by it, and placement 'key' routes rows by it."""
+        if self.fixed_placement_column is None:
+            return next(iter(self.group_columns), None)
+        return self.fixed_placement_column or None
+
+    def replace_group_columns(self, names: tuple[str, ...]) -> "TableSchema":
+        if names == self.group_columns:
+            return self
+        return replace(self, group_columns=names, fixed_placement_column=self.placement_column or "")
 
     def get_column(self, name: str) -> Column:
         for column in self.columns:
             if column.name == name:
                 return column
         raise DraftmarkError(ErrorCode.UNKNOWN_COLUMN, f'column "{name}" does not exist in table "{self.name}"')
+
+    def _is_public(self) -> bool:
+        return not any(column.renamed_to or column.is_dropped for column in self.columns)
+
+    def to_public(self) -> "TableSchema":
+        """Return the definition that clients see: with public names, and without dropped columns."""
+        if self._is_public():
+            return self
+        columns = [column for column in self.columns if not column.is_dropped]
+        names = {column.name: column.public_name for column in columns}
+        return replace(
+            self,
+            columns=tuple(replace(column, name=column.public_name, renamed_to=None) for column in columns),
+            time_column=self.time_column and names[self.time_column],
+            group_columns=tuple(names[name] for name in self.group_columns),
+            fixed_placement_column=self.fixed_placement_column and names.get(self.fixed_placement_column, ""),
+        )
+
+    def convert_public_rows(self, rows: pa.Table) -> pa.Table:
+        """Return `rows`, which have the columns of `to_public()`, with the columns of this schema."""
+        if self._is_public():
+            return rows
+        arrays = {
+            column.name: pa.nulls(rows.num_rows, ARROW_TYPES[column.storage_type])
+            if column.is_dropped
+            else rows[column.public_name]
+            for column in self.columns
+        }
+        return pa.table(arrays)
+
+    def translate_error(self, error: DraftmarkError) -> DraftmarkError:
+        """Return an error of a model or a scan with the public name of the column that it names."""
+        for column in self.columns:
+            if column.renamed_to and (phrase := f'column "{column.name}"') in error.message:
+                return DraftmarkError(error.code, error.message.replace(phrase, f'column "{column.renamed_to}"'))
+        return error
 
     def to_arrow(self) -> pa.Schema:
         return pa.schema([(column.name, ARROW_TYPES[column.storage_type]) for column in self.columns])

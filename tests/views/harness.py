@@ -53,6 +53,13 @@ async def wait_for_row_count(views, schema, expected_row_count):
     await wait_until(has_rows)
 
 
+async def wait_for_state(cluster, schema, state):
+    async def has_state():
+        return (await cluster.acquire_view()).get_table_statistics(schema).training_state == state
+
+    await wait_until(has_state)
+
+
 def run_scenario(directory, scenario, node_count=3):
     async def run():
         async with InProcessCluster(directory, node_count) as cluster:

@@ -22,7 +22,14 @@ from draftmark.node.model_builder import ModelBuilder
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure
 from draftmark.storage.model_files import ModelFileStore
-from tests.views.harness import TIMEOUT_S, count_modelled_rows, run_scenario, wait_for_row_count, wait_until
+from tests.views.harness import (
+    TIMEOUT_S,
+    count_modelled_rows,
+    run_scenario,
+    wait_for_row_count,
+    wait_for_state,
+    wait_until,
+)
 
 
 def intercept_builds(monkeypatch, before_build):
@@ -221,6 +228,7 @@ def test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised(tmp_pat
         await admin.update_settings(cluster.context, {"max_table_key_count": 3000})
         schema = await cluster.create_table()
         await cluster.insert_rows(schema, 20_000, lane_count=5000)
+        await wait_for_state(cluster, schema, "coarsened")
         await wait_for_row_count(cluster.views, schema, 20_000)
         await cluster.restart_nodes(deletes_models=True)
         view = await cluster.acquire_view(await cluster.insert_rows(schema, 1))
@@ -235,6 +243,7 @@ def test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised(tmp_pat
         await admin.update_settings(cluster.context, {"max_table_key_count": 10_000})
         await cluster.insert_rows(schema, 1)
         await wait_for_row_count(cluster.views, schema, 20_002)
+        await wait_for_state(cluster, schema, "ok")
         estimates = (await cluster.acquire_view()).get_model_set(schema).estimate_groups(by_lane, 0.95)
         assert sum(estimates.measures[0].estimate.to_pylist()) == 20_002
 

@@ -131,8 +131,8 @@ async def _list_view_problems(context: ProcessContext) -> list[Problem]:
 
 
 def _has_fault(problems: list[Problem]) -> bool:
-    """A coarsened table answers queries, and stays coarsened for as long as it has too many keys."""
-    return any(problem.kind != "training_coarsened" for problem in problems)
+    """A table that is coarsened or retraining answers queries, and may stay so for long."""
+    return any(problem.kind not in ("training_coarsened", "training_retraining") for problem in problems)
 
 
 async def collect_local_status(cluster: ClusterDirectory) -> ClusterStatus:

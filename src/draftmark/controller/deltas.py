@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
 from draftmark.controller.view import Cut, Manifest, RowRange, TableView
@@ -24,9 +24,12 @@ RowCounts = dict[int, dict[str, int]]  # By shard id, then by table id.
 
 
 class DeltaCollector:
-    def __init__(self, context: ProcessContext, scheduler: DeltaScheduler, shard_client: ShardClient) -> None:
+    def __init__(
+        self, context: ProcessContext, schedulers: Sequence[DeltaScheduler], shard_client: ShardClient
+    ) -> None:
+        """`schedulers` has one for each index of `TableView.list_versions`."""
         self._context = context
-        self._scheduler = scheduler
+        self._schedulers = schedulers
         self._shard_client = shard_client
         self._probes: dict[int, asyncio.Task[dict[str, int] | None]] = {}
 
@@ -35,8 +38,8 @@ class DeltaCollector:
 
     async def collect_deltas(
         self, manifest: Manifest, start: Cut, tick: int, shard_ids: Collection[int]
-    ) -> tuple[Cut, dict[str, DeltaJob]]:
-        """Return how far each shard is now covered, and by table id the job that models the rows since `start`."""
+    ) -> tuple[Cut, list[dict[str, DeltaJob]]]:
+        """Return how far each shard is now covered, and each scheduler's jobs for the new rows, by table id."""
         lag_deadline_s = time.monotonic() + LAG_TIMEOUT_S
         row_counts = await self.close_tick(start, tick, shard_ids)
         if any(row_counts.values()):
@@ -44,14 +47,18 @@ class DeltaCollector:
         while True:
             end = Cut(tick, {key: self._get_lagging_tick(start, key) for key in shard_ids if key not in row_counts})
             deadline_s = max(lag_deadline_s, time.monotonic() + _RETURN_TIMEOUT_S)
-            jobs = await self._scheduler.run_jobs(self._list_deltas(manifest, start, end, row_counts), deadline_s)
+            scheduled = await gather_or_cancel(
+                scheduler.run_jobs(self._list_deltas(manifest, index, start, end, row_counts), deadline_s)
+                for index, scheduler in enumerate(self._schedulers)
+            )
+            jobs = [job for table_jobs in scheduled for job in table_jobs.values()]
             # A missing delta is a fault of its table alone, unless one of its shards has stopped answering too.
-            suspect_ids = {key for job in jobs.values() if not job.get_model().file for key in job.request.shard_ids}
+            suspect_ids = {key for job in jobs if not job.get_model().file for key in job.request.shard_ids}
             timeout_s = max(lag_deadline_s - time.monotonic(), _RETURN_TIMEOUT_S)
             results = await gather_or_cancel(self._close_shard(key, tick, tick, timeout_s) for key in suspect_ids)
             if None not in results:
-                return end, jobs
-            await cancel_tasks(job.task for job in jobs.values())
+                return end, scheduled
+            await cancel_tasks(job.task for job in jobs)
             for shard_id, result in zip(suspect_ids, results, strict=True):
                 if result is None:
                     del row_counts[shard_id]
@@ -68,20 +75,17 @@ class DeltaCollector:
         return {shard_id: counts for shard_id, counts in zip(calls, results, strict=True) if counts is not None}
 
     def _list_deltas(
-        self, manifest: Manifest, start: Cut, end: Cut, row_counts: RowCounts
+        self, manifest: Manifest, version_index: int, start: Cut, end: Cut, row_counts: RowCounts
     ) -> list[tuple[TableSchema, RowRange, tuple[int, ...]]]:
         counts_by_table: dict[str, dict[int, int]] = defaultdict(dict)
         for shard_id, table_counts in row_counts.items():
             for table_id, row_count in table_counts.items():
                 counts_by_table[table_id][shard_id] = row_count
         return [
-            (
-                manifest.tables.get(schema.table_id, TableView()).get_model_schema(schema),
-                RowRange(start, end, sum(counts.values())),
-                tuple(counts),
-            )
+            (version.get_model_schema(schema), RowRange(start, end, sum(counts.values())), tuple(counts))
             for schema in self._context.topology.tables.values()
             if (counts := counts_by_table.get(schema.table_id))
+            for version in manifest.tables.get(schema.table_id, TableView()).list_versions()[version_index:][:1]
         ]
 
     def _get_lagging_tick(self, start: Cut, shard_id: int) -> int:

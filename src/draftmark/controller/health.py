@@ -2,22 +2,33 @@
 
 from typing import Literal
 
-from draftmark.controller.view import VIEW_KEY, Manifest, TableView, ViewRecord, decode_manifest, decode_view
+from draftmark.controller.view import VIEW_KEY, Manifest, ModelKind, TableView, ViewRecord, decode_manifest, decode_view
 from draftmark.coordinator.context import ProcessContext
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import MIN_COPY_COUNT, FileDownload
 
-TrainingState = Literal["ok", "coarsened", "behind", "rebuilding", "stuck"]
+TrainingState = Literal["ok", "coarsened", "retraining", "behind", "rebuilding", "stuck"]
 
 
 def assess_training(table: TableView) -> tuple[TrainingState, str | None]:
     """Return the table's most severe state, and its description."""
-    if table.training_error is not None:
-        return "stuck", table.training_error
-    if table.is_behind:
-        return "behind", f"inserts are refused until {table.rebuilding_row_count:,} new rows have a model"
+    for version in table.list_versions():
+        if version.training_error is not None:
+            return "stuck", version.training_error
+    for version in table.list_versions():
+        if version.is_behind:
+            row_count = sum(
+                each.rows.row_count for each in version.models if each.kind is ModelKind.DELTA and not each.file
+            )
+            return "behind", f"inserts are refused until {row_count:,} new rows have a model"
     if table.rebuilding_row_count:
         return "rebuilding", f"the models of {table.rebuilding_row_count:,} rows are being rebuilt"
+    if table.successor is not None:
+        row_count = sum(model.rows.row_count for model in table.successor.models)
+        return "retraining", (
+            f"{table.successor.rebuilding_row_count:,} of {row_count:,} rows still need new models; "
+            "the current models answer until then"
+        )
     if table.coarsening is not None:
         return "coarsened", (
             f"the table has over {table.coarsening.max_key_count:,} keys (max_table_key_count), so its models treat "

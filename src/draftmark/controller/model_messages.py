@@ -21,6 +21,7 @@ class ShardRows(msgspec.Struct, frozen=True):
 
 class CountRowsRequest(msgspec.Struct, frozen=True):
     shard_id: int
+    schemas: dict[str, TableSchema]  # By table id.
     ranges: list[tuple[str, int, int]]  # (table_id, after_tick, through_tick)
 
 
@@ -118,7 +119,7 @@ class ControllerReport(msgspec.Struct, frozen=True):
     optimize_errors: dict[str, tuple[int, str]]  # By table id: the requests through this tick failed, and why.
 
 
-COUNT_ROWS = Method("count_rows", CountRowsRequest, list[int])
+COUNT_ROWS = Method("count_rows_v2", CountRowsRequest, list[int])
 BUILD_DELTA = Method("build_delta_v2", DeltaRequest, bytes, "training")  # The response is empty if there are no rows.
 SEND_ROWS = Method("send_rows", SendRowsRequest, Empty, "training")
 TRAIN_PIECE = Method("train_piece", TrainPieceRequest, Empty, "training")

@@ -4,22 +4,20 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import msgspec
 
 from draftmark.controller.cadence import Cadence, GatewayTracker, choose_tick
-from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
+from draftmark.controller.deletions import deliver_tombstones
 from draftmark.controller.deltas import DeltaCollector
 from draftmark.controller.election import Term
 from draftmark.controller.file_audit import FileAuditor
-from draftmark.controller.host_memory import read_host_memory
-from draftmark.controller.key_limit import choose_coarsening, compute_default_key_limit
 from draftmark.controller.liveness import LivenessMonitor
 from draftmark.controller.model_messages import POLL_CONTROLLER, POLL_INTERVAL_S, ControllerReport, GatewayReport
 from draftmark.controller.recovery import TableRecords, recount_rows
 from draftmark.controller.retention import RowReclaimer
-from draftmark.controller.training import Trainer
+from draftmark.controller.table_updater import TableUpdater
 from draftmark.controller.view import (
     VIEW_KEY,
     Cut,
@@ -58,13 +56,11 @@ class Publisher:
         self._shard_client = shard_client = ShardClient(context)
         self._cadence = Cadence()
         self._gateways = GatewayTracker()
-        self._deltas = DeltaScheduler(context, liveness.suspects, self._expedite_tick)
-        self._collector = DeltaCollector(context, self._deltas, shard_client)
+        self._updater = TableUpdater(context, shard_client, liveness.suspects, self._is_prefetched, self._expedite_tick)
+        self._collector = DeltaCollector(context, self._updater.delta_schedulers, shard_client)
         self._reclaimer = RowReclaimer(context, shard_client)
         self._records = TableRecords(term)
         self._auditor = FileAuditor(context, distributor, liveness)
-        self._trainer = Trainer(context, liveness.suspects, self._is_prefetched, self._expedite_tick)
-        self._default_key_limit = compute_default_key_limit(read_host_memory().total_bytes)
         self._demand_changed = Signal()
         self._staging_changed = Signal()
         self._manifest_changed = Signal()
@@ -99,9 +95,8 @@ class Publisher:
         finally:
             self._context.rpc_server.register(POLL_CONTROLLER, _refuse_gateway)
             self._shard_client.close()
-            await self._trainer.close()
+            await self._updater.close()
             await self._collector.close()
-            await self._deltas.close()
 
     async def _advance_ticks(self) -> None:
         topology = self._context.topology
@@ -154,9 +149,10 @@ class Publisher:
         if len(await self._collector.close_tick(Cut(tick), tick, shard_ids)) < len(shard_ids):
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "rebuilding the manifest needs every shard")
         await self._context.topology.refresh()
-        schemas = self._context.topology.tables.values()
-        tables = {schema.table_id: self._records.restore_table(schema.table_id, tick) for schema in schemas}
-        return tick, Manifest(await recount_rows(self._shard_client, tables, shard_ids), shard_ids, {}, generations)
+        schemas = self._get_schemas()
+        tables = {table_id: self._records.restore_table(table_id, tick) for table_id in schemas}
+        tables = await recount_rows(self._shard_client, schemas, tables, shard_ids)
+        return tick, Manifest(tables, shard_ids, {}, generations)
 
     async def _issue_tick(self) -> tuple[int, tuple[int, ...]]:
         """Return a new tick and every shard that can hold rows stamped with it."""
@@ -174,6 +170,9 @@ class Publisher:
         shards = self._context.topology.shards.values()
         return tick, tuple(sorted(shard.shard_id for shard in shards if shard.created_tick < tick))
 
+    def _get_schemas(self) -> dict[str, TableSchema]:
+        return {schema.table_id: schema for schema in self._context.topology.tables.values()}
+
     def _get_generations(self) -> dict[int, int]:
         return {key: epoch.generation for key, epoch in self._context.topology.epochs.items() if epoch.generation}
 
@@ -181,45 +180,33 @@ class Publisher:
         tick, shard_ids = await self._issue_tick()
         previous, generations = self._manifest, self._get_generations()
         cut, jobs = await self._collector.collect_deltas(previous, previous.get_cut(self._tick), tick, shard_ids)
-        self._cadence.record_rows(sum(job.request.row_count for job in jobs.values()), time.monotonic())
+        self._cadence.record_rows(sum(job.request.row_count for job in jobs[0].values()), time.monotonic())
         if cut.lagging_ticks.keys() != previous.lagging_shards.keys():
             logger.warning("shards lagging at tick %d: %s", tick, sorted(cut.lagging_ticks))
-        schemas = {schema.table_id: schema for schema in self._context.topology.tables.values()}
+        schemas = self._get_schemas()
         for table_id in previous.tables.keys() - schemas.keys():
-            self._deltas.cancel_late_jobs(table_id)
+            self._updater.cancel_jobs(table_id)
         moved_files = self._auditor.take_changes()
         if self._staged and self._staged[1].digest in moved_files:
             self._staged = None
         tables = {}
-        for table_id in schemas.keys() & (previous.tables.keys() | jobs.keys()):
+        for table_id, schema in schemas.items():
+            if table_id not in previous.tables and table_id not in jobs[0] and not schema.deletion_count:
+                continue
             table = previous.tables.get(table_id, TableView())
             table = table.replace_files(moved_files) if moved_files else table
-            tables[table_id] = self._update_table(schemas[table_id], table, jobs.get(table_id), cut)
+            tables[table_id] = self._updater.update_table(schema, table, jobs, cut)
         lagging_shards = {key: value or None for key, value in cut.lagging_ticks.items()}
         manifest = Manifest(tables, shard_ids, lagging_shards, previous.shard_generations)
         if manifest.shard_generations != generations:
-            manifest = await self._apply_recoveries(manifest, generations)
+            manifest = await self._apply_recoveries(schemas, manifest, generations)
         self._tick, self._manifest = tick, manifest
         if manifest.shard_generations == generations:
-            self._trainer.schedule_jobs(schemas, manifest, cut)
+            self._updater.schedule_jobs(schemas, manifest, cut)
 
-    def _update_table(self, schema: TableSchema, table: TableView, job: DeltaJob | None, cut: Cut) -> TableView:
-        table = self._deltas.apply_results(schema.table_id, table, job)
-        if schema.retention_us is not None:
-            table = table.drop_models(cut.tick - schema.retention_us, cut)
-        table = self._trainer.apply_results(schema, table, cut)
-        configured_limit = self._context.topology.settings.max_table_key_count
-        if table.coarsening is not None and configured_limit > table.coarsening.max_key_count:
-            coarsening = None
-        else:
-            coarsening = choose_coarsening(schema, table, configured_limit or self._default_key_limit)
-        if coarsening == table.coarsening:
-            return table
-        logger.warning("rebuilding the models of table %s with coarsening %s", schema.name, coarsening)
-        table = self._invalidate_models(schema.table_id, table, lambda _: True)
-        return msgspec.structs.replace(table, coarsening=coarsening)
-
-    async def _apply_recoveries(self, manifest: Manifest, generations: dict[int, int]) -> Manifest:
+    async def _apply_recoveries(
+        self, schemas: dict[str, TableSchema], manifest: Manifest, generations: dict[int, int]
+    ) -> Manifest:
         """Invalidate the models of the shards that an operator has recovered, which may have lost or gained rows.
 
         This repeats at every tick until all shards have counted their rows again.
@@ -230,20 +217,18 @@ class Publisher:
         def is_invalid(model: ModelRecord) -> bool:
             return any(model.rows.end.get_tick(shard.shard_id) > shard.created_tick for shard in recovered)
 
-        tables = {key: self._invalidate_models(key, table, is_invalid) for key, table in manifest.tables.items()}
+        tables = {
+            key: self._updater.invalidate_models(key, table, is_invalid) for key, table in manifest.tables.items()
+        }
         if not manifest.lagging_shards:
             with _log_retryable_errors():
-                tables = await recount_rows(self._shard_client, tables, manifest.shard_ids)
+                coordinator, shard_ids = self._context.coordinator, [shard.shard_id for shard in recovered]
+                for schema in schemas.values():
+                    await deliver_tombstones(coordinator, self._shard_client, schema, 0, shard_ids)
+                tables = await recount_rows(self._shard_client, schemas, tables, manifest.shard_ids)
                 manifest = msgspec.structs.replace(manifest, shard_generations=generations)
-                logger.warning("rebuilding the models of recovered shards %s", [each.shard_id for each in recovered])
+                logger.warning("rebuilding the models of recovered shards %s", shard_ids)
         return msgspec.structs.replace(manifest, tables=tables)
-
-    def _invalidate_models(
-        self, table_id: str, table: TableView, is_invalid: Callable[[ModelRecord], bool]
-    ) -> TableView:
-        self._deltas.cancel_late_jobs(table_id)
-        self._trainer.cancel_table_jobs(table_id)
-        return table.invalidate_models(is_invalid)
 
     async def _publish_view(self, tick: int, manifest: Manifest) -> None:
         staged = self._staged
@@ -287,7 +272,7 @@ class Publisher:
         errors = {
             table_id: error
             for table_id, tick in report.optimize_ticks.items()
-            if (error := self._trainer.request_optimize(table_id, tick))
+            if (error := self._updater.request_optimize(self._manifest, table_id, tick))
         }
         if self._staged is None or self._staged[1].digest == report.staged_digest:
             await self._staging_changed.wait(POLL_INTERVAL_S)

@@ -1,22 +1,34 @@
 """Makes a manifest agree with the shards again, after the loss of its file or of a shard's rows."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 
 from draftmark.controller.election import Term
 from draftmark.controller.model_messages import COUNT_ROWS, CountRowsRequest
-from draftmark.controller.view import Coarsening, Cut, Manifest, ModelKind, ModelRecord, RowRange, TableView
+from draftmark.controller.view import (
+    AppliedDeletions,
+    Coarsening,
+    Cut,
+    Manifest,
+    ModelKind,
+    ModelRecord,
+    RowRange,
+    TableView,
+)
 from draftmark.coordinator.base import MAX_TRANSACTION_KEY_COUNT
 from draftmark.coordinator.records import decode_record, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.client import ShardClient
+from draftmark.schema import TableSchema
 from draftmark.tasks import gather_or_cancel
 
 # Each is followed by a table id.
 RETENTION_PREFIX = "retention/"  # TableView.retained_tick
 COARSENING_PREFIX = "coarsening/"  # TableView.coarsening
+APPLIED_DELETIONS_PREFIX = "applied_deletions/"  # TableView.deletions
 _COUNT_TIMEOUT_S = 10.0
+_MIN_COUNTED_ROWS_PER_S = 100_000  # A shard evaluates its tombstones on the rows.
 
 
 class TableRecords:
@@ -27,16 +39,20 @@ class TableRecords:
         self._values: dict[str, bytes] = {}
 
     async def load_records(self) -> None:
-        for prefix in (RETENTION_PREFIX, COARSENING_PREFIX):
+        for prefix in (RETENTION_PREFIX, COARSENING_PREFIX, APPLIED_DELETIONS_PREFIX):
             entries = await self._term.coordinator.read_prefix(prefix)
             self._values |= {key: entry.value for key, entry in entries.items()}
 
     async def store_records(self, manifest: Manifest) -> None:
-        """Call this before `manifest` is published, so that no row returns that an answer has omitted as expired."""
+        """Call this before `manifest` is published, so that no row returns that an answer has omitted."""
         values = {
             prefix + table_id: encode_record(value)
             for table_id, table in manifest.tables.items()
-            for prefix, value in ((RETENTION_PREFIX, table.retained_tick), (COARSENING_PREFIX, table.coarsening))
+            for prefix, value in (
+                (RETENTION_PREFIX, table.retained_tick),
+                (COARSENING_PREFIX, table.coarsening),
+                (APPLIED_DELETIONS_PREFIX, table.deletions.count and table.deletions),
+            )
             if value
         }
         keys = [key for key in values.keys() | self._values.keys() if values.get(key) != self._values.get(key)]
@@ -50,26 +66,43 @@ class TableRecords:
         """List the retained rows through `tick` as one model without a file. `recount_rows` sets its row count."""
         retained_tick = decode_record(self._values.get(RETENTION_PREFIX + table_id, b"0"), int)
         coarsening = self._values.get(COARSENING_PREFIX + table_id)
+        deletions = self._values.get(APPLIED_DELETIONS_PREFIX + table_id, b"{}")
         return TableView(
             (ModelRecord(RowRange(Cut(retained_tick), Cut(tick), 0), ModelKind.WINDOW, None),),
             retained_tick=retained_tick,
             coarsening=decode_record(coarsening, Coarsening) if coarsening else None,
+            deletions=decode_record(deletions, AppliedDeletions),
         )
 
 
-async def recount_rows(
-    shard_client: ShardClient, tables: dict[str, TableView], shard_ids: Collection[int]
-) -> dict[str, TableView]:
-    """Give each model without a file the row count that the shards now have, and drop those without rows."""
-    ranges = [(key, model.rows) for key, table in tables.items() for model in table.models if model.file is None]
+async def count_rows(
+    shard_client: ShardClient,
+    schemas: dict[str, TableSchema],
+    ranges: Sequence[tuple[str, RowRange]],
+    shard_ids: Collection[int],
+) -> list[int]:
+    """Return the rows of each (table id, range) that remain after the deletions of the table's schema."""
+    scanned_row_count = sum(rows.row_count for key, rows in ranges if schemas[key].deletion_count)
+    timeout_s = _COUNT_TIMEOUT_S + scanned_row_count / len(shard_ids) / _MIN_COUNTED_ROWS_PER_S
 
     async def count_shard_rows(shard_id: int) -> list[int]:
         ticks = [(key, rows.start.get_tick(shard_id), rows.end.get_tick(shard_id)) for key, rows in ranges]
-        return await shard_client.call_primary(
-            shard_id, COUNT_ROWS, CountRowsRequest(shard_id, ticks), _COUNT_TIMEOUT_S
-        )
+        request = CountRowsRequest(shard_id, schemas, ticks)
+        return await shard_client.call_primary(shard_id, COUNT_ROWS, request, timeout_s)
 
-    row_counts = map(sum, zip(*await gather_or_cancel(map(count_shard_rows, shard_ids)), strict=True))
+    return list(map(sum, zip(*await gather_or_cancel(map(count_shard_rows, shard_ids)), strict=True)))
+
+
+async def recount_rows(
+    shard_client: ShardClient,
+    schemas: Mapping[str, TableSchema],
+    tables: dict[str, TableView],
+    shard_ids: Collection[int],
+) -> dict[str, TableView]:
+    """Give each model without a file the row count that the shards now have, and drop those without rows."""
+    ranges = [(key, model.rows) for key, table in tables.items() for model in table.models if model.file is None]
+    model_schemas = {key: table.get_model_schema(schemas[key]) for key, table in tables.items()}
+    row_counts = iter(await count_rows(shard_client, model_schemas, ranges, shard_ids))
 
     def update_model(model: ModelRecord) -> ModelRecord:
         if model.file is not None:

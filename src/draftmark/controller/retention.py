@@ -1,4 +1,4 @@
-"""Deletes the rows that no view covers any more: expired rows, and the rows of dropped tables."""
+"""Deletes the rows that no view covers any more: expired and deleted rows, and the rows of dropped tables."""
 
 import asyncio
 import logging
@@ -8,10 +8,11 @@ from draftmark.controller.view import Manifest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.table_records import delete_orphaned_records
 from draftmark.errors import DraftmarkError
-from draftmark.ingest.messages import CLOSE_TICK, DROP_ROWS, CloseTickRequest, DropRowsRequest
+from draftmark.ingest.messages import CLOSE_TICK, DROP_ROWS, WRITE, CloseTickRequest, DropRowsRequest, WriteRequest
 from draftmark.replication.client import ShardClient
 from draftmark.rpc import Method
 from draftmark.rpc.method import RequestT, ResponseT
+from draftmark.storage.commands import Command, PurgeRows, encode_entry
 from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
@@ -25,6 +26,7 @@ class RowReclaimer:
         self._context = context
         self._shard_client = shard_client
         self._deleted_ticks: dict[str, int] = {}
+        self._purges: dict[str, tuple[int, dict[int, int]]] = {}  # By table id: the deletion count, shard generations.
 
     async def run(self, get_published: Callable[[], tuple[int, Manifest]]) -> None:
         """Act on each view only after a grace period, so that queries on the views before it can finish."""
@@ -33,6 +35,7 @@ class RowReclaimer:
             await asyncio.sleep(GRACE_PERIOD_S)
             try:
                 await self._delete_expired_rows(manifest)
+                await self._purge_deleted_rows(manifest)
                 await self._delete_dropped_tables(tick, manifest)
                 await delete_orphaned_records(self._context)
             except DraftmarkError as error:
@@ -47,6 +50,23 @@ class RowReclaimer:
                 ]
                 if await self._drop_rows(shard_ids, table_id, tick):
                     self._deleted_ticks[table_id] = tick
+
+    async def _purge_deleted_rows(self, manifest: Manifest) -> None:
+        purges = {
+            table_id: (table.deletions.count, manifest.shard_generations)
+            for table_id, table in manifest.tables.items()
+            if table.deletions.count
+        }
+        commands: list[Command] = [
+            PurgeRows(key, purge[0]) for key, purge in purges.items() if purge != self._purges.get(key)
+        ]
+        entry = memoryview(encode_entry(commands))
+        responses = await gather_or_cancel(
+            self._call_shard(shard_id, WRITE, WriteRequest(shard_id, entry))
+            for shard_id in (list(self._context.topology.shards) if commands else ())
+        )
+        if None not in responses:
+            self._purges = purges
 
     async def _delete_dropped_tables(self, tick: int, manifest: Manifest) -> None:
         """Ask the shards which tables they hold, so that a table dropped under another controller is found too."""

@@ -17,7 +17,7 @@ from draftmark.controller.job_retries import JobRetries
 from draftmark.controller.model_budget import ModelBudget
 from draftmark.controller.model_messages import BuildModelRequest, TrainingQueue
 from draftmark.controller.remote_tasks import build_remote_model
-from draftmark.controller.training_policy import JobKind, TrainingJob, TrainingPolicy
+from draftmark.controller.training_policy import MAX_WINDOW_COUNT, JobKind, TrainingJob, TrainingPolicy
 from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
@@ -172,6 +172,8 @@ class Trainer:
         kinds = set(_MAX_JOB_COUNTS) - {kind for kind, retries in state.retries.items() if retries.retry_at_s > now_s}
         if table.is_behind:
             kinds.discard(JobKind.REBUILD)  # The missing deltas are still being built.
+        if table.successor and len(table.models) <= 2 * MAX_WINDOW_COUNT:
+            kinds.discard(JobKind.MERGE)  # These windows are about to be replaced.
         requested = []
         if 0 < state.optimize_tick <= cut.min_tick:
             requested = [

@@ -75,6 +75,12 @@ class Coarsening(msgspec.Struct, frozen=True):
     max_key_count: int  # The limit that the table exceeded.
 
 
+class AppliedDeletions(msgspec.Struct, frozen=True):
+    count: int = 0  # The first so many DELETE and TRUNCATE statements of the table.
+    tombstone_tick: int = 0  # See `TableSchema.tombstone_tick`.
+    effective_tick: int = 0  # The first watermark that omits their rows.
+
+
 class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     models: tuple[ModelRecord, ...] = ()  # In tick order. Each row after `retained_tick` is in exactly one.
     upcoming_models: tuple[ModelRecord, ...] = ()  # Gateways prefetch these before they replace a run of `models`.
@@ -83,17 +89,33 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     coarsening: Coarsening | None = None
     is_behind: bool = False  # A delta is still being built, so gateways refuse inserts.
     training_error: str | None = None  # Of a job that keeps failing.
+    # The options under which `models` were built. If `group_columns` is None, they are those of the catalog.
+    group_columns: tuple[str, ...] | None = None
+    retention_us: int | None = None
+    deletions: AppliedDeletions = AppliedDeletions()
+    successor: "TableView | None" = None  # Replaces this view once its models are built. See `table_updater`.
 
     @property
     def rebuilding_row_count(self) -> int:
         return sum(model.rows.row_count for model in self.models if model.needs_rebuild)
 
+    def list_versions(self) -> "tuple[TableView, ...]":
+        return (self, self.successor) if self.successor else (self,)
+
+    def iterate_files(self) -> Iterator[FileReference]:
+        for version in self.list_versions():
+            yield from (model.file for model in version.models + version.upcoming_models if model.file)
+
     def get_model_schema(self, schema: TableSchema) -> TableSchema:
-        """Return the schema with which the table's models are built and queried."""
-        if self.coarsening is None:
-            return schema
-        names = tuple(name for name in schema.group_columns if name not in self.coarsening.omitted_columns)
-        return msgspec.structs.replace(schema, group_columns=names)
+        """Return the schema with which the view's models are built and queried, and its rows are read."""
+        names = schema.group_columns if self.group_columns is None else self.group_columns
+        if self.coarsening is not None:
+            names = tuple(name for name in names if name not in self.coarsening.omitted_columns)
+        return msgspec.structs.replace(
+            schema.replace_group_columns(names),
+            deletion_count=self.deletions.count,
+            tombstone_tick=self.deletions.tombstone_tick,
+        )
 
     def invalidate_models(self, is_invalid: Callable[[ModelRecord], bool]) -> "TableView":
         """Remove the files of the invalid models, so that they are rebuilt from rows."""
@@ -122,7 +144,12 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
                 for model in models
             )
 
-        return msgspec.structs.replace(self, models=update(self.models), upcoming_models=update(self.upcoming_models))
+        return msgspec.structs.replace(
+            self,
+            models=update(self.models),
+            upcoming_models=update(self.upcoming_models),
+            successor=self.successor and self.successor.replace_files(files),
+        )
 
     def drop_models(self, expiry_tick: int, cut: Cut) -> "TableView":
         """Drop the most models that together hold exactly the rows through some tick not after `expiry_tick`."""
@@ -146,7 +173,7 @@ class Manifest(msgspec.Struct, frozen=True):
 
     def iterate_files(self) -> Iterator[FileReference]:
         for table in self.tables.values():
-            yield from (model.file for model in table.models + table.upcoming_models if model.file)
+            yield from table.iterate_files()
 
     def get_cut(self, tick: int) -> Cut:
         return Cut(tick, {shard_id: covered or 0 for shard_id, covered in self.lagging_shards.items()})
@@ -180,10 +207,11 @@ def decode_manifest(content: Buffer) -> Manifest:
     """Return the manifest without the files of another model format, for which this version has no reader."""
     manifest = decode_view(content, Manifest)
     for table_id, table in manifest.tables.items():
-        if any(map(_has_other_format, table.models + table.upcoming_models)):
+        if any(any(map(_has_other_format, each.models + each.upcoming_models)) for each in table.list_versions()):
+            table = msgspec.structs.replace(table, successor=None)
             manifest.tables[table_id] = table.invalidate_models(_has_other_format)
     return manifest
 
 
 def _has_other_format(model: ModelRecord) -> bool:
-    return model.format_version != container.FORMAT_VERSION
+    return model.file is not None and model.format_version != container.FORMAT_VERSION

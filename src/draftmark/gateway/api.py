@@ -91,7 +91,9 @@ class Gateway(Protocol):
         """Return the user of a session with its current role, or raise UNAUTHENTICATED if it was dropped."""
         ...
 
-    async def list_tables(self) -> list[TableSchema]: ...
+    async def list_tables(self) -> list[TableSchema]:
+        """Return the public definitions."""
+        ...
 
     async def get_table(self, name: str) -> TableSchema: ...
 
@@ -104,7 +106,7 @@ class Gateway(Protocol):
     async def insert_rows(
         self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User
     ) -> InsertResult:
-        """Store `rows`, which are validated and have the type `schema.to_arrow()`."""
+        """Store `rows`, which are validated and have the type `schema.to_public().to_arrow()`."""
         ...
 
     async def get_status(self) -> dict[str, Any]: ...

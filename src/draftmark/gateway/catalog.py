@@ -8,6 +8,7 @@ an unknown table. Majority reads do not involve the coordinator's leader, so los
 
 import asyncio
 import hashlib
+import itertools
 import logging
 import time
 import uuid
@@ -81,6 +82,13 @@ class Catalog:
         if name not in self.tables:
             raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{name}" does not exist')
         return self.tables[name]
+
+    def get_current_schema(self, schema: TableSchema) -> TableSchema:
+        """Return this copy's definition of the table, which may have been altered or renamed since `schema`."""
+        for table in itertools.chain([self.tables.get(schema.name)], self.tables.values()):
+            if table and table.table_id == schema.table_id:
+                return table
+        raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{schema.name}" was dropped during the request')
 
     async def find_user_by_name(self, name: str, timeout_s: float) -> UserRecord | None:
         """Without a coordinator quorum, a known user is still found, so that it can read the status and metrics."""

@@ -11,18 +11,33 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import Role
 from draftmark.gateway.catalog import LEASE_S, USERS_PREFIX, Catalog
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
-from draftmark.sql.ddl import append_column
-from draftmark.sql.statements import AddColumn, AlterUser, CreateTable, CreateUser, DropTable, DropUser
+from draftmark.sql.statements import (
+    AddColumn,
+    AlterTable,
+    AlterUser,
+    CatalogStatement,
+    CreateTable,
+    CreateUser,
+    DropColumn,
+    DropTable,
+    DropUser,
+    RenameColumn,
+    RenameTable,
+    SetTableOptions,
+)
+from draftmark.sql.table_definitions import alter_table
 
 MAX_TABLE_COUNT = 1000
 MAX_USER_COUNT = 10_000
 
-CatalogStatement = CreateTable | DropTable | AddColumn | CreateUser | AlterUser | DropUser
-
 # The command tag of each statement, and the role that it needs.
-CATALOG_COMMANDS: dict[type, tuple[str, Role]] = {
+_COMMANDS: dict[type, tuple[str, Role]] = {
     CreateTable: ("CREATE TABLE", "writer"),
     AddColumn: ("ALTER TABLE", "writer"),
+    RenameColumn: ("ALTER TABLE", "writer"),
+    RenameTable: ("ALTER TABLE", "writer"),
+    SetTableOptions: ("ALTER TABLE", "writer"),
+    DropColumn: ("ALTER TABLE", "admin"),
     DropTable: ("DROP TABLE", "admin"),
     CreateUser: ("CREATE ROLE", "admin"),
     AlterUser: ("ALTER ROLE", "admin"),
@@ -30,9 +45,15 @@ CATALOG_COMMANDS: dict[type, tuple[str, Role]] = {
 }
 
 
+def describe_command(statement: CatalogStatement) -> tuple[str, Role]:
+    """Return the command tag and the required role. Only an admin may discard data."""
+    command, role = _COMMANDS[type(statement)]
+    return command, "admin" if isinstance(statement, SetTableOptions) and "retention" in statement.options else role
+
+
 async def change_catalog(catalog: Catalog, statement: CatalogStatement, timeout_s: float) -> None:
     """Return once `statement` is in effect on every gateway."""
-    if isinstance(statement, CreateTable | DropTable | AddColumn):
+    if isinstance(statement, CreateTable | DropTable | AlterTable):
         await catalog.commit_change(partial(_plan_table_writes, catalog, statement), timeout_s)
     else:
         await catalog.commit_change(partial(_plan_user_writes, catalog, statement), timeout_s)
@@ -40,7 +61,7 @@ async def change_catalog(catalog: Catalog, statement: CatalogStatement, timeout_
         await asyncio.sleep(LEASE_S)
 
 
-def _plan_table_writes(catalog: Catalog, statement: CreateTable | DropTable | AddColumn) -> dict[str, bytes | None]:
+def _plan_table_writes(catalog: Catalog, statement: CreateTable | DropTable | AlterTable) -> dict[str, bytes | None]:
     name = statement.schema.name if isinstance(statement, CreateTable) else statement.table_name
     key, existing = get_table_key(name), catalog.tables.get(name)
     if isinstance(statement, CreateTable):
@@ -55,10 +76,11 @@ def _plan_table_writes(catalog: Catalog, statement: CreateTable | DropTable | Ad
         return {key: None}
     if existing is None:
         raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{name}" does not exist')
-    assert isinstance(statement, AddColumn)
-    if statement.if_not_exists and any(column.name == statement.column.name for column in existing.columns):
-        return {}
-    return {key: encode_record(append_column(existing, statement.column))}
+    assert not isinstance(statement, DropTable)
+    if isinstance(statement, RenameTable) and statement.new_name in catalog.tables:
+        raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f'table "{statement.new_name}" already exists')
+    altered = alter_table(existing, statement)
+    return {key: None, get_table_key(altered.name): encode_record(altered)}
 
 
 def _plan_user_writes(catalog: Catalog, statement: CreateUser | AlterUser | DropUser) -> dict[str, bytes | None]:

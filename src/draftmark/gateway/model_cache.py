@@ -89,9 +89,9 @@ class ModelCache:
         for table_id, view in loaded.manifest.tables.items():
             files = [model.file for model in view.models if model.file]
             digests = tuple(file.digest for file in files)
-            for model in view.models + view.upcoming_models:
-                if model.file and model.file.digest not in self._models and model.file.digest not in self._loads:
-                    self._loads[model.file.digest] = asyncio.create_task(self._load_model(model.file))
+            for file in view.iterate_files():
+                if file.digest not in self._models and file.digest not in self._loads:
+                    self._loads[file.digest] = asyncio.create_task(self._load_model(file))
             if len(files) < len(view.models) or not self._failed_digests.isdisjoint(digests):
                 continue
             schema = view.get_model_schema(schemas[table_id]) if table_id in schemas else None

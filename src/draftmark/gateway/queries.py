@@ -208,12 +208,15 @@ class QueryRunner:
         scope = dataclasses.replace(RowScope.from_view(view, schema), tick=tick, lagging_shards=lagging_shards)
         return (
             view,
-            _check_retention(scope),
+            _check_as_of(view, scope),
             "partial" if lagging_shards else "complete" if self._view_cache.is_fresh(tick) else "stale",
         )
 
 
-def _check_retention(scope: RowScope) -> RowScope:
+def _check_as_of(view: ServedView, scope: RowScope) -> RowScope:
+    if scope.tick < (tick := view.get_deletions(scope.schema).effective_tick):
+        message = f'as_of is before {format_watermark(tick)}, when rows were deleted from "{scope.schema.name}"'
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
     if scope.after_tick and scope.tick < scope.after_tick:
         message = f"retention has dropped the rows up to {format_watermark(scope.after_tick)}, which includes as_of"
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
@@ -223,8 +226,9 @@ def _check_retention(scope: RowScope) -> RowScope:
 def _list_other_scopes(query: PlannedQuery, view: ServedView, scope: RowScope) -> dict[str, RowScope]:
     """Return the rows of the query's other tables at the watermark of `scope`."""
     return {
-        schema.name: _check_retention(
-            dataclasses.replace(RowScope.from_view(view, schema), tick=scope.tick, lagging_shards=scope.lagging_shards)
+        schema.name: _check_as_of(
+            view,
+            dataclasses.replace(RowScope.from_view(view, schema), tick=scope.tick, lagging_shards=scope.lagging_shards),
         )
         for schema in query.other_schemas
     }
@@ -263,7 +267,7 @@ async def _execute_plan(query: PlannedQuery, source: ExactSource, status: Answer
         lagging_shards=_format_lagging_shards(scope.lagging_shards),
         max_error_met=bool(selected.max_relative_error <= query.request.max_error),
         rows_scanned=source.job.row_count,
-        retained_since=None if scope.schema.retention_us is None else format_watermark(scope.after_tick),
+        retained_since=format_watermark(scope.after_tick) if scope.schema.retention_us or scope.after_tick else None,
         bound_indices=tuple(query.plan.bound_indices),
         max_error=query.request.max_error,
         now=query.now,

@@ -55,7 +55,7 @@ class ScanPlan:
     aggregation: Aggregation
     prior_cost_s: float
     cost_s: float  # Scan time, summed over shards.
-    placement_keys: list[str | int | None] | None = None  # The values of the first group column in matching rows.
+    placement_keys: list[str | int | None] | None = None  # The values of the placement column in matching rows.
     key_index: int = 0
     keys: pa.Array | None = None
 
@@ -80,7 +80,7 @@ class ScanPlanner:
         """
         schema = query.scope.schema
         aggregation = replace(query.aggregation, top_groups=None)
-        key_column = schema.group_columns[0] if schema.group_columns else None
+        key_column = schema.placement_column
         if (plan := self.plan_whole_scan(query, max_cost_s)).cost_s <= max_cost_s:
             return plan
         if key_column is None or ColumnKey(key_column) not in aggregation.group_keys:
@@ -199,8 +199,8 @@ class ScanPlanner:
 
 
 def list_placement_keys(schema: TableSchema, predicate: Predicate) -> list[str | int | None] | None:
-    """Return the values of the first group column to which `predicate` restricts rows, or None if it does not."""
-    keys = _extract_key_values(predicate, schema.group_columns[0]) if schema.group_columns else None
+    """Return the values of the placement column to which `predicate` restricts rows, or None if it does not."""
+    keys = _extract_key_values(predicate, schema.placement_column) if schema.placement_column else None
     return None if keys is None else list(keys)
 
 
@@ -222,7 +222,7 @@ def _estimate_read_rows(
 ) -> tuple[GroupEstimates, np.ndarray]:
     """Count, from the models, the rows that pass the conditions by which storage prunes."""
     schema = query.scope.schema
-    conjuncts = list_column_conjuncts(query.aggregation.predicate, schema.time_column, *schema.group_columns[:1])
+    conjuncts = list_column_conjuncts(query.aggregation.predicate, schema.time_column, schema.placement_column)
     return _count_rows(query, [*conjuncts, *list_conjuncts(key_condition)], group_keys)
 
 

@@ -59,7 +59,7 @@ class RowScope:
 
     @staticmethod
     def from_view(view: ServedView, schema: TableSchema) -> "RowScope":
-        row_count = view.count_rows(schema)
+        schema, row_count = view.get_model_schema(schema), view.count_rows(schema)
         return RowScope(
             schema, view.shard_ids, view.get_retained_tick(schema), view.tick, view.lagging_shards, row_count
         )

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from draftmark.controller.health import TrainingState, assess_training
-from draftmark.controller.view import Manifest, ModelKind, TableView
+from draftmark.controller.view import AppliedDeletions, Manifest, ModelKind, TableView
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.base_model import Model
 from draftmark.model.model_set import ModelSet
@@ -20,6 +20,7 @@ class TableStatistics(NamedTuple):
     window_count: int
     delta_count: int
     rebuilding_row_count: int
+    retraining_row_count: int
     unmodeled_group_columns: tuple[str, ...]
     training_state: TrainingState
     training_problem: str | None
@@ -37,7 +38,7 @@ class TableModels:
         return self._latest is not None and self._latest[0] == schema
 
     def get_model_set(self, schema: TableSchema) -> ModelSet:
-        """Return the cached set. Loading a view builds it in advance, so a query does so only after ADD COLUMN."""
+        """Return the cached set. Loading a view builds it in advance, so a query does so only after ALTER TABLE."""
         latest = self._latest
         if latest is None or latest[0] != schema:
             self._latest = latest = (schema, ModelSet(schema, self.models))
@@ -85,7 +86,7 @@ class ServedView:
 
     def check_backlog(self, schema: TableSchema) -> None:
         """Raise OVERLOADED if the table receives rows faster than the cluster can model them."""
-        if self.is_behind(schema.table_id):
+        if any(version.is_behind for version in self._get_table_view(schema).list_versions()):
             message = f'the models of table "{schema.name}" are behind its inserts; retry the batch'
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
 
@@ -97,7 +98,13 @@ class ServedView:
         table = self._loaded.tables.get(schema.table_id)
         if table is None:
             table = self._loaded.tables[schema.table_id] = TableModels((), [])
-        return table.get_model_set(self._get_table_view(schema).get_model_schema(schema))
+        return table.get_model_set(self.get_model_schema(schema))
+
+    def get_model_schema(self, schema: TableSchema) -> TableSchema:
+        return self._get_table_view(schema).get_model_schema(schema)
+
+    def get_deletions(self, schema: TableSchema) -> AppliedDeletions:
+        return self._get_table_view(schema).deletions
 
     def count_rows(self, schema: TableSchema) -> int:
         return sum([record.rows.row_count for record in self._get_table_view(schema).models])
@@ -107,6 +114,7 @@ class ServedView:
         records, (training_state, training_problem) = view.models, assess_training(view)
         table = self._loaded.tables.get(schema.table_id)
         delta_count = sum(record.kind is ModelKind.DELTA for record in records)
+        omitted_names = view.coarsening.omitted_columns if view.coarsening else ()
         return TableStatistics(
             row_count=self.count_rows(schema),
             model_bytes=sum(record.file.size_bytes for record in records if record.file),
@@ -114,7 +122,8 @@ class ServedView:
             window_count=len(records) - delta_count,
             delta_count=delta_count,
             rebuilding_row_count=view.rebuilding_row_count,
-            unmodeled_group_columns=view.coarsening.omitted_columns if view.coarsening else (),
+            retraining_row_count=view.successor.rebuilding_row_count if view.successor else 0,
+            unmodeled_group_columns=tuple(each.public_name for each in schema.columns if each.name in omitted_names),
             training_state=training_state,
             training_problem=training_problem,
         )
@@ -127,7 +136,7 @@ class ServedView:
         table = self._loaded.manifest.tables.get(schema.table_id)
         if table is None:
             return self._loaded.manifest.get_cut(self.tick).min_tick >= tick
-        return table.optimized_tick >= tick and not self.is_loading(schema.table_id)
+        return table.optimized_tick >= tick and table.successor is None and not self.is_loading(schema.table_id)
 
     def _get_table_view(self, schema: TableSchema) -> TableView:
         return self._loaded.manifest.tables.get(schema.table_id, _EMPTY_TABLE)

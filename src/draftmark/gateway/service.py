@@ -4,12 +4,13 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from datetime import UTC, datetime
 from functools import partial
 from typing import Any
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -18,7 +19,8 @@ from draftmark.gateway.admission import CapacityLimit, QueryAdmission
 from draftmark.gateway.api import InsertResult, QueryRequest, QueryResult, Role, ScramCredentials, User
 from draftmark.gateway.auditor import Auditor
 from draftmark.gateway.catalog import Catalog
-from draftmark.gateway.ddl import CATALOG_COMMANDS, CatalogStatement, change_catalog
+from draftmark.gateway.ddl import change_catalog, describe_command
+from draftmark.gateway.deletion import RowDeleter
 from draftmark.gateway.health import HealthMonitor
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.model_executor import ModelExecutor
@@ -47,7 +49,16 @@ from draftmark.replication.survey import Problem, describe_training
 from draftmark.schema import TableSchema
 from draftmark.sql.parser import parse_statement
 from draftmark.sql.planner import SelectPlan, plan_select
-from draftmark.sql.statements import Explain, OptimizeTable, Select, Statement
+from draftmark.sql.statements import (
+    CatalogStatement,
+    DeleteRows,
+    Explain,
+    OptimizeTable,
+    Select,
+    SetTableOptions,
+    Statement,
+    TruncateTable,
+)
 from draftmark.ticks import convert_to_microseconds, format_watermark
 
 DEFAULT_DDL_TIMEOUT_S = 600.0
@@ -79,6 +90,7 @@ class GatewayService:
         refiner = Refiner(planner, self._admission, self.metrics)
         self._engines = Engines(scanner, planner, ModelExecutor(), refiner, Auditor(context, planner))
         self._query_runner = QueryRunner(self._view_cache, self._engines, self.metrics)
+        self._deleter = RowDeleter(self._catalog, self._view_cache, self._engines)
 
     @asynccontextmanager
     async def serve(self) -> AsyncIterator[None]:
@@ -122,7 +134,7 @@ class GatewayService:
 
     async def list_tables(self) -> list[TableSchema]:
         await self._catalog.refresh(_CATALOG_TIMEOUT_S)
-        return list(self._catalog.tables.values())
+        return [schema.to_public() for schema in self._catalog.tables.values()]
 
     async def get_table(self, name: str) -> TableSchema:
         return await self._catalog.get_table(name, _CATALOG_TIMEOUT_S)
@@ -158,9 +170,12 @@ class GatewayService:
                 plan, (schema, *others) = await _plan_select(select, request, now, schemas), schemas or [NO_TABLE]
                 clock_value = now if plan.reads_clock else None
                 query = PlannedQuery(request, schema, plan, arrival_time, backlog_entry, clock_value, tuple(others))
-                if isinstance(statement, Explain):
-                    return await self._query_runner.explain_query(query)
-                return await self._query_runner.run_query(query)
+                try:
+                    if isinstance(statement, Explain):
+                        return await self._query_runner.explain_query(query)
+                    return await self._query_runner.run_query(query)
+                except DraftmarkError as error:
+                    raise schema.translate_error(error) from None
 
             return await self._choose_main_table(select, timeout_s, run_query)
 
@@ -169,10 +184,11 @@ class GatewayService:
     ) -> InsertResult:
         with self._count_errors(), self.metrics.insert_seconds.time():
             await self._authorize_user(user, "writer", _CATALOG_TIMEOUT_S)
-            if (await self.get_table(schema.name)).table_id != schema.table_id:
-                raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{schema.name}" was dropped during the upload')
+            schema = replace(schema, truncated_tick=self._catalog.get_current_schema(schema).truncated_tick)
             self._view_cache.latest_view.check_backlog(schema)
-            first_tick, last_tick = await self._writer.write_batch(schema, rows, idempotency_key)
+            first_tick, last_tick = await self._writer.write_batch(
+                schema, schema.convert_public_rows(rows), idempotency_key
+            )
         self._view_cache.notify_write(last_tick)
         self.metrics.inserted_rows.inc(rows.num_rows)
         return InsertResult(rows.num_rows, format_watermark(first_tick), format_watermark(last_tick))
@@ -267,18 +283,35 @@ class GatewayService:
         raise refusals[0]
 
     async def _execute_command(
-        self, statement: CatalogStatement | OptimizeTable, request: QueryRequest, user: User
+        self,
+        statement: CatalogStatement | DeleteRows | TruncateTable | OptimizeTable,
+        request: QueryRequest,
+        user: User,
     ) -> QueryResult:
         timeout_s = get_timeout_s(request, DEFAULT_DDL_TIMEOUT_S)
+        deadline = time.monotonic() + timeout_s
+        if isinstance(statement, DeleteRows | TruncateTable):
+            await self._authorize_user(user, "admin", timeout_s)
+            if isinstance(statement, TruncateTable):
+                schema = await self._catalog.get_table(statement.table_name, timeout_s)
+                return await self._deleter.truncate_table(schema, request, deadline)
+            select = statement.count_query
+            names = dict.fromkeys([statement.table_name, *select.query.table_names])
+            schemas = [await self._catalog.get_table(name, timeout_s) for name in names]
+            plan = await _plan_select(select, replace(request, mode="exact"), request.now or datetime.now(UTC), schemas)
+            return await self._deleter.delete_rows(schemas, plan, request, deadline)
         if isinstance(statement, OptimizeTable):
             command = "OPTIMIZE"
             await self._authorize_user(user, "writer", timeout_s)
             schema = await self._catalog.get_table(statement.table_name, timeout_s)
             await self._view_cache.optimize_table(schema, timeout_s)
         else:
-            command, role = CATALOG_COMMANDS[type(statement)]
+            command, role = describe_command(statement)
             await self._authorize_user(user, role, timeout_s)
             await change_catalog(self._catalog, statement, timeout_s)
+            if isinstance(statement, SetTableOptions):
+                with suppress(DraftmarkError):  # The statement is committed; this only lets the status show its effect.
+                    await self._view_cache.acquire_current_view(_CATALOG_TIMEOUT_S)
         view = await self._view_cache.acquire_view(0, max(timeout_s, _CATALOG_TIMEOUT_S))
         return label_result(pa.table({}), request, view, command)
 

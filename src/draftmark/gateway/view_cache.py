@@ -121,6 +121,10 @@ class ViewCache:
                 view = self.latest_view
         return view
 
+    async def acquire_current_view(self, timeout_s: float) -> ServedView:
+        """Return a view that reflects every row acknowledged and every catalog change committed before this call."""
+        return await self.acquire_view(await self.read_acknowledged_tick(), timeout_s)
+
     @property
     def latest_view(self) -> ServedView:
         """The newest loaded view. Another gateway may have served a later one, so answers use `acquire_view`."""
@@ -164,6 +168,19 @@ class ViewCache:
             message = f'OPTIMIZE TABLE "{schema.name}" did not finish within {timeout_s:.3g} s; training continues'
             raise DraftmarkError(ErrorCode.TIMEOUT, message)
 
+    async def wait_for_deletions(self, schema: TableSchema, timeout_s: float) -> None:
+        """Return once every gateway would omit the rows of the first `schema.deletion_count` deletions."""
+
+        def is_finished() -> bool:
+            is_dropped = all(table.table_id != schema.table_id for table in self._context.topology.tables.values())
+            return is_dropped or self.latest_view.get_deletions(schema).count >= schema.deletion_count
+
+        await self._context.topology.refresh()
+        with self._register_demand(_Demand(self._tick + 1)):
+            if not await self._wait_until(is_finished, timeout_s):
+                message = f'the deletion from "{schema.name}" did not finish within timeout_ms; it continues'
+                raise DraftmarkError(ErrorCode.TIMEOUT, message)
+
     def get_status(self) -> dict[str, float]:
         tables = self._loaded.manifest.tables.values() if self._loaded else ()
         models = [model for table in tables for model in table.models]
@@ -204,7 +221,8 @@ class ViewCache:
             model.file.digest
             for loaded in manifests
             for table in loaded.manifest.tables.values()
-            for model in table.upcoming_models
+            for version in table.list_versions()
+            for model in version.upcoming_models
             if model.file and self._models.has_model(model.file.digest)
         )
         loaded_digests = (loaded.digest for loaded in manifests if not loaded.loading_table_ids)

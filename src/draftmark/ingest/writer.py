@@ -95,9 +95,9 @@ class BatchWriter:
         self, schema: TableSchema, key_values: Iterable[str | int | None], through_tick: int | None = None
     ) -> set[int]:
         """Return every shard that can hold rows with these placement keys, up to the watermark `through_tick`."""
-        if schema.placement != "key":
+        if schema.placement != "key" or schema.placement_column is None:
             return set(self._context.topology.shards)
-        keys = pa.array(list(key_values), ARROW_TYPES[schema.get_column(schema.group_columns[0]).storage_type])
+        keys = pa.array(list(key_values), ARROW_TYPES[schema.get_column(schema.placement_column).storage_type])
         return (
             await self._get_routing_maps(schema).find_shards(compute_slots(keys), through_tick) if len(keys) else set()
         )
@@ -131,7 +131,7 @@ class BatchWriter:
             message = f"shard-{home_shard_id}, which holds the batch's deduplication record, is not answering"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
         is_permanent = (batch.idempotency_key or "").startswith(PERMANENT_KEY_PREFIX)
-        open_command = OpenBatch(batch_key, batch.digest, routing, is_permanent)
+        open_command = OpenBatch(batch_key, batch.digest, routing, is_permanent, batch.schema.truncated_tick)
         is_retry = False
         while True:
             result = await self._dispatcher.submit_command(home_shard_id, open_command)
@@ -149,7 +149,7 @@ class BatchWriter:
                     raise DraftmarkError(
                         ErrorCode.ALREADY_EXISTS,
                         f"the batch with Idempotency-Key {batch.idempotency_key!r} was interrupted over 24 hours ago "
-                        "and may be partly stored, so a retry could store rows twice; load the rows into a new table",
+                        "and may be partly stored, so a retry could store rows twice; TRUNCATE the table first",
                     )
                 return result.first_tick, result.last_tick
             piece_ticks = await self._append_chunks(batch, maps, result)
@@ -234,5 +234,5 @@ def _prepare_batch(schema: TableSchema, rows: pa.Table, size_bytes: int, idempot
         if fingerprint:
             digest = hashlib.blake2b(digest + fingerprint.encode(), digest_size=DIGEST_BYTES).digest()
     is_routed = schema.placement == "key" and rows.num_rows > 0
-    slots = compute_slots(combine_column(rows[schema.group_columns[0]])) if is_routed else None
+    slots = compute_slots(combine_column(rows[schema.placement_column])) if is_routed else None
     return _Batch(schema, rows, size_bytes, idempotency_key, digest, slots)

@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 
 CHECKPOINT_BYTES = 24 << 20
 CHECKPOINT_INTERVAL_S = 60.0
+PURGE_INTERVAL_S = 2.0
 MAX_UNFLUSHED_BYTES = 128 << 20  # Past it, applying waits for a checkpoint and the log's backlog grows.
 _MAX_APPLY_BYTES_PER_ITERATION = 16 << 20
 _SNAPSHOT_RETRY_DELAY_S = 1.0
@@ -259,9 +260,10 @@ class HostedReplica:
         self._is_apply_scheduled = False
 
     def _checkpoint_if_due(self) -> None:
+        interval_s = PURGE_INTERVAL_S if self.store.is_purging else CHECKPOINT_INTERVAL_S
         is_due = (
             self.store.unflushed_bytes >= CHECKPOINT_BYTES * self._checkpoint_scale
-            or time.monotonic() - self._checkpoint_at_s >= CHECKPOINT_INTERVAL_S * self._checkpoint_scale
+            or time.monotonic() - self._checkpoint_at_s >= interval_s * self._checkpoint_scale
             # A quiet shard must not retain the segments that it shares with busy ones.
             or self._node.wal.appended_bytes - self._wal_bytes_at_checkpoint >= self._node.max_wal_bytes // 4
         )

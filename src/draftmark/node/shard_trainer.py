@@ -99,14 +99,16 @@ class ShardTrainer:
         self._training_executor = create_training_executor(len(TrainingQueue) * self._slot_count + 2)
         # Training threads wait for other nodes' reads, so a shared pool could deadlock.
         self._read_executor = create_training_executor(len(TrainingQueue))
+        self._count_executor = create_training_executor(2)
         self._delta_executors = create_delta_executors()
         self._delta_queue_length = 0
 
     async def count_rows(self, request: CountRowsRequest) -> list[int]:
         store = self._host.get_store(request.shard_id)
-        await store.wait_closed(max((tick for *_, tick in request.ranges), default=0), _CATCH_UP_TIMEOUT_S)
-        count_rows = functools.cache(store.count_rows)
-        return [count_rows(*ticks).get(table_id, 0) for table_id, *ticks in request.ranges]
+        ticks = [tick for *_, tick in request.ranges] + [schema.tombstone_tick for schema in request.schemas.values()]
+        await store.wait_closed(max(ticks, default=0), _CATCH_UP_TIMEOUT_S)
+        counters = [store.open_row_counter(request.schemas[table_id], *ticks) for table_id, *ticks in request.ranges]
+        return await asyncio.wrap_future(self._count_executor.submit(lambda: [count_rows() for count_rows in counters]))
 
     async def build_delta(self, request: DeltaRequest) -> bytes:
         if self._delta_queue_length >= _MAX_DELTA_QUEUE_LENGTH:

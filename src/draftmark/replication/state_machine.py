@@ -29,6 +29,11 @@ class StateMachine(Protocol):
         ...
 
     @property
+    def is_purging(self) -> bool:
+        """Whether a checkpoint would remove deleted data from the disk."""
+        ...
+
+    @property
     def damage(self) -> DraftmarkError | None:
         """Set once a damaged file is found. The replica is then rebuilt from another one."""
         ...

@@ -2,23 +2,19 @@
 
 from typing import Literal
 
-import msgspec
 from sqlglot.tokens import Token, TokenType
 
-from draftmark.column_types import COLUMN_TYPES_BY_NAME, MAX_NUMERIC_PRECISION, TYPE_DESCRIPTIONS, ColumnType
+from draftmark.column_types import COLUMN_TYPES_BY_NAME, MAX_NUMERIC_PRECISION, ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import MAX_NAME_BYTES, Column, TableSchema
 from draftmark.sql import statements
 from draftmark.sql.expressions import build_invalid_error, build_unsupported_error
-from draftmark.sql.literals import parse_boolean, parse_duration
-from draftmark.sql.time_zones import DAY_US
+from draftmark.sql.literals import parse_boolean
+from draftmark.sql.table_definitions import append_column, apply_create_options
 from draftmark.sql.tokens import check_limit, fold_identifier
-from draftmark.storage_types import StorageType
-
-MAX_COLUMN_COUNT = 256
-MAX_GROUP_COLUMN_COUNT = 4
 
 _TABLE_OPTIONS = ("time_column", "group_columns", "placement", "retention")
+_ALTERABLE_OPTIONS = ("group_columns", "retention")
 _TABLE_CONSTRAINTS = frozenset({"primary key", "foreign key", "unique", "check", "constraint", "like"})
 _STRING_TYPES = frozenset({TokenType.STRING, TokenType.BYTE_STRING, TokenType.HEREDOC_STRING})
 _ROLES: tuple[Literal["reader", "writer", "admin"], ...] = ("reader", "writer", "admin")
@@ -92,14 +88,6 @@ def check_schema_name(name: str) -> None:
         raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'schema "{name}" does not exist; every table is in "public"')
 
 
-def append_column(schema: TableSchema, column: Column) -> TableSchema:
-    if any(existing.name == column.name for existing in schema.columns):
-        message = f'column "{column.name}" already exists in table "{schema.name}"'
-        raise DraftmarkError(ErrorCode.ALREADY_EXISTS, message)
-    check_limit(f'the column count of table "{schema.name}"', len(schema.columns) + 1, MAX_COLUMN_COUNT)
-    return msgspec.structs.replace(schema, columns=(*schema.columns, column))
-
-
 def _read_type_modifiers(reader: TokenReader) -> list[int]:
     modifiers: list[int] = []
     if reader.accept_words("("):
@@ -148,7 +136,7 @@ def _read_column(reader: TokenReader) -> tuple[Column, bool]:
     return column, is_not_null
 
 
-def _read_options(reader: TokenReader) -> dict[str, str]:
+def _read_options(reader: TokenReader, has_values: bool = True) -> dict[str, str]:
     options: dict[str, str] = {}
     reader.expect_word("(")
     while not options or reader.accept_words(","):
@@ -157,47 +145,12 @@ def _read_options(reader: TokenReader) -> dict[str, str]:
             raise build_unsupported_error(f'table option "{name}"', f"the options are {', '.join(_TABLE_OPTIONS)}")
         if name in options:
             raise build_invalid_error(f'table option "{name}" is specified more than once')
-        reader.expect_word("=")
-        options[name] = reader.read_string(f"the value of {name}")
+        options[name] = ""
+        if has_values:
+            reader.expect_word("=")
+            options[name] = reader.read_string(f"the value of {name}")
     reader.expect_word(")")
     return options
-
-
-def _resolve_option_column(schema: TableSchema, option: str, text: str, storage_types: tuple[StorageType, ...]) -> str:
-    """Resolve a column name in an option's value: as written if such a column exists, and else as an identifier."""
-    name = text.strip()
-    if all(column.name != name for column in schema.columns):
-        name = fold_identifier(name.strip('"'), is_quoted=name.startswith('"'))
-    column_type = schema.get_column(name).type
-    types = [item for item in ColumnType if TYPE_DESCRIPTIONS[item].storage_type in storage_types]
-    if column_type not in types:
-        raise build_invalid_error(f'{option} needs type {" or ".join(types)}, but "{name}" has type {column_type}')
-    return name
-
-
-def _apply_options(schema: TableSchema, options: dict[str, str]) -> TableSchema:
-    time_column, retention_us = None, None
-    if "time_column" in options:
-        time_column = _resolve_option_column(schema, "time_column", options["time_column"], (StorageType.TIMESTAMP,))
-    names = options["group_columns"].split(",") if options.get("group_columns", "").strip() else []
-    check_limit("the number of group_columns", len(names), MAX_GROUP_COLUMN_COUNT)
-    group_types = (StorageType.TEXT, StorageType.BIGINT)
-    group_columns = tuple(_resolve_option_column(schema, "group_columns", name, group_types) for name in names)
-    if len(set(group_columns)) < len(group_columns):
-        raise build_invalid_error(f"group_columns lists a column more than once: '{options['group_columns']}'")
-    placement = options.get("placement", "key" if group_columns else "arrival").lower()
-    if placement not in ("key", "arrival"):
-        raise build_invalid_error(f"placement must be 'key' or 'arrival', not '{placement}'")
-    if placement == "key" and not group_columns:
-        raise build_invalid_error("placement = 'key' needs group_columns")
-    if "retention" in options:
-        duration = parse_duration(options["retention"])
-        retention_us = (duration.months // 12 * 365 + duration.months % 12 * 30) * DAY_US + duration.fixed_us
-        if retention_us <= 0:
-            raise build_invalid_error(f"retention must be positive, not '{options['retention']}'")
-    return msgspec.structs.replace(
-        schema, time_column=time_column, group_columns=group_columns, placement=placement, retention_us=retention_us
-    )
 
 
 def _check_nullability(not_null_names: list[str], time_column: str | None) -> None:
@@ -218,21 +171,38 @@ def _parse_create_table(reader: TokenReader) -> statements.CreateTable:
         schema = append_column(schema, column)
         not_null_names += [column.name] if is_not_null else []
     reader.expect_word(")")
-    schema = _apply_options(schema, _read_options(reader) if reader.accept_words("with") else {})
+    schema = apply_create_options(schema, _read_options(reader) if reader.accept_words("with") else {})
     _check_nullability(not_null_names, schema.time_column)
     return statements.CreateTable(schema, if_not_exists)
 
 
-def _parse_alter_table(reader: TokenReader) -> statements.AddColumn:
+def _parse_alter_table(reader: TokenReader) -> statements.AlterTable:
     table_name = reader.read_table_name()
-    if not reader.accept_words("add"):
-        reader.expect_end("ALTER TABLE")
-        raise reader.build_syntax_error("ADD COLUMN")
-    reader.accept_words("column")
-    if_not_exists = reader.accept_words("if", "not", "exists")
-    column, is_not_null = _read_column(reader)
-    _check_nullability([column.name] if is_not_null else [], None)
-    return statements.AddColumn(table_name, column, if_not_exists)
+    if reader.accept_words("add"):
+        reader.accept_words("column")
+        if_not_exists = reader.accept_words("if", "not", "exists")
+        column, is_not_null = _read_column(reader)
+        _check_nullability([column.name] if is_not_null else [], None)
+        return statements.AddColumn(table_name, column, if_not_exists)
+    if reader.accept_words("drop"):
+        reader.accept_words("column")
+        if_exists = reader.accept_words("if", "exists")
+        return statements.DropColumn(table_name, reader.read_name("a column name"), if_exists)
+    if reader.accept_words("rename", "to"):
+        return statements.RenameTable(table_name, reader.read_name("a table name"))
+    if reader.accept_words("rename"):
+        reader.accept_words("column")
+        column_name = reader.read_name("a column name")
+        reader.expect_word("to")
+        return statements.RenameColumn(table_name, column_name, reader.read_name("a column name"))
+    if (has_values := reader.accept_words("set")) or reader.accept_words("reset"):
+        options = {name: text if has_values else None for name, text in _read_options(reader, has_values).items()}
+        for name in options.keys() - _ALTERABLE_OPTIONS:
+            hint = f"only {' and '.join(_ALTERABLE_OPTIONS)} can change"
+            raise build_unsupported_error(f'changing table option "{name}"', hint)
+        return statements.SetTableOptions(table_name, options)
+    reader.expect_end("ALTER TABLE")
+    raise reader.build_syntax_error("ADD, DROP, RENAME, SET or RESET")
 
 
 def _parse_drop_table(reader: TokenReader) -> statements.DropTable:
@@ -300,6 +270,14 @@ _PARSERS = {
     ("alter", "role"): _parse_alter_user,
     ("drop", "user"): _parse_drop_user,
 }
+
+
+def parse_truncate(tokens: list[Token]) -> statements.TruncateTable:
+    reader = TokenReader(tokens[1:])
+    reader.accept_words("table")
+    statement = statements.TruncateTable(reader.read_table_name())
+    reader.expect_end("TRUNCATE")
+    return statement
 
 
 def parse_definition(tokens: list[Token]) -> statements.Statement:

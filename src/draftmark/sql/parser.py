@@ -9,11 +9,11 @@ from sqlglot.errors import ParseError
 from sqlglot.tokens import Token, TokenType
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.sql.ddl import parse_definition
+from draftmark.sql.ddl import parse_definition, parse_truncate
 from draftmark.sql.expressions import build_unsupported_error
 from draftmark.sql.query_syntax import QueryConverter
 from draftmark.sql.simple_filters import find_simple_filter
-from draftmark.sql.statements import MAX_TEMPLATE_COUNT, Explain, QueryTemplate, Select, Statement
+from draftmark.sql.statements import MAX_TEMPLATE_COUNT, DeleteRows, Explain, QueryTemplate, Select, Statement
 from draftmark.sql.syntax import Name
 from draftmark.sql.token_rewrites import rewrite_tokens
 from draftmark.sql.tokens import DIALECT, MAX_SQL_LENGTH, tokenize_statement
@@ -22,10 +22,13 @@ __all__ = ["MAX_SQL_LENGTH", "parse_statement", "parse_uncached_statement"]
 
 _QUERY_START_TYPES = frozenset({TokenType.SELECT, TokenType.WITH, TokenType.L_PAREN})
 _OTHER_STATEMENTS = frozenset({
-    "abort", "analyze", "begin", "call", "close", "comment", "commit", "deallocate", "declare", "delete", "describe",
-    "discard", "do", "end", "execute", "fetch", "grant", "listen", "lock", "merge", "notify", "prepare", "refresh",
-    "reindex", "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "table", "truncate", "update",
-    "vacuum", "values",
+    "abort", "analyze", "begin", "call", "close", "comment", "commit", "deallocate", "declare", "describe", "discard",
+    "do", "end", "execute", "fetch", "grant", "listen", "lock", "merge", "notify", "prepare", "refresh", "reindex",
+    "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "table", "update", "vacuum", "values",
+})  # fmt: skip
+_CLAUSE_TYPES = frozenset({
+    TokenType.USING, TokenType.RETURNING, TokenType.GROUP_BY, TokenType.HAVING, TokenType.ORDER_BY, TokenType.LIMIT,
+    TokenType.OFFSET, TokenType.FETCH, TokenType.UNION, TokenType.EXCEPT, TokenType.INTERSECT,
 })  # fmt: skip
 # sqlglot backtracks exponentially on input such as date(date(date(...))). Discarded nodes count toward its limit.
 _MAX_NODES_PER_TOKEN = 8
@@ -54,6 +57,21 @@ def _parse_select(tokens: list[Token], text: str) -> Select:
     except RecursionError:  # Raised by sqlglot when it prints a deep expression for a refusal.
         raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, "the statement is nested too deeply") from None
     return Select(converter.table_name, query)
+
+
+def _parse_delete(tokens: list[Token], text: str) -> DeleteRows:
+    if len(tokens) < 2 or tokens[1].token_type is not TokenType.FROM:
+        raise DraftmarkError(ErrorCode.SYNTAX_ERROR, 'syntax error: expected "FROM" after DELETE')
+    depth = 0
+    for token in tokens:
+        depth += (token.token_type is TokenType.L_PAREN) - (token.token_type is TokenType.R_PAREN)
+        if depth == 0 and token.token_type in _CLAUSE_TYPES:
+            raise build_unsupported_error(f"{token.text.upper()} in DELETE")
+    text = f"SELECT COUNT(*) {text[tokens[1].start :]}"
+    select = _parse_select(tokenize_statement(text), text)
+    if select.query.source is None or select.query.source.table_name is None or select.query.joins:
+        raise build_unsupported_error("DELETE from anything but one table")
+    return DeleteRows(select.query.source.table_name, select)
 
 
 def _unpack_command(tokens: list[Token]) -> tuple[list[Token], str]:
@@ -101,6 +119,10 @@ def parse_uncached_statement(text: str) -> Statement:
         return parse_definition([tokens[0], *_unpack_command(tokens)[0]])
     if keyword in ("create", "alter", "drop"):
         return parse_definition(tokens)
+    if keyword == "delete":
+        return _parse_delete(tokens, text)
+    if keyword == "truncate":
+        return parse_truncate(tokens)
     if keyword in ("insert", "copy"):
         raise build_unsupported_error(keyword.upper(), "use POST /v1/tables/{table}/rows or `draftmark load`")
     if keyword in _OTHER_STATEMENTS:

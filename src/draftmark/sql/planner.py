@@ -77,7 +77,9 @@ def _decode_column(column: Column) -> Expression:
 @lru_cache(256)
 def _build_table_scope(schema: TableSchema | None, alias: str) -> tuple[ScopeColumn, ...]:
     return tuple(
-        ScopeColumn(alias, column.name, _decode_column(column)) for column in (schema.columns if schema else ())
+        ScopeColumn(alias, column.public_name, _decode_column(column))
+        for column in (schema.columns if schema else ())
+        if not column.is_dropped
     )
 
 

@@ -46,6 +46,37 @@ class AddColumn(msgspec.Struct, frozen=True):
     if_not_exists: bool = False
 
 
+class DropColumn(msgspec.Struct, frozen=True):
+    table_name: str
+    column_name: str
+    if_exists: bool = False
+
+
+class RenameColumn(msgspec.Struct, frozen=True):
+    table_name: str
+    column_name: str
+    new_name: str
+
+
+class RenameTable(msgspec.Struct, frozen=True):
+    table_name: str
+    new_name: str
+
+
+class SetTableOptions(msgspec.Struct, frozen=True):
+    table_name: str
+    options: dict[str, str | None]  # None restores the default.
+
+
+class DeleteRows(msgspec.Struct, frozen=True):
+    table_name: str
+    count_query: Select  # SELECT COUNT(*) with the statement's table and WHERE clause.
+
+
+class TruncateTable(msgspec.Struct, frozen=True):
+    table_name: str
+
+
 class OptimizeTable(msgspec.Struct, frozen=True):
     table_name: str
 
@@ -70,4 +101,6 @@ class DropUser(msgspec.Struct, frozen=True):
     if_exists: bool = False
 
 
-Statement = Select | Explain | CreateTable | DropTable | AddColumn | OptimizeTable | CreateUser | AlterUser | DropUser
+AlterTable = AddColumn | DropColumn | RenameColumn | RenameTable | SetTableOptions
+CatalogStatement = CreateTable | DropTable | AlterTable | CreateUser | AlterUser | DropUser
+Statement = Select | Explain | CatalogStatement | DeleteRows | TruncateTable | OptimizeTable

@@ -35,16 +35,16 @@ class BatchArchive:
         self._buckets = np.frombuffer(file.read_footer(), "<u8").reshape(-1, 2)
 
     def find_record(self, batch_key: bytes, age_us: int) -> FinishedRecord | None:
+        """Return the latest record of `batch_key`, which has several if it was used again after TRUNCATE."""
         bucket = int.from_bytes(batch_key[:4], "big") * len(self._buckets) >> 32
         start = int(self._buckets[bucket - 1, 0]) if bucket else 0
         stop, checksum = self._buckets[bucket].tolist()
         data = self.file.read_range(start, stop - start, checksum)
-        if batch_key in data:
-            for key, *fields in _RECORD.iter_unpack(data):
-                record = FinishedRecord(*fields)
-                if key == batch_key and record.expiry_age_us > age_us:
-                    return record
-        return None
+        if batch_key not in data:
+            return None
+        records = [FinishedRecord(*fields) for key, *fields in _RECORD.iter_unpack(data) if key == batch_key]
+        unexpired = (record for record in records if record.expiry_age_us > age_us)
+        return max(unexpired, key=lambda record: record.first_tick, default=None)
 
 
 def write_archive(directory: Path, records: Mapping[bytes, FinishedRecord]) -> BatchArchive:

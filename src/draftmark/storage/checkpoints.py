@@ -1,5 +1,6 @@
 """Checkpoints: immutable durable states of a store, and the blocking steps from one to the next."""
 
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -14,6 +15,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
 from draftmark.storage.batch_archive import BatchArchive, merge_archives, write_archive
 from draftmark.storage.column_buffers import combine_column
+from draftmark.storage.commands import AddTombstone
 from draftmark.storage.data_files import DataFile, FileInfo, create_file_name
 from draftmark.storage.files import create_directory, sync_directory
 from draftmark.storage.manifest import (
@@ -24,10 +26,11 @@ from draftmark.storage.manifest import (
     read_manifest,
     replace_manifest,
 )
-from draftmark.storage.row_blocks import decode_block_column
+from draftmark.storage.purging import purge_segments
+from draftmark.storage.row_blocks import decode_block_column, expand_block_ticks
 from draftmark.storage.segment_writer import write_segment
 from draftmark.storage.segments import Segment
-from draftmark.storage.shard_state import RowBlock, ShardState
+from draftmark.storage.shard_state import MAX_TICK, RowBlock, ShardState
 
 SNAPSHOT_MANIFEST_SUFFIX = ".manifest"
 MAX_CHUNK_ROW_COUNT = 1 << 20
@@ -38,6 +41,7 @@ FULL_ARCHIVE_RECORD_COUNT = 250_000
 MERGE_FILE_COUNT = 4
 # Opening verifies every footer, and the whole contents of the newest files up to this size.
 OPEN_VERIFICATION_BYTES = 32 << 20
+MAX_PURGE_DURATION_S = 1.0  # Per checkpoint, since new rows stay in memory until the next one.
 
 FileT = TypeVar("FileT", Segment, BatchArchive)
 
@@ -115,18 +119,30 @@ def write_checkpoint(
     schemas = previous.schemas | {table_id: schema for table_id, (schema, _) in new_rows.items()}
     intermediate_files: list[DataFile] = []
     segments = {}
+    purge_budget_s = MAX_PURGE_DURATION_S
     for table_id, schema in schemas.items():
         dropped_tick = state.dropped_ticks.get(table_id, 0)
         retained = [segment for segment in previous.segments.get(table_id, []) if segment.last_tick > dropped_tick]
         new_blocks = new_rows[table_id][1] if table_id in new_rows else []
         for blocks in split_blocks([block for block in new_blocks if block.tick > dropped_tick]):
-            ticks = np.repeat([block.tick for block in blocks], [block.row_count for block in blocks])
+            ticks = expand_block_ticks(blocks)
             retained.append(write_segment(directory, schema, partial(decode_block_column, schema, blocks), ticks))
         while merged := _select_merge(retained, lambda segment: segment.info.decoded_bytes, FULL_SEGMENT_BYTES):
             retained[-len(merged) :] = [_merge_segments(directory, schema, merged, dropped_tick)]
             intermediate_files += [segment.file for segment in merged]
+        if tombstones := state.list_purgeable_tombstones(table_id):
+            intermediate_files += [segment.file for segment in retained]
+            deadline_s = time.monotonic() + purge_budget_s
+            retained = list(purge_segments(directory, schema, retained, tombstones, deadline_s))
+            purge_budget_s = deadline_s - time.monotonic()
         if retained:
             segments[table_id] = retained
+
+    def is_needed(tombstone: AddTombstone) -> bool:
+        table_id = tombstone.schema.table_id
+        if tombstone.number > state.purged_counts.get(table_id, 0):
+            return state.dropped_ticks.get(table_id) != MAX_TICK
+        return any(segment.select_tombstones([tombstone]) for segment in segments.get(table_id, ()))
 
     archives = _update_archives(directory, previous.archives, state, intermediate_files)
     checkpoint = Checkpoint(
@@ -137,6 +153,7 @@ def write_checkpoint(
         segments=segments,
         archives=archives,
     )
+    checkpoint.state.retain_tombstones(is_needed)
     replace_manifest(directory, checkpoint.to_manifest())
     for file in {*previous.list_files(), *intermediate_files} - set(checkpoint.list_files()):
         file.mark_obsolete()

@@ -5,6 +5,7 @@ import zstandard
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
+from draftmark.sql.aggregation import Predicate
 
 ENTRY_FORMAT_VERSION = 2  # Format 1 is a subset: it has no bit-packed runs and no compressed columns.
 BATCH_KEY_BYTES = 16
@@ -33,12 +34,13 @@ class _TaggedStruct(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class OpenBatch(_TaggedStruct, frozen=True, tag=1):
-    """On the home shard: create the batch's record, unless `batch_key` has one."""
+    """On the home shard: create the batch's record, unless `batch_key` has one that started after `truncated_tick`."""
 
     batch_key: bytes
     digest: bytes
     routing: Routing
     is_permanent: bool = False  # If the record expires unfinished, it is kept with ABANDONED_TICK.
+    truncated_tick: int = 0
 
 
 class AppendRows(_TaggedStruct, frozen=True, tag=2):
@@ -77,6 +79,26 @@ class DropRows(_TaggedStruct, frozen=True, tag=6):
     through_tick: int | None  # None drops the table.
 
 
+class AddTombstone(_TaggedStruct, frozen=True, tag=7):
+    """Hide the rows in (after_tick, through_tick] that match `predicate` from the reads that apply `number`."""
+
+    schema: TableSchema
+    after_tick: int
+    through_tick: int  # Closed on every shard before the command was created.
+    predicate: Predicate
+
+    @property
+    def number(self) -> int:
+        return self.schema.deletion_count
+
+
+class PurgeRows(_TaggedStruct, frozen=True, tag=8):
+    """Let checkpoints remove the rows of the tombstones up to `deletion_count`, and refuse reads that apply fewer."""
+
+    table_id: str
+    deletion_count: int
+
+
 class BatchOpened(_TaggedStruct, frozen=True, tag=1):
     digest: bytes
     routing: Routing
@@ -101,7 +123,7 @@ class Applied(_TaggedStruct, frozen=True, tag=5):
     open_tick: int
 
 
-Command = OpenBatch | AppendRows | FinishBatch | ReleasePieces | CloseTick | DropRows
+Command = OpenBatch | AppendRows | FinishBatch | ReleasePieces | CloseTick | DropRows | AddTombstone | PurgeRows
 Result = BatchOpened | BatchFinished | TooManyBatches | RowsAppended | Applied
 
 _ENTRY_DECODER = msgspec.msgpack.Decoder(list[Command])

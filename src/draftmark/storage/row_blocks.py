@@ -33,6 +33,11 @@ def encode_blocks(rows: pa.Table, row_order: np.ndarray, bounds: np.ndarray) -> 
     return blocks
 
 
+def expand_block_ticks(blocks: Sequence[RowBlock]) -> np.ndarray:
+    """Return the tick of each new row."""
+    return np.repeat([block.tick for block in blocks], [block.row_count for block in blocks])
+
+
 def decode_blocks(schema: TableSchema, blocks: Sequence[RowBlock], column_names: Sequence[str]) -> pa.Table:
     return pa.Table.from_arrays(
         [decode_block_column(schema, blocks, name) for name in column_names], list(column_names)

@@ -27,7 +27,7 @@ def write_segment(
 ) -> Segment:
     """Write rows that are in arrival order for each key. Reading one column at a time bounds the working memory."""
     names = {column.name: get_parquet_name(index) for index, column in enumerate(schema.columns)}
-    key_name = schema.group_columns[0] if schema.group_columns else None
+    key_name = schema.placement_column
     arrays, scales = {}, {}
     row_order = time_bounds = None
     decoded_bytes = 0

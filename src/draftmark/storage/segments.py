@@ -18,8 +18,10 @@ from draftmark.scan.predicates import list_column_conjuncts, match_rows
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.storage.column_buffers import combine_column
+from draftmark.storage.commands import AddTombstone
 from draftmark.storage.data_files import DataFile, FileInfo
 from draftmark.storage.pruning import can_match
+from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
 # Parquet columns are named by position, because a table's column can have any name.
@@ -43,6 +45,7 @@ class SegmentInfo(msgspec.Struct, frozen=True, array_like=True):
     decoded_bytes: int
     tick_counts: bytes  # int64 pairs of a tick and its row count, by ascending tick.
     time_bounds: tuple[int, int] | None
+    deletion_count: int = 0  # The tombstones up to this number match none of its rows.
 
 
 class Segment:
@@ -58,6 +61,15 @@ class Segment:
             return 0
         return int(self._row_counts[(self._ticks > after_tick) & (self._ticks <= through_tick)].sum())
 
+    def count_live_rows(
+        self, schema: TableSchema, after_tick: int, through_tick: int, tombstones: Sequence[AddTombstone]
+    ) -> int:
+        """Like `count_rows`, but without the rows of `tombstones`. It may read the file."""
+        if not self.select_tombstones(tombstones):
+            return self.count_rows(after_tick, through_tick)
+        chunks = self.read_rows(schema, after_tick, through_tick, [schema.columns[0].name], None, tombstones)
+        return sum(map(len, chunks))
+
     def read_rows(
         self,
         schema: TableSchema,
@@ -65,16 +77,34 @@ class Segment:
         through_tick: int,
         column_names: Sequence[str],
         predicate: Predicate | None,
+        tombstones: Sequence[AddTombstone],
     ) -> Iterator[pa.Table]:
-        """Yield the rows in (after_tick, through_tick], omitting row groups that cannot match `predicate`."""
+        """Yield the undeleted rows in (after_tick, through_tick], omitting row groups that cannot match `predicate`."""
         if predicate is not None and not can_match(predicate, {schema.time_column: self.info.time_bounds}.get):
             return
-        is_whole = after_tick < self.first_tick and self.last_tick <= through_tick
-        rows, ticks = self._read_file(schema, column_names, predicate, needs_ticks=not is_whole)
+        tombstones = self.select_tombstones(tombstones)
+        if self.is_truncated(tombstones):
+            return
+        is_whole = after_tick < self.first_tick and self.last_tick <= through_tick and not tombstones
+        read_names = add_tombstone_columns(column_names, tombstones)
+        rows, ticks = self._read_file(schema, read_names, predicate, needs_ticks=not is_whole)
         if not is_whole and rows.num_rows:
-            rows = rows.filter((ticks > after_tick) & (ticks <= through_tick))
+            rows = rows.filter((ticks > after_tick) & (ticks <= through_tick) & find_live_rows(tombstones, rows, ticks))
         if rows.num_rows:
             yield rows
+
+    def select_tombstones(self, tombstones: Sequence[AddTombstone]) -> list[AddTombstone]:
+        """Return those that can match rows of this segment."""
+        return [
+            each
+            for each in tombstones
+            if each.number > self.info.deletion_count
+            and each.through_tick >= self.first_tick
+            and can_match(each.predicate, {each.schema.time_column: self.info.time_bounds}.get)
+        ]
+
+    def is_truncated(self, tombstones: Sequence[AddTombstone]) -> bool:
+        return any(each.predicate == And() and each.through_tick >= self.last_tick for each in tombstones)
 
     def read_all(self, schema: TableSchema) -> tuple[pa.Table, np.ndarray]:
         """Return all rows and their ticks."""
@@ -107,10 +137,9 @@ class Segment:
         with pa.OSFile(str(self.file.path)) as source:
             reader = pq.ParquetFile(source, metadata=footer.metadata, read_dictionary=text_names, pre_buffer=False)
             table = reader.read_row_groups(row_groups, parquet_names, use_threads=False)
-        if predicate is not None and schema.group_columns:
-            key_name = schema.group_columns[0]
-            if parquet_name_of.get(key_name) in parquet_names:
-                table = _trim_to_keys(table, predicate, schema.get_column(key_name), parquet_name_of[key_name])
+        key_name = schema.placement_column
+        if predicate is not None and key_name and parquet_name_of.get(key_name) in parquet_names:
+            table = _trim_to_keys(table, predicate, schema.get_column(key_name), parquet_name_of[key_name])
         if not table.num_rows:
             return pa.table({}), np.empty(0, np.int64)
         scales = footer.scales

@@ -17,6 +17,7 @@ from typing import NamedTuple
 import msgspec
 
 from draftmark.storage.commands import (
+    AddTombstone,
     AppendRows,
     Applied,
     BatchFinished,
@@ -26,6 +27,7 @@ from draftmark.storage.commands import (
     DropRows,
     FinishBatch,
     OpenBatch,
+    PurgeRows,
     ReleasePieces,
     Result,
     Routing,
@@ -40,7 +42,7 @@ LEASE_US = 10_000_000
 MAX_AGE_STEP_US = 10_000_000
 MAX_OPEN_BATCH_COUNT = 100_000
 MAX_TICK = 2**63 - 1
-ABANDONED_TICK = 0  # Both ticks of a permanent batch that expired unfinished. Any of its pieces may be stored.
+ABANDONED_TICK = 0  # The last tick of a permanent batch that expired unfinished. Any of its pieces may be stored.
 
 
 class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -48,6 +50,7 @@ class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     routing: Routing
     expiry_age_us: int
     is_permanent: bool = False
+    opened_tick: int = 1
 
 
 class FinishedRecord(NamedTuple):
@@ -86,6 +89,8 @@ class ShardState(msgspec.Struct):
     finished_records: dict[bytes, FinishedRecord] = {}  # The store moves these to its batch archive.
     stored_pieces: dict[bytes, tuple[int, int]] = {}  # (tick, expiry_age_us), in order of expiry.
     released_pieces: dict[bytes, tuple[int, int]] = {}  # (tick, finish_tick).
+    tombstones: dict[str, tuple[AddTombstone, ...]] = {}  # By table_id, by number. The store drops those it has purged.
+    purged_counts: dict[str, int] = {}  # By table_id.
 
     @property
     def open_tick(self) -> int:
@@ -110,19 +115,41 @@ class ShardState(msgspec.Struct):
             case DropRows():
                 tick = MAX_TICK if command.through_tick is None else min(command.through_tick, self.closed_tick)
                 self.dropped_ticks[command.table_id] = max(tick, self.dropped_ticks.get(command.table_id, 0))
+            case AddTombstone():
+                self._add_tombstone(command)
+            case PurgeRows(table_id, deletion_count):
+                self.purged_counts[table_id] = max(deletion_count, self.purged_counts.get(table_id, 0))
         return Applied(self.open_tick), None
+
+    def _add_tombstone(self, command: AddTombstone) -> None:
+        table_id = command.schema.table_id
+        if command.number > self.purged_counts.get(table_id, 0):
+            by_number = {each.number: each for each in (command, *self.tombstones.get(table_id, ()))}
+            self.tombstones[table_id] = tuple(by_number[number] for number in sorted(by_number))
+
+    def list_tombstones(self, table_id: str, deletion_count: int) -> list[AddTombstone]:
+        return [each for each in self.tombstones.get(table_id, ()) if each.number <= deletion_count]
+
+    def list_purgeable_tombstones(self, table_id: str) -> list[AddTombstone]:
+        return self.list_tombstones(table_id, self.purged_counts.get(table_id, 0))
+
+    def retain_tombstones(self, is_needed: Callable[[AddTombstone], bool]) -> None:
+        retained = {table_id: tuple(filter(is_needed, each)) for table_id, each in self.tombstones.items()}
+        self.tombstones = {table_id: each for table_id, each in retained.items() if each}
 
     def _open_batch(self, command: OpenBatch, find_archived_record: FindRecord) -> Result:
         record = self.open_records.get(command.batch_key)
-        if record is None:
+        if record is None or record.opened_tick <= command.truncated_tick:
+            self.open_records.pop(command.batch_key, None)
             finished = self.finished_records.get(command.batch_key)
             if finished is None or finished.expiry_age_us <= self.age_us:
                 finished = find_archived_record(command.batch_key, self.age_us)
-            if finished is not None:
+            if finished is not None and (not command.truncated_tick or finished.first_tick > command.truncated_tick):
                 return BatchFinished(finished.digest, finished.first_tick, finished.last_tick)
             if len(self.open_records) >= MAX_OPEN_BATCH_COUNT:
                 return TooManyBatches()
-            record = OpenRecord(command.digest, command.routing, self.age_us + BATCH_RETENTION_US, command.is_permanent)
+            expiry_age_us = self.age_us + BATCH_RETENTION_US
+            record = OpenRecord(command.digest, command.routing, expiry_age_us, command.is_permanent, self.open_tick)
             self.open_records[command.batch_key] = record
         return BatchOpened(record.digest, record.routing, self.open_tick)
 
@@ -171,6 +198,8 @@ class ShardState(msgspec.Struct):
         }
         for key, _ in list(takewhile(lambda item: item[1].expiry_age_us <= self.age_us, self.open_records.items())):
             if (expired := self.open_records.pop(key)).is_permanent:
-                self.finished_records[key] = FinishedRecord(expired.digest, ABANDONED_TICK, ABANDONED_TICK, MAX_TICK)
+                self.finished_records[key] = FinishedRecord(
+                    expired.digest, expired.opened_tick, ABANDONED_TICK, MAX_TICK
+                )
         for key, _ in list(takewhile(lambda item: item[1][1] <= self.age_us, self.stored_pieces.items())):
             del self.stored_pieces[key]

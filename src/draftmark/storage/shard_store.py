@@ -2,7 +2,8 @@
 
 import asyncio
 from collections import Counter, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -19,14 +20,15 @@ from draftmark.storage.checkpoints import (
     split_blocks,
     write_checkpoint,
 )
-from draftmark.storage.commands import AppendRows, CloseTick, DropRows, decode_entry, encode_results
+from draftmark.storage.commands import AddTombstone, AppendRows, CloseTick, DropRows, decode_entry, encode_results
 from draftmark.storage.data_files import create_file_name
 from draftmark.storage.files import delete_file, run_disk_io
 from draftmark.storage.manifest import encode_manifest
-from draftmark.storage.row_blocks import decode_blocks
+from draftmark.storage.row_blocks import decode_blocks, expand_block_ticks
 from draftmark.storage.scrubber import Scrubber
 from draftmark.storage.segments import Segment
-from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock
+from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock, ShardState
+from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
 
 # Flushed blocks stay in memory this long, so that delta models never have to read a segment.
 RECENT_ROWS_US = 4_000_000
@@ -81,6 +83,10 @@ class ShardStore:
     def closed_tick(self) -> int:
         return self._state.closed_tick
 
+    @property
+    def is_purging(self) -> bool:
+        return any(map(self._state.list_purgeable_tombstones, self._state.tombstones))
+
     def get_dropped_tick(self, table_id: str) -> int:
         """Return the tick through which the table's rows are dropped; 0 if none are, MAX_TICK if the table is."""
         return self._state.dropped_ticks.get(table_id, 0)
@@ -115,7 +121,7 @@ class ShardStore:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message) from None
 
     def count_rows(self, after_tick: int, through_tick: int) -> dict[str, int]:
-        """Return the number of retained rows in (after_tick, through_tick] for each table that has any."""
+        """Count the retained rows in (after_tick, through_tick] of each table that has any, ignoring tombstones."""
         row_counts: Counter[str] = Counter()
         for table_id in self._checkpoint.segments.keys() | self._buffers.keys():
             retained_tick = max(after_tick, self.get_dropped_tick(table_id))
@@ -123,6 +129,21 @@ class ShardStore:
             row_counts[table_id] += sum(segment.count_rows(retained_tick, through_tick) for segment in segments)
             row_counts[table_id] += sum(block.row_count for block in blocks)
         return dict(+row_counts)
+
+    def open_row_counter(self, schema: TableSchema, after_tick: int, through_tick: int) -> Callable[[], int]:
+        """Return a function that counts, in any thread, the retained rows that `read_rows` would return."""
+        after_tick = max(after_tick, self.get_dropped_tick(schema.table_id))
+        segments, blocks = self._select_rows(schema.table_id, after_tick, through_tick)
+        tombstones = self._select_tombstones(schema)
+
+        def count_rows() -> int:
+            with self._detect_damage():
+                row_count = sum(each.count_live_rows(schema, after_tick, through_tick, tombstones) for each in segments)
+                if not tombstones:
+                    return row_count + sum(block.row_count for block in blocks)
+                return row_count + sum(map(len, _read_blocks(schema, blocks, [schema.columns[0].name], tombstones)))
+
+        return count_rows
 
     def find_split_tick(self, table_id: str, after_tick: int, through_tick: int, row_count: int) -> int:
         """Return the first end of a segment or block `row_count` or more rows past `after_tick`, or `through_tick`."""
@@ -144,24 +165,24 @@ class ShardStore:
         """Return the rows in (after_tick, through_tick] as non-empty chunks of one Arrow array per column.
 
         The iterator pins its files and may be consumed in any thread. The order of rows differs between replicas.
-        `predicate` only skips data that cannot match; the caller still filters.
+        `predicate` only skips data that cannot match; the caller still filters. The rows of the first
+        `schema.deletion_count` tombstones are omitted.
         """
         self._check_readable(schema, after_tick, through_tick)
         segments, blocks = self._select_rows(schema.table_id, after_tick, through_tick)
+        tombstones = self._select_tombstones(schema)
         column_names = [column.name for column in schema.columns] if columns is None else list(columns)
+        schema = widen_schema(schema, tombstones)
         # A table without columns cannot be built with a row count, but it keeps its row count when they are removed.
         read_names = column_names or [schema.columns[0].name]
 
         def generate_chunks() -> Iterator[pa.Table]:
-            try:
+            with self._detect_damage():
                 for segment in segments:
-                    for chunk in segment.read_rows(schema, after_tick, through_tick, read_names, predicate):
+                    for chunk in segment.read_rows(schema, after_tick, through_tick, read_names, predicate, tombstones):
                         yield chunk.select(column_names)
-                for run in split_blocks(blocks):
-                    yield decode_blocks(schema, run, read_names).select(column_names)
-            except DraftmarkError as error:
-                self._record_damage(error)
-                raise
+                for chunk in _read_blocks(schema, blocks, read_names, tombstones):
+                    yield chunk.select(column_names)
 
         return generate_chunks()
 
@@ -182,11 +203,8 @@ class ShardStore:
                 file.read_contents()
             return write_checkpoint(self._directory, previous, index, state, new_rows)
 
-        try:
+        with self._detect_damage():
             self._checkpoint = await run_disk_io(verify_and_write)
-        except DraftmarkError as error:
-            self._record_damage(error)
-            raise
         self.unflushed_bytes -= flushed_bytes
         for key, record in state.finished_records.items():
             if self._state.finished_records[key] is record:
@@ -196,6 +214,7 @@ class ShardStore:
                 del buffer.unflushed[: len(blocks)]
                 buffer.flushed.extend(blocks)
                 buffer.evict_blocks(self.closed_tick - RECENT_ROWS_US)
+        self._forget_tombstones(_list_tombstone_ids(state) - _list_tombstone_ids(self._checkpoint.state))
 
     async def export_snapshot(self) -> tuple[int, list[Path]]:
         checkpoint, manifest_path = self._checkpoint, self._directory / create_file_name(SNAPSHOT_MANIFEST_SUFFIX)
@@ -238,6 +257,21 @@ class ShardStore:
             [block for block in blocks if after_tick < block.tick <= through_tick],
         )
 
+    def _select_tombstones(self, schema: TableSchema) -> list[AddTombstone]:
+        if self.closed_tick < schema.tombstone_tick:
+            message = f'this replica of shard-{self.shard_id} may lack a deletion from table "{schema.name}"'
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
+        if schema.deletion_count < self._state.purged_counts.get(schema.table_id, 0):
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f'rows of table "{schema.name}" were deleted during the query')
+        return self._state.list_tombstones(schema.table_id, schema.deletion_count)
+
+    def _forget_tombstones(self, purged_ids: set[tuple[str, int]]) -> None:
+        """Flushed blocks still have the rows that were purged from the segments, so they are evicted too."""
+        for table_id, _ in purged_ids:
+            if buffer := self._buffers.get(table_id):
+                buffer.evict_blocks(MAX_TICK)
+        self._state.retain_tombstones(lambda each: (each.schema.table_id, each.number) not in purged_ids)
+
     def _check_readable(self, schema: TableSchema, after_tick: int, through_tick: int) -> None:
         if self.damage is not None:
             raise self.damage
@@ -252,19 +286,37 @@ class ShardStore:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}, but after_tick is {after_tick}")
 
     def _find_archived_record(self, batch_key: bytes, age_us: int) -> FinishedRecord | None:
-        try:
+        with self._detect_damage():
             for archive in reversed(self._checkpoint.archives):
                 if record := archive.find_record(batch_key, age_us):
                     return record
-        except DraftmarkError as error:
-            self._record_damage(error)
-            raise
         return None
 
-    def _record_damage(self, error: DraftmarkError) -> None:
-        if error.code is ErrorCode.CORRUPT_DATA:
-            self.damage = DraftmarkError(error.code, error.message)
+    @contextmanager
+    def _detect_damage(self) -> Iterator[None]:
+        try:
+            yield
+        except DraftmarkError as error:
+            if error.code is ErrorCode.CORRUPT_DATA:
+                self.damage = DraftmarkError(error.code, error.message)
+            raise
 
     def _notify_tick_waiters(self) -> None:
         self._tick_closed.set()
         self._tick_closed.clear()
+
+
+def _list_tombstone_ids(state: ShardState) -> set[tuple[str, int]]:
+    return {(table_id, each.number) for table_id, tombstones in state.tombstones.items() for each in tombstones}
+
+
+def _read_blocks(
+    schema: TableSchema, blocks: Sequence[RowBlock], column_names: Sequence[str], tombstones: Sequence[AddTombstone]
+) -> Iterator[pa.Table]:
+    for run in split_blocks(blocks):
+        selected = [each for each in tombstones if each.through_tick >= run[0].tick]
+        rows = decode_blocks(schema, run, add_tombstone_columns(column_names, selected))
+        if selected:
+            rows = rows.filter(find_live_rows(selected, rows, expand_block_ticks(run)))
+        if rows.num_rows:
+            yield rows

@@ -71,7 +71,9 @@ class Handlers:
                 content_type = request.headers.get("Content-Type", "")
                 content_encoding = request.headers.get("Content-Encoding")
                 omissions: set[str] = set()
-                rows = await self._decoder.decode_body(schema, chunks, content_type, content_encoding, omissions)
+                rows = await self._decoder.decode_body(
+                    schema.to_public(), chunks, content_type, content_encoding, omissions
+                )
                 chunks.clear()
                 record_size(rows.get_total_buffer_size())
                 result = await self._gateway.insert_rows(schema, rows, idempotency_key, request[USER_KEY])
@@ -82,7 +84,7 @@ class Handlers:
         return create_json_response({"tables": await self._gateway.list_tables()})
 
     async def get_table(self, request: web.Request) -> web.Response:
-        return create_json_response(await self._gateway.get_table(request.match_info["table"]))
+        return create_json_response((await self._gateway.get_table(request.match_info["table"])).to_public())
 
     async def get_status(self, request: web.Request) -> web.Response:
         return create_json_response(await self._gateway.get_status())

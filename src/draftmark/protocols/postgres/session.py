@@ -28,7 +28,7 @@ MAX_PREPARED_BYTES = 16 << 20
 MAX_PORTAL_COUNT = 16
 
 _CHUNK_CELL_COUNT = 32_768  # A few milliseconds of encoding, after which other sessions get a turn.
-_DDL_KEYWORDS = ("create", "drop", "alter")
+_DDL_KEYWORDS = ("create", "drop", "alter", "delete", "truncate")
 _ROW_KEYWORDS = (*QUERY_KEYWORDS, "show", "explain")
 
 logger = logging.getLogger(__name__)

@@ -37,7 +37,7 @@ class Transaction:
         """Restore the settings of `snapshot` or of the transaction's start. Return the notices for the client."""
         self._settings.restore_snapshot(snapshot or self._initial_snapshot)
         self.is_failed = False
-        message = "Draftmark has no transactions: ROLLBACK does not undo CREATE, ALTER or DROP"
+        message = "Draftmark has no transactions: ROLLBACK does not undo CREATE, ALTER, DROP, DELETE or TRUNCATE"
         return [encode_report("WARNING", SqlState.WARNING, message)] if self.has_ddl else []
 
     def control_savepoint(self, command: ControlSavepoint) -> list[bytes]:

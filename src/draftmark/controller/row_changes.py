@@ -1,0 +1,81 @@
+"""Finds the models that deletions or a shorter retention make obsolete, and the rows of their replacements."""
+
+import itertools
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from draftmark.controller.deletions import deliver_tombstones
+from draftmark.controller.recovery import count_rows
+from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
+from draftmark.controller.view import AppliedDeletions, Cut, ModelRecord, RowRange, TableView
+from draftmark.coordinator.context import ProcessContext
+from draftmark.replication.client import ShardClient
+from draftmark.schema import TableSchema
+
+
+@dataclass(frozen=True)
+class RowChange:
+    deletions: AppliedDeletions
+    retention_us: int | None
+    replacements: list[tuple[RowRange, list[RowRange]]]  # The rows of each obsolete model, and their new ranges.
+
+    def apply_to(self, table: TableView) -> TableView:
+        """`table` may have merged, dropped and appended models since the change was planned, but has split none."""
+        models = []
+        for model in table.models:
+            ranges = self._replace_range(model.rows)
+            rebuilt = [ModelRecord(rows, model.kind, None) for rows in ranges if rows.row_count]
+            models += [model] if ranges == [model.rows] else rebuilt
+        return replace(table, models=tuple(models), deletions=self.deletions, retention_us=self.retention_us)
+
+    def _replace_range(self, rows: RowRange) -> list[RowRange]:
+        deleted_row_count = 0
+        for obsolete, ranges in self.replacements:
+            if obsolete == rows:
+                return ranges
+            if rows.contains_range(obsolete):
+                deleted_row_count += obsolete.row_count - sum(each.row_count for each in ranges)
+        return [replace(rows, row_count=rows.row_count - deleted_row_count)]
+
+
+def has_shorter_retention(schema: TableSchema, table: TableView) -> bool:
+    return (schema.retention_us or math.inf) < (table.retention_us or math.inf)
+
+
+async def plan_row_change(
+    context: ProcessContext,
+    shard_client: ShardClient,
+    schema: TableSchema,
+    table: TableView,
+    tick: int,
+    expedite_tick: Callable[[], None],
+) -> RowChange:
+    """Return the change that gives `table` the deletions and the retention of `schema`. This needs every shard."""
+    shard_ids, deletions = list(context.topology.shards), table.deletions
+    if schema.deletion_count > deletions.count:
+        tombstone_tick = await deliver_tombstones(context.coordinator, shard_client, schema, deletions.count, shard_ids)
+        deletions = AppliedDeletions(schema.deletion_count, tombstone_tick)
+        expedite_tick()  # The shards count their rows once they have closed `tombstone_tick`.
+    split_ticks = []
+    if schema.retention_us and has_shorter_retention(schema, table):
+        step_us = -(-schema.retention_us // WINDOWS_PER_RETENTION)
+        split_ticks = list(range(tick - schema.retention_us, tick, step_us))
+    splits = [(model.rows, _split_range(model.rows, split_ticks)) for model in table.models]
+    schemas = {schema.table_id: replace(table, deletions=deletions).get_model_schema(schema)}
+    ranges = [(schema.table_id, part) for _, parts in splits for part in parts]
+    row_counts = iter(await count_rows(shard_client, schemas, ranges, shard_ids))
+    counted = [(rows, [replace(part, row_count=next(row_counts)) for part in parts]) for rows, parts in splits]
+    return RowChange(deletions, schema.retention_us, [(rows, parts) for rows, parts in counted if parts != [rows]])
+
+
+def _split_range(rows: RowRange, ticks: list[int]) -> list[RowRange]:
+    """Split `rows` at the ascending `ticks`. The row count of each part is an upper bound."""
+    cuts = [
+        Cut(tick, {shard_id: min(tick, covered) for shard_id, covered in rows.end.lagging_ticks.items()})
+        for tick in ticks
+        if rows.start.tick < tick < rows.end.tick
+    ]
+    return [RowRange(start, end, rows.row_count) for start, end in itertools.pairwise([rows.start, *cuts, rows.end])]

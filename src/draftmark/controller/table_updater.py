@@ -1,0 +1,194 @@
+"""Advances each table's view by a tick, and follows changes of its definition without interrupting its answers.
+
+New group columns, a coarsening, a deletion and a shorter retention each make models obsolete. The view then gets a
+*successor*: a copy under the new definition, in which those models have no file. Both receive every delta and are
+trained separately. Gateways answer from the view until its successor is complete, and replaces it at one tick.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
+from draftmark.controller.host_memory import read_host_memory
+from draftmark.controller.key_limit import choose_coarsening, compute_default_key_limit, estimate_key_counts
+from draftmark.controller.row_changes import RowChange, has_shorter_retention, plan_row_change
+from draftmark.controller.training import Trainer
+from draftmark.controller.view import Cut, Manifest, ModelRecord, TableView
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError
+from draftmark.replication.client import ShardClient
+from draftmark.schema import TableSchema
+from draftmark.storage.model_transfer import SuspectNodes
+from draftmark.tasks import cancel_tasks
+
+logger = logging.getLogger(__name__)
+
+# Models with this many times the key limit endanger the hosts' memory, so they do not wait for their successor.
+_MAX_KEY_LIMIT_RATIO = 2
+
+
+@dataclass(frozen=True)
+class _Pipeline:
+    """Builds the models of either the served views or their successors."""
+
+    deltas: DeltaScheduler
+    trainer: Trainer
+
+    def advance_view(
+        self, schema: TableSchema, table: TableView, job: DeltaJob | None, cut: Cut, max_expiry_tick: int
+    ) -> TableView:
+        table = self.deltas.apply_results(schema.table_id, table, job)
+        if schema.retention_us is not None:
+            table = table.drop_models(min(cut.tick - schema.retention_us, max_expiry_tick), cut)
+        return self.trainer.apply_results(schema, table, cut)
+
+    def cancel_jobs(self, table_id: str) -> None:
+        self.deltas.cancel_late_jobs(table_id)
+        self.trainer.cancel_table_jobs(table_id)
+
+
+class TableUpdater:
+    """Holds nothing that a failover needs: successors are in the manifest, and planning a row change is idempotent."""
+
+    def __init__(
+        self,
+        context: ProcessContext,
+        shard_client: ShardClient,
+        suspects: SuspectNodes,
+        is_prefetched: Callable[[str], bool],
+        expedite_tick: Callable[[], None],
+    ) -> None:
+        self._context = context
+        self._shard_client = shard_client
+        self._expedite_tick = expedite_tick
+        self._served, self._successors = (
+            _Pipeline(
+                DeltaScheduler(context, suspects, expedite_tick),
+                Trainer(context, suspects, is_prefetched, expedite_tick),
+            )
+            for _ in range(2)
+        )
+        self.delta_schedulers = (self._served.deltas, self._successors.deltas)
+        self._default_key_limit = compute_default_key_limit(read_host_memory().total_bytes)
+        self._row_changes: dict[str, asyncio.Task[RowChange | None]] = {}  # By table id.
+
+    async def close(self) -> None:
+        await cancel_tasks(self._row_changes.values())
+        for pipeline in (self._served, self._successors):
+            await pipeline.trainer.close()
+            await pipeline.deltas.close()
+
+    def request_optimize(self, manifest: Manifest, table_id: str, tick: int) -> tuple[int, str] | None:
+        """Gateways repeat a request, so it follows the table's newest version."""
+        pipeline = self._successors if manifest.tables.get(table_id, TableView()).successor else self._served
+        return pipeline.trainer.request_optimize(table_id, tick)
+
+    def schedule_jobs(self, schemas: dict[str, TableSchema], manifest: Manifest, cut: Cut) -> None:
+        self._served.trainer.schedule_jobs(schemas, manifest, cut)
+        successors = {table_id: table.successor for table_id, table in manifest.tables.items() if table.successor}
+        self._successors.trainer.schedule_jobs(schemas, replace(manifest, tables=successors), cut)
+
+    def cancel_jobs(self, table_id: str) -> None:
+        self._served.cancel_jobs(table_id)
+        self._cancel_successor_jobs(table_id)
+
+    def invalidate_models(
+        self, table_id: str, table: TableView, is_invalid: Callable[[ModelRecord], bool]
+    ) -> TableView:
+        """Stop serving the invalid models at once. A successor starts again at the next tick."""
+        self.cancel_jobs(table_id)
+        return replace(table.invalidate_models(is_invalid), successor=None)
+
+    def update_table(
+        self, schema: TableSchema, table: TableView, jobs: Sequence[dict[str, DeltaJob]], cut: Cut
+    ) -> TableView:
+        """`jobs` has the deltas that each of `delta_schedulers` built for the rows through `cut`."""
+        served_job, successor_job = (each.get(schema.table_id) for each in jobs)
+        if table.group_columns is None:
+            initial = served_job.request.schema if served_job and not table.coarsening else schema
+            table = replace(table, group_columns=initial.group_columns, retention_us=schema.retention_us)
+        successor = table.successor and self._successors.advance_view(
+            schema, table.successor, successor_job, cut, cut.tick
+        )
+        # Rows expire from the successor first, or they would return with it.
+        max_expiry_tick = successor.retained_tick if successor else cut.tick
+        table = self._served.advance_view(schema, replace(table, successor=None), served_job, cut, max_expiry_tick)
+        newest = successor or table
+        revised = self._revise_group_columns(schema, self._apply_row_change(schema, newest))
+        if revised is not newest:
+            self._cancel_successor_jobs(schema.table_id)
+            successor = self._create_successor(table, revised)
+        table = replace(table, successor=successor)
+        if successor and (successor.rebuilding_row_count <= table.rebuilding_row_count or self._has_excess_keys(table)):
+            table = self._promote_successor(schema, table, successor, cut)
+        self._start_row_change(schema, table, cut)
+        return table
+
+    def _apply_row_change(self, schema: TableSchema, table: TableView) -> TableView:
+        task = self._row_changes.get(schema.table_id)
+        if task is None and schema.retention_us != table.retention_us and not has_shorter_retention(schema, table):
+            return replace(table, retention_us=schema.retention_us)
+        if task and task.done() and (change := self._row_changes.pop(schema.table_id).result()):
+            return change.apply_to(table)
+        return table
+
+    def _revise_group_columns(self, schema: TableSchema, table: TableView) -> TableView:
+        configured_limit = self._context.topology.settings.max_table_key_count
+        has_new_columns = schema.group_columns != table.group_columns
+        if has_new_columns or (table.coarsening is not None and configured_limit > table.coarsening.max_key_count):
+            coarsening = None
+        else:
+            coarsening = choose_coarsening(schema, table, configured_limit or self._default_key_limit)
+        if not has_new_columns and coarsening == table.coarsening:
+            return table
+        logger.warning(
+            "retraining table %s: group columns %s, coarsening %s", schema.name, schema.group_columns, coarsening
+        )
+        return replace(
+            table.invalidate_models(lambda _: True), group_columns=schema.group_columns, coarsening=coarsening
+        )
+
+    def _create_successor(self, table: TableView, revised: TableView) -> TableView | None:
+        """Return None if `revised` has the definition of `table` again."""
+        fields = ("group_columns", "coarsening", "deletions", "retention_us")
+        if all(getattr(table, name) == getattr(revised, name) for name in fields):
+            return None
+        return replace(revised, upcoming_models=(), is_behind=False, training_error=None)
+
+    def _has_excess_keys(self, table: TableView) -> bool:
+        limit = max(self._context.topology.settings.max_table_key_count, self._default_key_limit)
+        return sum(estimate_key_counts(model.key_sketch for model in table.models)) > _MAX_KEY_LIMIT_RATIO * limit
+
+    def _promote_successor(self, schema: TableSchema, table: TableView, successor: TableView, cut: Cut) -> TableView:
+        if successor.models != table.models or successor.get_model_schema(schema) != table.get_model_schema(schema):
+            self._served.cancel_jobs(schema.table_id)
+        self._successors.cancel_jobs(schema.table_id)
+        if successor.deletions.count > table.deletions.count:
+            successor = replace(successor, deletions=replace(successor.deletions, effective_tick=cut.tick))
+        return successor
+
+    def _start_row_change(self, schema: TableSchema, table: TableView, cut: Cut) -> None:
+        """Deletions wait for those in a successor, or a series of them could postpone its promotion forever."""
+        newest = table.successor or table
+        is_needed = schema.deletion_count > newest.deletions.count or has_shorter_retention(schema, newest)
+        is_blocked = cut.lagging_ticks or newest.deletions != table.deletions or schema.table_id in self._row_changes
+        if is_needed and not is_blocked:
+            self._row_changes[schema.table_id] = asyncio.create_task(self._plan_row_change(schema, newest, cut.tick))
+
+    async def _plan_row_change(self, schema: TableSchema, table: TableView, tick: int) -> RowChange | None:
+        try:
+            change = await plan_row_change(self._context, self._shard_client, schema, table, tick, self._expedite_tick)
+        except DraftmarkError as error:
+            logger.warning("changing the rows of table %s will be retried: %s", schema.name, error)
+            return None
+        self._expedite_tick()
+        return change
+
+    def _cancel_successor_jobs(self, table_id: str) -> None:
+        self._successors.cancel_jobs(table_id)
+        if task := self._row_changes.pop(table_id, None):
+            task.cancel()

@@ -1,0 +1,107 @@
+"""DELETE and TRUNCATE: commits a tombstone to the catalog, and waits until the published view applies it."""
+
+import asyncio
+import dataclasses
+import time
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from draftmark.controller.deletions import MAX_DELETION_RECORD_BYTES, MAX_DELETION_RECORD_COUNT, get_deletion_key
+from draftmark.coordinator.records import encode_record, get_table_key
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.api import QueryRequest, QueryResult
+from draftmark.gateway.catalog import LEASE_S, Catalog
+from draftmark.gateway.queries import label_result
+from draftmark.gateway.scanner import RowScope, ScanJob
+from draftmark.gateway.select_driver import run_select
+from draftmark.gateway.served_view import ServedView
+from draftmark.gateway.sources import Engines, ExactSource
+from draftmark.gateway.view_cache import ViewCache
+from draftmark.query_budget import set_deadline
+from draftmark.schema import TableSchema
+from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Measure, Predicate
+from draftmark.sql.expressions import build_unsupported_error
+from draftmark.sql.plan import SelectPlan
+from draftmark.sql.projection import GroupSelector
+from draftmark.sql.tokens import check_limit
+from draftmark.storage.commands import AddTombstone, encode_entry
+
+
+class RowDeleter:
+    def __init__(self, catalog: Catalog, view_cache: ViewCache, engines: Engines) -> None:
+        self._catalog = catalog
+        self._view_cache = view_cache
+        self._engines = engines
+
+    async def delete_rows(
+        self, schemas: list[TableSchema], count_plan: SelectPlan, request: QueryRequest, deadline: float
+    ) -> QueryResult:
+        """Delete from the first of `schemas`; subqueries read the others.
+
+        Counting the rows first also proves that the predicate raises no error on any of them.
+        """
+        set_deadline(deadline)
+        view = await self._acquire_complete_view(deadline)
+        scopes = {schema.name: RowScope.from_view(view, schema) for schema in schemas}
+        source = _CountingSource(self._engines, scopes[schemas[0].name], ScanJob(deadline), scopes)
+        row_count = (await run_select(count_plan, source)).table[0][0].as_py()
+        if row_count:
+            if row_count != source.row_count:
+                raise build_unsupported_error("a DELETE condition that is not one filter on the table's rows")
+            view = await self._apply_tombstone(source.scope, source.predicate, deadline)
+        return label_result(pa.table({}), request, view, f"DELETE {row_count}")
+
+    async def truncate_table(self, schema: TableSchema, request: QueryRequest, deadline: float) -> QueryResult:
+        scope = RowScope.from_view(await self._acquire_complete_view(deadline), schema)
+        view = await self._apply_tombstone(scope, None, deadline)
+        return label_result(pa.table({}), request, view, "TRUNCATE TABLE")
+
+    async def _acquire_complete_view(self, deadline: float) -> ServedView:
+        view = await self._view_cache.acquire_current_view(deadline - time.monotonic())
+        if view.lagging_shards:
+            message = f"shard-{min(view.lagging_shards)} is lagging, so no row was deleted; retry when it has returned"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
+        return view
+
+    async def _apply_tombstone(self, scope: RowScope, predicate: Predicate | None, deadline: float) -> ServedView:
+        """Delete the rows of `scope` that match `predicate`; None truncates. Return the first view without them."""
+        schema = scope.schema
+
+        def create_writes() -> dict[str, bytes]:
+            nonlocal schema
+            current = self._catalog.get_current_schema(schema)
+            truncated_tick = max(current.truncated_tick, scope.tick if predicate is None else 0)
+            schema = replace(current, deletion_count=current.deletion_count + 1, truncated_tick=truncated_tick)
+            applied_count = self._view_cache.latest_view.get_deletions(schema).count
+            if schema.deletion_count - applied_count > MAX_DELETION_RECORD_COUNT:
+                message = f'table "{schema.name}" has {MAX_DELETION_RECORD_COUNT} deletions in progress'
+                raise DraftmarkError(ErrorCode.OVERLOADED, message)
+            entry = encode_entry([AddTombstone(schema, scope.after_tick, scope.tick, predicate or And())])
+            check_limit("the size in bytes of the DELETE condition", len(entry), MAX_DELETION_RECORD_BYTES)
+            return {
+                get_table_key(schema.name): encode_record(schema),
+                get_deletion_key(schema.table_id, schema.deletion_count): entry,
+            }
+
+        await self._catalog.commit_change(create_writes, deadline - time.monotonic())
+        lease_expiry_time = time.monotonic() + LEASE_S
+        await self._view_cache.wait_for_deletions(schema, deadline - time.monotonic())
+        view = self._view_cache.latest_view
+        if predicate is None:  # Every gateway must know `truncated_tick`.
+            await asyncio.sleep(lease_expiry_time - time.monotonic())
+        return dataclasses.replace(view, tick=view.get_deletions(schema).effective_tick or view.tick)
+
+
+class _CountingSource(ExactSource):
+    """Records the last plain count. Earlier aggregations belong to subqueries."""
+
+    predicate: Predicate
+    row_count = 0
+
+    async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
+        estimates = await super().aggregate(aggregation, select_groups)
+        is_count = not aggregation.group_keys and aggregation.measures == (Measure("count"),)
+        self.predicate = aggregation.predicate
+        self.row_count = estimates.measures[0].estimate[0].as_py() if is_count else 0
+        return estimates

@@ -1,0 +1,54 @@
+"""Rewriting of segments without their deleted rows, as part of a checkpoint."""
+
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from draftmark.schema import TableSchema
+from draftmark.storage.column_buffers import combine_column
+from draftmark.storage.commands import AddTombstone
+from draftmark.storage.segment_writer import write_segment
+from draftmark.storage.segments import Segment
+from draftmark.storage.tombstones import find_live_rows, widen_schema
+
+
+def purge_segments(
+    directory: Path,
+    schema: TableSchema,
+    segments: Sequence[Segment],
+    tombstones: Sequence[AddTombstone],
+    deadline_s: float,
+) -> Iterator[Segment]:
+    """Yield the segments that keep rows. Those that are reached after `deadline_s` stay as they are."""
+    schema = widen_schema(schema, tombstones)
+    for segment in segments:
+        selected = segment.select_tombstones(tombstones)
+        if segment.is_truncated(selected):
+            continue
+        if not selected or time.monotonic() > deadline_s:
+            yield segment
+        elif row_count := segment.count_live_rows(schema, 0, segment.last_tick, selected):
+            purged = (
+                segment if row_count == segment.row_count else _rewrite_segment(directory, schema, segment, selected)
+            )
+            yield Segment(purged.file, replace(purged.info, deletion_count=selected[-1].number))
+
+
+def _rewrite_segment(
+    directory: Path, schema: TableSchema, segment: Segment, tombstones: Sequence[AddTombstone]
+) -> Segment:
+    rows, ticks = segment.read_all(schema)
+    is_live = find_live_rows(tombstones, rows, ticks)
+
+    def read_column(name: str) -> pa.Array:
+        array = combine_column(rows[name]).filter(is_live)
+        if not pa.types.is_dictionary(array.type):
+            return array
+        codes = array.indices.dictionary_encode()  # The old dictionary has the deleted texts.
+        return pa.DictionaryArray.from_arrays(codes.indices, array.dictionary.take(codes.dictionary))
+
+    stored_schema = replace(schema, columns=schema.columns[: segment.info.column_count])
+    return write_segment(directory, stored_schema, read_column, ticks[is_live])

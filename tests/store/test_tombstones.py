@@ -1,0 +1,124 @@
+import asyncio
+import random
+import shutil
+
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+from msgspec.structs import replace
+
+from draftmark.errors import DraftmarkError
+from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
+from draftmark.sql.aggregation import And, RangeCondition, TextCondition
+from draftmark.storage import checkpoints
+from draftmark.storage.commands import AddTombstone, OpenBatch, PurgeRows, Routing
+from tests.store.helpers import (
+    SCHEMA,
+    append_rows,
+    apply_command,
+    close_tick,
+    generate_rows,
+    normalize_rows,
+    open_cluster,
+    read_all_rows,
+)
+from tests.store.test_shard_store import open_store, write_segment
+
+
+def draw_condition(generator):
+    """Return a predicate and the equivalent Arrow expression."""
+    lane, cost, row_id = f"lane-{generator.randrange(9)}", generator.uniform(5, 40), generator.randrange(100_000)
+    conditions = [
+        (TextCondition("lane", "in", (lane,)), pc.field("lane").isin([lane])),
+        (RangeCondition("cost", ((None, cost),), True), (pc.field("cost") < cost) | pc.field("cost").is_null()),
+        (RangeCondition("event_time", ((None, row_id * 1000),)), pc.field("row_id") < row_id),
+        (And(), pc.scalar(True)),
+    ]
+    return generator.choices(conditions, [4, 4, 2, 1])[0]
+
+
+async def copy_by_snapshot(store, directory):
+    staging_directory = directory.with_suffix(".staging")
+    staging_directory.mkdir()
+    for path in (await store.export_snapshot())[1]:
+        shutil.copy(path, staging_directory)
+    copy = open_store(directory)
+    await copy.install_snapshot(staging_directory)
+    return open_store(directory)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_reads_apply_their_deletions_through_purges_restarts_and_snapshots(tmp_path, monkeypatch, seed):
+    async def run():
+        generator, store, checkpoint = random.Random(seed), open_store(tmp_path / "first"), None
+        versions, purged_count = [normalize_rows([])], 0  # The expected rows, by deletion count.
+        for step in range(120):
+            choice = generator.random()
+            if choice < 0.45:
+                rows = generate_rows(step * 1000, generator.choice([1, 30, 700]))
+                append_rows(store, rows)
+                close_tick(store)
+                versions = [normalize_rows([version, rows]) for version in versions]
+            elif choice < 0.6:
+                predicate, expression = draw_condition(generator)
+                tombstone = AddTombstone(replace(SCHEMA, deletion_count=len(versions)), 0, store.closed_tick, predicate)
+                for _ in range(2):
+                    apply_command(store, tombstone)
+                versions.append(versions[-1].filter(~expression))
+            elif choice < 0.7:
+                purged_count = generator.randrange(purged_count, len(versions))
+                apply_command(store, PurgeRows(SCHEMA.table_id, purged_count))
+            else:
+                await (checkpoint or asyncio.sleep(0))
+                monkeypatch.setattr(checkpoints, "MAX_PURGE_DURATION_S", generator.choice([-1, 60]))
+                if choice > 0.95:
+                    await store.checkpoint()
+                    store = await copy_by_snapshot(store, tmp_path / str(step))
+                checkpoint = asyncio.create_task(store.checkpoint())
+            await asyncio.sleep(0)
+            schema = replace(SCHEMA, deletion_count=generator.randrange(purged_count, len(versions)))
+            assert read_all_rows(store, schema) == versions[schema.deletion_count]
+            assert store.open_row_counter(schema, 0, store.closed_tick)() == len(versions[schema.deletion_count])
+        await checkpoint
+
+    asyncio.run(run())
+
+
+def test_purging_removes_deleted_values_from_the_files(tmp_path):
+    store, schema = open_store(tmp_path), replace(SCHEMA, deletion_count=1)
+    write_segment(store, generate_rows(0, 5000))
+    apply_command(store, AddTombstone(schema, 0, store.closed_tick, TextCondition("lane", "in", ("lane-3",), True)))
+    with pytest.raises(DraftmarkError, match="may lack a deletion"):
+        read_all_rows(store, replace(schema, tombstone_tick=store.closed_tick + 1))
+    apply_command(store, PurgeRows(SCHEMA.table_id, 1))
+    with pytest.raises(DraftmarkError, match="deleted during the query"):
+        read_all_rows(store)
+    assert store.is_purging
+    asyncio.run(store.checkpoint())
+    (path,) = tmp_path.glob("*.parquet")
+    lanes = pq.read_table(path, read_dictionary=["column_1"])["column_1"].chunk(0)
+    assert (lanes.dictionary.to_pylist(), store.is_purging) == (["lane-3"], False)
+
+
+def test_keys_of_truncated_batches_store_their_rows_once_more(tmp_path):
+    async def run():
+        async with open_cluster(tmp_path, 3) as cluster:
+            writer, rows = await cluster.start_writer(), generate_rows(0, 100)
+            for truncation_count in range(6):
+                schema = replace(SCHEMA, truncated_tick=cluster.tick)
+                for _ in range(2):
+                    await writer.write_batch(schema, rows, PERMANENT_KEY_PREFIX + "file")
+                    assert cluster.read_rows().num_rows == 100 * (truncation_count + 1)
+                    await asyncio.sleep(0.02)
+                    await cluster.restart_stores()
+
+    asyncio.run(run())
+
+
+def test_truncation_restarts_an_unfinished_batch(tmp_path):
+    store = open_store(tmp_path)
+    apply_command(store, OpenBatch(b"key", b"digest", Routing(b"first", 1, 0)))
+    tick = close_tick(store)
+    for batch_id in (b"second", b"third"):
+        result = apply_command(store, OpenBatch(b"key", b"digest", Routing(batch_id, 1, 0), truncated_tick=tick))
+        assert result.routing.batch_id == b"second"
