@@ -35,6 +35,7 @@ def table(databases):
     "sql",
     [
         "SELECT * FROM cases LIMIT 10",
+        "SELECT count(DISTINCT s), percentile_disc(0.5) WITHIN GROUP (ORDER BY s) FROM cases WHERE n < 0 AND n > 0",
         "SELECT sum(price * price), max(price * -price), round(avg(price * n), 2) FROM cases WHERE n < 9",
         "SELECT sum(x + 1e16 - 9999999999999998) FROM cases",
         "SELECT percentile_cont(0.9) WITHIN GROUP (ORDER BY wide - 4611686018427387904) FROM cases",

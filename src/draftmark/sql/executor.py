@@ -101,7 +101,7 @@ class SelectResult:
 
 def _build_empty_estimates(aggregation: Aggregation) -> GroupEstimates:
     group_count = 0 if aggregation.group_keys else 1
-    values = [[0 if measure.function == "count" else None] * group_count for measure in aggregation.measures]
+    values = [[0 if measure.function.startswith("count") else None] * group_count for measure in aggregation.measures]
     measures = tuple(build_exact_interval(pa.array(value)) for value in values)
     return GroupEstimates((pa.array([]),) * len(aggregation.group_keys), measures, group_count)
 

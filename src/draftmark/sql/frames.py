@@ -56,10 +56,13 @@ class LookupTable:
     key_count: int
     has_null_key: bool = False  # Whether the subquery had rows with a NULL key, which `frame` omits.
 
+    @property
+    def keys(self) -> list[pa.Array]:
+        return [column.estimate for column in self.frame.columns[: self.key_count]]
+
     def look_up_values(self, keys: Sequence[pa.Array], output_index: int) -> Interval:
         """Return NULL for `keys` that the table lacks."""
-        pairs = zip(self.frame.columns, keys, strict=False)
-        combined = [pa.concat_arrays(unify_array_types([column.estimate, key])) for column, key in pairs]
+        combined = [pa.concat_arrays(unify_array_types(list(pair))) for pair in zip(self.keys, keys, strict=True)]
         indices = find_rows(combined, self.frame.row_count, len(keys[0]))
         return take_interval(self.frame.columns[output_index], pa.array(indices, mask=indices < 0))
 

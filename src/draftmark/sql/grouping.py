@@ -239,12 +239,11 @@ def _plan_joined_key(condition: Expression, expression: Expression, lookup: Call
     if table is None:  # A placeholder, until the subquery has run.
         return (KeyCase(condition, None, Constant(None, expression.type)),)
     values = require_exact(tabulate_expression(expression, table, raises_errors=False), "a group key")
-    join_keys = [column.estimate for column in table.frame.columns[: table.key_count]]
     codes, row_indices = encode_groups([values], len(values))
     if len(row_indices) == len(values) and table.key_count == 1:  # The groups are those of the join key.
         with suppress(DraftmarkError):
             key, key_value = _resolve_key(lookup.arguments[0])
-            value = build_lookup((key_value,), [*join_keys, values[:-1]], expression.type)
+            value = build_lookup((key_value,), [*table.keys, values[:-1]], expression.type)
             has_row = build_is_true(build_membership(lookup.arguments, table))
             default = Constant(list_values(values[-1:], expression.type)[0], expression.type)
             return KeyCase(build_and(condition, has_row), key, value), KeyCase(
@@ -252,7 +251,7 @@ def _plan_joined_key(condition: Expression, expression: Expression, lookup: Call
             )
     # A key that has no row gets the label NULL, so every other key with the same value must get it too.
     labels = build_lookup(
-        lookup.arguments, [*join_keys, pa.array(codes[:-1], mask=codes[:-1] == codes[-1])], label.type
+        lookup.arguments, [*table.keys, pa.array(codes[:-1], mask=codes[:-1] == codes[-1])], label.type
     )
     code = build_coalesce((label, Constant(int(codes[-1]), label.type)))
     value = build_lookup((code,), [pa.array(codes[row_indices]), values.take(row_indices)], expression.type)

@@ -63,8 +63,8 @@ def _build_value_test(operand: Expression, values: list[Any]) -> Expression:
 
 def build_membership(keys: Sequence[Expression], table: LookupTable, mask: np.ndarray | None = None) -> Expression:
     """Build the condition that `keys` equal those of a row of `table` in `mask`."""
-    columns = [column.estimate if mask is None else column.estimate.filter(mask) for column in table.frame.columns]
-    *prefix_columns, last_values = (list_values(column, key.type) for column, key in zip(columns, keys, strict=False))
+    columns = table.keys if mask is None else [column.filter(mask) for column in table.keys]
+    *prefix_columns, last_values = (list_values(column, key.type) for column, key in zip(columns, keys, strict=True))
     if not prefix_columns:
         return _build_value_test(keys[0], last_values)
     members: dict[tuple[Any, ...], list[Any]] = {}

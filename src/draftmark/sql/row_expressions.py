@@ -1,5 +1,6 @@
 """Expressions of a row's columns: their wire form, and their evaluation on Arrow rows."""
 
+from contextlib import suppress
 from decimal import Decimal
 from typing import Any
 
@@ -7,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.arrow_streams import encode_stream
+from draftmark.errors import DraftmarkError
 from draftmark.query_budget import ByteScope
 from draftmark.sql.aggregation import RowExpression
 from draftmark.sql.arrays import encode_groups
@@ -26,7 +28,7 @@ from draftmark.sql.expressions import (
 from draftmark.sql.fixed_point import approximate_number
 from draftmark.sql.frames import Frame, build_exact_interval
 from draftmark.sql.kernels import COMPARISONS
-from draftmark.sql.lookups import build_lookup
+from draftmark.sql.lookups import build_lookup, find_sole_lookup, tabulate_expression
 from draftmark.sql.vectors import require_exact
 
 # Constants travel as text, since MessagePack has neither decimals nor integers of more than 64 bits.
@@ -47,12 +49,24 @@ def _encode_table(output: SubqueryOutput) -> bytes:
     return encode_stream(pa.record_batch(arrays, names=[""] * len(arrays))).to_pybytes()
 
 
+def _precompute_decimals(call: Call) -> Call:
+    """Convert a joined NUMERIC to another type once for each joined row, instead of for each row that reads it."""
+    lookup = find_sole_lookup(call) if call.name == "cast" and call.arguments[0].type is SqlType.NUMERIC else None
+    if lookup and (table := lookup.parameter.table):
+        with suppress(DraftmarkError):  # No row need read the value for which `call` is undefined.
+            values = require_exact(tabulate_expression(call, table, raises_errors=True), "a joined value")
+            if not values[-1].is_valid:
+                return build_lookup(lookup.arguments, [*table.keys, values[:-1]], call.type)
+    return call
+
+
 def encode_expression(expression: Expression) -> RowExpression:
     if type(expression) is TableColumn:
         return RowExpression("column", expression.type, expression.name)
     if type(expression) is Constant:
         return RowExpression("constant", expression.type, None if expression.value is None else str(expression.value))
     assert type(expression) is Call
+    expression = _precompute_decimals(expression)
     parameter = tuple(map(str, sorted(expression.parameter))) if expression.name == "in" else expression.parameter
     arguments = tuple(map(encode_expression, expression.arguments))
     if type(parameter) is SubqueryOutput:
