@@ -19,7 +19,7 @@ from draftmark.bench.scoring import score_answer
 from draftmark.bench.summary import summarize_cells
 from draftmark.bench.truth import normalize_truth
 from draftmark.client import Client
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.scan.preview import Preview, collect_preview
 from draftmark.schema import TableSchema
@@ -117,6 +117,9 @@ class AggregateSource:
 
     async def aggregate(self, aggregation: Aggregation, select_groups: object) -> GroupEstimates:
         return self.estimate_groups(aggregation)
+
+    async def preview_rows(self, *arguments: Any) -> pa.Table:
+        raise DraftmarkError(ErrorCode.NEEDS_EXACT, "a preview needs stored rows, and so a cluster")
 
     def get_table_source(self, table_name: str) -> SmallTable:
         return next(table for table in self.small_tables if table.schema.name == table_name)
