@@ -48,3 +48,13 @@ def test_narrow_answer_has_only_its_outputs(triples, max_error):
 def test_wide_answer_is_refused(triples):
     with pytest.raises(PostgresError, match=r'column "x".*draftmark\.timeout_ms.*draftmark\.answer_columns'):
         convert_answer(create_answer(triples), False)
+
+
+def test_distinct_values_that_may_not_exist_are_refused():
+    def create_distinct_answer(flags):
+        table = pa.table({"x": [1, 2]}).append_column(MAY_BE_EMPTY_FIELD, [flags])
+        return QueryResult(table, "", 0.95, max_error_met=False)
+
+    assert convert_answer(create_distinct_answer([False, False]), False).rows.column_names == ["x"]
+    with pytest.raises(PostgresError, match=r"may have no row.*draftmark\.mode"):
+        convert_answer(create_distinct_answer([False, True]), False)

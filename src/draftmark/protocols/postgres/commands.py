@@ -42,7 +42,7 @@ class ResetAll:
 
 
 Command = SetValues | Show | ControlTransaction | ControlSavepoint | Deallocate | ResetAll
-COMMAND_KEYWORDS = frozenset({"set", "show", "reset", "deallocate", "discard"}).union(
+COMMAND_KEYWORDS = frozenset({"set", "show", "reset", "deallocate", "discard", "close", "unlisten"}).union(
     {"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release"}
 )
 
@@ -95,6 +95,8 @@ def parse_command(sql: str) -> Command:
         return Show(name) if match[1].lower() == "show" else SetValues("RESET", {name: None})
     if match := match_text(rf"deallocate (?:prepare )?(?:all|({_NAME}))"):
         return Deallocate(match[1] and _fold_name(match[1]))
+    if match := match_text(rf"(close) all|unlisten (?:\*|{_NAME})"):  # There are no cursors or channels.
+        return SetValues("CLOSE CURSOR ALL" if match[1] else "UNLISTEN", {})
     raise PostgresError(SqlState.SYNTAX_ERROR, f"invalid or unsupported session command: {sql[:200]}")
 
 

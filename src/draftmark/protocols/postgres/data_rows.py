@@ -30,6 +30,8 @@ def describe_field(field: pa.Field) -> ResultColumn:
 class RowEncoder:
     """Encodes the rows of one result. `constants` are the values of its last columns, the same in every row."""
 
+    message_type = b"D"
+
     def __init__(
         self, columns: Sequence[ResultColumn], formats: Sequence[int], constants: Sequence[Any], time_zone: tzinfo
     ) -> None:
@@ -42,7 +44,7 @@ class RowEncoder:
 
     def encode_rows(self, rows: Iterable[Sequence[Any]]) -> bytes:
         bodies = (self._column_count + self._encode_fields(row, self._encodings) + self._suffix for row in rows)
-        return b"".join([b"D" + (len(body) + 4).to_bytes(4) + body for body in bodies])
+        return b"".join([self.message_type + (len(body) + 4).to_bytes(4) + body for body in bodies])
 
     def encode_table(self, table: pa.Table) -> bytes:
         if table.num_rows < _MIN_VECTORIZED_ROW_COUNT:
@@ -56,11 +58,15 @@ class RowEncoder:
             sizes += np.maximum(lengths, 0)
             pieces += [_wrap_as_binary(lengths.astype(">i4")), values]
         headers = np.empty(table.num_rows, [("type", "S1"), ("size", ">i4"), ("column_count", ">u2")])
-        headers["type"], headers["size"], headers["column_count"] = b"D", sizes, int.from_bytes(self._column_count)
+        headers["type"], headers["size"] = self.message_type, sizes
+        headers["column_count"] = int.from_bytes(self._column_count)
         messages = pc.binary_join_element_wise(
             _wrap_as_binary(headers), *pieces, pa.scalar(self._suffix, pa.binary()), _EMPTY, options=_JOIN_OPTIONS
         )
         return messages.buffers()[2][: int(sizes.sum()) + table.num_rows].to_pybytes()
+
+    def encode_chunk(self, rows: pa.Table | Sequence[Sequence[Any]]) -> bytes:
+        return self.encode_table(rows) if isinstance(rows, pa.Table) else self.encode_rows(rows)
 
     def _encode_fields(self, values: Sequence[Any], encodings: Sequence[tuple[int, bool]]) -> bytes:
         pairs = zip(values, encodings, strict=True)

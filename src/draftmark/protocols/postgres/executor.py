@@ -14,11 +14,11 @@ from draftmark.gateway.api import Gateway
 from draftmark.protocols.postgres.backends import Backend, BackendRegistry
 from draftmark.protocols.postgres.catalog.engine import CatalogEngine
 from draftmark.protocols.postgres.catalog.messages import CatalogRequest, CatalogResponse, describe_tables
-from draftmark.protocols.postgres.catalog.routing import is_plain_table_query, parse_template, reads_only_catalog
+from draftmark.protocols.postgres.catalog.routing import is_plain_table_query, reads_only_catalog
 from draftmark.protocols.postgres.connection import Connection
 from draftmark.protocols.postgres.data_rows import describe_field
-from draftmark.protocols.postgres.parameter_types import infer_parameter_oids
-from draftmark.protocols.postgres.parameters import UNSPECIFIED_OIDS, format_placeholders
+from draftmark.protocols.postgres.parameter_types import describe_parameters
+from draftmark.protocols.postgres.parameters import format_placeholder
 from draftmark.protocols.postgres.results import Result, convert_answer, describe_answer
 from draftmark.protocols.postgres.settings import Settings
 from draftmark.protocols.postgres.statements import Statement
@@ -71,15 +71,16 @@ class Executor:
 
     async def describe_statement(self, statement: Statement, oids: list[int]) -> tuple[list[int], list[ResultColumn]]:
         """Return the parameter types and the result columns."""
-        if any(oid in UNSPECIFIED_OIDS for oid in oids):
-            tree = await asyncio.to_thread(parse_template, statement)
-            oids = infer_parameter_oids(tree, await self._gateway.list_tables(), oids)
+        placeholders = list(map(format_placeholder, oids))
+        if "NULL" in placeholders:
+            tables = await self._gateway.list_tables()
+            oids, placeholders = await asyncio.to_thread(describe_parameters, statement, tables, oids)
         if await self._is_catalog_query(statement):
             literals = ["NULL"] * len(oids)
             return oids, (
                 await self._query_catalog(statement.bind_parameters(_add_casts(literals, oids)), True)
             ).columns
-        sql = statement.bind_parameters(format_placeholders(oids))
+        sql = statement.bind_parameters(placeholders)
         schema, bound_indices = await self._gateway.describe_statement(sql, self._settings.request.time_zone)
         if statement.keyword in QUERY_KEYWORDS:
             return oids, describe_answer(schema, bound_indices, self._settings.has_answer_columns)

@@ -21,6 +21,11 @@ _NON_FINITE_NUMERICS = {0xC000: "NaN", 0xD000: "Infinity", 0xF000: "-Infinity"}
 _MAX_NUMERIC_WEIGHT = 100  # In base 10,000: beyond the range of DOUBLE PRECISION.
 _NUMBER_OIDS = (Oid.INT2, Oid.INT4, Oid.INT8, Oid.NUMERIC, Oid.FLOAT4, Oid.FLOAT8)
 _CAST_OIDS = (Oid.DATE, Oid.TIME, Oid.TIMESTAMP, Oid.TIMESTAMPTZ, Oid.INTERVAL)
+_SAMPLE_VALUES: dict[int, str] = {
+    **dict.fromkeys((*_NUMBER_OIDS, Oid.BOOL), "1"),
+    **dict.fromkeys((Oid.DATE, Oid.TIMESTAMP, Oid.TIMESTAMPTZ), "2000-01-01"),
+    Oid.INTERVAL: "1 day",
+}
 UNSPECIFIED_OIDS = (0, 705)
 BOOLEAN_SPELLINGS = dict.fromkeys(["t", "true", "on", "y", "yes", "1"], True) | dict.fromkeys(
     ["f", "false", "off", "n", "no", "0"], False
@@ -31,9 +36,11 @@ def format_parameters(parameters: Sequence[bytes | None], oids: Sequence[int], f
     return [_format_parameter(data, oid, code == 1) for data, oid, code in zip(parameters, oids, formats, strict=True)]
 
 
-def format_placeholders(oids: Sequence[int]) -> list[str]:
-    """Return literals with which a statement has the result columns that it will have with its parameters."""
-    return [_format_number("1", oid) if oid in _NUMBER_OIDS else "NULL" for oid in oids]
+def format_placeholder(oid: int) -> str:
+    """Return a literal with which a statement has the same result columns as with a parameter of type `oid`."""
+    if oid in ELEMENT_OIDS:
+        return f"ARRAY[{format_placeholder(ELEMENT_OIDS[oid])}]"
+    return _format_literal(_SAMPLE_VALUES[oid], oid) if oid in _SAMPLE_VALUES else "NULL"
 
 
 def _format_parameter(data: bytes | None, oid: int, is_binary: bool) -> str:

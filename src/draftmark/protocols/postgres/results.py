@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.postgres.backend import encode_report
@@ -23,6 +24,10 @@ _ANSWER_COLUMNS = [
     ResultColumn("status", Oid.TEXT),
     ResultColumn("max_error_met", Oid.BOOL),
 ]
+_ADVICE = (
+    "raise draftmark.timeout_ms or draftmark.max_error, set draftmark.mode = 'exact', or set "
+    "draftmark.answer_columns = on"
+)
 _MAX_NOTICE_ROW_COUNT = 20
 _MAX_HIDDEN_ERROR = 0.1  # Relative to the largest magnitude in the column, which sets the scale of a chart.
 
@@ -76,6 +81,10 @@ def _check_widths(answer: QueryResult) -> None:
     """Refuse estimates that would mislead without their bounds. A value that is not a number must be exact."""
     if answer.max_error_met:
         return
+    flag_index = find_may_be_empty_index(answer.table.schema)
+    if not answer.bound_indices and flag_index is not None and pc.any(answer.table.column(flag_index)).as_py():
+        message = f"the result lists groups that may have no row, and no aggregate shows that; {_ADVICE}"
+        raise PostgresError(SqlState.NOT_IN_PREREQUISITE_STATE, message)
     for index in answer.bound_indices[::2]:
         estimate, low, high = (answer.table.column(index + offset).combine_chunks() for offset in (-1, 0, 1))
         half_widths = compute_half_widths(Interval(estimate, low, high))
@@ -86,9 +95,7 @@ def _check_widths(answer: QueryResult) -> None:
             raise PostgresError(
                 SqlState.NOT_IN_PREREQUISITE_STATE,
                 f'the estimate {estimate[row_index]} in column "{answer.table.column_names[index - 1]}" has the '
-                f"interval [{low[row_index]}, {high[row_index]}], which is too wide to hide; raise "
-                "draftmark.timeout_ms or draftmark.max_error, set draftmark.mode = 'exact', or set "
-                "draftmark.answer_columns = on",
+                f"interval [{low[row_index]}, {high[row_index]}], which is too wide to hide; {_ADVICE}",
             )
 
 

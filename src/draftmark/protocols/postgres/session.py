@@ -1,8 +1,9 @@
 """The simple and extended query protocols, for one authenticated connection."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import pyarrow as pa
 
@@ -11,6 +12,7 @@ from draftmark.protocols.postgres import backend as messages
 from draftmark.protocols.postgres import commands, frontend
 from draftmark.protocols.postgres.backends import Backend
 from draftmark.protocols.postgres.connection import Connection
+from draftmark.protocols.postgres.copy import Copy, encode_copy, parse_copy
 from draftmark.protocols.postgres.data_rows import RowEncoder
 from draftmark.protocols.postgres.errors import PostgresError, SqlState, convert_error
 from draftmark.protocols.postgres.executor import QUERY_KEYWORDS, Executor
@@ -49,6 +51,15 @@ class _Portal:
     result_formats: list[int]
     result: Result | None = None
     row_offset: int = 0
+
+
+def _split_rows(result: Result, start: int, end: int) -> Iterator[pa.Table | Sequence[Sequence[Any]]]:
+    while start < end:
+        row_count = _CHUNK_CELL_COUNT // len(result.columns) + 1
+        if isinstance(result.rows, pa.Table):
+            row_count = count_slice_rows(result.rows, start)
+        yield result.rows[start : min(end, start + row_count)]
+        start += row_count
 
 
 class Session:
@@ -190,7 +201,7 @@ class Session:
         columns: Sequence[ResultColumn] = ()
         if statement is not None and statement.keyword == "show":
             columns = self._run_command(statement.bind_parameters([])).columns
-        elif statement is not None and statement.keyword not in commands.COMMAND_KEYWORDS:
+        elif statement is not None and statement.keyword not in {*commands.COMMAND_KEYWORDS, "copy"}:
             prepared.parameter_oids, columns = await self._executor.describe_statement(
                 statement, prepared.parameter_oids
             )
@@ -223,6 +234,9 @@ class Session:
         self._transaction.check_statement(portal.prepared.statement)
         async with self._backend.run_cancelable(self._settings.statement_timeout_s):
             await self._executor.refresh_user()
+            if portal.prepared.statement.keyword == "copy":
+                await self._run_copy(parse_copy(portal.prepared.statement.bind_parameters(portal.literals)))
+                return
             if portal.result is None:
                 portal.result = await self._run_statement(portal.prepared.statement, portal)
                 described = portal.prepared.described_columns
@@ -246,15 +260,9 @@ class Session:
         )
         first = portal.row_offset
         end = min(len(result.rows), first + max_row_count) if max_row_count > 0 else len(result.rows)
-        while portal.row_offset < end:
-            start, row_count = portal.row_offset, _CHUNK_CELL_COUNT // len(formats) + 1
-            if isinstance(result.rows, pa.Table):
-                row_count = count_slice_rows(result.rows, start)
-            portal.row_offset = min(end, start + row_count)
-            rows = result.rows[start : portal.row_offset]
-            self._connection.write(
-                encoder.encode_table(rows) if isinstance(rows, pa.Table) else encoder.encode_rows(rows)
-            )
+        for rows in _split_rows(result, first, end):
+            portal.row_offset += len(rows)
+            self._connection.write(encoder.encode_chunk(rows))
             await self._connection.apply_backpressure()
         if end < len(result.rows):
             self._connection.write(messages.PORTAL_SUSPENDED)
@@ -262,6 +270,13 @@ class Session:
         result.rows, portal.row_offset = (), 0
         tag = f"SELECT {end - first}" if result.tag == "SELECT" else result.tag
         self._connection.write(messages.encode_command_complete(tag))
+
+    async def _run_copy(self, copy: Copy) -> None:
+        result = await self._executor.execute_statement(copy.query, [], [])
+        chunks, time_zone = _split_rows(result, 0, len(result.rows)), load_time_zone(self._settings.request.time_zone)
+        for part in encode_copy(copy, result, chunks, time_zone):
+            self._connection.write(part)
+            await self._connection.apply_backpressure()
 
     async def _run_statement(self, statement: Statement, portal: _Portal) -> Result:
         keyword = statement.keyword

@@ -70,10 +70,13 @@ CREATE TABLE pg_type AS
 SELECT oid, name AS typname, 11::BIGINT AS typnamespace, 10::BIGINT AS typowner, size AS typlen,
   size BETWEEN 1 AND 8 AS typbyval, 'b' AS typtype, category AS typcategory, true AS typisdefined, ',' AS typdelim,
   0::BIGINT AS typrelid, element AS typelem, array_oid AS typarray,
-  if(element = 0, name || 'in', 'array_in') AS typinput, if(element = 0, name || 'recv', 'array_recv') AS typreceive,
+  prefix || 'in' AS typinput, prefix || 'out' AS typoutput, prefix || 'recv' AS typreceive, prefix || 'send' AS typsend,
   if(size < 0, 'x', 'p') AS typstorage, false AS typnotnull, 0::BIGINT AS typbasetype, -1 AS typtypmod, 0 AS typndims,
   if(category = 'S', 100, 0)::BIGINT AS typcollation, NULL::TEXT AS typdefault, NULL::TEXT[] AS typacl
-FROM (SELECT unnest(getvariable('types'), max_depth := 2));
+FROM (
+  SELECT *, CASE WHEN element <> 0 THEN 'array_'
+    WHEN category IN ('D', 'T') OR name IN ('numeric', 'json', 'uuid') THEN name || '_' ELSE name END AS prefix
+  FROM (SELECT unnest(getvariable('types'), max_depth := 2)));
 
 CREATE VIEW pg_class AS
 SELECT oid, name AS relname, 2200::BIGINT AS relnamespace, 0::BIGINT AS reltype, 0::BIGINT AS reloftype,
@@ -186,6 +189,7 @@ CREATE MACRO pg__pg_table_is_visible(object_oid) AS true;
 CREATE MACRO pg__pg_type_is_visible(object_oid) AS true;
 CREATE MACRO pg__pg_collation_is_visible(object_oid) AS true;
 CREATE MACRO pg__pg_relation_is_publishable(object_oid) AS false;
+CREATE MACRO pg__pg_advisory_unlock_all() AS '';
 CREATE MACRO pg__pg_size_pretty(size_bytes) AS format_bytes(size_bytes::BIGINT);
 
 -- Every user may read every table, and no statement of this protocol writes rows.

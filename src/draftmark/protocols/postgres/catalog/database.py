@@ -101,7 +101,7 @@ class CatalogDatabase:
                 self._connection.execute("SET TimeZone = ?", [_convert_time_zone(request.time_zone)])
                 self._time_zone = request.time_zone
             relation = self._connection.sql(self._translator.translate_query(request.sql))
-            oids = [_find_oid(data_type) for data_type in relation.types]
+            oids = list(map(_find_column_oid, relation.columns, relation.types))
             response.columns = [ResultColumn(name[:63], oid) for name, oid in zip(relation.columns, oids, strict=True)]
             if not request.is_description:
                 response.rows = _fetch_rows(relation, oids)
@@ -167,6 +167,12 @@ def _find_oid(data_type: Any) -> int:
     if data_type.id == "list" and data_type.child.id != "list":
         return TYPES[_find_oid(data_type.child)].array_oid
     return Oid.JSON if str(data_type) == "JSON" else _OIDS.get(data_type.id, Oid.TEXT)
+
+
+def _find_column_oid(name: str, data_type: Any) -> int:
+    """OIDs are BIGINT here. asyncpg looks up the type bigint[] with a query whose "attrtypoids" must not have it."""
+    oid = _find_oid(data_type)
+    return TYPES[Oid.OID].array_oid if oid == TYPES[Oid.INT8].array_oid and name.endswith("typoids") else oid
 
 
 def _fetch_rows(relation: duckdb.DuckDBPyRelation, oids: list[int]) -> list[Any]:

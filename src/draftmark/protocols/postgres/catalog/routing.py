@@ -15,6 +15,7 @@ MAX_CATALOG_SQL_LENGTH = 100_000
 _TABLE_REFERENCE = re.compile(
     r'(?<!distinct )\bfrom\s+[a-z_"][\w."]*+(?:\s+(?:as\s+)?[\w"]+)??\s*(?:$|(?:where|group|order|limit|join)\b)'
 )
+_OID_ARRAY = re.compile(r"""('[^']*+'|"[^"]*+")|(?<![\w.])oid\[\]""", re.IGNORECASE)
 _CATALOG_REFERENCE = re.compile(r"(?<!distinct )\bfrom\s+(?:pg_[\w.]++(?!\s*\))|information_schema\.)")
 
 
@@ -31,6 +32,7 @@ def _remove_strings(statement: Statement) -> str:
 
 
 def parse_query(sql: str) -> exp.Expr:
+    sql = _OID_ARRAY.sub(lambda match: match[1] or "ARRAY<oid>", sql)  # sqlglot cannot parse oid[].
     try:
         return sqlglot.parse_one(sql, dialect="postgres")
     except sqlglot.errors.SqlglotError as error:

@@ -19,6 +19,7 @@ _SCALAR_TABLE_FUNCTIONS = ("string_to_array", "parse_ident", "current_setting", 
 _SET_RETURNING_FUNCTIONS = ("_pg_expandarray", "generate_subscripts")
 _KEYWORD_FUNCTIONS = ("user", "current_role", "session_user", "current_user", "current_schema", "current_catalog")
 _IDENTIFIER_TYPES = ("regclass", "regtype", "regnamespace", "regproc", "regrole")
+_REGPROC_COLUMNS = ("typinput", "typoutput", "typreceive", "typsend")
 _TYPE_SUBSTITUTES = {
     "oid": "BIGINT",
     "name": "TEXT",
@@ -190,6 +191,8 @@ def _rewrite_table_function(node: exp.Expr) -> exp.Expr:
 def _rewrite_operator(node: exp.Expr) -> exp.Expr:
     if isinstance(node, exp.Any | exp.All) and node.this.unnest().is_string:
         node.set("this", exp.Paren(this=_convert_array_literal(node.this.unnest())))
+    if isinstance(node, exp.EQ | exp.NEQ) and node.this.name in _REGPROC_COLUMNS and node.expression.name == "0":
+        node.set("expression", exp.Literal.string("-"))  # These hold names, and that is the name of no function.
     if isinstance(node, exp.RegexpLike | exp.RegexpILike):
         operator = "~*" if isinstance(node, exp.RegexpILike) else "~"
     elif isinstance(node, exp.Operator):
