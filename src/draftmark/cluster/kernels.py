@@ -25,6 +25,7 @@ from draftmark.kernel_cache import find_cache_directory
 _WARMUP_FUNCTIONS = (
     "draftmark.model.warmup:compile_kernels",
     "draftmark.ingest.warmup:compile_ingest_kernels",
+    "draftmark.scan.kernels:compile_scan_kernels",
     "draftmark.protocols.http.json_rows:compile_json_kernel",
 )
 _MAX_PROCESS_COUNT = 8  # Each takes about 300 MB.

@@ -15,6 +15,7 @@ import pyarrow.compute as pc
 from draftmark.arrow_streams import encode_stream
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import ByteScope, charge_bytes, check_budget
+from draftmark.scan.kernels import encode_buckets, view_read_only
 from draftmark.scan.predicates import collect_input_columns, match_rows
 from draftmark.scan.states import (
     Groups,
@@ -36,12 +37,22 @@ from draftmark.sql.aggregation import (
     Interval,
     Measure,
     RowExpression,
+    TimeBucketKey,
+    TimeFieldKey,
 )
-from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy, encode_groups, find_rows, get_null_mask
-from draftmark.sql.buckets import compute_bucket_labels
+from draftmark.sql.arrays import (
+    WIDE_INTEGER_TYPE,
+    convert_to_numpy,
+    encode_groups,
+    filter_table,
+    find_rows,
+    get_null_mask,
+)
+from draftmark.sql.buckets import compute_bucket_edges, compute_bucket_labels
 from draftmark.sql.cell_limit import MAX_CELL_COUNT, check_cell_count
 from draftmark.sql.expressions import SqlType
 from draftmark.sql.row_expressions import evaluate_rows
+from draftmark.sql.time_buckets import get_grid
 from draftmark.table_sizes import measure_decoded_array
 
 MAX_PERCENTILE_VALUE_COUNT = 5_000_000
@@ -52,6 +63,7 @@ _MAX_PENDING_TABLE_COUNT = 64
 _MIN_BATCH_BYTES = 128 << 20  # Of all accumulators of a scan together.
 _COPY_COUNT = 2  # Merging or encoding a table copies it.
 _MAX_UNMEASURED_TEXT_BYTES = 1 << 20
+_MIN_ROWS_PER_EDGE = 32
 _ALL_ROWS = And()
 
 
@@ -72,6 +84,20 @@ class _StateTable(NamedTuple):
         return [*self.keys, *(part for state in self.states for part in state)]
 
 
+def _encode_time_key(key: TimeBucketKey | TimeFieldKey, times: np.ndarray) -> pa.DictionaryArray | None:
+    """Return the labels of `times` by way of the edges of their buckets, or None if there are too few per bucket."""
+    if len(times) < _MIN_ROWS_PER_EDGE**2:
+        return None
+    low, high = int(times.min()), int(times.max())
+    if (high - low) // get_grid(key)[0] * _MIN_ROWS_PER_EDGE > len(times):
+        return None
+    edges, labels = compute_bucket_edges(key, low, high)
+    labels, bucket_codes = np.unique(labels, return_inverse=True)
+    codes = np.empty(len(times), np.int32)
+    encode_buckets(view_read_only(times), edges, bucket_codes.astype(np.int32), codes)
+    return pa.DictionaryArray.from_arrays(codes, labels, safe=False)
+
+
 def _compute_key(key: GroupKey, values: pa.Array) -> pa.Array:
     if isinstance(key, ColumnKey):
         return values.dictionary_encode() if pa.types.is_string(values.type) else values
@@ -79,6 +105,8 @@ def _compute_key(key: GroupKey, values: pa.Array) -> pa.Array:
         return evaluate_rows(key.expression, pa.table({key.column: values}))
     numbers = convert_to_numpy(values)
     if values.null_count == 0:
+        if isinstance(key, TimeBucketKey | TimeFieldKey) and (encoded := _encode_time_key(key, numbers)) is not None:
+            return encoded
         return pa.array(compute_bucket_labels(key, numbers))
     is_null, labels = get_null_mask(values), np.zeros(len(values), dtype=np.int64)
     labels[~is_null] = compute_bucket_labels(key, numbers[~is_null])
@@ -87,6 +115,8 @@ def _compute_key(key: GroupKey, values: pa.Array) -> pa.Array:
 
 def _compact_dictionary(key: pa.Array) -> pa.Array:
     """Text keys stay dictionary-encoded, so that merging hashes each distinct text only once."""
+    if pa.types.is_dictionary(key.type) and pa.types.is_integer(key.type.value_type):
+        return key.dictionary_decode()
     if not pa.types.is_dictionary(key.type) or len(key.dictionary) <= 2 * len(key):
         return key
     encoded = key.indices.dictionary_encode()
@@ -119,11 +149,8 @@ def _group_by_keys(keys: list[pa.Array], row_count: int) -> tuple[Groups, list[p
 def _aggregate_rows(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
     """Aggregate rows whose columns have one chunk each."""
     columns = collect_input_columns(aggregation)
+    rows = filter_table(rows.select(sorted(columns)), match_rows(aggregation.predicate, rows))
     row_count = rows.num_rows
-    is_match = match_rows(aggregation.predicate, rows)
-    rows = rows.select(sorted(columns))
-    if (match_count := int(np.count_nonzero(is_match))) < row_count:
-        rows, row_count = rows.filter(pa.array(is_match)) if columns else rows, match_count
     if not columns:  # A table without columns does not keep its row count.
         rows = pa.table([pa.nulls(row_count)], names=[""])
     arrays = {name: rows[name].chunk(0) if row_count else pa.array([], rows[name].type) for name in columns}
@@ -141,6 +168,8 @@ def _aggregate_rows(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
             included_groups, is_included = groups.filter_inputs(is_included), None
         if values is not None and values.null_count:
             is_included = ~get_null_mask(values) if is_included is None else is_included & ~get_null_mask(values)
+        if is_included is not None and measure.function in ("count", "sum", "avg"):
+            included_groups, is_included = included_groups._replace(mask=is_included), None
         included_groups = included_groups.filter_inputs(is_included)
         counts = row_counts if included_groups is groups else included_groups.count_inputs()
         if values is None or measure.function == "count":
@@ -163,7 +192,7 @@ def _count_values(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
     """Count the rows of each group and each non-NULL operand of the only measure. The operand is the last key."""
     (measure,) = aggregation.measures
     is_match = match_rows(And((aggregation.predicate, measure.filter)), rows)
-    rows = rows.select(sorted(collect_input_columns(aggregation)) or rows.column_names[:1]).filter(pa.array(is_match))
+    rows = filter_table(rows.select(sorted(collect_input_columns(aggregation))), is_match)
     if measure.expression:
         values = _evaluate_operand(measure.expression, rows, None)
     else:

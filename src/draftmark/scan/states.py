@@ -1,5 +1,7 @@
 """Mergeable states of aggregates: arrays with one entry per group."""
 
+from collections.abc import Callable
+from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -7,6 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.scan.kernels import NO_MASK, add_by_group, count_by_group, view_read_only
 from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy, get_null_mask
 from draftmark.sql.expressions import SqlType
 from draftmark.sql.vectors import build_exact_vector, store_vector
@@ -19,30 +22,34 @@ _LOW_MASK = (1 << _LOW_BIT_COUNT) - 1
 _LIMB_BIT_COUNT, _LIMB_COUNT = 32, 4
 _MIN_DECIMAL_AVERAGE = 1e9  # From here on, a float64 has fewer than 7 fractional digits.
 _AVERAGE_TYPE = pa.decimal128(38, 19)
+_MIN_INTERLEAVED_GROUP_SIZE = 32  # The mean number of inputs at which four totals per group are faster than one.
 
 
 class Groups(NamedTuple):
-    """The group index of each input."""
+    """The group index of each input. Sums and counts omit the inputs that a non-empty `mask` excludes."""
 
     codes: np.ndarray
     group_count: int
+    mask: np.ndarray = NO_MASK
 
     def add_values(self, values: np.ndarray) -> np.ndarray:
-        if self.group_count == 1:
+        if self.group_count == 1 and not len(self.mask):
             return values.sum(keepdims=True)
-        if values.dtype.kind == "f":
-            return np.bincount(self.codes, values, self.group_count).astype(np.float64, copy=False)
-        totals = np.zeros(self.group_count, dtype=np.int64)
-        np.add.at(totals, self.codes, values)
-        return totals
+        return self._reduce_inputs(add_by_group, values.dtype, values)
 
     def filter_inputs(self, mask: np.ndarray | None) -> "Groups":
-        return self if mask is None else Groups(self.codes[mask], self.group_count)
+        return self if mask is None else Groups(self.codes.take(np.flatnonzero(mask)), self.group_count)
 
     def count_inputs(self) -> np.ndarray:
         if self.group_count == 1:
-            return np.array([len(self.codes)])
-        return np.bincount(self.codes, minlength=self.group_count)
+            return np.array([np.count_nonzero(self.mask) if len(self.mask) else len(self.codes)])
+        return self._reduce_inputs(count_by_group, np.dtype(np.int64))
+
+    def _reduce_inputs(self, kernel: Callable[..., None], dtype: np.dtype, *values: np.ndarray) -> np.ndarray:
+        is_interleaved = self.group_count * _MIN_INTERLEAVED_GROUP_SIZE <= len(self.codes)
+        totals = np.zeros((self.group_count + 1, 4 if is_interleaved else 1), dtype)
+        kernel(*map(view_read_only, (self.codes, self.mask, *values)), totals)
+        return reduce(np.add, totals[1:].T)
 
 
 def _add_integers(groups: Groups, high: np.ndarray | None, low: np.ndarray) -> list[np.ndarray]:

@@ -32,6 +32,20 @@ def get_null_mask(values: pa.Array) -> np.ndarray:
     return np.unpackbits(~bitmap, bitorder="little")[first_bit : first_bit + len(values)].view(np.bool_)
 
 
+def create_table(arrays: Sequence[pa.Array], names: Sequence[str], row_count: int) -> pa.Table:
+    """Unlike Arrow's constructors, this keeps the `row_count` of a table without columns."""
+    if not arrays:
+        return pa.Table.from_arrays([pa.nulls(row_count)], [""]).select([])
+    return pa.Table.from_arrays(arrays, list(names))
+
+
+def filter_table(rows: pa.Table, mask: np.ndarray) -> pa.Table:
+    """`rows` may have no columns."""
+    if (row_count := int(np.count_nonzero(mask))) == rows.num_rows:
+        return rows
+    return rows.filter(pa.array(mask)) if rows.num_columns else create_table([], [], row_count)
+
+
 def flip_negative_bits(bits: np.ndarray) -> np.ndarray:
     """Map float64 bit patterns to int64 ordinals that sort as the floats do. The mapping is its own inverse."""
     return bits ^ ((bits >> 63) & (2**63 - 1))
@@ -57,8 +71,9 @@ def _encode_values(values: pa.Array, max_code_count: int) -> tuple[np.ndarray, i
         codes = numbers - minimum
     else:
         return _encode_by_hash(values)
-    if values.null_count:
-        codes[get_null_mask(values)] = code_count
+    if not values.null_count:
+        return codes, code_count
+    np.putmask(codes, get_null_mask(values), code_count)
     return codes, code_count + 1
 
 
@@ -70,7 +85,9 @@ def encode_groups(keys: Sequence[pa.Array], row_count: int) -> tuple[np.ndarray,
     codes, code_count = _encode_values(keys[0], max_code_count)
     for key in keys[1:]:
         key_codes, key_code_count = _encode_values(key, max_code_count)
-        codes, code_count = codes * key_code_count + key_codes, code_count * key_code_count
+        codes *= key_code_count
+        codes += key_codes
+        code_count *= key_code_count
         if code_count > max_code_count:
             codes, code_count = _encode_by_hash(pa.array(codes))
     row_indices = np.full(code_count, -1, dtype=np.int64)
