@@ -22,7 +22,12 @@ _MERGE_SETTINGS = (
     "max_cleanup_delay_period = 2"
 )
 _TIMESTAMP_PATTERN = re.compile(r"TIMESTAMP ('[^']*')")
-_TYPE_NAMES = {ColumnType.TEXT: "String", ColumnType.BIGINT: "Int64", ColumnType.DOUBLE: "Float64"}
+_TYPE_NAMES = {
+    ColumnType.TIMESTAMP: "DateTime64(6, 'UTC')",
+    ColumnType.TEXT: "String",
+    ColumnType.BIGINT: "Int64",
+    ColumnType.DOUBLE: "Float64",
+}
 
 
 def list_measures(schema: TableSchema) -> list[str]:
@@ -38,7 +43,7 @@ class ClickHousePeer:
         self._session.query(
             f"SET max_threads = {thread_count}, session_timezone = 'UTC', use_query_condition_cache = 0"
         )
-        first, second = self._schema.group_columns
+        first, second, *_ = self._schema.group_columns
         text_names = [column.name for column in self._schema.columns if column.type is ColumnType.TEXT]
         texts = tuple(name for name in text_names if name not in (first, second))
         # Each useful set of dimensions, from the smallest rollup to the largest.
@@ -54,30 +59,45 @@ class ClickHousePeer:
     def close(self) -> None:
         self._session.close()
 
-    def load_rows(self) -> None:
-        """Create the exact table, ordered by hour and first group column, the sampled table and the rollups."""
-        schema, row_count = self._schema, self._generator.total_row_count
-        sample = self._generator.sample_rows(200_000)
-        columns = [f"{schema.time_column} DateTime64(6, 'UTC') CODEC(T64, LZ4)"]
-        for column in schema.columns[1:]:
-            type_name = _TYPE_NAMES[column.type]
-            type_name = f"Nullable({type_name})" if sample[column.name].null_count else type_name
-            columns.append(f"{column.name} " + (f"LowCardinality({type_name})" if "String" in type_name else type_name))
-        hour = f"toStartOfHour({schema.time_column})"
-        engine = f"ENGINE = MergeTree PARTITION BY toDate({schema.time_column})"
+    def create_exact_table(self) -> None:
+        """The table is ordered by hour and first group column."""
+        schema = self._schema
         self._session.query(
-            f"CREATE TABLE {schema.name} ({', '.join(columns)}) {engine} ORDER BY ({hour}, {schema.group_columns[0]}) "
-            f"SETTINGS {_MERGE_SETTINGS}"
+            f"CREATE TABLE {schema.name} {self._format_definition()} "
+            f"ORDER BY (toStartOfHour({schema.time_column}), {schema.group_columns[0]}) SETTINGS {_MERGE_SETTINGS}"
         )
+
+    def insert_rows(self, batch: pa.Table) -> None:
+        self._session.query(f"INSERT INTO {self._schema.name} SELECT * FROM Python(batch)", tables={"batch": batch})
+
+    def merge_parts(self) -> None:
+        self._session.query(f"OPTIMIZE TABLE {self._schema.name} FINAL")
+
+    def _format_definition(self, *added_columns: str) -> str:
+        sample, columns = self._generator.sample_rows(200_000), []
+        for column in self._schema.columns:
+            type_name = _TYPE_NAMES.get(column.type, column.type_name)
+            type_name = f"Nullable({type_name})" if sample[column.name].null_count else type_name
+            type_name = f"LowCardinality({type_name})" if column.type is ColumnType.TEXT else type_name
+            columns.append(
+                f"{column.name} {type_name}" + " CODEC(T64, LZ4)" * (column.name == self._schema.time_column)
+            )
+        columns += added_columns
+        return f"({', '.join(columns)}) ENGINE = MergeTree PARTITION BY toDate({self._schema.time_column})"
+
+    def load_rows(self) -> None:
+        """Create the exact table, the sampled table and the rollups."""
+        schema, row_count = self._schema, self._generator.total_row_count
+        hour = f"toStartOfHour({schema.time_column})"
+        self.create_exact_table()
         for first_row in range(0, row_count, _INSERT_ROW_COUNT):
-            batch = self._generator.generate_batch(first_row, min(_INSERT_ROW_COUNT, row_count - first_row))
-            self._session.query(f"INSERT INTO {schema.name} SELECT * FROM Python(batch)", tables={"batch": batch})
-        self._session.query(f"OPTIMIZE TABLE {schema.name} FINAL")
+            self.insert_rows(self._generator.generate_batch(first_row, min(_INSERT_ROW_COUNT, row_count - first_row)))
+        self.merge_parts()
 
         # SAMPLE reads whole granules, so an hour's sample must span several of them.
         granule_row_count = min(8192, max(256, int(row_count * SAMPLE_RATE / 84 / 8)))
         self._session.query(
-            f"CREATE TABLE sampled ({', '.join(columns)}, sample_key UInt32) {engine} ORDER BY ({hour}, sample_key) "
+            f"CREATE TABLE sampled {self._format_definition('sample_key UInt32')} ORDER BY ({hour}, sample_key) "
             f"SAMPLE BY sample_key SETTINGS index_granularity = {granule_row_count}, {_MERGE_SETTINGS}"
         )
         self._session.query(

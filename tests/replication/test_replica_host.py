@@ -41,7 +41,7 @@ def list_segments(directory: Path) -> list[Path]:
 
 
 def list_store_files(directory: Path) -> list[Path]:
-    return sorted((directory / "shards/0/store").glob("*.parquet"))
+    return sorted((directory / "shards/0/store").glob("*.segment"))
 
 
 def flip_byte(path: Path, offset: int) -> None:
@@ -142,7 +142,7 @@ async def test_damaged_file_on_the_primary_is_repaired_and_blocks_no_other_repai
     shutil.rmtree(cluster.directory / follower)
     await cluster.start_nodes(follower)
     await cluster.wait_for_replication()
-    with pytest.raises(DraftmarkError, match=r"\.parquet"):
+    with pytest.raises(DraftmarkError, match=r"\.segment"):
         cluster.read_values(primary, await cluster.close_tick())
     assert await cluster.client.count_under_replicated_shards() == 1
     await cluster.verify_replicas()

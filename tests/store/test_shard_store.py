@@ -66,7 +66,7 @@ def test_tick_ranges_are_exact_through_checkpoints_compaction_and_restarts(tmp_p
         await checkpoint
         await store.checkpoint()
         assert store.unflushed_bytes == 0
-        assert len(list(tmp_path.glob("*.parquet"))) < 12
+        assert len(list(tmp_path.glob("*.segment"))) < 12
 
     asyncio.run(run())
 
@@ -76,11 +76,11 @@ def test_restart_resumes_from_the_checkpoint_and_deletes_unlisted_files(tmp_path
     write_segment(store, generate_rows(0, 100))
     durable_index, closed_tick = store.applied_index, store.closed_tick
     append_rows(store, generate_rows(100, 100))
-    (tmp_path / "interrupted.parquet").write_bytes(b"PAR1")
+    (tmp_path / "interrupted.segment").write_bytes(b"PAR1")
     store = open_store(tmp_path)
     assert (store.applied_index, store.durable_index, store.closed_tick) == (durable_index, durable_index, closed_tick)
     assert read_all_rows(store) == normalize_rows([generate_rows(0, 100)])
-    assert not (tmp_path / "interrupted.parquet").exists()
+    assert not (tmp_path / "interrupted.segment").exists()
 
 
 def test_failed_checkpoint_changes_nothing(tmp_path, monkeypatch):
@@ -120,10 +120,10 @@ def test_reader_pins_files_that_compaction_replaces(tmp_path):
         write_segment(store, generate_rows(index * 100, 100))
     reader = store.read_rows(SCHEMA, 0, store.closed_tick)
     write_segment(store, generate_rows(300, 100))
-    assert len(list(tmp_path.glob("*.parquet"))) == 4
+    assert len(list(tmp_path.glob("*.segment"))) == 4
     assert normalize_rows(reader).num_rows == 300
     del reader
-    assert len(list(tmp_path.glob("*.parquet"))) == 1
+    assert len(list(tmp_path.glob("*.segment"))) == 1
 
 
 def test_snapshot_survives_compaction_and_replaces_another_replica(tmp_path):
@@ -140,7 +140,7 @@ def test_snapshot_survives_compaction_and_replaces_another_replica(tmp_path):
     source.release_snapshot(paths)
     assert not any(path.exists() for path in paths)
     asyncio.run(target.install_snapshot(tmp_path / "staging"))
-    assert len(list((tmp_path / "target").glob("*.parquet"))) == 3
+    assert len(list((tmp_path / "target").glob("*.segment"))) == 3
     for store in (target, open_store(tmp_path / "target")):
         assert store.applied_index == index
         assert read_all_rows(store) == expected
@@ -150,14 +150,14 @@ def test_damaged_snapshot_is_not_installed(tmp_path):
     source, target = open_store(tmp_path / "source"), open_store(tmp_path / "target")
     write_segment(source, generate_rows(0, 1000))
     asyncio.run(source.export_snapshot())
-    (path,) = (tmp_path / "source").glob("*.parquet")
+    (path,) = (tmp_path / "source").glob("*.segment")
     path.write_bytes(path.read_bytes()[:50] + b"damage" + path.read_bytes()[56:])
     with pytest.raises(DraftmarkError, match="checksum"):
         asyncio.run(target.install_snapshot(tmp_path / "source"))
     assert target.applied_index == 0
 
 
-@pytest.mark.parametrize("pattern", ["MANIFEST", "*.parquet"])
+@pytest.mark.parametrize("pattern", ["MANIFEST", "*.segment"])
 @pytest.mark.parametrize("fault", ["delete", "truncate", "overwrite"])
 def test_damaged_directory_is_refused_at_open(tmp_path, pattern, fault):
     write_segment(open_store(tmp_path), generate_rows(0, 1000))
@@ -176,9 +176,9 @@ def test_no_flipped_bit_changes_the_rows_that_are_read(tmp_path):
     store = open_store(tmp_path)
     write_segment(store, generate_rows(0, 20, lane_count=3))
     expected = read_all_rows(store)
-    (path,) = tmp_path.glob("*.parquet")
+    (path,) = tmp_path.glob("*.segment")
     data = path.read_bytes()
-    page_bytes = len(data) - int.from_bytes(data[-8:-4], "little") - 8
+    page_bytes = len(data) - store._checkpoint.list_files()[0].info.footer_bytes
     flips = [(offset, bit) for offset in range(page_bytes) for bit in range(8)]
     error_count = 0
     for offset, bit in flips + [(offset, offset % 8) for offset in range(page_bytes, len(data))]:
@@ -199,7 +199,7 @@ def test_no_flipped_bit_changes_the_rows_that_are_read(tmp_path):
 def test_checkpoints_find_damage_that_no_query_reads(tmp_path, is_exported):
     store = open_store(tmp_path)
     write_segment(store, generate_rows(0, 1000))
-    (path,) = tmp_path.glob("*.parquet")
+    (path,) = tmp_path.glob("*.segment")
     path.write_bytes(path.read_bytes()[:50] + b"damage" + path.read_bytes()[56:])
     if is_exported:
         asyncio.run(store.export_snapshot())
@@ -232,7 +232,7 @@ def test_appended_columns_read_as_null(tmp_path):
     assert sum(chunk.num_rows for chunk in store.read_rows(wide_schema, 0, store.closed_tick, [])) == 90
 
 
-def test_extreme_values_and_large_dictionaries_survive_parquet(tmp_path):
+def test_extreme_values_and_large_dictionaries_survive_a_checkpoint(tmp_path):
     rows = generate_rows(0, 20_000, lane_count=50_000)
     costs = np.round(np.arange(20_000) * 0.37, 2)
     for index, special in enumerate([1.0, -0.0, 1.7e308, 5e-324, 0.1 + 0.2, 2.0**53 + 2]):
@@ -281,7 +281,7 @@ def test_retention_and_dropped_tables_delete_files(tmp_path):
     apply_command(store, DropRows(SCHEMA.table_id, retained_tick))
     asyncio.run(store.checkpoint())
     store = open_store(tmp_path)
-    assert len(list(tmp_path.glob("*.parquet"))) == 1
+    assert len(list(tmp_path.glob("*.segment"))) == 1
     assert store.count_rows(0, store.closed_tick) == {SCHEMA.table_id: 50}
     assert normalize_rows(store.read_rows(SCHEMA, retained_tick, store.closed_tick)).num_rows == 50
     with pytest.raises(DraftmarkError, match="retention"):
@@ -291,6 +291,6 @@ def test_retention_and_dropped_tables_delete_files(tmp_path):
     apply_command(store, DropRows(SCHEMA.table_id, None))
     write_segment(store, generate_rows(300, 10))
     assert store.count_rows(0, store.closed_tick) == {}
-    assert not list(tmp_path.glob("*.parquet"))
+    assert not list(tmp_path.glob("*.segment"))
     with pytest.raises(DraftmarkError, match="dropped"):
         read_all_rows(store)

@@ -3,7 +3,6 @@ import random
 import shutil
 
 import pyarrow.compute as pc
-import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
@@ -11,6 +10,7 @@ from draftmark.errors import DraftmarkError
 from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
 from draftmark.sql.aggregation import And, RangeCondition, TextCondition
 from draftmark.storage import checkpoints
+from draftmark.storage.checkpoints import open_checkpoint
 from draftmark.storage.commands import AddTombstone, OpenBatch, PurgeRows, Routing
 from tests.store.helpers import (
     SCHEMA,
@@ -95,8 +95,8 @@ def test_purging_removes_deleted_values_from_the_files(tmp_path):
         read_all_rows(store)
     assert store.is_purging
     asyncio.run(store.checkpoint())
-    (path,) = tmp_path.glob("*.parquet")
-    lanes = pq.read_table(path, read_dictionary=["column_1"])["column_1"].chunk(0)
+    (segment,) = open_checkpoint(tmp_path, store.shard_id, 0).segments[SCHEMA.table_id]
+    lanes = segment.read_column(SCHEMA, "lane")
     assert (lanes.dictionary.to_pylist(), store.is_purging) == (["lane-3"], False)
 
 

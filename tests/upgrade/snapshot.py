@@ -94,7 +94,7 @@ def fill_cluster(cluster: ClusterFile, session: Session, row_count: int) -> dict
     acknowledgement = session.post_rows("settled", REPLAYED_BATCH, idempotency_key="replayed").json()
     for table in ("settled", "streaming"):
         session.run_query(f"OPTIMIZE TABLE {table}")
-    poll_until(lambda: all(any(Path(node.data_directory).rglob("*.parquet")) for node in cluster.nodes))
+    poll_until(lambda: all(any(Path(node.data_directory).rglob("*.segment")) for node in cluster.nodes))
     session.run_query("DROP TABLE dropped")
     insert_rows("streaming", 4, row_count)
     delta_plan = explain_query()

@@ -118,9 +118,9 @@ def test_a_deletion_survives_restarts_and_the_loss_of_all_models_and_frees_the_d
 
             async def has_no_segments():
                 assert await count_exactly(run_sql) == 0
-                return not list(tmp_path.rglob("*.parquet"))
+                return not list(tmp_path.rglob("*.segment"))
 
-            assert list(tmp_path.rglob("*.parquet"))
+            assert list(tmp_path.rglob("*.segment"))
             await run_sql("TRUNCATE events")
             await wait_until(has_no_segments)
 

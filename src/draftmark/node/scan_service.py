@@ -17,10 +17,10 @@ from draftmark.node.replica_host import ReplicaHost
 from draftmark.query_budget import MemoryPoolError, QueryBudget, check_budget
 from draftmark.rpc import Empty, Method
 from draftmark.scan.aggregate import scan_rows
-from draftmark.scan.predicates import collect_columns, collect_input_columns
+from draftmark.scan.predicates import collect_columns, collect_input_columns, split_off_expressions
 from draftmark.scan.preview import Preview, collect_preview
 from draftmark.schema import TableSchema
-from draftmark.sql.aggregation import Aggregation, Predicate
+from draftmark.sql.aggregation import Aggregation
 from draftmark.storage.shard_store import ShardStore
 
 # A replica that has not closed the tick by then is behind, and the gateway asks another.
@@ -73,28 +73,36 @@ class _Scan:
         self._through_tick = store.find_split_tick(
             request.schema.table_id, request.after_tick, request.through_tick, request.max_row_count
         )
-        predicate, columns = _plan_read(request)
-        self._chunks = store.read_rows(request.schema, request.after_tick, self._through_tick, columns, predicate)
-        self._row_count = 0
+        self._row_counts: list[int] = []
+        operation = request.preview or request.aggregation
+        assert operation
+        column_predicate, remainder = split_off_expressions(operation.predicate)
+        self._operation = msgspec.structs.replace(operation, predicate=remainder)
+        self._chunks = store.read_rows(
+            request.schema,
+            request.after_tick,
+            self._through_tick,
+            _list_columns(self._operation),
+            column_predicate,
+            self._row_counts.append,
+        )
 
     def run(self) -> ScanResponse:
-        request = self._request
+        schema, operation = self._request.schema, self._operation
         start_time = time.monotonic()
-        if request.preview:
-            rows = collect_preview(request.schema, request.preview, self._count_chunks())
+        if isinstance(operation, Preview):
+            rows = collect_preview(schema, operation, self._read_chunks())
             payload = memoryview(encode_stream(rows))
-            if rows.num_rows == request.preview.limit and not request.preview.order:
-                self._through_tick = request.through_tick
+            if rows.num_rows == operation.limit and not operation.order:
+                self._through_tick = self._request.through_tick
         else:
-            assert request.aggregation
-            payload = memoryview(scan_rows(request.schema, request.aggregation, self._count_chunks()))
+            payload = memoryview(scan_rows(schema, operation, self._read_chunks()))
         duration_s = time.monotonic() - start_time
-        return ScanResponse(payload, len(payload), self._through_tick, self._row_count, duration_s, self._node_id)
+        return ScanResponse(payload, len(payload), self._through_tick, sum(self._row_counts), duration_s, self._node_id)
 
-    def _count_chunks(self) -> Iterator[pa.Table]:
+    def _read_chunks(self) -> Iterator[pa.Table]:
         check_budget()
         for chunk in self._chunks:
-            self._row_count += chunk.num_rows
             yield chunk
             check_budget()
 
@@ -165,11 +173,6 @@ def register_scan_service(context: ProcessContext, host: ReplicaHost) -> None:
     context.rpc_server.register(CANCEL_SCAN, service.cancel_scan)
 
 
-def _plan_read(request: ScanRequest) -> tuple[Predicate, list[str]]:
-    """Return the predicate of `request` and the columns that it needs: at least one, to carry the row count."""
-    if request.preview:
-        predicate, names = request.preview.predicate, set(request.preview.columns)
-    else:
-        assert request.aggregation
-        predicate, names = request.aggregation.predicate, collect_input_columns(request.aggregation)
-    return predicate, sorted(names | collect_columns(predicate)) or [request.schema.columns[0].name]
+def _list_columns(operation: Aggregation | Preview) -> list[str]:
+    names = set(operation.columns) if isinstance(operation, Preview) else collect_input_columns(operation)
+    return sorted(names | collect_columns(operation.predicate))

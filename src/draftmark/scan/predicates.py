@@ -1,5 +1,7 @@
 """Evaluation of predicates on Arrow values and rows."""
 
+from itertools import filterfalse
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -47,11 +49,22 @@ def list_conjuncts(predicate: Predicate) -> list[Predicate]:
     return [predicate]
 
 
+def order_conjuncts(predicate: Predicate) -> list[Predicate]:
+    """Return the conjuncts with the ranges first, since those need no dictionary and often leave few rows."""
+    return sorted(list_conjuncts(predicate), key=lambda conjunct: not isinstance(conjunct, RangeCondition))
+
+
 def list_column_conjuncts(predicate: Predicate, *columns: str | None) -> list[Predicate]:
     """Return the conjuncts that each select ranges or texts of just one of `columns`."""
     column_sets = [{column} for column in columns]
     conjuncts = list_conjuncts(predicate)
     return [item for item in conjuncts if collect_columns(item) in column_sets and not has_expressions(item)]
+
+
+def split_off_expressions(predicate: Predicate) -> tuple[And, And]:
+    """Return the conjuncts without expressions, which storage can evaluate and which raise no error, and the others."""
+    conjuncts = list_conjuncts(predicate)
+    return And(tuple(filterfalse(has_expressions, conjuncts))), And(tuple(filter(has_expressions, conjuncts)))
 
 
 def _match_ranges(condition: RangeCondition, numbers: np.ndarray) -> np.ndarray:

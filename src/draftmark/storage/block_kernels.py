@@ -39,7 +39,7 @@ def _is_scale_lossless(bits: np.ndarray, scale: int) -> bool:
 
 
 @create_kernel_decorator()
-def scale_doubles(bits: np.ndarray) -> int:
+def _scale_doubles(bits: np.ndarray) -> int:
     """Replace the bits of doubles by their products with the smallest lossless scale, and return it, or return 0."""
     for scale in DECIMAL_SCALES:
         if _is_scale_lossless(bits[:_SCALE_SAMPLE_COUNT], scale) and _is_scale_lossless(bits, scale):
@@ -50,28 +50,34 @@ def scale_doubles(bits: np.ndarray) -> int:
 
 
 @create_kernel_decorator(error_model="numpy")
-def _unscale_doubles(values: np.ndarray, scale: int) -> None:
+def unscale_doubles(values: np.ndarray, scale: int) -> None:
     for index in range(len(values)):
         values[index] = np.float64(values[index] / scale).view(np.int64)
 
 
 @create_kernel_decorator()
-def _write_values(output: np.ndarray, position: int, values: np.ndarray, flags: np.ndarray, is_double: bool) -> int:
-    """Write a column up to its dictionary. Values under NULL are replaced, so that they do not widen the run."""
+def _write_values(
+    output: np.ndarray, position: int, values: np.ndarray, flags: np.ndarray, is_double: bool
+) -> tuple[int, int, int]:
+    """Write a column up to its dictionary. Return the next position and the bounds of its integers, or (1, 0).
+
+    Values under NULL are replaced, so that they do not widen the run.
+    """
     if len(flags):
         first_valid = 0
         while first_valid < len(flags) and not flags[first_valid]:
             first_valid += 1
         if first_valid == len(flags):
-            return write_integer(output, position, -len(flags))
+            return write_integer(output, position, -len(flags)), 1, 0
         filler = values[first_valid]
         for index in range(len(values)):
             filler = values[index] if flags[index] else filler
             values[index] = filler
+    low, high = (1, 0) if is_double else find_bounds(values)
     position = write_integer(output, position, len(values))
-    position = write_integer(output, position, scale_doubles(values) if is_double else 0)
+    position = write_integer(output, position, _scale_doubles(values) if is_double else 0)
     position = write_run(output, position, flags) if len(flags) else write_constant_run(output, position, np.int64(1))
-    return write_run(output, position, values)
+    return write_run(output, position, values), low, high
 
 
 @create_kernel_decorator()
@@ -86,18 +92,20 @@ def _gather_values(values: np.ndarray, rows: np.ndarray) -> np.ndarray:
 @create_kernel_decorator()
 def encode_numbers(
     values: np.ndarray, is_valid: np.ndarray, is_double: bool, row_order: np.ndarray, bounds: np.ndarray
-) -> tuple[np.ndarray, np.ndarray]:
+) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Encode one column for each block; block i has the rows row_order[bounds[i]:bounds[i + 1]].
 
-    `is_valid` is empty if there are no NULLs. Return the bytes and the offset of each block in them.
+    `is_valid` is empty if there are no NULLs. Return the bytes, and each block's offset in them and value bounds.
     """
     output = np.empty(compute_max_bytes(len(row_order) * 9 // 8, 2 * len(bounds)), np.uint8)
     offsets = np.zeros(len(bounds), np.int64)
+    value_bounds = np.empty((len(bounds) - 1, 2), np.int64)
     for block in range(len(bounds) - 1):
         rows = row_order[bounds[block] : bounds[block + 1]]
         flags = _gather_values(is_valid, rows)
-        offsets[block + 1] = _write_values(output, offsets[block], _gather_values(values, rows), flags, is_double)
-    return output, offsets
+        result = _write_values(output, offsets[block], _gather_values(values, rows), flags, is_double)
+        offsets[block + 1], value_bounds[block, 0], value_bounds[block, 1] = result
+    return output, offsets, value_bounds
 
 
 @create_kernel_decorator()
@@ -136,7 +144,9 @@ def encode_text(
     lengths = np.empty(used_count, np.int64)
     for block in range(block_count):
         start, stop = bounds[block], bounds[block + 1]
-        position = _write_values(output, offsets[block], local_indices[start:stop], flags[start:stop], np.bool_(False))
+        position = _write_values(output, offsets[block], local_indices[start:stop], flags[start:stop], np.bool_(False))[
+            0
+        ]
         entries = used_entries[entry_bounds[block] : entry_bounds[block + 1]]
         if len(entries):
             for index, entry in enumerate(entries):
@@ -152,7 +162,7 @@ def encode_text(
 
 
 @create_kernel_decorator()
-def _read_values(data: np.ndarray, position: int, values: np.ndarray, flags: np.ndarray) -> tuple[int, int]:
+def read_values(data: np.ndarray, position: int, values: np.ndarray, flags: np.ndarray) -> tuple[int, int]:
     """Read a column up to its dictionary. Return the next position, and the scale that doubles still have."""
     signed_count = read_integer(data, position)
     if abs(signed_count) != len(values) or not signed_count:
@@ -190,9 +200,9 @@ def decode_column(
         signed_count = read_integer(data, position)
         stop = start + abs(signed_count)
         block_values = values[start:stop]
-        position, scale = _read_values(data, np.int64(position), block_values, flags[start:stop])
+        position, scale = read_values(data, np.int64(position), block_values, flags[start:stop])
         if scale:
-            _unscale_doubles(block_values, scale)
+            unscale_doubles(block_values, scale)
         if is_text and signed_count > 0:
             added_count = read_integer(data, position)
             low, high = find_bounds(block_values)

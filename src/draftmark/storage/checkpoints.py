@@ -14,7 +14,6 @@ import pyarrow as pa
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
 from draftmark.storage.batch_archive import BatchArchive, merge_archives, write_archive
-from draftmark.storage.column_buffers import combine_column
 from draftmark.storage.commands import AddTombstone
 from draftmark.storage.data_files import DataFile, FileInfo, create_file_name
 from draftmark.storage.files import create_directory, sync_directory
@@ -33,10 +32,10 @@ from draftmark.storage.segments import Segment
 from draftmark.storage.shard_state import MAX_TICK, RowBlock, ShardState
 
 SNAPSHOT_MANIFEST_SUFFIX = ".manifest"
-MAX_CHUNK_ROW_COUNT = 1 << 20
-MAX_CHUNK_BYTES = 64 << 20
-# Files of at least these sizes are never rewritten, so sustained ingest writes each row to Parquet once.
-FULL_SEGMENT_BYTES = 16 << 20
+MAX_FLUSH_ROW_COUNT = 1 << 21
+MAX_FLUSH_BYTES = 64 << 20
+# Files of at least these sizes are never rewritten, so sustained ingest writes each row to a segment once.
+FULL_SEGMENT_BYTES = 64 << 20
 FULL_ARCHIVE_RECORD_COUNT = 250_000
 MERGE_FILE_COUNT = 4
 # Opening verifies every footer, and the whole contents of the newest files up to this size.
@@ -124,7 +123,8 @@ def write_checkpoint(
         dropped_tick = state.dropped_ticks.get(table_id, 0)
         retained = [segment for segment in previous.segments.get(table_id, []) if segment.last_tick > dropped_tick]
         new_blocks = new_rows[table_id][1] if table_id in new_rows else []
-        for blocks in split_blocks([block for block in new_blocks if block.tick > dropped_tick]):
+        new_blocks = [block for block in new_blocks if block.tick > dropped_tick]
+        for blocks in split_blocks(new_blocks, MAX_FLUSH_ROW_COUNT, MAX_FLUSH_BYTES):
             ticks = expand_block_ticks(blocks)
             retained.append(write_segment(directory, schema, partial(decode_block_column, schema, blocks), ticks))
         while merged := _select_merge(retained, lambda segment: segment.info.decoded_bytes, FULL_SEGMENT_BYTES):
@@ -160,13 +160,13 @@ def write_checkpoint(
     return checkpoint
 
 
-def split_blocks(blocks: Sequence[RowBlock]) -> Iterator[Sequence[RowBlock]]:
+def split_blocks(blocks: Sequence[RowBlock], max_row_count: int, max_bytes: int) -> Iterator[Sequence[RowBlock]]:
     """Yield consecutive runs of `blocks` that are small enough to decode at once."""
     start = row_count = size_bytes = 0
     for stop, block in enumerate(blocks, 1):
         row_count += block.row_count
         size_bytes += block.size_bytes
-        if row_count >= MAX_CHUNK_ROW_COUNT or size_bytes >= MAX_CHUNK_BYTES or stop == len(blocks):
+        if row_count >= max_row_count or size_bytes >= max_bytes or stop == len(blocks):
             yield blocks[start:stop]
             start, row_count, size_bytes = stop, 0, 0
 
@@ -225,8 +225,11 @@ def _select_merge(files: list[FileT], get_size: Callable[[FileT], int], full_siz
 
 
 def _merge_segments(directory: Path, schema: TableSchema, segments: Sequence[Segment], dropped_tick: int) -> Segment:
-    tables, tick_arrays = zip(*(segment.read_all(schema) for segment in segments), strict=True)
-    rows, ticks = pa.concat_tables(tables), np.concatenate(tick_arrays)
-    if segments[0].first_tick <= dropped_tick:
-        rows, ticks = rows.filter(ticks > dropped_tick), ticks[ticks > dropped_tick]
-    return write_segment(directory, schema, lambda name: combine_column(rows[name]), ticks)
+    ticks = np.concatenate([segment.read_ticks(schema) for segment in segments])
+    is_retained = ticks > dropped_tick
+
+    def read_column(name: str) -> pa.Array:
+        array = pa.concat_arrays([segment.read_column(schema, name) for segment in segments])
+        return array if is_retained.all() else array.filter(is_retained)
+
+    return write_segment(directory, schema, read_column, ticks[is_retained])

@@ -4,10 +4,12 @@ import errno
 import os
 import secrets
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import xxhash
 
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -37,21 +39,47 @@ class DataFile:
     def _create_error(self, cause: object) -> DraftmarkError:
         return DraftmarkError(ErrorCode.CORRUPT_DATA, f"file {self.path} is damaged: {cause}")
 
-    def read_ranges(self, ranges: Iterable[tuple[int, int, int]]) -> Iterator[bytes]:
-        """Yield the verified bytes of each (offset, size_bytes, checksum)."""
+    @contextmanager
+    def _open_file(self) -> Iterator[int]:
         try:
-            with self.path.open("rb", buffering=0) as file:
+            with open(self.path, "rb", buffering=0) as file:
                 if (actual_size := os.fstat(file.fileno()).st_size) != self.info.size_bytes:
                     raise self._create_error(f"it has {actual_size} bytes, expected {self.info.size_bytes}")
-                for offset, size_bytes, checksum in ranges:
-                    data = os.pread(file.fileno(), size_bytes, offset)
-                    if xxhash.xxh3_64_intdigest(data) != checksum:
-                        raise self._create_error(f"checksum mismatch in the {size_bytes} bytes at offset {offset}")
-                    yield data
+                yield file.fileno()
         except OSError as error:
             if error.errno in (errno.ENOENT, errno.EIO):
                 raise self._create_error(error.strerror) from None
             raise
+
+    def _verify_bytes(self, data: bytes | memoryview, offset: int, checksum: int) -> None:
+        if xxhash.xxh3_64_intdigest(data) != checksum:
+            raise self._create_error(f"checksum mismatch in the {len(data)} bytes at offset {offset}")
+
+    def read_ranges(self, ranges: Iterable[tuple[int, int, int]]) -> Iterator[bytes]:
+        """Yield the verified bytes of each (offset, size_bytes, checksum)."""
+        with self._open_file() as descriptor:
+            for offset, size_bytes, checksum in ranges:
+                self._verify_bytes(data := os.pread(descriptor, size_bytes, offset), offset, checksum)
+                yield data
+
+    def read_pages(
+        self, starts: Sequence[int], stops: Sequence[int], page_bytes: int, checksums: Sequence[int]
+    ) -> tuple[np.ndarray, int]:
+        """Read and verify the pages of the body that cover the ascending byte ranges [starts[i], stops[i]).
+
+        Return a buffer, whose other bytes are arbitrary, and its offset in the file.
+        """
+        body_bytes = self.info.size_bytes - self.info.footer_bytes
+        starts = [start - start % page_bytes for start in starts]
+        stops = [min(stop + -stop % page_bytes, body_bytes) for stop in stops]
+        buffer = np.empty(stops[-1] - starts[0], np.uint8)
+        with self._open_file() as descriptor:
+            for start, stop in zip(starts, stops, strict=True):
+                pages = buffer.data[start - starts[0] : stop - starts[0]]
+                os.preadv(descriptor, [pages], start)
+                for offset in range(start, stop, page_bytes):
+                    self._verify_bytes(pages[offset - start :][:page_bytes], offset, checksums[offset // page_bytes])
+        return buffer, starts[0]
 
     def read_range(self, offset: int, size_bytes: int, checksum: int) -> bytes:
         (data,) = self.read_ranges([(offset, size_bytes, checksum)])

@@ -19,7 +19,7 @@ from draftmark.storage.shard_state import ShardState
 
 MANIFEST_NAME = "MANIFEST"
 TEMPORARY_MANIFEST_NAME = "MANIFEST.tmp"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # Format 1 is a subset: its segments are all Parquet files.
 _MAGIC = b"DMSTORE\0"
 _HEADER = struct.Struct("<8sQQ")
 
@@ -51,9 +51,9 @@ def read_manifest(path: Path, shard_id: int) -> Manifest:
     # The version seeds the checksum, which distinguishes a damaged version field from a newer format.
     if magic != _MAGIC or checksum != xxhash.xxh3_64_intdigest(body, version):
         raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"manifest {path} has a checksum mismatch")
-    if version != FORMAT_VERSION:
+    if version > FORMAT_VERSION:
         raise DraftmarkError(
-            ErrorCode.UNSUPPORTED, f"manifest {path} has format version {version}, expected {FORMAT_VERSION}"
+            ErrorCode.UNSUPPORTED, f"manifest {path} has format version {version}, expected at most {FORMAT_VERSION}"
         )
     manifest = msgspec.msgpack.decode(body, type=Manifest)
     if manifest.shard_id != shard_id:

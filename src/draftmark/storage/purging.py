@@ -8,11 +8,11 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from draftmark.schema import TableSchema
-from draftmark.storage.column_buffers import combine_column
+from draftmark.sql.arrays import create_table
 from draftmark.storage.commands import AddTombstone
 from draftmark.storage.segment_writer import write_segment
 from draftmark.storage.segments import Segment
-from draftmark.storage.tombstones import find_live_rows, widen_schema
+from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
 
 
 def purge_segments(
@@ -40,11 +40,12 @@ def purge_segments(
 def _rewrite_segment(
     directory: Path, schema: TableSchema, segment: Segment, tombstones: Sequence[AddTombstone]
 ) -> Segment:
-    rows, ticks = segment.read_all(schema)
+    ticks, names = segment.read_ticks(schema), add_tombstone_columns([], tombstones)
+    rows = create_table([segment.read_column(schema, name) for name in names], names, len(ticks))
     is_live = find_live_rows(tombstones, rows, ticks)
 
     def read_column(name: str) -> pa.Array:
-        array = combine_column(rows[name]).filter(is_live)
+        array = segment.read_column(schema, name).filter(is_live)
         if not pa.types.is_dictionary(array.type):
             return array
         codes = array.indices.dictionary_encode()  # The old dictionary has the deleted texts.

@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
+from draftmark.sql.arrays import create_table
 from draftmark.storage.block_kernels import decode_column, encode_numbers, encode_text
 from draftmark.storage.column_buffers import combine_column, view_column
 from draftmark.storage.shard_state import RowBlock
@@ -24,7 +25,7 @@ def encode_blocks(rows: pa.Table, row_order: np.ndarray, bounds: np.ndarray) -> 
     for column in rows.columns:
         values, is_valid, text_offsets, text_bytes = view_column(combine_column(column))
         if text_offsets is None or text_bytes is None:
-            output, offsets = encode_numbers(values, is_valid, column.type == pa.float64(), row_order, bounds)
+            output, offsets, _ = encode_numbers(values, is_valid, column.type == pa.float64(), row_order, bounds)
         else:
             output, offsets = encode_text(values, is_valid, text_offsets, text_bytes, row_order, bounds)
         output_view = output.data
@@ -39,9 +40,8 @@ def expand_block_ticks(blocks: Sequence[RowBlock]) -> np.ndarray:
 
 
 def decode_blocks(schema: TableSchema, blocks: Sequence[RowBlock], column_names: Sequence[str]) -> pa.Table:
-    return pa.Table.from_arrays(
-        [decode_block_column(schema, blocks, name) for name in column_names], list(column_names)
-    )
+    arrays = [decode_block_column(schema, blocks, name) for name in column_names]
+    return create_table(arrays, column_names, sum(block.row_count for block in blocks))
 
 
 def decode_block_column(schema: TableSchema, blocks: Sequence[RowBlock], column_name: str) -> pa.Array:

@@ -7,58 +7,67 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.parquet as pq
 import xxhash
+import zstandard
 
 from draftmark.schema import TableSchema
 from draftmark.sorting import sort_by_key
-from draftmark.storage.block_kernels import scale_doubles
+from draftmark.storage.block_kernels import encode_numbers
 from draftmark.storage.column_buffers import view_column
 from draftmark.storage.data_files import write_data_file
-from draftmark.storage.segments import SCALES_KEY, TICK_COLUMN, Segment, SegmentInfo, get_parquet_name
+from draftmark.storage.segment_format import (
+    FORMAT_VERSION,
+    PAGE_BYTES,
+    SEGMENT_SUFFIX,
+    SLICE_ENTRY_COUNT,
+    Footer,
+    StoredColumn,
+)
+from draftmark.storage.segments import Segment, SegmentInfo
 
-ROW_GROUP_ROW_COUNT = 32_768
-# Parquet repeats an Arrow dictionary in every row group, so larger ones are rebuilt per row group.
-_MAX_SHARED_DICTIONARY_SIZE = 4096
+ROW_GROUP_ROW_COUNT = 4096  # A decoded column of a row group fits in the first-level cache.
+# A larger dictionary is ordered by first use, so that a few row groups need only a few of its slices.
+_MAX_UNORDERED_ENTRY_COUNT = 32_768
 
 
 def write_segment(
     directory: Path, schema: TableSchema, read_column: Callable[[str], pa.Array], ticks: np.ndarray
 ) -> Segment:
     """Write rows that are in arrival order for each key. Reading one column at a time bounds the working memory."""
-    names = {column.name: get_parquet_name(index) for index, column in enumerate(schema.columns)}
     key_name = schema.placement_column
-    arrays, scales = {}, {}
-    row_order = time_bounds = None
-    decoded_bytes = 0
-    for name in sorted(names, key=lambda name: name != key_name):
+    body, columns = bytearray(), {}
+    row_order = np.arange(len(ticks), dtype=np.uint32)
+    time_bounds, decoded_bytes = None, 0
+    for name in sorted((column.name for column in schema.columns), key=lambda name: name != key_name):
         array = read_column(name)
         decoded_bytes += array.nbytes
         if name == key_name:
-            row_order = _order_rows_by_key(array)
+            array, row_order = _order_rows_by_key(array)
         if name == schema.time_column:
             time_bounds = _find_bounds(array)
-        array, scale = _narrow_array(array)
-        if scale:
-            scales[names[name]] = scale
-        arrays[names[name]] = array if row_order is None else pc.take(array, row_order, boundscheck=False)
-    columns = {name: arrays[name] for name in names.values()}
-    columns[TICK_COLUMN] = pa.array(ticks if row_order is None else ticks.take(row_order))
-
-    statistics_names = [names[name] for name in (schema.time_column, key_name) if name]
-    contents = _encode_parquet(pa.record_batch(columns), statistics_names, scales)
-    parquet_footer_bytes = int.from_bytes(contents[-8:-4], "little") + 8
-    footer = _encode_chunk_checksums(contents) + contents[-parquet_footer_bytes:]
-    file = write_data_file(directory, ".parquet", contents[:-parquet_footer_bytes], footer)
-    return Segment(file, SegmentInfo(file.info, len(names), decoded_bytes, _count_ticks(ticks), time_bounds))
+        columns[name] = _append_column(body, array, row_order, is_sorted=name == key_name)
+    tick_indices, tick_counts = _index_ticks(ticks)
+    stored = [*(columns[column.name] for column in schema.columns), _append_column(body, tick_indices, row_order)]
+    contents = memoryview(body)
+    checksums = [xxhash.xxh3_64_intdigest(contents[at : at + PAGE_BYTES]) for at in range(0, len(body), PAGE_BYTES)]
+    footer = Footer(FORMAT_VERSION, len(ticks), ROW_GROUP_ROW_COUNT, _view_bytes(np.array(checksums, "<u8")), stored)
+    file = write_data_file(directory, SEGMENT_SUFFIX, contents, msgspec.msgpack.encode(footer))
+    return Segment(file, SegmentInfo(file.info, len(columns), decoded_bytes, tick_counts, time_bounds))
 
 
-def _order_rows_by_key(keys: pa.Array) -> np.ndarray:
-    """Return the stable order of rows by key, with NULLs last."""
+def _view_bytes(array: np.ndarray) -> memoryview:
+    return array.data.cast("B")
+
+
+def _order_rows_by_key(keys: pa.Array) -> tuple[pa.Array, np.ndarray]:
+    """Return `keys`, with a sorted dictionary if they are texts, and the stable order of rows, with NULLs last."""
     encoded = keys.dictionary_encode()
-    ranks = pc.rank(encoded.dictionary, tiebreaker="first").cast(pa.int32())
-    labels = ranks.take(encoded.indices).fill_null(len(ranks) + 1)
-    return sort_by_key(labels.to_numpy(zero_copy_only=False, writable=True), len(ranks) + 2)[0].view(np.uint32)
+    order = pc.array_sort_indices(encoded.dictionary)
+    ranks = pc.inverse_permutation(order.cast(pa.int32())).take(encoded.indices)
+    labels = ranks.fill_null(len(order)).to_numpy(zero_copy_only=False, writable=True)
+    if pa.types.is_dictionary(keys.type):
+        keys = pa.DictionaryArray.from_arrays(ranks, encoded.dictionary.take(order), safe=False)
+    return keys, sort_by_key(labels, len(order) + 1)[0].view(np.uint32)
 
 
 def _find_bounds(array: pa.Array) -> tuple[int, int]:
@@ -66,66 +75,41 @@ def _find_bounds(array: pa.Array) -> tuple[int, int]:
     return bounds["min"].value, bounds["max"].value
 
 
-def _narrow_array(array: pa.Array) -> tuple[pa.Array, int]:
-    """Return numbers as 32-bit or 64-bit integers where that is lossless, and the scale of doubles, or 0."""
-    if array.type not in (pa.int64(), pa.float64()) or array.offset:
-        return array, 0
-    values, scale = view_column(array).values, 0
-    if array.type == pa.float64():
-        values = values.copy()
-        if not (scale := scale_doubles(values)):
-            return array, 0
-    if values.min() >= -(2**31) and values.max() < 2**31:
-        values = values.astype(np.int32)
-    buffers = [array.buffers()[0], pa.py_buffer(values)]
-    return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(array), buffers, array.null_count), scale
+def _append_column(body: bytearray, array: pa.Array, row_order: np.ndarray, is_sorted: bool = False) -> StoredColumn:
+    is_text = pa.types.is_dictionary(array.type)
+    if is_text and not is_sorted and len(array.dictionary) > _MAX_UNORDERED_ENTRY_COUNT:
+        codes = array.indices.take(row_order).dictionary_encode()
+        array = pa.DictionaryArray.from_arrays(codes.indices, array.dictionary.take(codes.dictionary), safe=False)
+        row_order = np.arange(len(array), dtype=np.uint32)
+    values, is_valid, _, _ = view_column(array)
+    starts = np.append(np.arange(0, len(array), ROW_GROUP_ROW_COUNT), len(array))
+    output, offsets, bounds = encode_numbers(values, is_valid, array.type == pa.float64(), row_order, starts)
+    body += bytes(-len(body) % 8)
+    column = StoredColumn(_view_bytes(offsets + len(body)), _view_bytes(bounds), array.null_count > 0)
+    body += output.data[: offsets[-1]]
+    return _append_dictionary(body, column, array, is_sorted) if is_text else column
 
 
-def _encode_parquet(batch: pa.RecordBatch, statistics_names: list[str], scales: dict[str, int]) -> memoryview:
-    fields, encodings, compressions = [], {}, {}
-    for field, array in zip(batch.schema, batch.columns, strict=True):
-        compressions[field.name] = "zstd"
-        if pa.types.is_floating(field.type):
-            encodings[field.name] = "BYTE_STREAM_SPLIT"
-        elif field.name == TICK_COLUMN:
-            encodings[field.name] = "DELTA_BINARY_PACKED"
-        elif not pa.types.is_dictionary(field.type):
-            encodings[field.name], compressions[field.name] = "DELTA_BINARY_PACKED", "none"
-        elif len(array.dictionary) > _MAX_SHARED_DICTIONARY_SIZE:
-            field = field.with_type(pa.string())
-        fields.append(field.with_nullable(array.null_count > 0))
-    file_schema = pa.schema(fields)
-    sink = pa.BufferOutputStream()
-    with pq.ParquetWriter(
-        sink,
-        file_schema,
-        compression=compressions,
-        use_dictionary=[name for name in file_schema.names if name not in encodings],
-        column_encoding=encodings,
-        write_statistics=statistics_names,
-        write_page_checksum=True,
-        write_batch_size=ROW_GROUP_ROW_COUNT,
-        store_schema=False,
-    ) as writer:
-        writer.add_key_value_metadata({SCALES_KEY: msgspec.json.encode(scales)})
-        for start in range(0, len(batch), ROW_GROUP_ROW_COUNT):
-            writer.write_batch(batch.slice(start, ROW_GROUP_ROW_COUNT).cast(file_schema))
-    return memoryview(sink.getvalue())
+def _append_dictionary(body: bytearray, column: StoredColumn, array: pa.Array, is_sorted: bool) -> StoredColumn:
+    _, _, text_offsets, text_bytes = view_column(array)
+    assert text_offsets is not None and text_bytes is not None
+    compressor, slice_offsets, slice_bounds = zstandard.ZstdCompressor(level=1), [len(body)], []
+    for start in range(0, len(array.dictionary), SLICE_ENTRY_COUNT):
+        offsets = text_offsets[start : start + SLICE_ENTRY_COUNT + 1]
+        lengths, texts = np.diff(offsets), text_bytes[offsets[0] : offsets[-1]].tobytes()
+        body += compressor.compress(lengths.tobytes() + texts)
+        slice_offsets.append(len(body))
+        if is_sorted:
+            slice_bounds.append((texts[: lengths[0]], texts[len(texts) - lengths[-1] :]))
+    return msgspec.structs.replace(
+        column, entry_count=len(array.dictionary), slice_offsets=slice_offsets, slice_bounds=slice_bounds
+    )
 
 
-def _encode_chunk_checksums(contents: memoryview) -> bytes:
-    """Return the offset, size and checksum of every column chunk. Parquet's own checksums omit the page headers."""
-    metadata = pq.read_metadata(pa.BufferReader(contents))
-    entries = []
-    for row_group in map(metadata.row_group, range(metadata.num_row_groups)):
-        for chunk in map(row_group.column, range(metadata.num_columns)):
-            offset, size_bytes = chunk.dictionary_page_offset or chunk.data_page_offset, chunk.total_compressed_size
-            entries.append((offset, size_bytes, xxhash.xxh3_64_intdigest(contents[offset : offset + size_bytes])))
-    return np.array(entries, "<u8").tobytes()
-
-
-def _count_ticks(ticks: np.ndarray) -> bytes:
+def _index_ticks(ticks: np.ndarray) -> tuple[pa.Array, bytes]:
+    """Return the index of each row's tick among the distinct ticks, and `SegmentInfo.tick_counts`."""
     runs = pc.run_end_encode(ticks)
-    distinct_ticks, positions = np.unique(runs.values, return_inverse=True)
-    row_counts = np.bincount(positions, np.diff(runs.run_ends, prepend=0))
-    return np.column_stack([distinct_ticks, row_counts.astype(np.int64)]).astype("<i8").tobytes()
+    distinct_ticks, indices = np.unique(runs.values, return_inverse=True)
+    run_lengths = np.diff(runs.run_ends, prepend=0)
+    tick_counts = np.column_stack([distinct_ticks, np.bincount(indices, run_lengths).astype(np.int64)])
+    return pa.array(np.repeat(indices, run_lengths)), tick_counts.astype("<i8").tobytes()

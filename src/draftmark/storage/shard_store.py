@@ -7,11 +7,15 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.query_budget import check_budget
+from draftmark.scan.predicates import collect_columns, match_rows, order_conjuncts
 from draftmark.schema import TableSchema
-from draftmark.sql.aggregation import Predicate
+from draftmark.sql.aggregation import And, Predicate
+from draftmark.sql.arrays import filter_table
 from draftmark.storage.checkpoints import (
     SNAPSHOT_MANIFEST_SUFFIX,
     Checkpoint,
@@ -33,6 +37,9 @@ from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, 
 # Flushed blocks stay in memory this long, so that delta models never have to read a segment.
 RECENT_ROWS_US = 4_000_000
 MAX_RECENT_BYTES = 64 << 20
+MAX_CHUNK_ROW_COUNT = 1 << 19
+MAX_CHUNK_BYTES = 16 << 20
+_ALL_ROWS = And()
 
 
 @dataclass
@@ -141,7 +148,7 @@ class ShardStore:
                 row_count = sum(each.count_live_rows(schema, after_tick, through_tick, tombstones) for each in segments)
                 if not tombstones:
                     return row_count + sum(block.row_count for block in blocks)
-                return row_count + sum(map(len, _read_blocks(schema, blocks, [schema.columns[0].name], tombstones)))
+                return row_count + sum(map(len, _read_blocks(schema, blocks, [], _ALL_ROWS, tombstones)))
 
         return count_rows
 
@@ -160,29 +167,29 @@ class ShardStore:
         after_tick: int,
         through_tick: int,
         columns: Sequence[str] | None = None,
-        predicate: Predicate | None = None,
+        predicate: Predicate = _ALL_ROWS,
+        add_read_rows: Callable[[int], object] = lambda row_count: None,
     ) -> Iterator[pa.Table]:
         """Return the rows in (after_tick, through_tick] as non-empty chunks of one Arrow array per column.
 
         The iterator pins its files and may be consumed in any thread. The order of rows differs between replicas.
-        `predicate` only skips data that cannot match; the caller still filters. The rows of the first
-        `schema.deletion_count` tombstones are omitted.
+        Only rows that match `predicate`, which has no expression, and none of the first `schema.deletion_count`
+        tombstones are returned. `add_read_rows` receives the numbers of rows that pruning could not skip.
         """
         self._check_readable(schema, after_tick, through_tick)
         segments, blocks = self._select_rows(schema.table_id, after_tick, through_tick)
         tombstones = self._select_tombstones(schema)
         column_names = [column.name for column in schema.columns] if columns is None else list(columns)
         schema = widen_schema(schema, tombstones)
-        # A table without columns cannot be built with a row count, but it keeps its row count when they are removed.
-        read_names = column_names or [schema.columns[0].name]
 
         def generate_chunks() -> Iterator[pa.Table]:
             with self._detect_damage():
                 for segment in segments:
-                    for chunk in segment.read_rows(schema, after_tick, through_tick, read_names, predicate, tombstones):
-                        yield chunk.select(column_names)
-                for chunk in _read_blocks(schema, blocks, read_names, tombstones):
-                    yield chunk.select(column_names)
+                    yield from segment.read_rows(
+                        schema, after_tick, through_tick, column_names, predicate, tombstones, add_read_rows
+                    )
+                add_read_rows(sum(block.row_count for block in blocks))
+                yield from _read_blocks(schema, blocks, column_names, predicate, tombstones)
 
         return generate_chunks()
 
@@ -311,12 +318,23 @@ def _list_tombstone_ids(state: ShardState) -> set[tuple[str, int]]:
 
 
 def _read_blocks(
-    schema: TableSchema, blocks: Sequence[RowBlock], column_names: Sequence[str], tombstones: Sequence[AddTombstone]
+    schema: TableSchema,
+    blocks: Sequence[RowBlock],
+    column_names: Sequence[str],
+    predicate: Predicate,
+    tombstones: Sequence[AddTombstone],
 ) -> Iterator[pa.Table]:
-    for run in split_blocks(blocks):
+    for run in split_blocks(blocks, MAX_CHUNK_ROW_COUNT, MAX_CHUNK_BYTES):
+        is_match = np.ones(sum(block.row_count for block in run), np.bool_)
+        for conjunct in order_conjuncts(predicate):
+            check_budget()
+            if is_match.any():
+                is_match &= match_rows(conjunct, decode_blocks(schema, run, sorted(collect_columns(conjunct))))
+        if not is_match.any():
+            continue
         selected = [each for each in tombstones if each.through_tick >= run[0].tick]
         rows = decode_blocks(schema, run, add_tombstone_columns(column_names, selected))
         if selected:
-            rows = rows.filter(find_live_rows(selected, rows, expand_block_ticks(run)))
-        if rows.num_rows:
-            yield rows
+            is_match &= find_live_rows(selected, rows, expand_block_ticks(run))
+        if is_match.any():
+            yield filter_table(rows.select(column_names), is_match)

@@ -1,0 +1,256 @@
+"""One read of a segment file. Each condition narrows a selection of rows, and only selected rows are materialized."""
+
+import math
+import operator
+from collections.abc import Iterator, Sequence
+from functools import reduce
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import zstandard
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.query_budget import check_budget
+from draftmark.scan.predicates import collect_columns, match_rows, match_values, order_conjuncts
+from draftmark.schema import TableSchema
+from draftmark.sql.aggregation import And, ExpressionCondition, Or, Predicate, RangeCondition, TextCondition
+from draftmark.sql.arrays import create_table
+from draftmark.storage.data_files import DataFile
+from draftmark.storage.pruning import can_match
+from draftmark.storage.segment_format import FORMAT_VERSION, PAGE_BYTES, SLICE_ENTRY_COUNT, Footer
+from draftmark.storage.segment_kernels import compute_ordinal, decode_rows, filter_rows
+from draftmark.storage_types import ARROW_TYPES, StorageType
+
+_FOOTER_DECODER = msgspec.msgpack.Decoder(Footer)
+_TICK_COLUMN_INDEX = -1
+_MIN_INTEGER, _MAX_INTEGER = -(2**63), 2**63 - 1
+_FILTER_VALUE_COUNT = 1 << 20  # Decoded at a time for a condition that has no kernel.
+_NO_LOOKUP = np.empty(0, np.uint8)
+
+
+class SegmentReader:
+    """`ticks` are the segment's distinct ticks. A `groups` argument is an ascending array of row group indices."""
+
+    def __init__(self, file: DataFile, schema: TableSchema, ticks: np.ndarray) -> None:
+        footer = _FOOTER_DECODER.decode(file.read_footer())
+        if footer.version != FORMAT_VERSION:
+            message = f"segment {file.path} has format version {footer.version}, expected {FORMAT_VERSION}"
+            raise DraftmarkError(ErrorCode.UNSUPPORTED, message)
+        self._file = file
+        self._schema = schema
+        self._ticks = ticks
+        self._columns = footer.columns
+        self._column_indices = {each.name: index for index, each in enumerate(schema.columns[: len(self._columns) - 1])}
+        self._page_checksums = footer.page_checksums.cast("Q")
+        starts = np.arange(0, footer.row_count, footer.group_row_count)
+        self._sizes = np.minimum(footer.row_count - starts, footer.group_row_count)
+        self._counts = self._sizes.copy()
+        self._rows = np.empty((len(starts), footer.group_row_count), np.uint16)
+        self._dictionaries: dict[int, tuple[range, pa.Array]] = {}  # By column index: the slices that were last read.
+        self._matching_entries: dict[TextCondition, np.ndarray] = {}  # Kept from pruning for filtering.
+
+    def select_rows(self, predicate: Predicate, after_tick: int, through_tick: int) -> int:
+        """Prune row groups by every condition, and then filter their rows. Return how many rows were candidates."""
+        conjuncts = order_conjuncts(predicate)
+        for conjunct in conjuncts:
+            self._counts *= self._find_candidates(conjunct)
+        first_index, end_index = self._ticks.searchsorted([after_tick, through_tick], "right").tolist()
+        if end_index - first_index < len(self._ticks):
+            self._filter_by_values(_TICK_COLUMN_INDEX, np.arange(first_index, end_index), matches_null=False)
+        candidate_count = int(self._counts.sum())
+        for conjunct in [each for each in conjuncts if not self._filter_encoded_rows(each)]:
+            self._filter_decoded_rows(conjunct)
+        return candidate_count
+
+    def read_chunks(
+        self, column_names: Sequence[str], needs_ticks: bool, max_row_count: int
+    ) -> Iterator[tuple[pa.Table, np.ndarray]]:
+        """Yield the selected rows, about `max_row_count` at a time, with their ticks if `needs_ticks`."""
+        for groups in self._split_groups(max_row_count):
+            ticks = self._ticks[:0]
+            if needs_ticks:
+                ticks = self._ticks.take(self._decode_column(_TICK_COLUMN_INDEX, StorageType.BIGINT, groups))
+            yield self._decode_table(column_names, groups), ticks
+
+    def _split_groups(self, max_row_count: int) -> list[np.ndarray]:
+        groups = np.flatnonzero(self._counts)
+        ends = np.cumsum(self._counts[groups])
+        if not len(groups) or ends[-1] <= max_row_count:
+            return [groups] if len(groups) else []
+        chunk_numbers = (ends - 1) * math.ceil(ends[-1] / max_row_count) // ends[-1]
+        return np.split(groups, np.flatnonzero(np.diff(chunk_numbers)) + 1)
+
+    def _is_double(self, name: str) -> bool:
+        return self._schema.get_column(name).storage_type is StorageType.DOUBLE
+
+    def _get_bounds(self, index: int) -> np.ndarray:
+        return np.frombuffer(self._columns[index].bounds, np.int64).reshape(-1, 2).T
+
+    def _find_candidates(self, predicate: Predicate) -> np.ndarray | bool:
+        """Return the mask of the row groups whose bounds allow a match."""
+        check_budget()
+        if isinstance(predicate, And | Or):
+            combine = operator.and_ if isinstance(predicate, And) else operator.or_
+            return reduce(combine, map(self._find_candidates, predicate.operands), isinstance(predicate, And))
+        assert not isinstance(predicate, ExpressionCondition)
+        index = self._column_indices.get(predicate.column)
+        if (
+            index is None
+            or self._is_double(predicate.column)
+            or (predicate.matches_null and self._columns[index].has_nulls)
+        ):
+            return True
+        minimums, maximums = self._get_bounds(index)
+        if isinstance(predicate, TextCondition):
+            return _count_between(self._match_entries(index, predicate), minimums, maximums) > 0
+        lows, highs = np.array(_list_integer_ranges(predicate), np.int64).reshape(-1, 2).T
+        return (minimums <= maximums) & (lows.searchsorted(maximums, "right") > highs.searchsorted(minimums))
+
+    def _match_entries(self, index: int, condition: TextCondition) -> np.ndarray:
+        """Return the ascending indices of the matching dictionary entries that the selection can use."""
+        if (entries := self._matching_entries.pop(condition, None)) is None:
+            slices = self._list_used_slices(index)
+            if bounds := self._columns[index].slice_bounds:
+                numbers = [number for number in slices if can_match(condition, {condition.column: bounds[number]}.get)]
+                slices = range(numbers[0], numbers[-1] + 1) if numbers else range(0)
+            entries = np.flatnonzero(match_values(condition, self._read_dictionary(index, slices)))
+            entries += slices.start * SLICE_ENTRY_COUNT
+            if len(entries) <= SLICE_ENTRY_COUNT:
+                self._matching_entries[condition] = entries
+        return entries
+
+    def _filter_encoded_rows(self, condition: Predicate) -> bool:
+        """Apply `condition` if the kernel supports it, and return whether it does."""
+        check_budget()
+        if not isinstance(condition, TextCondition | RangeCondition) or condition.column not in self._column_indices:
+            return False
+        index, matches_null = self._column_indices[condition.column], condition.matches_null
+        if isinstance(condition, TextCondition):
+            self._filter_by_values(index, self._match_entries(index, condition), matches_null)
+            return True
+        is_double = self._is_double(condition.column)
+        ranges = _list_ordinal_ranges(condition) if is_double else _list_integer_ranges(condition)
+        if len(ranges) != 1:
+            return False
+        (low, high), (minimums, maximums) = ranges[0], self._get_bounds(index)
+        is_covered = (low <= minimums) & (maximums <= high) & (not is_double)
+        if len(groups := self._list_undecided_groups(index, is_covered, matches_null)):
+            filter_rows(*self._read_groups(index, groups), is_double, low, high, _NO_LOOKUP, matches_null)
+        return True
+
+    def _filter_by_values(self, index: int, values: np.ndarray, matches_null: bool) -> None:
+        """Keep the rows that have one of the ascending, non-negative `values`."""
+        minimums, maximums = self._get_bounds(index)
+        is_covered = _count_between(values, minimums, maximums) > maximums - minimums
+        if len(groups := self._list_undecided_groups(index, is_covered, matches_null)):
+            low, high = values[[0, -1]].tolist() if len(values) else (-1, -1)
+            lookup = _NO_LOOKUP
+            if 0 < len(values) <= high - low:
+                lookup = np.zeros(high - low + 2, np.uint8)  # The last entry stands for every value outside the range.
+                lookup[values - low] = 1
+            filter_rows(*self._read_groups(index, groups), False, low, high, lookup, matches_null)
+
+    def _list_undecided_groups(self, index: int, is_covered: np.ndarray, matches_null: bool) -> np.ndarray:
+        """`is_covered` marks the row groups in which every value but NULL matches."""
+        has_rejected_nulls = self._columns[index].has_nulls and not matches_null
+        return np.flatnonzero(self._counts if has_rejected_nulls else self._counts * ~is_covered)
+
+    def _filter_decoded_rows(self, predicate: Predicate) -> None:
+        names = sorted(collect_columns(predicate))
+        for groups in self._split_groups(_FILTER_VALUE_COUNT // (len(names) + 1)):
+            is_match = match_rows(predicate, self._decode_table(names, groups))
+            for group, mask in zip(groups, np.split(is_match, np.cumsum(self._counts[groups[:-1]])), strict=True):
+                kept = np.flatnonzero(mask)
+                self._rows[group, : len(kept)] = kept if len(mask) == self._sizes[group] else self._rows[group, kept]
+                self._counts[group] = len(kept)
+
+    def _read_bytes(self, starts: list[int], stops: list[int]) -> tuple[np.ndarray, int]:
+        return self._file.read_pages(starts, stops, PAGE_BYTES, self._page_checksums)
+
+    def _read_groups(self, index: int, groups: np.ndarray) -> tuple[np.ndarray, ...]:
+        """Return the first arguments of a kernel."""
+        offsets = np.frombuffer(self._columns[index].offsets, np.int64)
+        firsts, lasts = groups[:1], groups[-1:]
+        if groups[-1] - groups[0] >= len(groups):
+            is_gap = offsets[groups[1:]] - offsets[groups[:-1] + 1] >= PAGE_BYTES
+            firsts, lasts = np.concatenate([firsts, groups[1:][is_gap]]), np.concatenate([groups[:-1][is_gap], lasts])
+        data, data_offset = self._read_bytes(offsets[firsts].tolist(), offsets[lasts + 1].tolist())
+        return data, offsets - data_offset, self._sizes, self._counts, self._rows, groups
+
+    def _list_used_slices(self, index: int) -> range:
+        if self._columns[index].entry_count <= SLICE_ENTRY_COUNT:
+            return range(len(self._columns[index].slice_offsets) - 1)
+        minimums, maximums = self._get_bounds(index)
+        if not (is_used := (self._counts > 0) & (minimums <= maximums)).any():
+            return range(0)
+        return range(minimums[is_used].min() // SLICE_ENTRY_COUNT, maximums[is_used].max() // SLICE_ENTRY_COUNT + 1)
+
+    def _read_dictionary(self, index: int, slices: range) -> pa.Array:
+        if not slices:
+            return pa.array([], pa.string())
+        if index in self._dictionaries and self._dictionaries[index][0] == slices:
+            return self._dictionaries[index][1]
+        offsets, entry_count = self._columns[index].slice_offsets, self._columns[index].entry_count
+        data, data_offset = self._read_bytes([offsets[slices.start]], [offsets[slices.stop]])
+        decompressor, parts = zstandard.ZstdDecompressor(), []
+        for number in slices:
+            content = decompressor.decompress(
+                data.data[offsets[number] - data_offset : offsets[number + 1] - data_offset]
+            )
+            count = min(SLICE_ENTRY_COUNT, entry_count - number * SLICE_ENTRY_COUNT)
+            text_offsets = np.zeros(count + 1, np.int32)
+            np.cumsum(np.frombuffer(content, np.int32, count), out=text_offsets[1:])
+            parts.append(
+                pa.StringArray.from_buffers(count, pa.py_buffer(text_offsets), pa.py_buffer(content)[4 * count :])
+            )
+        self._dictionaries[index] = (slices, pa.concat_arrays(parts))
+        return self._dictionaries[index][1]
+
+    def _decode_table(self, column_names: Sequence[str], groups: np.ndarray) -> pa.Table:
+        row_count, arrays = int(self._counts[groups].sum()), []
+        for name in column_names:
+            storage_type = self._schema.get_column(name).storage_type
+            if name in self._column_indices:
+                arrays.append(self._decode_column(self._column_indices[name], storage_type, groups))
+            else:
+                arrays.append(pa.nulls(row_count, ARROW_TYPES[storage_type]))
+        return create_table(arrays, column_names, row_count)
+
+    def _decode_column(self, index: int, storage_type: StorageType, groups: np.ndarray) -> pa.Array:
+        row_count, is_text = int(self._counts[groups].sum()), storage_type is StorageType.TEXT
+        slices = self._list_used_slices(index) if is_text else range(0)
+        numbers, indices = np.empty(row_count * (not is_text), np.int64), np.empty(row_count * is_text, np.int32)
+        is_valid = np.empty(row_count * self._columns[index].has_nulls, np.uint8)
+        decode_rows(*self._read_groups(index, groups), numbers, indices, slices.start * SLICE_ENTRY_COUNT, is_valid)
+        null_count = len(is_valid) - np.count_nonzero(is_valid)
+        validity = pa.py_buffer(np.packbits(is_valid, bitorder="little")) if null_count else None
+        arrow_type, buffers = ARROW_TYPES[storage_type], [validity, pa.py_buffer(indices if is_text else numbers)]
+        if not is_text:
+            return pa.Array.from_buffers(arrow_type, row_count, buffers, null_count)
+        dictionary = self._read_dictionary(index, slices)
+        return pa.DictionaryArray.from_buffers(arrow_type, row_count, buffers, dictionary, null_count)
+
+
+def _count_between(values: np.ndarray, minimums: np.ndarray, maximums: np.ndarray) -> np.ndarray:
+    return values.searchsorted(maximums, "right") - values.searchsorted(minimums)
+
+
+def _list_integer_ranges(condition: RangeCondition) -> list[tuple[int, int]]:
+    """Return the non-empty ranges of `condition`, with inclusive int64 bounds."""
+    ranges = [
+        (
+            _MIN_INTEGER if low is None else max(math.ceil(low), _MIN_INTEGER),
+            _MAX_INTEGER if high is None else min(math.ceil(high) - 1, _MAX_INTEGER),
+        )
+        for low, high in condition.ranges
+    ]
+    return [(low, high) for low, high in ranges if low <= high]
+
+
+def _list_ordinal_ranges(condition: RangeCondition) -> list[tuple[int, int]]:
+    def convert_bound(bound: float | None) -> int | None:
+        return None if bound is None else compute_ordinal(np.float64(bound).view(np.int64))
+
+    ranges = tuple((convert_bound(low), convert_bound(high)) for low, high in condition.ranges)
+    return _list_integer_ranges(RangeCondition(condition.column, ranges))
