@@ -101,8 +101,8 @@ class LocalCluster(ClusterCommands):
             )
         )
 
-    def slow_down_disk(self, node: str) -> contextlib.AbstractContextManager[None]:
-        pids = frozenset([self._read_pids("node")[node]])
+    def slow_down_disk(self, name: str) -> contextlib.AbstractContextManager[None]:
+        pids = frozenset([self._read_pids(name.split("-")[0])[name]])
         return self._conditions_file.apply_conditions(Conditions(slow_disk_pids=pids))
 
     def find_training_node(self) -> str:

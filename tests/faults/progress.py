@@ -1,7 +1,7 @@
 """Checks that the cluster kept serving, so that refusing everything fails, and measures each fault's cost."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import product
 from typing import NamedTuple
 
@@ -30,6 +30,7 @@ class FaultCost(NamedTuple):
     median_query_ms: float
     p99_query_ms: float
     max_scan_s: float  # The slowest exact query with `as_of`, which waits for no tick. Infinite if one failed.
+    max_exact_s: float  # The same with or without `as_of`.
     incomplete_model_count: int  # Queries in `model` mode that failed or were not `complete`.
 
 
@@ -73,10 +74,10 @@ def measure_fault(history: History, ledgers: dict[str, TableLedger], fault: Faul
     excluded_gateways = fault.gateway_indices if fault.is_tolerated else ()
     served = [query for query in history.queries if query.gateway_index not in excluded_gateways]
     queries = [query for query in served if _is_estimate(query) and fault.started_s <= query.sent_s < fault.ended_s]
-    scan_times_s = [
-        np.inf if query.http_status in (NO_RESPONSE, *RETRYABLE_STATUSES) else query.received_s - query.sent_s
+    exact_queries = [
+        query
         for query in served
-        if "as_of" in query.options and fault.started_s < query.received_s and query.sent_s < fault.ended_s
+        if query.options["mode"] == "exact" and fault.started_s < query.received_s and query.sent_s < fault.ended_s
     ]
     latencies_ms = [1000 * (query.received_s - query.sent_s) for query in queries] or [np.nan]
     statuses = Counter(query.body.get("status") or f"http {query.http_status}" for query in queries)
@@ -98,11 +99,20 @@ def measure_fault(history: History, ledgers: dict[str, TableLedger], fault: Faul
         statuses,
         median_ms,
         p99_ms,
-        max_scan_s=max(scan_times_s, default=np.nan),
+        max_scan_s=_find_max_duration_s(query for query in exact_queries if "as_of" in query.options),
+        max_exact_s=_find_max_duration_s(exact_queries),
         incomplete_model_count=sum(
             query.options["mode"] == "model" and query.body.get("status") != "complete" for query in queries
         ),
     )
+
+
+def _find_max_duration_s(queries: Iterable[Query]) -> float:
+    durations_s = (
+        np.inf if query.http_status in (NO_RESPONSE, *RETRYABLE_STATUSES) else query.received_s - query.sent_s
+        for query in queries
+    )
+    return max(durations_s, default=np.nan)
 
 
 def _is_estimate(query: Query) -> bool:

@@ -43,13 +43,13 @@ def build_report(history: History, recovery_errors: Sequence[str] = ()) -> Repor
             f"coverage, {name}: {verdict.covered_counts[name] / cell_count:.2%} of {cell_count:,} cells"
             for name, cell_count in sorted(verdict.cell_counts.items())
         ),
-        f"{'fault':38} start s length s write s visible s  scan s  p50 ms  p99 ms  estimates",
+        f"{'fault':38} start s length s write s visible s  scan s exact s  p50 ms  p99 ms  estimates",
     ]
     for fault in history.faults:
         cost = measure_fault(history, ledgers, fault)
         lines.append(
             f"{fault.name:38}{fault.started_s - history.started_s:8.1f}{fault.ended_s - fault.started_s:9.1f}"
-            f"{cost.max_write_s:8.1f}{cost.max_visibility_s:10.1f}{cost.max_scan_s:8.1f}"
+            f"{cost.max_write_s:8.1f}{cost.max_visibility_s:10.1f}{cost.max_scan_s:8.1f}{cost.max_exact_s:8.1f}"
             f"{cost.median_query_ms:8.1f}{cost.p99_query_ms:8.1f}  {_format_counts(cost.statuses)}"
         )
     for rule, messages in sorted(verdict.violations.items()):

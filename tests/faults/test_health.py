@@ -44,7 +44,7 @@ def write_and_count(session):
     return write_and_count
 
 
-def wait_for_problems(cluster, session, expected_problems, apply_load=lambda: None):
+def wait_for_problems(cluster, session, expected_problems, apply_load=lambda: None, is_fault=True):
     """Wait until every (kind, subject) is in the status, the metrics and the output of `cluster status`."""
 
     def has_problems(status):
@@ -55,7 +55,7 @@ def wait_for_problems(cluster, session, expected_problems, apply_load=lambda: No
     for kind, subject in expected_problems:
         assert f'draftmark_problem{{kind="{kind}",subject="{subject}"}} 1' in metrics
     status = asyncio.run(cluster.read_status())
-    assert has_problems(status) and not status["is_healthy"]
+    assert has_problems(status) and not (is_fault and status["is_healthy"])
 
 
 def wait_for_readiness(session, expected_body):
@@ -107,6 +107,20 @@ def test_full_coordinator_is_reported(cluster, session):
         finally:
             etcd.post("/v3/maintenance/alarm", json={"action": "DEACTIVATE", **alarm}).raise_for_status()
     wait_for_readiness(session, {"ready": True})
+
+
+def test_table_with_too_many_keys_is_named(cluster, session):
+    asyncio.run(cluster.run_command("settings", "--set=max_table_key_count=3000"))
+    table = session.create_table("k BIGINT, x BIGINT", "group_columns = 'k'")
+    session.insert_columns(table, k=range(20_000), x=range(20_000))
+    wait_for_problems(cluster, session, {("training_coarsened", table)}, is_fault=False)
+    assert session.get("/v1/status").json()["tables"][table]["unmodeled_group_columns"] == ["k"]
+
+
+def test_gateway_with_a_slow_disk_is_named(cluster, session, write_and_count):
+    with cluster.slow_down_disk("gateway-0"):
+        wait_for_problems(cluster, session, {("slow_disk", "gateway-0")})
+        write_and_count()
 
 
 def test_node_with_a_slow_disk_is_named_and_gives_up_its_primaries(cluster, session, write_and_count):

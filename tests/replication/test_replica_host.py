@@ -4,6 +4,7 @@ import asyncio
 import errno
 import logging
 import shutil
+import threading
 from pathlib import Path
 
 import pytest
@@ -17,7 +18,7 @@ from draftmark.replication.override import force_recovery
 from draftmark.replication.survey import survey_nodes
 from draftmark.storage import wal
 from draftmark.storage.shard_store import ShardStore
-from draftmark.storage.wal_segment import SegmentWriter
+from draftmark.storage.wal_segment import SegmentWriter, WalRecord
 from tests.replication.local_cluster import wait_until, with_cluster
 
 
@@ -92,6 +93,27 @@ async def test_dead_follower_does_not_retain_the_log(cluster, monkeypatch, caplo
     await cluster.start_nodes("c")
     await cluster.verify_replicas()
     assert "installed a snapshot" in caplog.text
+
+
+@with_cluster
+async def test_catch_up_reads_the_log_off_the_event_loop(cluster, monkeypatch, caplog):
+    read, reading_threads = WalRecord.read, {}
+
+    def record_thread(record: WalRecord) -> memoryview:
+        if record.payload is None:
+            reading_threads.setdefault(threading.current_thread(), []).append(record)
+        return read(record)
+
+    await cluster.create_shard("abc")
+    await cluster.stop_nodes("c")
+    await write_batches(cluster, 10)
+    monkeypatch.setattr(settings, "MAX_APPEND_BYTES", 30_000)
+    monkeypatch.setattr(WalRecord, "read", record_thread)
+    await cluster.start_nodes("c")
+    await cluster.verify_replicas()
+    assert reading_threads and threading.current_thread() not in reading_threads
+    assert "installed a snapshot" not in caplog.text
+    await wait_until(lambda: all(record.payload is None for each in reading_threads.values() for record in each))
 
 
 @with_cluster

@@ -107,6 +107,9 @@ class Node:
             arguments = (source.disk.checkpoint, source.replica.state.epoch)
             self._start_task("snapshot", self._random.uniform(0.01, 1.5), self._begin_installation, *arguments)
 
+    def prepare_entries(self, indices: range) -> range:
+        return indices
+
     def mark_intact(self) -> None:
         def finish_marking() -> None:
             self.disk.is_intact = True

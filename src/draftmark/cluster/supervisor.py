@@ -44,7 +44,7 @@ def run_servers(configs: Sequence[ServerConfig], log_directory: Path | None) -> 
     preload_modules(configs)
     if len(configs) == 1:
         run_configured_server(configs[0], _get_log_file(log_directory, get_process_name(configs[0])))
-    configure_logging("supervisor", None)
+    configure_logging("supervisor", None, may_fork=True)
     processes = _list_processes(configs)
     children: dict[int, str] = {}
     start_times = dict.fromkeys(processes, 0.0)

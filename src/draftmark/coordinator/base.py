@@ -38,6 +38,12 @@ class MemberHealth(NamedTuple):
     alarms: tuple[str, ...] = ()  # Such as NOSPACE. The coordinator refuses writes until an operator disarms them.
 
 
+class Inspection(NamedTuple):
+    slow_members: tuple[str, ...] = ()  # The endpoints of those whose disk is slow.
+    cut_links: tuple[tuple[str, str], ...] = ()  # Pairs of running members that cannot reach each other.
+    sent_bytes: int = 0  # To, from and between the members, since the previous inspection.
+
+
 class Coordinator(Protocol):
     """Every call has a bounded duration, and raises DraftmarkError(UNAVAILABLE) when its outcome is unknown."""
 
@@ -55,6 +61,10 @@ class Coordinator(Protocol):
 
     async def check_members(self) -> MemberHealth:
         """Ask every member for its state. It does not raise."""
+        ...
+
+    async def inspect_members(self) -> Inspection:
+        """Find faults inside the coordinator, and move its leader off a slow disk. It does not raise."""
         ...
 
     async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:

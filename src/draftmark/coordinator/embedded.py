@@ -9,6 +9,7 @@ import msgspec
 from draftmark.config import CoordinatorConfig
 from draftmark.coordinator.base import (
     Entry,
+    Inspection,
     MemberHealth,
     Snapshot,
     require_revision,
@@ -71,6 +72,9 @@ class EmbeddedCoordinator:
         except DraftmarkError:
             return MemberHealth(unreachable_members=(self._address,))
         return MemberHealth()
+
+    async def inspect_members(self) -> Inspection:
+        return Inspection()
 
     async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
         return [require_revision(key, await self.read_entry(key), min_revision)]

@@ -16,12 +16,14 @@ import msgspec
 from draftmark.config import CoordinatorConfig
 from draftmark.coordinator.base import (
     Entry,
+    Inspection,
     MemberHealth,
     Snapshot,
     require_revision,
     throttle_watch,
     validate_transaction,
 )
+from draftmark.coordinator.etcd_inspector import EtcdInspector
 from draftmark.coordinator.etcd_members import Member, MemberPool
 from draftmark.errors import DraftmarkError, ErrorCode
 
@@ -102,6 +104,7 @@ class _CompactedError(Exception):
 class EtcdCoordinator:
     def __init__(self, config: CoordinatorConfig) -> None:
         self._pool = MemberPool(config, random.randrange(len(config.endpoints)))
+        self._inspector = EtcdInspector(self._pool)
         self._is_member_count_verified = False
 
     async def read_entry(self, key: str) -> Entry | None:
@@ -124,13 +127,16 @@ class EtcdCoordinator:
 
         async def check_member(member: Member) -> None:
             try:
-                content = await self._pool.post_request(member, "/v3/maintenance/status", b"{}", needs_leader=False)
+                content = await self._pool.send_request(member, "/v3/maintenance/status", b"{}", needs_leader=False)
                 alarms.update(re.findall(r"alarm:(\w+)", " ".join(_decode_response(content, _StatusResponse).errors)))
             except DraftmarkError:
                 unreachable_members.append(str(member.url))
 
         await asyncio.gather(*map(check_member, self._pool.members))
         return MemberHealth(tuple(sorted(unreachable_members)), tuple(sorted(alarms)))
+
+    async def inspect_members(self) -> Inspection:
+        return await self._inspector.inspect_members()
 
     async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
         if not self._is_member_count_verified:
@@ -141,7 +147,7 @@ class EtcdCoordinator:
         async def read_copy(member: Member) -> Entry | None:
             delay_s = 0.001
             while True:
-                content = await self._pool.post_request(member, _RANGE_PATH, body, needs_leader=False)
+                content = await self._pool.send_request(member, _RANGE_PATH, body, needs_leader=False)
                 entry = _decode_response(content, _RangeResponse).get_first_entry()
                 if (entry.revision if entry else 0) >= min_revision or time.monotonic() > deadline:
                     return require_revision(key, entry, min_revision)
@@ -172,7 +178,7 @@ class EtcdCoordinator:
         member = self._pool.rank_members()[0]
         if time.monotonic() - member.leader_contact_time > _LEADER_CONTACT_MAX_AGE_S:
             member, _ = await self._read_range({"key": NAMESPACE})
-        content = await self._pool.post_request(member, "/v3/kv/txn", msgspec.json.encode(request), needs_leader=True)
+        content = await self._pool.send_request(member, "/v3/kv/txn", msgspec.json.encode(request), needs_leader=True)
         response = _decode_response(content, _TransactionResponse)
         return response.header.revision if response.succeeded else None
 
@@ -205,7 +211,7 @@ class EtcdCoordinator:
 
     async def _read_range(self, request: dict[str, object]) -> tuple[Member, _RangeResponse]:
         """Read linearizably, retrying through a leader election."""
-        read = partial(self._pool.post_request, path=_RANGE_PATH, body=msgspec.json.encode(request), needs_leader=True)
+        read = partial(self._pool.send_request, path=_RANGE_PATH, body=msgspec.json.encode(request), needs_leader=True)
         hedge_after_s = _PREFIX_HEDGE_AFTER_S if "range_end" in request else _READ_HEDGE_AFTER_S
         reason = f"no member reached a leader within {_READ_TIMEOUT_S} s"
         try:
@@ -222,7 +228,7 @@ class EtcdCoordinator:
 
     async def _verify_member_count(self) -> None:
         """A majority of the endpoints is a majority of the cluster only if every voting member is listed."""
-        read = partial(self._pool.post_request, path="/v3/cluster/member/list", body=b"{}", needs_leader=False)
+        read = partial(self._pool.send_request, path="/v3/cluster/member/list", body=b"{}", needs_leader=False)
         responses = await self._pool.run_hedged(read, 1, _MAJORITY_HEDGE_AFTER_S)
         members = _decode_response(responses.popitem()[1], _MemberListResponse).members
         voter_count = sum(not member.isLearner for member in members)
@@ -270,7 +276,7 @@ class EtcdCoordinator:
                     return await stream.readany()
             except TimeoutError:
                 async with asyncio.timeout(max(_WATCH_PROBE_TIMEOUT_S, interval_s / 4)):
-                    await self._pool.post_request(member, _RANGE_PATH, probe, needs_leader=False)
+                    await self._pool.send_request(member, _RANGE_PATH, probe, needs_leader=False)
 
 
 def _encode_key(key: str) -> bytes:

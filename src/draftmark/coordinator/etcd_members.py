@@ -47,14 +47,15 @@ class MemberPool:
     def rank_members(self) -> list[Member]:
         return sorted(self.members, key=lambda member: member.demotion_time)
 
-    async def post_request(self, member: Member, path: str, body: bytes, needs_leader: bool) -> bytes:
-        """Return the response body, or raise UNAVAILABLE."""
+    async def send_request(self, member: Member, path: str, body: bytes | None, needs_leader: bool) -> bytes:
+        """POST `body`, or GET if it is None. Return the response body, or raise UNAVAILABLE."""
         member.active_request_count += 1
         try:
             if member.active_request_count > _MAX_ACTIVE_REQUEST_COUNT:
                 raise aiohttp.ClientError(f"more than {_MAX_ACTIVE_REQUEST_COUNT} requests are active")
             headers = _REQUIRE_LEADER_HEADERS if needs_leader else None
-            async with self._session.post(member.url.with_path(path), data=body, headers=headers) as response:
+            send = self._session.get if body is None else self._session.post
+            async with send(member.url.with_path(path), data=body, headers=headers) as response:
                 content = await response.read()
             if response.status != 200:
                 raise aiohttp.ClientError(f"HTTP {response.status} {content[:200].decode(errors='replace')}")

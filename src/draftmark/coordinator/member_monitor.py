@@ -3,16 +3,18 @@
 import asyncio
 import random
 
-from draftmark.coordinator.base import MemberHealth
+from draftmark.coordinator.base import Inspection, MemberHealth
 from draftmark.coordinator.context import ProcessContext
 
 _MIN_INTERVAL_S = 3.0
+_INSPECTION_INTERVAL_S = 2.0
 
 
 class MemberMonitor:
     def __init__(self, context: ProcessContext, interval_s_per_node: float) -> None:
         """The interval grows with the cluster, so that the total load on the coordinator does not."""
         self.health = MemberHealth()
+        self.inspection = Inspection()
         self._context = context
         self._interval_s_per_node = interval_s_per_node
 
@@ -21,3 +23,13 @@ class MemberMonitor:
             interval_s = max(_MIN_INTERVAL_S, self._interval_s_per_node * len(self._context.topology.nodes))
             await asyncio.sleep(random.uniform(0.5, 1.5) * interval_s)
             self.health = await self._context.coordinator.check_members()
+
+    async def run_inspections(self) -> None:
+        """Only the controller's node inspects, so the coordinator's traffic is counted once."""
+        context = self._context
+        while True:
+            await asyncio.sleep(_INSPECTION_INTERVAL_S)
+            controller = context.topology.controller
+            is_controller = controller is not None and controller.node_id == context.process_name
+            self.inspection = await context.coordinator.inspect_members() if is_controller else Inspection()
+            context.rpc_server.exchanged_bytes["control"] += self.inspection.sent_bytes

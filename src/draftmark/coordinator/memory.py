@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Mapping
 
 import msgspec
 
-from draftmark.coordinator.base import Entry, MemberHealth, Snapshot, require_revision, validate_transaction
+from draftmark.coordinator.base import Entry, Inspection, MemberHealth, Snapshot, require_revision, validate_transaction
 
 _HISTORY_LENGTH = 20_000
 
@@ -39,6 +39,9 @@ class MemoryCoordinator:
 
     async def check_members(self) -> MemberHealth:
         return MemberHealth()
+
+    async def inspect_members(self) -> Inspection:
+        return Inspection()
 
     async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
         return [require_revision(key, self._entries.get(key), min_revision)]

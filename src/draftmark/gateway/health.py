@@ -10,8 +10,10 @@ import msgspec
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.member_monitor import MemberMonitor
+from draftmark.gateway.disk_probe import run_disk_probes
+from draftmark.replication.disk_monitor import DiskMonitor
 from draftmark.replication.methods import NodeReport
-from draftmark.replication.survey import Problem, Survey, survey_nodes
+from draftmark.replication.survey import Problem, Survey, describe_slow_disk, survey_nodes
 from draftmark.rpc.method import PURPOSES
 
 SAMPLE_NODE_COUNT = 16
@@ -26,6 +28,7 @@ class HealthMonitor:
     def __init__(self, context: ProcessContext) -> None:
         self.members = MemberMonitor(context, _MEMBER_CHECK_S_PER_NODE)
         self._context = context
+        self._disk_monitor = DiskMonitor()
         self._sample = self._survey = Survey(context.process_name, {})
         self._surveyed_at_s = -math.inf
         self._survey_lock = asyncio.Lock()
@@ -34,6 +37,11 @@ class HealthMonitor:
         self._sent_bytes: dict[str, int] = dict.fromkeys(PURPOSES, 0)
 
     async def run_samples(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._sample_nodes())
+            group.create_task(run_disk_probes(self._context.gateway_config.cache_directory, self._disk_monitor))
+
+    async def _sample_nodes(self) -> None:
         context = self._context
         while True:
             nodes = context.topology.nodes.values()
@@ -67,6 +75,8 @@ class HealthMonitor:
 
     def describe_cluster(self, other_problems: list[Problem]) -> dict[str, Any]:
         """Return the status fields that come from the last survey of all nodes."""
+        if self._disk_monitor.is_slow:
+            other_problems = [describe_slow_disk(self._context.process_name), *other_problems]
         return {
             "nodes": self._describe_nodes(self._survey),
             "problems": msgspec.to_builtins(self._survey.list_problems(self.members.health) + other_problems),

@@ -170,6 +170,12 @@ class HostedReplica:
         self._node.wal.append(record, self._handle_sync)
         return record
 
+    def prepare_entries(self, indices: range) -> range:
+        stop = next((index for index in indices if self._get_wal_record(index).payload is None), indices.stop)
+        if stop == indices.start:
+            self._start_task(f"send {indices.start}", lambda: self._send_evicted_entries(indices))
+        return range(indices.start, stop)
+
     def write_epoch_record(self, record: EpochRecord) -> None:
         self._start_task("record", lambda: self._compare_and_swap(record))
 
@@ -234,24 +240,33 @@ class HostedReplica:
         if state.applied_index == state.commit_index or self.store.unflushed_bytes >= MAX_UNFLUSHED_BYTES:
             return False
         if self._get_wal_record(state.applied_index + 1).payload is None:
-            self._start_task("load", self._load_entries)
+            self._start_task("load", lambda: self._load_entries(state.log.select_append_indices(state.applied_index)))
             return False
         return True
 
-    async def _load_entries(self) -> None:
-        state, records = self.state, []
-        for index in range(state.applied_index + 1, state.commit_index + 1):
-            records.append(self._get_wal_record(index))
-            if state.log.count_bytes(state.applied_index, index) >= _MAX_APPLY_BYTES_PER_ITERATION:
-                break
+    async def _send_evicted_entries(self, indices: range) -> None:
+        await self._load_entries(indices)
+        if (primary := self.replica.primary) is not None:
+            self.dispatch(primary.send_entries)
+        for record in self._list_wal_records(indices):
+            if record.is_evicted:
+                record.evict()
+
+    async def _load_entries(self, indices: range) -> None:
+        records = self._list_wal_records(indices)
         try:
             payloads = await run_disk_io(lambda: [record.read() for record in records])
         except FileNotFoundError:
-            if state.log.base.log_index > records[0].previous.log_index:
-                return  # A snapshot has replaced the entries, so their segments were deleted.
+            if self.state.log.base.log_index > records[0].previous.log_index:
+                return  # A checkpoint has replaced the entries, so their segments were deleted.
             raise
         for record, payload in zip(records, payloads, strict=True):
             record.payload = payload
+
+    def _list_wal_records(self, indices: range) -> list[WalRecord]:
+        """Omit the entries that have been compacted or truncated."""
+        log = self.state.log
+        return [self._get_wal_record(index) for index in indices if log.base.log_index < index <= log.last_index]
 
     def _get_wal_record(self, index: int) -> WalRecord:
         return cast(WalRecord, self.state.log.get_payload(index))

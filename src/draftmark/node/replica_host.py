@@ -86,6 +86,7 @@ class ReplicaHost:
             self._follow_topology(),
             self._run_cleanup(),
             self._members.run_checks(),
+            self._members.run_inspections(),
         )
         tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
         for task in tasks:
@@ -129,6 +130,7 @@ class ReplicaHost:
             is_disk_slow=self.is_disk_slow,
             indirect_callers=context.rpc_client.detours.list_indirect_callers(),
             unreachable_members=self._members.health.unreachable_members,
+            inspection=self._members.inspection,
             exchanged_bytes=context.rpc_server.exchanged_bytes,
         )
 

@@ -44,6 +44,7 @@ class Candidate:
 
 def build_fence_reply(state: ReplicaState, candidate_last: Position) -> FenceReply:
     log = state.log
-    can_extend = candidate_last < log.last and log.contains(candidate_last)
-    suffix = log.build_append(state.epoch, candidate_last.log_index) if can_extend else None
+    suffix = None
+    if candidate_last < log.last and log.contains(candidate_last):
+        suffix = log.build_append(state.epoch, log.select_append_indices(candidate_last.log_index))
     return FenceReply(state.epoch, log.last, state.is_trusted, state.is_intact, suffix)

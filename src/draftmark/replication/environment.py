@@ -26,6 +26,10 @@ class Environment(Protocol):
         """Queue the entry that follows `previous`. Report fsynced writes, in order, to `Replica.handle_sync`."""
         ...
 
+    def prepare_entries(self, indices: range) -> range:
+        """Return the prefix of `indices` that is in memory. If empty, load them and call `Primary.send_entries`."""
+        ...
+
     def write_epoch_record(self, record: EpochRecord) -> None:
         """Write `record` if `membership.can_replace_record` holds. Report any record read to `observe_record`."""
         ...

@@ -57,13 +57,15 @@ class ReplicaLog:
         last_index_in_epoch = self.base.log_index + bisect_right(self._epochs, other.epoch) - 1
         return min(last_index_in_epoch, other.log_index)
 
-    def build_append(self, epoch: int, after_index: int) -> Append:
-        """Return the entries after `after_index`, up to MAX_APPEND_BYTES but at least one."""
+    def select_append_indices(self, after_index: int) -> range:
+        """Return the indices of the entries after `after_index`, up to MAX_APPEND_BYTES but at least one."""
         start = after_index - self.base.log_index
         end = bisect_right(self._cumulative_bytes, self._cumulative_bytes[start] + settings.MAX_APPEND_BYTES) - 1
-        offsets = range(start, max(end, start + 1))
-        entries = [Entry(self._epochs[offset + 1], self._payloads[offset].read()) for offset in offsets]
-        return Append(epoch, self.get_position(after_index), entries)
+        return range(after_index + 1, after_index + 1 + max(end - start, 1))
+
+    def build_append(self, epoch: int, indices: range) -> Append:
+        entries = [Entry(self.get_position(index).epoch, self.get_payload(index).read()) for index in indices]
+        return Append(epoch, self.get_position(indices.start - 1), entries)
 
     def append(self, epoch: int, payload: StoredPayload) -> None:
         """Add an entry whose write has just been queued."""

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from draftmark.coordinator.base import Inspection
 from draftmark.replication.messages import Message
 from draftmark.rpc import Empty, Method
 
@@ -33,6 +34,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     is_disk_slow: bool
     indirect_callers: list[str]  # The processes that reach this node only through a detour.
     unreachable_members: tuple[str, ...]  # Of the coordinator.
+    inspection: Inspection  # Of the coordinator. Empty unless this node is the controller.
     exchanged_bytes: dict[str, int]  # By purpose.
 
 
@@ -68,7 +70,7 @@ class Chunk(msgspec.Struct, frozen=True):
 DELIVER_MESSAGE = Method("replication.deliver_message.v2", Envelope, Empty, "replication")
 # Messages of one method stay in order. With a method of their own, entries do not delay heartbeats.
 DELIVER_ENTRIES = Method("replication.deliver_entries.v1", Envelope, Empty, "replication")
-REPORT_NODE = Method("replication.report_node.v1", Empty, NodeReport)
+REPORT_NODE = Method("replication.report_node.v2", Empty, NodeReport)
 OPEN_SNAPSHOT = Method("replication.open_snapshot.v1", SnapshotRequest, SnapshotManifest, "replication")
 READ_CHUNK = Method("replication.read_chunk.v1", ChunkRequest, Chunk, "replication")
 CLOSE_SNAPSHOT = Method("replication.close_snapshot.v1", SnapshotRequest, Empty, "replication")

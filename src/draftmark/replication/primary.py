@@ -55,9 +55,12 @@ class Primary:
                 ErrorCode.OVERLOADED, f"shard {state.record.shard_id} has a backlog of {backlog_bytes} log bytes"
             )
         state.append_entry(Entry(state.epoch, payload))
+        self.send_entries()
+        return log.last_index
+
+    def send_entries(self) -> None:
         for progress in self._followers.values():
             progress.send_entries()
-        return log.last_index
 
     def handle_timer(self) -> None:
         state = self._state

@@ -91,7 +91,9 @@ class FollowerProgress:
             window_start = max(self.durable_index, self._stream_start_index)
             if log.count_bytes(window_start, self._sent_index) >= settings.MAX_IN_FLIGHT_BYTES:
                 return
-            append = log.build_append(self._state.epoch, self._sent_index)
+            if not (indices := self._state.environment.prepare_entries(log.select_append_indices(self._sent_index))):
+                return
+            append = log.build_append(self._state.epoch, indices)
             self._sent_index += len(append.entries)
             self._state.environment.send_message(self._peer, append)
 

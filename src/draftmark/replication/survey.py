@@ -24,7 +24,7 @@ NodeState = Literal["up", "degraded", "unreachable"]
 
 class Problem(msgspec.Struct, frozen=True, order=True):
     kind: str  # docs/monitoring.md lists them.
-    subject: str  # The id of a node or gateway, the name of a table or shard, or "coordinator".
+    subject: str  # A node, a gateway, the URL of an etcd member, a table, a shard, or "coordinator".
     message: str
 
 
@@ -64,7 +64,10 @@ class Survey:
                 problems.add(Problem("unreachable", node_id, f"{node_id} does not answer {self.observer}"))
                 continue
             if report.is_disk_slow:
-                problems.add(Problem("slow_disk", node_id, f"the disk of {node_id} is slow"))
+                problems.add(describe_slow_disk(node_id))
+            problems.update(map(describe_slow_disk, report.inspection.slow_members))
+            for first, second in report.inspection.cut_links:
+                problems.update(_describe_members(first, [second]), _describe_members(second, [first]))
             for caller in report.indirect_callers:
                 message = f"the link between {' and '.join(sorted((caller, node_id)))} is cut; calls take a detour"
                 problems.update(Problem("cut_link", subject, message) for subject in (caller, node_id))
@@ -92,6 +95,10 @@ async def survey_nodes(context: ProcessContext, nodes: Collection[NodeRecord] | 
 
     nodes = list(context.topology.nodes.values()) if nodes is None else nodes
     return Survey(context.process_name, dict(await gather_bounded(map(fetch_report, nodes), MAX_STATUS_CALL_COUNT)))
+
+
+def describe_slow_disk(subject: str) -> Problem:
+    return Problem("slow_disk", subject, f"the disk of {subject} is slow")
 
 
 def describe_training(table_name: str, state: str, cause: str) -> Problem:
