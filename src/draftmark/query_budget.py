@@ -88,6 +88,9 @@ class QueryBudget:
         self.is_cancelled = True
         self.set_size(0)
         _current_budget.reset(self._token)
+        if isinstance(error, MemoryError):
+            message = f"the process has too little memory for the query; retry later, or {_SIZE_ADVICE}"
+            raise DraftmarkError(ErrorCode.OVERLOADED, message) from error.with_traceback(None)
 
     def set_size(self, size_bytes: int) -> None:
         with _pool.lock:

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+_MAX_HASHED_NUMBER_COUNT = 1_000_000  # Arrow's hash table takes up to 240 bytes per value, and sorting about 40.
 WIDE_INTEGER_TYPE = pa.decimal128(38, 0)
 
 _NUMPY_TYPES = {
@@ -52,6 +53,10 @@ def flip_negative_bits(bits: np.ndarray) -> np.ndarray:
 
 
 def _encode_by_hash(values: pa.Array) -> tuple[np.ndarray, int]:
+    if len(values) > _MAX_HASHED_NUMBER_COUNT and values.type in (pa.int64(), pa.float64()):
+        distinct_values, codes = np.unique(convert_to_numpy(values), return_inverse=True)
+        codes[get_null_mask(values)] = len(distinct_values)
+        return codes, len(distinct_values) + 1
     encoded = pc.dictionary_encode(values, null_encoding="encode")
     return convert_to_numpy(encoded.indices).astype(np.int64), len(encoded.dictionary)
 

@@ -1,0 +1,21 @@
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.query_budget import QueryBudget
+from draftmark.sql.arrays import encode_groups
+
+
+def test_many_numbers_are_grouped_without_a_hash_table(monkeypatch):
+    monkeypatch.delattr("pyarrow.compute.dictionary_encode")
+    numbers = np.tile([0.0, -0.0, *np.random.default_rng(1).random(600_000)], 2)
+    values = pa.array(numbers, mask=np.arange(len(numbers)) % 1000 == 7)
+    codes, row_indices = encode_groups([values, values], len(values))
+    assert len(row_indices) == 600_002 and values.take(row_indices).take(codes).equals(values)
+
+
+def test_failed_allocation_is_a_retryable_error():
+    with pytest.raises(DraftmarkError) as caught, QueryBudget("reader"):
+        pa.allocate_buffer(1 << 60)
+    assert caught.value.code is ErrorCode.OVERLOADED
