@@ -10,7 +10,10 @@ import pytest
 from draftmark.coordinator.base import Entry
 from draftmark.coordinator.embedded_server import EmbeddedServer
 from draftmark.coordinator.etcd import EtcdCoordinator
+from draftmark.coordinator.records import encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.catalog import USERS_PREFIX, Catalog
+from draftmark.gateway.users import UserRecord, create_credentials
 from draftmark.tls import create_client_context
 from tests.coordinator.servers import run_coordinator_servers
 from tests.waiting import wait_until
@@ -84,6 +87,21 @@ def test_every_call_succeeds_while_each_member_in_turn_is_paused(etcd):
                     await wait_for_key(snapshots, f"pause/{name}")
                 finally:
                     etcd.send_signal(name, signal.SIGCONT)
+
+    asyncio.run(run_test())
+
+
+def test_gateway_loads_a_catalog_change_without_the_leader(etcd, monkeypatch):
+    async def run_test():
+        async with etcd.connect() as coordinator:
+            writer, reader = Catalog(coordinator, "token"), Catalog(coordinator, "token")
+            user = UserRecord("ann", "reader", create_credentials("password"))
+            revision = await write_with_retries(coordinator, "other", b"")
+            await writer.commit_change(lambda: {f"{USERS_PREFIX}ann": encode_record(user)}, 60)
+            monkeypatch.delattr(EtcdCoordinator, "_read_range")  # Every linearizable read uses it.
+            assert await reader.find_user_by_name("ann", 60) == user
+            with pytest.raises(DraftmarkError, match="has not reached revision"):
+                await coordinator.read_recent_prefix(USERS_PREFIX, revision + 1000)
 
     asyncio.run(run_test())
 

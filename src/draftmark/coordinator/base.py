@@ -55,6 +55,10 @@ class Coordinator(Protocol):
         """Read all keys under `prefix` linearizably, transferring only the changes since `previous`."""
         ...
 
+    async def read_recent_prefix(self, prefix: str, min_revision: int) -> Snapshot:
+        """Read all keys under `prefix` from any member that has reached `min_revision`, without the leader."""
+        ...
+
     async def list_keys(self, prefix: str) -> list[str]:
         """Read the keys under `prefix` linearizably, without their values."""
         ...

@@ -61,6 +61,9 @@ class _RangeResponse(msgspec.Struct):
     kvs: list[_KeyValue] = []
     count: int = 0  # The number of keys in the range, regardless of `min_mod_revision`.
 
+    def get_entries(self) -> dict[str, Entry]:
+        return {_decode_key(kv.key): Entry(kv.value, kv.mod_revision) for kv in self.kvs}
+
     def get_first_entry(self) -> Entry | None:
         return Entry(self.kvs[0].value, self.kvs[0].mod_revision) if self.kvs else None
 
@@ -113,10 +116,21 @@ class EtcdCoordinator:
     async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
         previous = Snapshot() if previous is None else previous
         _, response = await self._read_range({**_encode_range(prefix), "min_mod_revision": previous.revision + 1})
-        changes = {_decode_key(kv.key): Entry(kv.value, kv.mod_revision) for kv in response.kvs}
-        snapshot = previous.apply_changes(changes, response.header.revision)
+        snapshot = previous.apply_changes(response.get_entries(), response.header.revision)
         has_deleted_keys = len(snapshot) > response.count
         return await self.read_prefix(prefix) if has_deleted_keys and previous.revision else snapshot
+
+    async def read_recent_prefix(self, prefix: str, min_revision: int) -> Snapshot:
+        body = msgspec.json.encode({**_encode_range(prefix), "serializable": True})
+
+        async def read_copy(member: Member) -> _RangeResponse:
+            content = await self._pool.send_request(member, _RANGE_PATH, body, needs_leader=False)
+            if (response := _decode_response(content, _RangeResponse)).header.revision < min_revision:
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{member.url} has not reached revision {min_revision}")
+            return response
+
+        _, response = (await self._pool.run_hedged(read_copy, 1, _READ_HEDGE_AFTER_S)).popitem()
+        return Snapshot().apply_changes(response.get_entries(), response.header.revision)
 
     async def list_keys(self, prefix: str) -> list[str]:
         _, response = await self._read_range({**_encode_range(prefix), "keys_only": True})

@@ -3,7 +3,7 @@
 Every change also writes VERSION_KEY. A gateway uses its copy for LEASE_S after it, or another process of its host,
 sent a majority read of that key that showed nothing newer. A change returns LEASE_S after a majority shows it, so by
 then no gateway uses an older copy. CREATE TABLE skips that wait, because a gateway renews its lease before it reports
-an unknown table. Majority reads do not involve the coordinator's leader, so losing one member delays no query.
+an unknown table. Renewals do not involve the coordinator's leader, so losing one member delays no query.
 """
 
 import asyncio
@@ -38,6 +38,7 @@ class Catalog:
         self._coordinator = coordinator
         self._admin = UserRecord(ADMIN_USER_NAME, "admin", create_credentials(admin_token))
         self._revision = -1
+        self._read_revision = 0  # At which the records were read. A lagging member must not take them back.
         self._validated_at = -LEASE_S  # When the last successful renewal was sent, by time.monotonic().
         self._renewal: asyncio.Task[None] | None = None
         self._verified_tokens = {_hash_token(admin_token): self._admin}
@@ -120,7 +121,8 @@ class Catalog:
             async with asyncio.timeout(timeout_s):
                 revision = None
                 while revision is None:
-                    await self._load_catalog()
+                    version = await self._coordinator.read_entry(VERSION_KEY)
+                    await self._load_catalog(version.revision if version else 0)
                     writes = {**create_writes(), VERSION_KEY: uuid.uuid4().bytes}
                     revision = await self._coordinator.commit_transaction({VERSION_KEY: self._revision}, writes)
                 while not await self._is_on_majority(revision):
@@ -148,27 +150,25 @@ class Catalog:
         try:
             revision = max(await self._read_revisions())
             self._shared_read.publish_result(ReadResult(send_time, revision))
-            if revision > self._revision:
-                await self._load_catalog()
+            await self._load_catalog(revision)
             self._validated_at = max(self._validated_at, send_time)
         except DraftmarkError as error:
             logger.debug("catalog lease not renewed: %s", error)
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
-    async def _load_catalog(self) -> None:
-        # The version is read first, so the records are at least as new as the revision that labels them.
-        version = await self._coordinator.read_entry(VERSION_KEY)
-        revision = version.revision if version else 0
+    async def _load_catalog(self, revision: int) -> None:
+        """Load records that are at least as new as `revision`, which is that of VERSION_KEY."""
         if revision <= self._revision:
             return
+        min_revision = max(revision, self._read_revision)
         table_entries, user_entries = await asyncio.gather(
-            self._coordinator.read_prefix(TABLES_PREFIX), self._coordinator.read_prefix(USERS_PREFIX)
+            *(self._coordinator.read_recent_prefix(prefix, min_revision) for prefix in (TABLES_PREFIX, USERS_PREFIX))
         )
         if revision <= self._revision:
             return
         tables = [decode_record(entry.value, TableSchema) for entry in table_entries.values()]
         users = [decode_record(entry.value, UserRecord) for entry in user_entries.values()]
-        self._revision = revision
+        self._revision, self._read_revision = revision, max(table_entries.revision, user_entries.revision)
         self.tables = {schema.name: schema for schema in tables}
         self.users = {user.name: user for user in (*users, self._admin)}
         self._verified_tokens = {
