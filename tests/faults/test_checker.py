@@ -253,6 +253,13 @@ def test_refusing_everything_fails() -> None:
             ],
             "rolling-restart",
         ),
+        (
+            [
+                Query(statement=Statement("totals", TABLE), options=get_as_of_options(8), **create_exchange(9, {}, 0)),
+                Fault("cut-link", 7, 25, is_tolerated=True, is_degradation=True),
+            ],
+            "an exact scan failed",
+        ),
         ([Fault("kill-all", 26, 28, is_tolerated=False)], "no new batch was visible"),
     ],
 )

@@ -1,4 +1,4 @@
-"""The coordinator on etcd 3.4 to 3.6, through its JSON gateway: range, txn, watch, member list and status."""
+"""The coordinator on etcd 3.4 to 3.6, through its JSON gateway: range, txn, watch, member list and maintenance."""
 
 import asyncio
 import logging
