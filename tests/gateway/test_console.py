@@ -1,5 +1,6 @@
 """The web console in headless Chromium. Set DRAFTMARK_SCREENSHOT_DIRECTORY to keep screenshots."""
 
+import csv
 import os
 import shutil
 
@@ -25,8 +26,9 @@ def page(browser, cluster, request):
     page = browser.new_page(viewport={"width": 1200, "height": 900})
     errors, urls = [], []
     page.on("pageerror", lambda error: errors.append(error))
+    page.on("console", lambda message: "Content Security Policy" in message.text and errors.append(message.text))
     page.on("request", lambda request: urls.append(request.url))
-    page.goto(f"{cluster.gateways[0].http_url}/console")
+    page.goto(cluster.gateways[0].http_url)
     page.fill("#token", cluster.token)
     yield page
     if directory := os.environ.get("DRAFTMARK_SCREENSHOT_DIRECTORY"):
@@ -42,10 +44,28 @@ def run_query(page, sql, mode="model"):
     page.click("#run")
 
 
+def read_series(page):
+    """Return the number of values in each series of the chart, by its id."""
+    expect(page.locator("#chart svg")).to_be_visible()
+    script = (
+        "chart => echarts.getInstanceByDom(chart).getOption().series.map(({ id, data }) => [id.trim(), data.length])"
+    )
+    return dict(page.eval_on_selector("#chart", script))
+
+
+def show_rows(page, columns, rows):
+    """Show an answer whose last three columns are an estimate and its bounds."""
+    fields = {"columns": columns, "rows": rows, "bound_indices": [len(columns) - 2, len(columns) - 1]}
+    page.route("**/v1/query", lambda route: route.fulfill(json=route.fetch().json() | fields))
+    run_query(page, "SELECT 1")
+
+
 def test_time_series_has_a_band_and_is_checked_exactly(page, shipments_table):
     sql = f"SELECT date_trunc('hour', t) AS hour, AVG(cost) AS cost FROM {shipments_table}"
     run_query(page, sql + " WHERE lane = 'lane-3' AND weight > 200 GROUP BY 1 ORDER BY 1")
-    expect(page.locator("#chart .band")).to_have_count(1)
+    assert read_series(page)["band"] == 50
+    expect(page.locator("#chart")).to_contain_text("2027-01-06")
+    expect(page.locator("#chart")).to_contain_text("hour (UTC")
     expect(page.locator("#summary")).to_contain_text("complete · watermark")
     expect(page.locator("#warning")).to_be_hidden()
     page.click("#check")
@@ -88,7 +108,7 @@ def test_groups_that_may_be_empty_are_marked(page, shipments_table):
     sql = f"SELECT date_trunc('hour', t) AS hour, AVG(cost) FROM {shipments_table}"
     run_query(page, sql + " WHERE lane = 'lane-9' AND weight > 2000 GROUP BY 1 ORDER BY 1")
     expect(page.locator("#result")).to_contain_text("may be empty")
-    expect(page.locator("#chart .may-be-empty").first).to_be_visible()
+    assert read_series(page)["may-be-empty"] > 0
     check_exactly(page, "Listed groups without rows")
     expect(page.locator("#verdict")).not_to_contain_text("not marked")
 
@@ -102,7 +122,7 @@ def test_partial_answer_has_a_banner(page, shipments_table):
         page, f"SELECT lane, SUM(cost) FROM {shipments_table} WHERE weight > 900 GROUP BY 1 ORDER BY 2 DESC LIMIT 12"
     )
     expect(page.locator("#warning")).to_have_text("PARTIAL: rows are missing from shard-1.")
-    expect(page.locator("#chart .whisker")).to_have_count(12)
+    assert read_series(page)["whisker"] == 3 * 12
 
 
 def test_text_stays_text_and_integers_keep_their_digits(page, session):
@@ -126,7 +146,7 @@ def test_health_page_lists_tables(page, shipments_table):
 def test_long_table_list_leaves_the_editor_in_view(page):
     tables = [{"name": f"table_{index}", "columns": []} for index in range(100)]
     page.route("**/v1/tables", lambda route: route.fulfill(json={"tables": tables}))
-    page.dispatch_event("#token", "change")
+    page.click("#sign-in button")
     expect(page.locator("#tables details")).to_have_count(100)
     expect(page.locator("#run")).to_be_in_viewport()
 
@@ -136,3 +156,97 @@ def test_numeric_keys_and_totals_keep_their_digits(page, session):
     session.insert_columns(table, rate=["100.000000000000001"], amount=["9999999999999999.99"])
     run_query(page, f"SELECT rate, SUM(amount) FROM {table} GROUP BY 1", "exact")
     expect(page.locator("#result td")).to_have_text(["100.000000000000001", "9,999,999,999,999,999.99"])
+    expect(page.locator("#summary")).to_contain_text("exact")
+    expect(page.locator("#summary")).not_to_contain_text("confidence")
+
+
+def test_first_slow_click_on_run_signs_in_and_runs(page, cluster, shipments_table):
+    page.fill("#sql", "SELECT 41 + 1")
+    page.fill("#token", f" {cluster.token}")
+    page.click("#run", delay=500)
+    expect(page.locator("#result td")).to_have_text(["42"])
+    expect(page.locator("#sign-out")).to_be_visible()
+
+
+def test_wrong_token_does_not_sign_in(page):
+    page.fill("#token", "incorrect")
+    page.press("#token", "Enter")
+    expect(page.locator("#error")).to_be_visible()
+    expect(page.locator("#sign-out")).to_be_hidden()
+
+
+def test_editor_and_history_last_until_sign_out_and_hold_no_password(page):
+    for sql in ("SELECT 'a&b'", "SELECT 'password'", "SELECT 'c'"):
+        run_query(page, sql, "exact")
+        expect(page.locator("#result td")).to_have_text([sql.split("'")[1]])
+    page.fill("#sql", "SELECT unfinished")
+    page.reload()
+    expect(page.locator("#sql")).to_have_value("SELECT unfinished")
+    expect(page.locator("#history option")).to_have_text(["History", "SELECT 'c'", "SELECT 'a&b'"])
+    page.select_option("#history", label="SELECT 'a&b'")
+    link = page.eval_on_selector("#share", "link => link.href")
+    with page.expect_event("load"):
+        page.click("#sign-out")
+    expect(page.locator("#token")).to_have_value("")
+    expect(page.locator("#sql")).to_have_value("")
+    expect(page.locator("#history option")).to_have_count(1)
+    page.goto(link)
+    expect(page.locator("#sql")).to_have_value("SELECT 'a&b'")
+    expect(page.locator("#result")).to_be_empty()
+
+
+def test_large_result_is_paged_sorted_and_exported(page):
+    show_rows(page, ["k", "n", "n_low", "n_high"], [[f'="{index}', index, index, index + 1] for index in range(18_000)])
+    page.click("#next-page")
+    expect(page.locator("#page-range")).to_have_text("Rows 501 to 1,000 of 18,000")
+    expect(page.locator("#result td").first).to_have_text('="500')
+    for _ in range(2):
+        page.click("#result th:nth-child(2) button")
+    expect(page.locator("#result td").first).to_have_text('="17999')
+    expect(page.locator("#chart-note")).to_contain_text("5,000 of 18,000 rows are drawn. Drag the slider")
+    with page.expect_download() as download:
+        page.click("#export")
+    header, *rows = csv.reader(download.value.path().read_text().splitlines())
+    assert header == ["k", "n", "n_low", "n_high", "confidence", "watermark", "status", "max_error_met"]
+    assert (len(rows), rows[0][:4]) == (18_000, ["'=\"17999", "17999", "17999", "18000"])
+
+
+def test_running_query_is_cancelled(page):
+    page.route("**/v1/query", lambda route: None)
+    with page.expect_request("**/v1/query"):
+        run_query(page, "SELECT 1")
+    with page.expect_event("requestfailed"):
+        page.click("#cancel")
+    expect(page.locator("#error")).to_contain_text("cancelled")
+    expect(page.locator("#run")).to_be_enabled()
+
+
+def test_health_page_shows_a_lost_node_and_then_a_hung_gateway(page):
+    nodes = [{"node_id": f"node-{index}", "state": state} for index, state in enumerate(["up", "unreachable", "up"])]
+    page.route("**/v1/status", lambda route: route.fulfill(json=route.fetch().json() | {"nodes": nodes}))
+    page.click("#health-link")
+    expect(page.locator("#health-page .missed", has_text="2 of 3")).to_be_visible()
+    page.route("**/v1/status", lambda route: None)
+    expect(page.locator("#error")).to_contain_text("did not answer")
+    expect(page.locator("#health-page")).not_to_contain_text("complete")
+
+
+def test_wide_intervals_do_not_flatten_lines_and_each_key_has_its_own(page):
+    rows = [
+        [lane, f"2027-01-05T{hour:02}:00:00Z", cost + hour, cost + hour - 9, cost + hour + 9]
+        for hour in range(24)
+        for lane, cost in (("east", 600), ("west", 500))
+    ]
+    rows[6][3:], rows[21][3:] = [-100_000, 300_000], [None, None]
+    show_rows(page, ["lane", "hour", "cost", "cost_low", "cost_high"], rows)
+    assert read_series(page).items() >= {"line east": 24, "line west": 24}.items()
+    expect(page.locator("#chart-note")).to_have_text("Intervals that extend beyond the axis: 2.")
+    expect(page.locator("#chart text", has_text="550")).to_be_visible()
+
+
+def test_ids_are_bars_with_whole_labels(page):
+    show_rows(page, ["id", "n", "n_low", "n_high"], [[7_000_000_000 + index**3, 9, 8, 11] for index in range(20)])
+    assert read_series(page)["bar"] == 20
+    expect(page.locator("#chart")).to_contain_text("7,000,006,859")
+    page.hover("#chart")
+    expect(page.locator("#chart")).to_contain_text("9 (8 to 11)")

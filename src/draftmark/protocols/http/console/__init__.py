@@ -1,17 +1,16 @@
 """The web console: static files that hold no data, and call the HTTP interface with the user's token."""
 
-from importlib.resources import files
+from pathlib import Path
 
 from aiohttp import web
 
+_DIRECTORY = Path(__file__).parent
 _FILES = {
-    "/console": ("index.html", "text/html"),
-    "/console/style.css": ("style.css", "text/css"),
-    "/console/main.js": ("main.js", "text/javascript"),
-    "/console/cells.js": ("cells.js", "text/javascript"),
-    "/console/chart.js": ("chart.js", "text/javascript"),
-    "/console/elements.js": ("elements.js", "text/javascript"),
+    **dict.fromkeys(("/", "/console"), _DIRECTORY / "index.html"),
+    **{f"/console/{path.name}": path for path in _DIRECTORY.rglob("*") if path.suffix in (".css", ".js")},
 }
+_CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
+_CHUNK_BYTES = 32 << 10  # Bounds the memory of a client that does not read.
 _HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'",
     "X-Content-Type-Options": "nosniff",
@@ -23,7 +22,7 @@ def create_console_routes() -> list[web.RouteDef]:
     return [web.get(path, _serve_file) for path in _FILES]
 
 
-async def _serve_file(request: web.Request) -> web.Response:
-    file_name, content_type = _FILES[request.path]
-    body = files(__name__).joinpath(file_name).read_bytes()
-    return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_HEADERS)
+async def _serve_file(request: web.Request) -> web.StreamResponse:
+    path = _FILES[request.path]
+    headers = {**_HEADERS, "Content-Type": f"{_CONTENT_TYPES[path.suffix]}; charset=utf-8"}
+    return web.FileResponse(path, _CHUNK_BYTES, headers=headers)

@@ -18,6 +18,7 @@ export function preserveDigits(key, value, context) {
   return value;
 }
 
+export const formatPlainText = (row, index) => numberTexts.get(row)?.[index] ?? String(row[index]);
 export const formatAllDigits = (row, index) =>
   numberTexts.get(row)?.[index]?.replace(/\d+/, (digits) => formatValue(BigInt(digits))) ?? formatValue(row[index]);
 const formatRounded = (row, index) => formatValue(row[index], numberTexts.get(row)?.[index]);
@@ -26,8 +27,9 @@ export const isNumber = (value) => typeof value === "number" || typeof value ===
 export const mayBeEmpty = (answer, row) => row[answer.may_be_empty_index] === true;
 
 // Timestamps compare as text once their "Z" is removed, which would sort after a fraction of a second.
-const removeZone = (value) => (typeof value === "string" ? value.replace(/Z$/, "") : value);
-const isAtMost = (left, right) => removeZone(left) <= removeZone(right);
+const removeZone = (value) => (isTimeText(value) ? value.replace(/Z$/, "") : value);
+export const isTimeText = (value) => typeof value === "string" && /^\d{4}-\d\d-\d\d(T[\d:.]+Z?)?$/.test(value);
+export const isAtMost = (left, right) => removeZone(left) <= removeZone(right);
 const createNote = (className, text) => createElement("div", { class: className }, text);
 
 // Returns undefined if the exact value is NULL but a bound or the estimate is not: an interval describes a value.

@@ -1,79 +1,127 @@
-// Charts of points {key, estimate, low, high, exact, mayBeEmpty}: a line with a band for ordered keys, else bars with
-// whiskers. A group that may be empty is drawn hollow.
+// The chart of one measure: lines with bands if a key is a time, and otherwise bars with whiskers.
+// A point is {time, label, estimate, low, high, exact, mayBeEmpty}. A group that may be empty is drawn hollow.
 
-import { createSvgElement, formatValue } from "./elements.js";
+import { formatAllDigits, isNumber, isTimeText, mayBeEmpty } from "./cells.js";
+import { formatValue, getElement, showText } from "./elements.js";
 
-const WIDTH = 1050, HEIGHT = 290, LEFT = 70, RIGHT = 1020, TOP = 12, BOTTOM = 260;
-const MAX_BAR_COUNT = 60, MAX_LINE_POINT_COUNT = 5000, MAX_LABEL_COUNT = 12;
-const TIMESTAMP_PATTERN = /^\d{4}-\d\d-\d\d(T|$)/;
+const COLORS = ["#2a6fdb", "#1b8a4b", "#b8439e", "#c9a100", "#00a0b0", "#c62828", "#7a5cd6", "#8a5a2b", "#6d8b00", "#607d8b"];
+const EXACT_COLOR = "#e8710a", TEXT_COLOR = "#777f8b";
+const VISIBLE_BAR_COUNT = 50, MAX_BAR_COUNT = 5000, MAX_LINE_POINT_COUNT = 20_000;
 
-export function createChart(allPoints) {
-  const isTime = allPoints.every(({ key }) => TIMESTAMP_PATTERN.test(key));
-  const isOrdered = isTime || allPoints.every(({ key }) => typeof key === "number");
-  const isLine = isOrdered && allPoints.length <= MAX_LINE_POINT_COUNT;
-  const getPosition = ({ key }) => (isTime ? Date.parse(key.slice(0, 19) + (key.length > 10 ? "Z" : "")) : key);
-  const points = isLine ? allPoints.toSorted((a, b) => getPosition(a) - getPosition(b)) : allPoints.slice(0, MAX_BAR_COUNT);
+let chart = null;
+addEventListener("resize", () => chart?.resize());
 
-  const values = points.flatMap(({ low, high, exact }) => [low, high, exact ?? low]);
-  const ticks = computeTicks(Math.min(...values, isLine ? Infinity : 0), Math.max(...values, isLine ? -Infinity : 0));
-  const scaleY = createScale(ticks[0], ticks.at(-1), BOTTOM, TOP);
-  const scaleX = isLine
-    ? createScale(getPosition(points[0]), getPosition(points.at(-1)), LEFT, RIGHT)
-    : createScale(-0.5, points.length - 0.5, LEFT, RIGHT);
-  const xs = points.map((point, index) => scaleX(isLine ? getPosition(point) : index));
+const findRange = (values) => values.reduce(([min, max], value) => [Math.min(min, value), Math.max(max, value)], [Infinity, -Infinity]);
 
-  const chart = createSvgElement("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Estimates with their intervals" });
-  for (const tick of ticks) {
-    const y = scaleY(tick);
-    const label = tick.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 5 });
-    chart.append(
-      createSvgElement("line", { class: "grid", x1: LEFT, x2: RIGHT, y1: y, y2: y }),
-      createSvgElement("text", { x: LEFT - 8, y: y + 4, "text-anchor": "end" }, label));
-  }
-  chart.append(...(isLine ? createLine(points, xs, scaleY) : createBars(points, xs, scaleY)));
-  let labelX = -Infinity;
-  points.forEach(({ key, exact }, index) => {
-    const x = xs[index];
-    if (exact !== undefined) chart.append(createSvgElement("circle", { class: "exact", cx: x, cy: scaleY(exact), r: 2.5 }));
-    if (x - labelX < (RIGHT - LEFT) / MAX_LABEL_COUNT - 1) return;
-    labelX = x;
-    const label = isTime ? key.slice(5, 16).replace("T", " ") : formatValue(key).slice(0, 11);
-    chart.append(createSvgElement("text", { x, y: BOTTOM + 20, "text-anchor": "middle" }, label));
+function listPoints({ answer, keyIndices, rowOrder, check }, index, timeIndex) {
+  return rowOrder.flatMap((rowIndex) => {
+    const row = answer.rows[rowIndex], exact = check?.exactRows[rowIndex]?.[index];
+    if (!isNumber(row[index]) || row[timeIndex] === null) return [];
+    return {
+      time: row[timeIndex],
+      label: keyIndices.filter((keyIndex) => keyIndex !== timeIndex).map((keyIndex) => formatAllDigits(row, keyIndex)).join(" / "),
+      estimate: Number(row[index]), low: Number(row[index + 1] ?? -Infinity), high: Number(row[index + 2] ?? Infinity),
+      exact: isNumber(exact) ? Number(exact) : undefined, mayBeEmpty: mayBeEmpty(answer, row),
+    };
   });
-  return chart;
 }
 
-function createLine(points, xs, scaleY) {
-  const listCoordinates = (field) => points.map((point, index) => `${xs[index]},${scaleY(point[field])}`);
+// The axis covers the estimates of the groups that have rows, and the other values up to a margin around those.
+function findAxisRange(points, includesZero) {
+  const certainPoints = points.filter((point) => !point.mayBeEmpty), zero = includesZero ? [0] : [];
+  const [min, max] = findRange([...(certainPoints.length > 1 ? certainPoints : points).map(({ estimate }) => estimate), ...zero]);
+  const margin = Math.max((max - min) / 2, Math.abs(max) / 10) || 1;
+  const [low, high] = findRange([...points.flatMap((point) => [point.low, point.high, point.exact ?? point.estimate]), ...zero]);
+  return [Math.max(low, min - margin), Math.min(high, max + margin)];
+}
+
+function createLineSeries(points, color, clamp) {
+  const getTime = ({ time }) => Date.parse(time.includes("T") && !time.endsWith("Z") ? `${time}Z` : time);
+  const sorted = points.toSorted((left, right) => getTime(left) - getTime(right)), name = points[0].label;
+  const createSeries = (id, members, getValue, options) =>
+    ({ id: `${id} ${name}`, name, color, data: members.map((point) => ({ value: [getTime(point), getValue(point)], point })), ...options });
+  const band = { type: "line", stack: `band ${name}`, stackStrategy: "all", symbol: "none", lineStyle: { width: 0 } };
   return [
-    createSvgElement("polygon", { class: "band", points: [...listCoordinates("high"), ...listCoordinates("low").reverse()].join(" ") }),
-    createSvgElement("polyline", { class: "line", points: listCoordinates("estimate").join(" ") }),
-    ...points.flatMap(({ estimate, mayBeEmpty }, index) =>
-      (mayBeEmpty ? createSvgElement("circle", { class: "may-be-empty", cx: xs[index], cy: scaleY(estimate), r: 3.5 }) : [])),
+    createSeries("low", sorted, ({ low }) => clamp(low), band),
+    createSeries("band", sorted, ({ low, high }) => clamp(high) - clamp(low), { ...band, areaStyle: { opacity: 0.2 } }),
+    createSeries("line", sorted, ({ estimate }) => estimate, { type: "line", symbol: "circle", showSymbol: sorted.length === 1 }),
+    createSeries("may-be-empty", sorted.filter((point) => point.mayBeEmpty), ({ estimate }) => estimate, { type: "scatter", symbol: "emptyCircle", symbolSize: 7 }),
+    createSeries("exact", sorted.filter(({ exact }) => exact !== undefined), ({ exact }) => exact, { type: "scatter", symbolSize: 5, color: EXACT_COLOR }),
   ];
 }
 
-function createBars(points, xs, scaleY) {
-  const width = Math.min(60, (0.7 * (RIGHT - LEFT)) / points.length);
-  return points.flatMap(({ key, estimate, low, high, mayBeEmpty }, index) => {
-    const x = xs[index], [y, bottom] = [scaleY(estimate), scaleY(0)].sort((a, b) => a - b);
-    const title = createSvgElement("title", {}, `${formatValue(key)}: ${formatValue(estimate)} (${formatValue(low)} to ${formatValue(high)})`);
-    return [
-      createSvgElement("rect", { class: mayBeEmpty ? "bar may-be-empty" : "bar", x: x - width / 2, y, width, height: bottom - y }, title),
-      createSvgElement("path", { class: "whisker", d: `M${x - 3} ${scaleY(low)}h6m-3 0V${scaleY(high)}m-3 0h6` }),
-    ];
+function createLineOptions(lines, timeName, clamp) {
+  const { time, label } = lines[0][0], zone = time.endsWith("Z") ? " (UTC)" : " (UTC, unless the query converts it)";
+  const date = "{yyyy}-{MM}-{dd}", minute = `{HH}:{mm}\n${date}`;
+  return {
+    legend: { show: lines.length > 1 || label !== "", type: "scroll", top: 0, icon: "roundRect", textStyle: { color: TEXT_COLOR } },
+    xAxis: {
+      type: "time", name: timeName + (time.includes("T") ? zone : ""), nameLocation: "middle", nameGap: 46,
+      axisLabel: { color: TEXT_COLOR, hideOverlap: true, lineHeight: 16, formatter: { year: date, month: date, day: date, hour: minute, minute, second: `{HH}:{mm}:{ss}\n${date}` } },
+    },
+    series: lines.flatMap((points, index) => createLineSeries(points, COLORS[index], clamp)),
+  };
+}
+
+function createBarOptions(points, clamp) {
+  const hollow = { color: "transparent", borderColor: COLORS[0] };
+  const isCrowded = points.length * findRange(points.map(({ label }) => label.length))[1] > 120;
+  return {
+    xAxis: {
+      type: "category", data: points.map(({ label }) => label),
+      axisLabel: { color: TEXT_COLOR, rotate: isCrowded ? 50 : 0, interval: points.length <= VISIBLE_BAR_COUNT ? 0 : "auto", width: 240, overflow: "truncate" },
+    },
+    dataZoom: points.length > VISIBLE_BAR_COUNT ? [{ type: "slider", startValue: 0, endValue: VISIBLE_BAR_COUNT - 1, bottom: 8, height: 18, brushSelect: false }] : [],
+    series: [
+      { id: "bar", type: "bar", barMaxWidth: 60, color: `${COLORS[0]}99`, data: points.map((point) => ({ value: point.estimate, point, itemStyle: point.mayBeEmpty ? hollow : {} })) },
+      { id: "whisker", type: "line", color: TEXT_COLOR, symbol: "none", data: points.flatMap(({ low, high }, index) => [[index, clamp(low)], [index, clamp(high)], [index, null]]) },
+      { id: "exact", type: "scatter", symbolSize: 5, color: EXACT_COLOR, z: 5, data: points.map(({ exact }) => exact ?? null) },
+    ],
+  };
+}
+
+function describePoints(items) {
+  const points = new Set(items.flatMap(({ data }) => data?.point ?? []).map(({ time, label, estimate, low, high }) =>
+    `${[time, label].filter(Boolean).join(" ")}: ${formatValue(estimate)}` + (low === high ? "" : ` (${formatValue(low)} to ${formatValue(high)})`)));
+  return [...points].join("\n");
+}
+
+// `index` is that of the measure's column. `result` may be null.
+export function renderChart(result, index) {
+  chart?.dispose();
+  const rows = result?.answer.rows;
+  const timeIndex = result?.keyIndices.find((key) =>
+    rows.every((row) => row[key] === null || isTimeText(row[key])) && rows.some((row) => row[key] !== rows[0][key]));
+  const allPoints = result?.keyIndices.length && result.measureIndices.length ? listPoints(result, index, timeIndex) : [];
+  getElement("figure").hidden = allPoints.length < 2;
+  chart = allPoints.length < 2 ? null : echarts.init(getElement("chart"), null, { renderer: "svg" });
+  if (!chart) return;
+
+  const isLine = timeIndex !== undefined, addMagnitudes = (line) => line.reduce((total, { estimate }) => total + Math.abs(estimate), 0);
+  const allLines = isLine ? [...Map.groupBy(allPoints, ({ label }) => label).values()] : [];
+  const lines = allLines.toSorted((left, right) => addMagnitudes(right) - addMagnitudes(left))
+    .slice(0, COLORS.length).map((line) => line.slice(0, MAX_LINE_POINT_COUNT));
+  const points = isLine ? lines.flat() : allPoints.slice(0, MAX_BAR_COUNT);
+  const [min, max] = findAxisRange(points, !isLine), clamp = (value) => Math.min(Math.max(value, min), max);
+  const isCutBelow = points.some(({ low }) => low < min), isCutAbove = points.some(({ high }) => high > max);
+  const cutCount = points.filter(({ low, high }) => low < min || high > max).length;
+  showText("chart-note", [
+    lines.length < allLines.length && `The largest ${lines.length} of ${formatValue(allLines.length)} series.`,
+    points.length < rows.length && `${formatValue(points.length)} of ${formatValue(rows.length)} rows are drawn.`,
+    !isLine && points.length > VISIBLE_BAR_COUNT && `Drag the slider to see all ${formatValue(points.length)} bars.`,
+    cutCount && `Intervals that extend beyond the axis: ${formatValue(cutCount)}.`,
+  ].filter(Boolean).join(" "));
+  chart.setOption({
+    animation: false, useUTC: true, textStyle: { color: TEXT_COLOR },
+    grid: { left: 60, right: 40, top: 36, bottom: 64, outerBounds: { left: 0, right: 0, top: 0, bottom: isLine ? 0 : 34 } },
+    tooltip: { trigger: "axis", renderMode: "richText", confine: true, formatter: describePoints }, // The default mode parses HTML.
+    yAxis: {
+      scale: isLine, min: isCutBelow ? min : null, max: isCutAbove ? max : null, splitLine: { lineStyle: { color: "#8884" } },
+      axisLabel: {
+        color: TEXT_COLOR, showMinLabel: !isCutBelow, showMaxLabel: !isCutAbove,
+        formatter: (value) => value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 5 }),
+      },
+    },
+    ...(isLine ? createLineOptions(lines, result.answer.columns[timeIndex], clamp) : createBarOptions(points, clamp)),
   });
-}
-
-function createScale(low, high, start, end) {
-  return (value) => start + ((end - start) * (value - low)) / (high - low || 1);
-}
-
-// Returns round values that span [low, high].
-function computeTicks(low, high) {
-  const roughStep = (high - low || Math.abs(high) || 1) / 5;
-  const magnitude = 10 ** Math.floor(Math.log10(roughStep));
-  const step = [1, 2, 5, 10].find((factor) => factor * magnitude >= roughStep) * magnitude;
-  const first = Math.floor(low / step), last = Math.max(Math.ceil(high / step), first + 1);
-  return Array.from({ length: last - first + 1 }, (_, index) => (first + index) * step);
 }

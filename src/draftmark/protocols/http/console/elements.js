@@ -1,14 +1,14 @@
 // DOM construction. Values become text nodes only; nothing in the console parses a string as HTML.
 
+export const getElement = (id) => document.getElementById(id);
+
+export function showText(id, text) {
+  getElement(id).textContent = text;
+  getElement(id).hidden = !text;
+}
+
 export function createElement(tag, attributes = {}, ...children) {
-  return populateElement(document.createElement(tag), attributes, children);
-}
-
-export function createSvgElement(tag, attributes = {}, ...children) {
-  return populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
-}
-
-function populateElement(element, attributes, children) {
+  const element = document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
   return element;

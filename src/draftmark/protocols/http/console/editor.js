@@ -1,0 +1,57 @@
+// The editor's text and history, which the browser keeps, and links to a query.
+
+import { createElement, getElement } from "./elements.js";
+
+const MAX_HISTORY_LENGTH = 50, MAX_STORED_SQL_LENGTH = 20_000;
+const FIELDS = ["sql", "mode", "confidence"];
+
+export const readEditor = () => Object.fromEntries(FIELDS.map((name) => [name, getElement(name).value]));
+const readHistory = () => JSON.parse(localStorage.getItem("history") ?? "[]");
+const canStore = ({ sql }) => sql.length <= MAX_STORED_SQL_LENGTH && !/\bpassword\b/i.test(sql);
+
+function saveEditor() {
+  const query = canStore(readEditor()) ? readEditor() : {};
+  localStorage.setItem("editor", JSON.stringify(query));
+  getElement("share").href = `#query?${new URLSearchParams(query)}`;
+}
+
+function fillEditor(query) {
+  for (const name of FIELDS) {
+    const element = getElement(name), options = element.options && [...element.options].map(({ value }) => value);
+    if (name in query && (!options || options.includes(query[name]))) element.value = query[name];
+  }
+  saveEditor();
+}
+
+function renderHistory() {
+  const createOption = (query) => createElement("option", { value: JSON.stringify(query) }, query.sql.replace(/\s+/g, " ").slice(0, 120));
+  getElement("history").replaceChildren(createElement("option", { value: "{}" }, "History"), ...readHistory().map(createOption));
+}
+
+export function addToHistory(query) {
+  if (!query.sql.trim() || !canStore(query)) return;
+  const queries = [query, ...readHistory().filter(({ sql }) => sql !== query.sql)];
+  localStorage.setItem("history", JSON.stringify(queries.slice(0, MAX_HISTORY_LENGTH)));
+  renderHistory();
+}
+
+export function clearEditor() {
+  localStorage.removeItem("history");
+  renderHistory();
+  fillEditor({ sql: "" });
+}
+
+// A link only fills the editor: it could hold any statement. It then leaves the address, so that a reload keeps edits.
+export function openLink() {
+  if (!location.hash.startsWith("#query?")) return;
+  fillEditor(Object.fromEntries(new URLSearchParams(location.hash.slice("#query".length))));
+  history.replaceState(null, "", "#query");
+}
+
+fillEditor(JSON.parse(localStorage.getItem("editor") ?? "{}"));
+renderHistory();
+for (const name of FIELDS) getElement(name).addEventListener("input", saveEditor);
+getElement("history").addEventListener("change", ({ target }) => {
+  fillEditor(JSON.parse(target.value));
+  target.selectedIndex = 0;
+});
