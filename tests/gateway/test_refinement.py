@@ -8,6 +8,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import refinement, scan_planner
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.api import QueryRequest, User
+from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scanner import ShardScanner
 from draftmark.gateway.served_view import ServedView
 from tests.gateway.session import assert_error
@@ -84,6 +85,25 @@ def test_auto_scans_what_the_models_refuse(session):
     sql = f"SELECT MAX(note) FROM {table}"
     assert_error(session.post_query(sql, mode="model"), 400, "needs_exact")
     assert_error(session.post_query(sql, timeout_ms=0.01), 400, "needs_exact", "'exact' would take about 0.")
+
+
+def test_refused_query_gets_a_long_scan_unless_it_has_a_timeout_or_the_gateway_is_saturated(
+    open_gateway, shipments_table, monkeypatch
+):
+    sql, user = f"SELECT COUNT(DISTINCT t) FROM {shipments_table}", User("draftmark", "admin")
+    monkeypatch.setattr("draftmark.gateway.queries.DEFAULT_FALLBACK_TIMEOUT_S", 120)
+    monkeypatch.setattr(Refiner, "_grant_allowance", lambda self: None)
+
+    async def run():
+        async with open_gateway() as gateway:
+            assert (await gateway.execute_statement(QueryRequest(sql), user)).table[0].to_pylist() == [600_000]
+            with pytest.raises(DraftmarkError, match="would take"):
+                await gateway.execute_statement(QueryRequest(sql, timeout_ms=300), user)
+            monkeypatch.setattr(Refiner, "is_saturated", lambda self: True)
+            with pytest.raises(DraftmarkError, match="would take"):
+                await gateway.execute_statement(QueryRequest(f"{sql} WHERE cost > 0"), user)
+
+    asyncio.run(run())
 
 
 def test_auto_scans_a_table_whose_models_are_being_rebuilt(open_gateway, shipments_table, monkeypatch):

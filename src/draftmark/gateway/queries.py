@@ -29,6 +29,7 @@ from draftmark.sql.plan import SelectPlan
 from draftmark.ticks import format_watermark, parse_watermark
 
 DEFAULT_TIMEOUT_S = 0.3
+DEFAULT_FALLBACK_TIMEOUT_S = 10.0  # For the scan of a query that the models refuse.
 DEFAULT_EXACT_TIMEOUT_S = 60.0
 DEFAULT_WATERMARK_TIMEOUT_S = 30.0
 EXPLAIN_SCHEMA = pa.schema([("QUERY PLAN", pa.string())])
@@ -244,6 +245,11 @@ async def _answer_aggregates(query: PlannedQuery, source: ModelSource) -> QueryR
         )
         if query.request.mode != "auto" or not may_scan:
             raise
+        needs_scan = refusal.code is ErrorCode.NEEDS_EXACT
+        if needs_scan and query.request.timeout_ms is None and not source.engines.refiner.is_saturated():
+            deadline = max(job.deadline, job.start_time + DEFAULT_FALLBACK_TIMEOUT_S)
+            job = dataclasses.replace(job, deadline=deadline, is_background=True, hedge_after_s=None)
+            set_deadline(deadline)
         if job.is_background:
             query.backlog_entry.release()
         return await _execute_plan(

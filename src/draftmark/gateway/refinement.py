@@ -109,6 +109,9 @@ class Refiner:
                 break
         return estimates, False
 
+    def is_saturated(self) -> bool:
+        return self._admission.is_contended() and self._admission.utilization > MAX_UTILIZATION
+
     async def scan_aggregation(self, query: ModelQuery, job: ScanJob, refusal: DraftmarkError) -> GroupEstimates:
         """Answer from rows what the models refused. If the timeout or the budget does not suffice, raise `refusal`."""
         allowance, deadline = _UNRATIONED if job.is_background else self._grant_allowance(), _compute_scan_deadline(job)
