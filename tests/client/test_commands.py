@@ -17,6 +17,7 @@ from click.testing import CliRunner
 from draftmark.cli.main import main
 from draftmark.client import Client, batching
 from draftmark.errors import DraftmarkError, ErrorCode
+from tests.client.s3_server import serve_s3
 from tests.loading.samples import CLEAN_CSV, EXPECTED_ROWS
 from tests.loading.test_text_formats import CLEAN_NDJSON
 
@@ -189,3 +190,27 @@ def test_demo_survives_a_kill_and_cleans_up(tmp_path):
     assert list(tmp_path.iterdir()) == []
     command_lines = (" ".join(item.info["cmdline"] or []) for item in psutil.process_iter(["cmdline"]))
     assert not any(str(tmp_path) in command_line for command_line in command_lines)
+
+
+def test_load_reads_prefixes_globs_and_objects_from_s3(run_command, tmp_path, monkeypatch):
+    with serve_s3(tmp_path, monkeypatch) as file_system:
+        file_system.create_dir("exports")
+        for day in (1, 2):
+            pyarrow.parquet.write_table(
+                pa.table({"x": [day]}), f"exports/a/day={day}/0.parquet", filesystem=file_system
+            )
+        for key, body in {
+            "a/_SUCCESS": b"",
+            "ab/0.csv.gz": gzip.compress(b"x,day\n5,3\n"),
+            "ab/notes.txt": b"?",
+        }.items():
+            with file_system.open_output_stream(f"exports/{key}", compression=None) as stream:
+                stream.write(body)
+        output = run_command("load", "--create", "load_s3", "s3://exports/a/").stdout
+        assert "Loaded 2 rows" in output and "s3://exports/a/_SUCCESS" in output
+        output = run_command("load", "load_s3", "s3://exports/**/*.csv.gz", "s3://exports/a/day=2/0.parquet").stdout
+        assert "Loaded 1 rows" in output and "s3://exports/a/day=2/0.parquet: skipped 1 of 1 rows" in output
+        assert read_value(run_command, "SELECT SUM(x * day) FROM load_s3", "--mode", "exact") == 20
+        assert "s3://exports/c: no such file" in run_command("load", "load_s3", "s3://exports/c", exit_code=1).stderr
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "incorrect")
+        assert "ACCESS_DENIED" in run_command("load", "load_s3", "s3://exports/a", exit_code=1).stderr

@@ -92,8 +92,8 @@ def load(
 ) -> None:
     """Load Parquet, CSV or JSON files into TABLE, and wait until their rows are visible.
 
-    A PATH is a file, a directory, a glob, or - for standard input. Nothing is stored unless every row is valid. A file
-    is known by its contents, so running the command again resumes it and stores no row twice.
+    A PATH is a file, a directory, a glob, an s3:// URL, or - for standard input. Nothing is stored unless every row is
+    valid. A file is known by its contents, so running the command again resumes it and stores no row twice.
     """
     notation = Notation(**notation_options, excluded_names=frozenset(map(spell_name, excluded_names)))
     try:

@@ -6,6 +6,7 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 import click
@@ -20,6 +21,7 @@ from draftmark.ingest.decoding.inference import SchemaInference
 from draftmark.ingest.decoding.limits import InvalidCellError
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.paths import list_files, parse_partitions
+from draftmark.ingest.decoding.s3 import S3_SCHEME, download_objects
 from draftmark.schema import TableSchema
 
 _MAX_LISTED_PATH_COUNT = 5
@@ -68,9 +70,14 @@ def name_file_in_errors(name: str) -> Iterator[None]:
 def open_files(
     patterns: Iterable[str], notation: Notation, has_partitions: bool, stack: ExitStack
 ) -> dict[str, InputFile]:
-    """Return the files by their names in messages. Standard input is copied to a file that lasts as long as `stack`."""
+    """Return the files by their names in messages. Copies of standard input and of S3 last as long as `stack`."""
     paths: dict[str, Path] = {}
-    ignored_paths: list[Path] = []
+    ignored_paths: list[str] = []
+    get_mirror = cache(lambda: Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="draftmark-"))))
+
+    def format_url(path: Path) -> str:
+        return f"{S3_SCHEME}{path.relative_to(get_mirror())}"
+
     for pattern in dict.fromkeys(patterns):
         with name_file_in_errors(pattern):
             if pattern == "-":
@@ -79,11 +86,13 @@ def open_files(
                 copy.flush()
                 paths[pattern] = Path(copy.name)
             else:
-                data_paths, other_paths = list_files(pattern)
-                paths |= {str(path): path for path in data_paths}
-                ignored_paths += other_paths
+                is_remote = pattern.startswith(S3_SCHEME)
+                data_paths, other_paths = list_files(download_objects(pattern, get_mirror()) if is_remote else pattern)
+                format_name = format_url if is_remote else str
+                paths |= {format_name(path): path for path in data_paths}
+                ignored_paths += map(format_name, other_paths)
     if ignored_paths:
-        examples = ", ".join(map(str, ignored_paths[:_MAX_LISTED_PATH_COUNT]))
+        examples = ", ".join(ignored_paths[:_MAX_LISTED_PATH_COUNT])
         print_notice(f"Skipping hidden, empty and marker files ({len(ignored_paths):,} in all): {examples}")
     if not paths:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "the paths have no data file")
