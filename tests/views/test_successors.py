@@ -7,8 +7,9 @@ import time
 import pytest
 
 from draftmark.cluster import admin
-from draftmark.controller import retention
+from draftmark.controller import deltas, retention
 from draftmark.controller.training_policy import TrainingPolicy
+from draftmark.errors import DraftmarkError
 from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
@@ -125,6 +126,35 @@ def test_a_deletion_survives_restarts_and_the_loss_of_all_models_and_frees_the_d
             await wait_until(has_no_segments)
 
     run_scenario(tmp_path, scenario)
+
+
+def test_a_lagging_shard_delays_a_committed_deletion_and_prevents_a_new_one(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        schema, topology = await cluster.create_table(), cluster.context.topology
+        await cluster.insert_rows(schema, 1000)
+
+        async def is_partial():
+            return (await cluster.acquire_view()).status == "partial"
+
+        async with open_sql_runner(cluster) as run_sql:
+            with suspend_rebuilds(monkeypatch), monkeypatch.context() as patch:
+                deletion = asyncio.create_task(run_sql("DELETE FROM events WHERE cost > 1"))
+                await wait_for_state(cluster, schema, "retraining")
+                patch.setattr(deltas, "LAG_TIMEOUT_S", 1.0)
+                node_ids = sorted(set(topology.shards[0].replicas) - {topology.controller.node_id})[:2]
+                await cluster.stop_nodes(*node_ids)
+                await wait_until(is_partial)
+            with pytest.raises(DraftmarkError, match="no row was deleted"):
+                await run_sql("TRUNCATE events")
+            assert count_modelled_rows(await cluster.acquire_view(), schema) == 1000 and not deletion.done()
+            for node_id in node_ids:
+                cluster.start_node(node_id)
+            row_count = 1000 - int((await deletion).command.removeprefix("DELETE "))
+            assert (
+                count_modelled_rows(await cluster.acquire_view(), schema) == await count_exactly(run_sql) == row_count
+            )
+
+    run_scenario(tmp_path, scenario, node_count=4)
 
 
 def test_a_recovered_shard_gets_its_lost_tombstones_again(tmp_path, monkeypatch):
