@@ -4,6 +4,7 @@ taskset -c 0-4 draftmark cluster up --directory DIRECTORY
 taskset -c 0-4 python -m experiments.exact_scans --directory DIRECTORY --generator shipments_2 --rows 3e7
 
 The queries are the table's own statements, or else the standard mix. Those that either engine refuses are left out.
+Without `as_of`, a query first waits for a watermark that covers every acknowledged row.
 """
 
 import os
@@ -12,6 +13,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 import click
@@ -67,14 +69,18 @@ def main(target: Target, dataset: DatasetSpec) -> Report:
             client.insert(name, batch)
             clickhouse.insert_rows(batch)
         clickhouse.merge_parts()
-        client.query(f"OPTIMIZE TABLE {name}", timeout_ms=_TIMEOUT_MS)  # So that no training runs beside the scans.
+        # OPTIMIZE TABLE keeps training from running beside the scans.
+        watermark = client.query(f"OPTIMIZE TABLE {name}", timeout_ms=_TIMEOUT_MS).watermark
 
-        def run_exact(query: Query, run_index: int) -> int:
+        def run_exact(as_of: str | None, query: Query, run_index: int) -> int:
             uncached_sql = query.sql + " " * run_index
-            return client.query(uncached_sql, mode="exact", timeout_ms=_TIMEOUT_MS).table.num_rows
+            return client.query(uncached_sql, mode="exact", timeout_ms=_TIMEOUT_MS, as_of=as_of).table.num_rows
 
         meter = CpuMeter(target)
-        ours = time_queries(queries, run_exact, lambda: meter.measure_cpu_s().total())
+        pinned, ours = (
+            time_queries(queries, partial(run_exact, as_of), lambda: meter.measure_cpu_s().total())
+            for as_of in (watermark, None)
+        )
         theirs = time_queries(list(ours), lambda query, _: len(clickhouse.query_exact(query)), time.process_time)
         client.query(f"DROP TABLE {name}")
     rows = [
@@ -86,7 +92,7 @@ def main(target: Target, dataset: DatasetSpec) -> Report:
             "median_cpu_ms": statistics.median(results[query][1] for query in theirs),
             "mean_cpu_ms": statistics.fmean(results[query][1] for query in theirs),
         }
-        for engine, results in (("draftmark", ours), ("clickhouse", theirs))
+        for engine, results in (("draftmark", ours), ("draftmark, as_of", pinned), ("clickhouse", theirs))
     ]
     return {"exact queries": rows, "other_row_counts": sum(ours[query][2] != theirs[query][2] for query in theirs)}
 

@@ -47,7 +47,9 @@ class Cadence:
 
     def compute_delay_s(self, shard_count: int, now_s: float) -> float:
         if self._is_awaited:
-            interval_s = min(MAX_INTERVAL_S, max(0.1, shard_count / 500, min(1.0, self._rows_per_s / 1_000_000)))
+            min_interval_s = 0.1 if self._has_new_rows else 0.025  # Every exact query awaits a tick.
+            load_interval_s = max(shard_count / 500, min(1.0, self._rows_per_s / 1_000_000))
+            interval_s = min(MAX_INTERVAL_S, max(min_interval_s, load_interval_s))
         elif self._has_new_rows:
             interval_s = min(MAX_INTERVAL_S, max(0.25, shard_count / 50, self._rows_per_s / 50_000))
         else:
