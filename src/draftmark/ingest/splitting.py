@@ -12,7 +12,7 @@ from draftmark.sorting import sort_by_key
 from draftmark.storage.commands import AppendRows, Piece
 from draftmark.storage.row_blocks import encode_blocks
 
-_MIN_COMPRESSED_COLUMN_BYTES = 1024  # Below this, the fixed cost of a zstd frame dominates.
+_MIN_COMPRESSED_COLUMN_BYTES = 2048  # Below this, the fixed cost of a zstd frame dominates.
 
 
 @dataclass(frozen=True, slots=True)

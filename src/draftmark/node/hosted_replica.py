@@ -29,7 +29,7 @@ from draftmark.storage.wal_segment import WalRecord
 
 logger = logging.getLogger(__name__)
 
-CHECKPOINT_BYTES = 24 << 20
+CHECKPOINT_BYTES = 16 << 20
 CHECKPOINT_INTERVAL_S = 60.0
 PURGE_INTERVAL_S = 2.0
 MAX_UNFLUSHED_BYTES = 128 << 20  # Past it, applying waits for a checkpoint and the log's backlog grows.

@@ -1,5 +1,7 @@
 """The commands in a shard's log entries, and their results. docs/ingest.md describes the write protocol."""
 
+import threading
+
 import msgspec
 import zstandard
 
@@ -130,6 +132,14 @@ _ENTRY_DECODER = msgspec.msgpack.Decoder(list[Command])
 _RESULTS_DECODER = msgspec.msgpack.Decoder(list[Result])
 
 
+class _ThreadState(threading.local):
+    def __init__(self) -> None:
+        self.decompressor = zstandard.ZstdDecompressor()
+
+
+_THREAD_STATE = _ThreadState()
+
+
 def encode_entry(commands: list[Command]) -> bytes:
     return bytes([ENTRY_FORMAT_VERSION]) + msgspec.msgpack.encode(commands)
 
@@ -142,7 +152,7 @@ def decode_entry(payload: bytes | memoryview) -> list[Command]:
         for command in commands:
             while isinstance(command, AppendRows) and command.compressed_indices:
                 index = command.compressed_indices.pop()
-                command.columns[index] = memoryview(zstandard.decompress(command.columns[index]))
+                command.columns[index] = memoryview(_THREAD_STATE.decompressor.decompress(command.columns[index]))
         return commands
     except (msgspec.DecodeError, UnicodeDecodeError, IndexError, zstandard.ZstdError) as error:
         raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"log entry is malformed: {error}") from None
