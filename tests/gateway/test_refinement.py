@@ -5,12 +5,13 @@ import numpy as np
 import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway import refinement, scan_planner
+from draftmark.gateway import refinement, scan_costs, scan_planner
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.api import QueryRequest, User
 from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scanner import ShardScanner
 from draftmark.gateway.served_view import ServedView
+from draftmark.gateway.statistics_cache import StatisticsCache
 from tests.gateway.session import assert_error
 
 ADMIN = User("draftmark", "admin")
@@ -41,8 +42,9 @@ def test_long_timeout_tightens_any_answer_and_a_short_one_keeps_the_model(sessio
 @pytest.fixture
 def costly_rows(monkeypatch):
     """With these costs, a scan of the whole table does not fit in 200 s, but scans of the small lanes do."""
-    monkeypatch.setattr(scan_planner, "_ROW_COST_S", 1e-3)
-    monkeypatch.setattr(scan_planner, "_KEY_READ_SHARE", 0)
+    monkeypatch.setattr(scan_costs, "_VALUE_COST_S", 2e-4)
+    monkeypatch.setattr(scan_costs, "ROW_GROUP_ROW_COUNT", 0)
+    monkeypatch.setattr(StatisticsCache, "get_statistics", lambda *arguments: scan_costs.TableStatistics([], 0, 3))
     monkeypatch.setattr(scan_planner.ScanPlanner, "record_cost", lambda *arguments: None)
 
 
@@ -176,6 +178,7 @@ def test_contended_gateway_scans_only_the_shards_of_a_drill_down(open_gateway, s
     monkeypatch.setattr("draftmark.gateway.auditor.Auditor.offer_answer", lambda *arguments: None)
     monkeypatch.setattr(QueryAdmission, "is_contended", lambda self: True)
     monkeypatch.setattr(refinement, "MAX_UTILIZATION", 2)
+    monkeypatch.setattr(scan_costs, "_VALUE_COST_S", 20e-9)  # So that the table does not count as small.
     monkeypatch.setattr(refinement, "MAX_LIGHT_UTILIZATION", -1)
     monkeypatch.setattr(refinement, "_CONTENDED", replace(refinement._CONTENDED, timeout_s=30))
     monkeypatch.setattr("draftmark.gateway.queries.DEFAULT_TIMEOUT_S", 30)

@@ -5,19 +5,26 @@ import pytest
 
 from draftmark.gateway import scan_collectors, scanner
 from draftmark.gateway.api import QueryRequest
+from draftmark.gateway.scan_costs import ScanExtent
+from draftmark.node.scan_service import SCAN_SHARD
 from draftmark.replication.client import ShardClient
+from draftmark.ticks import parse_watermark
 
 
 @pytest.mark.anyio
-@pytest.mark.parametrize("has_replica_changes", [False, True])
-async def test_pieces_cover_each_row_once(cluster, session, open_gateway, monkeypatch, has_replica_changes):
+@pytest.mark.parametrize(("has_replica_changes", "is_split"), [(False, False), (True, False), (False, True)])
+async def test_pieces_cover_each_row_once(cluster, session, open_gateway, monkeypatch, has_replica_changes, is_split):
     monkeypatch.setattr(scanner, "_FIRST_PIECE_ROW_COUNT", 1)
     monkeypatch.setattr(scanner, "_MAX_UNANNOUNCED_BYTES", 0)
     monkeypatch.setattr(scan_collectors, "_MAX_PENDING_BYTES", 0)
     call_replica, after_ticks = ShardClient.call_replica, set()
+    node_ids, ticks = set(), []
+    monkeypatch.setattr(ScanExtent, "list_split_ticks", lambda *arguments: [0, *ticks[:2], 2**62] * is_split)
 
-    async def record_call(client, shard_id, method, request, timeout_s, hedge_after_s, node_id=None):
-        after_ticks.add(request.after_tick)
+    async def record_call(client, shard_id, method, request, timeout_s, hedge_after_s=None, node_id=None):
+        if method is SCAN_SHARD:
+            after_ticks.add(request.after_tick)
+            node_ids.update([node_id] if node_id and request.shard_id == 0 else [])
         if has_replica_changes:
             node_id = next(node.node_id for node in cluster.nodes if node.node_id != node_id)
         return await call_replica(client, shard_id, method, request, timeout_s, hedge_after_s, node_id)
@@ -25,7 +32,8 @@ async def test_pieces_cover_each_row_once(cluster, session, open_gateway, monkey
     monkeypatch.setattr(ShardClient, "call_replica", record_call)
     table = session.create_table("id BIGINT", "group_columns = 'id'")
     for ids in np.arange(3000).reshape(3, -1):
-        session.run_query("SELECT 1", min_watermark=session.insert_columns(table, id=ids))
+        session.run_query("SELECT 1", min_watermark=(watermark := session.insert_columns(table, id=ids)))
+        ticks.append(parse_watermark(watermark))
     async with open_gateway() as gateway:
         user = await gateway.authenticate_token(cluster.token)
         totals, rows = [
@@ -39,3 +47,4 @@ async def test_pieces_cover_each_row_once(cluster, session, open_gateway, monkey
     )
     assert len(rows.table["id"].unique()) == rows.table.num_rows == 2990
     assert len(after_ticks) >= 3
+    assert not is_split or len(node_ids) > 1

@@ -12,7 +12,7 @@ from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Or, RangeCondition, TextCondition
-from draftmark.storage import checkpoints, segment_writer
+from draftmark.storage import checkpoints, compaction, segment_writer
 from draftmark.storage.commands import DropRows
 from draftmark.storage.shard_store import ShardStore
 from tests.store.helpers import (
@@ -25,6 +25,12 @@ from tests.store.helpers import (
     normalize_rows,
     read_all_rows,
 )
+
+
+@pytest.fixture(autouse=True)
+def delete_files_synchronously(monkeypatch):
+    """A background deletion would race with the assertions on the directory."""
+    monkeypatch.setattr("draftmark.storage.data_files.delete_file", lambda path: path.unlink(missing_ok=True))
 
 
 def open_store(directory) -> ShardStore:
@@ -124,6 +130,21 @@ def test_reader_pins_files_that_compaction_replaces(tmp_path):
     assert normalize_rows(reader).num_rows == 300
     del reader
     assert len(list(tmp_path.glob("*.segment"))) == 1
+
+
+def test_old_segments_are_compacted_and_keep_their_ticks(tmp_path, monkeypatch):
+    monkeypatch.setattr(checkpoints, "FULL_SEGMENT_BYTES", 1)
+    monkeypatch.setattr(compaction, "MAX_COMPACTED_BYTES", 5 * 64 * 1000)
+    monkeypatch.setattr(compaction, "RECENT_SEGMENT_COUNT", 3)
+    store, batches, ticks = open_store(tmp_path), [generate_rows(index * 1000, 1000) for index in range(20)], []
+    for rows in batches:
+        write_segment(store, rows)
+        ticks.append(store.closed_tick)
+    assert len(list(tmp_path.glob("*.segment"))) == 8
+    store = open_store(tmp_path)
+    assert [span.row_count for span in store.describe_segments(SCHEMA.table_id).spans] == [5000] * 3 + [1000] * 5
+    assert read_all_rows(store) == normalize_rows(batches)
+    assert normalize_rows(store.read_rows(SCHEMA, ticks[2], ticks[7])) == normalize_rows(batches[3:8])
 
 
 def test_snapshot_survives_compaction_and_replaces_another_replica(tmp_path):

@@ -7,7 +7,6 @@ forked process, and its call is skipped. The dry run only fills the cache; whate
 
 import gc
 import multiprocessing
-import os
 import pkgutil
 import subprocess
 import sys
@@ -20,6 +19,7 @@ import numba
 from numba.core import event
 from numba.core.dispatcher import Dispatcher
 
+from draftmark.cores import count_usable_cores
 from draftmark.kernel_cache import find_cache_directory
 
 _WARMUP_FUNCTIONS = (
@@ -62,8 +62,7 @@ def _run_warmup_functions() -> None:
 
 
 def _count_processes() -> int:
-    core_count = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count()
-    return min(core_count or 1, _MAX_PROCESS_COUNT)
+    return min(count_usable_cores(), _MAX_PROCESS_COUNT)
 
 
 def _fill_cache() -> None:

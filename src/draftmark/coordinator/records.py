@@ -32,7 +32,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     controller_timeout_s: Duration = 3.0  # The controller is replaced after this long without a heartbeat.
     replica_replacement_delay_s: Duration = 300.0  # The replicas of a node unreachable for this long are replaced.
     max_concurrent_replica_moves: PositiveInt = 16
-    audit_cores_per_shard: float = 0.005  # The scan time that each gateway may spend on audits; 0 disables them.
+    audit_cores_per_shard: float = 0.005  # The budget of audits, as docs/refinement.md describes; 0 disables them.
     model_budget_bytes: PositiveInt = 32_000_000_000  # The models of all tables, which each gateway host maps.
     # Above it, the models of a table omit group columns. 0 derives it from the memory of the hosts.
     max_table_key_count: Annotated[int, msgspec.Meta(ge=0)] = 0

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -13,21 +13,26 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import decode_record, encode_record
 from draftmark.coordinator.table_records import WIDENINGS_PREFIX
 from draftmark.errors import DraftmarkError
+from draftmark.gateway.audit_budget import MAX_SHARD_COST_S, SharedAuditBudget
 from draftmark.gateway.coverage import MAX_WIDENING, WIDENING_FACTOR, ClassCoverage, classify_query
 from draftmark.gateway.estimates import count_covered_cells, take_groups
-from draftmark.gateway.scan_planner import ModelQuery, ScanPlanner
+from draftmark.gateway.metrics import GatewayMetrics
+from draftmark.gateway.scan_costs import ScanLimits
+from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner
 from draftmark.gateway.scanner import ScanJob
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 from draftmark.sql.projection import GroupSelector
 
 MIN_INTERVAL_S = 1.0
-MAX_AUDIT_COST_S = 60.0
+MAX_LOCAL_COST_S = 10.0  # A costlier audit uses the cluster's budget instead of the gateway's.
 
 _MAX_BUDGET_SHARD_COUNT = 16  # Larger clusters have more gateways, and each of them audits.
 _SAMPLED_GROUP_COUNT = 32
 _PREFERRED_AUDIT_COST_S = 1.0
-_CONCURRENT_SHARD_COUNT = 2
+_MIN_CONCURRENT_SHARD_COUNT = 2
+_CONCURRENT_SHARD_SHARE = 0.1
+_OUTCOMES = ("audited", "too_costly", "no_budget", "abandoned")
 # Most shards of a large cluster are on nodes that the gateway has no connection to, and a TLS handshake takes 5 ms of
 # its event loop. Audits are therefore paced, and gateways that start together begin them at different times.
 _SHARD_INTERVAL_S = 0.05
@@ -47,9 +52,11 @@ class ServedAnswer:
 class Auditor:
     """Audits the first model answer served after each idle period, which is independent of that answer's error."""
 
-    def __init__(self, context: ProcessContext, planner: ScanPlanner) -> None:
+    def __init__(self, context: ProcessContext, planner: ScanPlanner, metrics: GatewayMetrics) -> None:
         self._context = context
         self._planner = planner
+        self._outcome_counters = {outcome: metrics.audits.labels(outcome) for outcome in _OUTCOMES}
+        self._shared_budget = SharedAuditBudget(context)
         self._start_time = time.monotonic()
         self._random = np.random.default_rng()
         self._next_answer: asyncio.Future[ServedAnswer] | None = None
@@ -90,19 +97,25 @@ class Auditor:
         await asyncio.sleep(self._random.uniform(0, _SHARD_INTERVAL_S * len(self._context.topology.shards)))
         while True:
             self._next_answer = asyncio.get_running_loop().create_future()
+            answer = await self._next_answer
+            concurrent_count = int(_CONCURRENT_SHARD_SHARE * len(answer.query.scope.shard_ids))
             job = ScanJob(
                 0.0,
-                max_concurrent_shards=_CONCURRENT_SHARD_COUNT,
-                hedge_after_s=MAX_AUDIT_COST_S,
+                max_concurrent_shards=max(concurrent_count, _MIN_CONCURRENT_SHARD_COUNT),
+                hedge_after_s=MAX_SHARD_COST_S,
                 shard_interval_s=_SHARD_INTERVAL_S,
             )
+            outcome: str | None = "abandoned"
             try:
-                await self._audit_answer(await self._next_answer, job)
+                outcome = await self._audit_answer(answer, job)
             except DraftmarkError as error:
                 logger.info("audit abandoned: %s", error)
             except Exception:
                 logger.exception("audit failed")
+            if outcome:
+                self._outcome_counters[outcome].inc()
             self._next_answer = None
+            del answer  # It would keep the models of an old view in memory.
             await asyncio.sleep(self._compute_idle_s(job.duration_s))
 
     def _get_budget_rate(self) -> float:
@@ -113,27 +126,44 @@ class Auditor:
         budget_rate = self._get_budget_rate()
         return max(MIN_INTERVAL_S, scan_duration_s / budget_rate if budget_rate > 0 else 0)
 
-    async def _audit_answer(self, answer: ServedAnswer, job: ScanJob) -> None:
+    async def sample_groups(self, answer: ServedAnswer) -> np.ndarray:
+        indices = await asyncio.to_thread(answer.select_groups, answer.estimates)
+        return self._random.permutation(indices)[:_SAMPLED_GROUP_COUNT]
+
+    def plan_audit(self, answer: ServedAnswer, indices: np.ndarray) -> ScanPlan | None:
+        """The planner prefers a whole scan, so rising limits find a cheaper scan of only the sampled keys."""
+        max_cost_s, cost_s = MAX_SHARD_COST_S * len(answer.query.scope.shard_ids), _PREFERRED_AUDIT_COST_S
+        while True:
+            plan = self._planner.plan_scan(answer.query, answer.estimates, indices, ScanLimits(min(cost_s, max_cost_s)))
+            if plan or cost_s >= max_cost_s:
+                return plan
+            cost_s *= 10
+
+    async def _audit_answer(self, answer: ServedAnswer, job: ScanJob) -> str | None:
+        """Return the outcome, or None if there is nothing to audit. `job` gets the cost to this gateway's budget."""
         query, estimates = answer.query, answer.estimates
-        indices = self._random.permutation(await asyncio.to_thread(answer.select_groups, estimates))[
-            :_SAMPLED_GROUP_COUNT
-        ]
+        indices = await self.sample_groups(answer)
         if not len(indices) or self._context.topology.settings.audit_cores_per_shard <= 0:
-            return
+            return None
+        await self._planner.statistics.wait_for_statistics(query.scope)
+        if (plan := self.plan_audit(answer, indices)) is None:
+            return "too_costly"
+        timeout_s = 2 * MAX_SHARD_COST_S + 4 * plan.cost_s / job.max_concurrent_shards
+        job.deadline = time.monotonic() + timeout_s + _SHARD_INTERVAL_S * len(query.scope.shard_ids)
         # Without this ramp, gateways that start together would all begin with a long scan.
-        accrued_budget_s = self._get_budget_rate() * (time.monotonic() - self._start_time)
-        for max_cost_s in (_PREFERRED_AUDIT_COST_S, min(accrued_budget_s, MAX_AUDIT_COST_S)):
-            plan = self._planner.plan_scan(query, estimates, indices, max_cost_s)
-            if plan:
-                break
+        accrued_budget_s = max(self._get_budget_rate() * (time.monotonic() - self._start_time), _PREFERRED_AUDIT_COST_S)
+        if plan.cost_s <= min(accrued_budget_s, MAX_LOCAL_COST_S):
+            exact = await self._planner.execute_plan(query.scope, plan, job)
+        elif plan.cost_s > MAX_LOCAL_COST_S and await self._shared_budget.reserve_cost(plan.cost_s):
+            exact = await self._planner.execute_plan(query.scope, plan, shared_job := replace(job))
+            await self._shared_budget.record_cost(shared_job.duration_s)
         else:
-            return
-        job.deadline = time.monotonic() + 2 * MAX_AUDIT_COST_S + _SHARD_INTERVAL_S * len(query.scope.shard_ids)
-        exact = await self._planner.execute_plan(query.scope, plan, job)
+            return "no_budget"
         functions = [str(measure.function) for measure in query.aggregation.measures]
         counts = await asyncio.to_thread(count_covered_cells, take_groups(estimates, indices), exact, functions)
         if counts[0]:
             await self._record_audit(answer, *counts)
+        return "audited"
 
     async def _record_audit(self, answer: ServedAnswer, cell_count: int, covered_count: int) -> None:
         schema, aggregation = answer.query.scope.schema, answer.query.aggregation

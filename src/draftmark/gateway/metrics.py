@@ -46,6 +46,7 @@ class GatewayMetrics(Collector):
         self.scanning_queries = self._create_counter("scanning_queries", "Answered queries that read rows", "mode")
         self.scanned_rows = self._create_counter("scanned_rows", "Rows read to answer queries", "mode")
         self.refinements = self._create_counter("refinements", "Refinement attempts", "outcome")
+        self.audits = self._create_counter("audits", "Answers sampled for an audit", "outcome")
         self.cache_hits = self._create_counter("result_cache_hits", "Queries answered from the result cache")
         self.inserted_rows = self._create_counter("inserted_rows", "Acknowledged rows")
         self.query_seconds = Histogram(

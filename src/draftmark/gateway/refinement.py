@@ -7,7 +7,6 @@ optional work: whatever fails or runs late leaves the model's answer in place.
 import asyncio
 import math
 import time
-from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -17,6 +16,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.estimates import replace_groups
 from draftmark.gateway.metrics import GatewayMetrics
+from draftmark.gateway.scan_costs import ScanLimits, predict_table_cost_s
 from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner, list_placement_keys
 from draftmark.gateway.scanner import ScanJob
 from draftmark.gateway.select_driver import run_array_work
@@ -41,16 +41,21 @@ class _Allowance:
     """What one query may spend. Costs are scan time summed over shards; the budget is that of the whole gateway."""
 
     timeout_s: float  # From the query's arrival.
-    max_broad_cost_s: float  # For a query that names no values of the first group column.
+    max_broad_duration_s: float  # For a query that names no values of the placement column.
     max_group_count: float
-    parallelism: int
+    parallelism: float
     budget_rate: float
 
+    def create_limits(self, remaining_s: float, budget_s: float, is_broad: bool) -> ScanLimits:
+        duration_s = min(_PLANNED_SHARE * remaining_s, self.max_broad_duration_s if is_broad else math.inf)
+        cost_s = _MAX_BUDGET_SHARE * budget_s if self.budget_rate < math.inf else math.inf
+        return ScanLimits(cost_s, duration_s, self.parallelism)
 
-_CONTENDED = _Allowance(timeout_s=0.09, max_broad_cost_s=0.02, max_group_count=1000, parallelism=2, budget_rate=0.4)
-_LIGHT = replace(_CONTENDED, timeout_s=0.2, budget_rate=1.0)
-_IDLE = _Allowance(math.inf, max_broad_cost_s=0.12, max_group_count=math.inf, parallelism=2, budget_rate=2.0)
-_UNRATIONED = _Allowance(math.inf, math.inf, math.inf, parallelism=4, budget_rate=math.inf)
+
+_CONTENDED = _Allowance(timeout_s=0.09, max_broad_duration_s=0.01, max_group_count=1000, parallelism=2, budget_rate=0.4)
+_LIGHT = replace(_CONTENDED, timeout_s=0.2, max_broad_duration_s=0.007, parallelism=3, budget_rate=1.0)
+_IDLE = _Allowance(math.inf, max_broad_duration_s=0.06, max_group_count=math.inf, parallelism=8, budget_rate=2.0)
+_UNRATIONED = _Allowance(math.inf, math.inf, math.inf, parallelism=math.inf, budget_rate=math.inf)
 
 
 class Refiner:
@@ -72,10 +77,9 @@ class Refiner:
         allowance = _UNRATIONED if job.is_background else self._grant_allowance()
         if allowance is None or estimates.group_count > allowance.max_group_count:
             return estimates, False
-        placement_keys = list_placement_keys(query.scope.schema, query.aggregation.predicate)
-        is_broad = placement_keys is None
-        is_contended = allowance in (_CONTENDED, _LIGHT)
-        if is_broad and is_contended and self._planner.predict_full_cost_s(query) > allowance.max_broad_cost_s:
+        is_broad = list_placement_keys(query.scope.schema, query.aggregation.predicate) is None
+        is_small = predict_table_cost_s(query.scope) <= allowance.max_broad_duration_s * allowance.parallelism
+        if is_broad and allowance in (_CONTENDED, _LIGHT) and not is_small:
             return estimates, False
         deadline = min(_compute_scan_deadline(job), job.start_time + allowance.timeout_s)
         # Exact values can reorder a top-N and bring in new wide groups, hence the rounds.
@@ -84,28 +88,20 @@ class Refiner:
             listed, contenders = await run_array_work(find_groups, estimates.group_count)
             if not len(listed) and not len(contenders):
                 return estimates, True
-            try:
-                shard_count = len(await self._planner.find_shards(query.scope, placement_keys, deadline))
-            except DraftmarkError:
-                break
-            parallelism = max(1, min(shard_count, allowance.parallelism))
-            max_cost_s = (deadline - time.monotonic()) * _PLANNED_SHARE * parallelism
-            if not job.is_background:
-                max_cost_s = min(max_cost_s, _MAX_BUDGET_SHARE * self._budget_s)
-            if is_broad:
-                max_cost_s = min(max_cost_s, allowance.max_broad_cost_s)
-            plan = self._plan_round(query, estimates, listed, contenders, max_cost_s, job.is_background)
+            await self._planner.statistics.wait_for_statistics(query.scope)
+            limits = allowance.create_limits(deadline - time.monotonic(), self._budget_s, is_broad)
+            plan = self._plan_round(query, estimates, listed, contenders, limits, job.is_background)
             if plan is None:
                 self._metrics.refinements.labels("too_costly").inc()
                 break
             try:
-                exact = await self._scan_groups(query, plan, job, deadline, plan.cost_s / parallelism)
+                exact = await self._scan_groups(query, plan, job, deadline)
             except DraftmarkError:
                 break
             if plan.keys is None:
                 return exact, True
             estimates = replace_groups(estimates, plan.key_index, plan.keys, exact)
-            if plan.cost_s > max_cost_s / 2 and not job.is_background:
+            if max(plan.cost_s / limits.cost_s, plan.duration_s / limits.duration_s) > 0.5 and not job.is_background:
                 break
         return estimates, False
 
@@ -115,17 +111,13 @@ class Refiner:
     async def scan_aggregation(self, query: ModelQuery, job: ScanJob, refusal: DraftmarkError) -> GroupEstimates:
         """Answer from rows what the models refused. If the timeout or the budget does not suffice, raise `refusal`."""
         allowance, deadline = _UNRATIONED if job.is_background else self._grant_allowance(), _compute_scan_deadline(job)
-        shard_count = len(query.scope.shard_ids)
-        placement_keys = list_placement_keys(query.scope.schema, query.aggregation.predicate)
-        with suppress(DraftmarkError):
-            shard_count = max(1, len(await self._planner.find_shards(query.scope, placement_keys, deadline)))
-        # Without models, nothing predicts which rows storage prunes.
-        plan = self._planner.plan_whole_scan(query, None if query.model_set.models else 0.0)
-        duration_s, qualifier, start_time = plan.cost_s / shard_count, "about", time.monotonic()
+        await self._planner.statistics.wait_for_statistics(query.scope)
+        plan = self._planner.plan_whole_scan(query, ScanLimits())
+        duration_s, qualifier, start_time = plan.duration_s, "about", time.monotonic()
         # The alternative is a refusal, so this scan may take all of the time and of the budget.
         if allowance and start_time + duration_s <= deadline and (job.is_background or plan.cost_s <= self._budget_s):
             try:
-                return await self._scan_groups(query, plan, job, deadline, duration_s)
+                return await self._scan_groups(query, plan, job, deadline)
             except DraftmarkError as error:
                 if error.code is not ErrorCode.TIMEOUT:
                     raise
@@ -142,18 +134,16 @@ class Refiner:
         estimates: GroupEstimates,
         listed: np.ndarray,
         contenders: np.ndarray,
-        max_cost_s: float,
+        limits: ScanLimits,
         is_background: bool,
     ) -> ScanPlan | None:
         """Plan a scan of `listed` with `contenders`, or in the background with the first of them that fit."""
         while len(listed) and len(contenders):
-            if plan := self._planner.plan_scan(query, estimates, np.concatenate([listed, contenders]), max_cost_s):
+            if plan := self._planner.plan_scan(query, estimates, np.concatenate([listed, contenders]), limits):
                 return plan
             contenders = contenders[: len(contenders) // 2 if is_background else 0]
         # Exact values of the listed groups alone often rule out most contenders.
-        return self._planner.plan_scan(
-            query, estimates, listed if len(listed) else contenders, max_cost_s, is_background
-        )
+        return self._planner.plan_scan(query, estimates, listed if len(listed) else contenders, limits, is_background)
 
     def _grant_allowance(self) -> _Allowance | None:
         now = time.monotonic()
@@ -165,16 +155,14 @@ class Refiner:
         is_busy = allowance is _CONTENDED and utilization > MAX_UTILIZATION
         return None if is_busy or self._budget_s <= 0 or self._active_count >= _MAX_CONCURRENT_COUNT else allowance
 
-    async def _scan_groups(
-        self, query: ModelQuery, plan: ScanPlan, job: ScanJob, deadline: float, duration_s: float
-    ) -> GroupEstimates:
+    async def _scan_groups(self, query: ModelQuery, plan: ScanPlan, job: ScanJob, deadline: float) -> GroupEstimates:
         timeout_s = deadline - time.monotonic()
         timeout_error = DraftmarkError(ErrorCode.TIMEOUT, "the scan did not end within timeout_ms")
         if timeout_s <= 0:
             raise timeout_error
         is_rationed = not job.is_background
         if is_rationed:
-            job.hedge_after_s = min(_MIN_HEDGE_AFTER_S + 2 * duration_s, max(timeout_s / 2, 1.5 * duration_s))
+            job.hedge_after_s = min(_MIN_HEDGE_AFTER_S + 2 * plan.duration_s, max(timeout_s / 2, 1.5 * plan.duration_s))
             self._budget_s -= plan.cost_s
         self._active_count += is_rationed
         try:

@@ -1,6 +1,8 @@
 """Chooses the cheapest exact scan that recomputes some groups of a model answer, and predicts its cost."""
 
 import asyncio
+import bisect
+import dataclasses
 import time
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -11,10 +13,12 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.scan_costs import SHARD_COST_S, ScanExtent, ScanLimits
 from draftmark.gateway.scanner import RowScope, ScanJob, ShardScanner
+from draftmark.gateway.statistics_cache import StatisticsCache
 from draftmark.ingest.writer import BatchWriter
 from draftmark.model.model_set import ModelSet
-from draftmark.scan.predicates import list_column_conjuncts, list_conjuncts
+from draftmark.scan.predicates import collect_columns, collect_input_columns, list_column_conjuncts, list_conjuncts
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
     Aggregation,
@@ -29,12 +33,7 @@ from draftmark.sql.aggregation import (
     TextCondition,
 )
 
-# The prior cost model. Measured scans correct it per table.
-_ROW_COST_S = 40e-9
-_SHARD_COST_S = 1e-3
-_KEY_READ_SHARE = 0.05  # A key costs a whole row group of every segment: about this share of a shard's rows.
-_MIN_READ_SHARE = 0.02  # Late events limit how much of a table a time range prunes.
-_EXTRA_SEGMENT_SHARE = 0.1  # Segments outside a time range that hold late events, and rows not yet in a segment.
+_KEY_READ_SHARE = 0.02  # At most about this share of the work of a whole scan goes to each key of a drill-down.
 _CORRECTION_HALF_LIFE_S = 30.0
 _MAX_KEY_COUNT = 1000
 
@@ -55,13 +54,18 @@ class ScanPlan:
     aggregation: Aggregation
     prior_cost_s: float
     cost_s: float  # Scan time, summed over shards.
+    duration_s: float
     placement_keys: list[str | int | None] | None = None  # The values of the placement column in matching rows.
     key_index: int = 0
     keys: pa.Array | None = None
 
+    def is_within(self, limits: ScanLimits) -> bool:
+        return self.cost_s <= limits.cost_s and self.duration_s <= limits.duration_s
+
 
 class ScanPlanner:
-    def __init__(self, scanner: ShardScanner, writer: BatchWriter) -> None:
+    def __init__(self, scanner: ShardScanner, writer: BatchWriter, statistics: StatisticsCache) -> None:
+        self.statistics = statistics
         self._scanner = scanner
         self._writer = writer
         self._corrections: dict[tuple[str, bool], tuple[float, float]] = {}  # (log of measured / prior cost, time)
@@ -71,49 +75,40 @@ class ScanPlanner:
         query: ModelQuery,
         estimates: GroupEstimates,
         indices: np.ndarray,
-        max_cost_s: float,
+        limits: ScanLimits,
         may_omit_groups: bool = False,
     ) -> ScanPlan | None:
         """Return a scan of all groups, else one of the groups at `indices`, else None if neither is affordable.
 
-        With `may_omit_groups`, the scan covers as many of `indices` as fit in `max_cost_s`.
+        With `may_omit_groups`, the scan covers as many of `indices` as fit in `limits`.
         """
-        schema = query.scope.schema
-        aggregation = replace(query.aggregation, top_groups=None)
-        key_column = schema.placement_column
-        if (plan := self.plan_whole_scan(query, max_cost_s)).cost_s <= max_cost_s:
+        aggregation, key_column = query.aggregation, query.scope.schema.placement_column
+        if (plan := self.plan_whole_scan(query, limits)).is_within(limits):
             return plan
         if key_column is None or ColumnKey(key_column) not in aggregation.group_keys:
             return None
         key_index = aggregation.group_keys.index(ColumnKey(key_column))
         keys = pc.unique(estimates.keys[key_index].take(indices))
-        return self._plan_key_scan(query, aggregation, key_index, keys, max_cost_s, 1 if may_omit_groups else len(keys))
+        return self._plan_key_scan(query, key_index, keys, limits, 1 if may_omit_groups else len(keys))
 
-    def plan_whole_scan(self, query: ModelQuery, max_cost_s: float | None = None) -> ScanPlan:
-        """Return a scan of all groups. With `max_cost_s`, its cost is only precise enough to be compared with that."""
-        schema, aggregation = query.scope.schema, replace(query.aggregation, top_groups=None)
-        placement_keys = list_placement_keys(schema, aggregation.predicate)
-
-        def create_plan(row_count: float, segment_share: float = 1.0) -> ScanPlan:
-            prior_cost_s = self._compute_prior_cost_s(query, row_count, placement_keys, segment_share)
-            correction = self._get_correction(schema.table_id, placement_keys is not None)
-            return ScanPlan(aggregation, prior_cost_s, prior_cost_s * correction, placement_keys)
-
-        unpruned_plan = create_plan(query.scope.row_count)
-        if max_cost_s is not None:
-            if placement_keys is None and unpruned_plan.cost_s <= max_cost_s:
-                return unpruned_plan
-            # Counting the rows to read takes model queries, which are skipped if even the best pruning would not do.
-            min_row_count = _MIN_READ_SHARE * query.scope.row_count if placement_keys is None else 0
-            if create_plan(min_row_count, _EXTRA_SEGMENT_SHARE).cost_s > max_cost_s:
-                return unpruned_plan
+    def plan_whole_scan(self, query: ModelQuery, limits: ScanLimits) -> ScanPlan:
+        """Return a scan of all groups. If it exceeds `limits`, its cost may be only a lower bound."""
+        aggregation = replace(query.aggregation, top_groups=None)
+        keys = list_placement_keys(query.scope.schema, aggregation.predicate)
+        extent = self._measure_extent(query.scope, aggregation)
+        upper_plan = self._create_plan(extent, aggregation, keys, query.scope.row_count, limits)
+        if keys is None or not query.model_set.models:
+            return upper_plan
+        # Counting the rows of the keys takes a model query, which is skipped if it cannot matter.
+        lower_plan = self._create_plan(extent, aggregation, keys, 0, limits)
+        if not lower_plan.is_within(limits) or lower_plan.cost_s == upper_plan.cost_s:
+            return lower_plan
         try:
-            row_count = _estimate_read_rows(query, And(), ())[1].sum()
-            return create_plan(row_count, _estimate_segment_share(query) if placement_keys else 1.0)
+            return self._create_plan(extent, aggregation, keys, _estimate_read_rows(query, And(), ())[1].sum(), limits)
         except DraftmarkError as error:
             if error.code not in (ErrorCode.NEEDS_EXACT, ErrorCode.LIMIT_EXCEEDED):
                 raise
-            return unpruned_plan
+            return upper_plan
 
     async def execute_plan(self, scope: RowScope, plan: ScanPlan, job: ScanJob) -> GroupEstimates:
         previous_duration_s = job.duration_s
@@ -125,11 +120,15 @@ class ScanPlanner:
         self, scope: RowScope, aggregation: Aggregation, placement_keys: list[str | int | None] | None, job: ScanJob
     ) -> GroupEstimates:
         """Scan the shards that can hold `placement_keys`, or all shards if it is None."""
-        shard_ids = await self.find_shards(scope, placement_keys, job.deadline)
-        read_share = min(_MIN_READ_SHARE + _KEY_READ_SHARE * len(placement_keys), 1.0) if placement_keys else 1.0
-        return await self._scanner.aggregate_rows(scope, aggregation, job, shard_ids, read_share)
+        shard_ids = await self._find_shards(scope, placement_keys, job.deadline)
+        read_share = min(_KEY_READ_SHARE * len(placement_keys), 1.0) if placement_keys else 1.0
+        await self.statistics.wait_for_statistics(scope)
+        extent = self._measure_extent(scope, aggregation)
+        min_cost_s = self._create_plan(extent, aggregation, placement_keys, 0, ScanLimits()).cost_s
+        split_ticks = extent.list_split_ticks(extent.count_parts(min_cost_s, max(len(shard_ids), 1)))
+        return await self._scanner.aggregate_rows(scope, aggregation, job, shard_ids, read_share, split_ticks)
 
-    async def find_shards(
+    async def _find_shards(
         self, scope: RowScope, placement_keys: list[str | int | None] | None, deadline: float
     ) -> Collection[int]:
         if placement_keys is None or scope.schema.placement != "key":
@@ -141,54 +140,56 @@ class ScanPlanner:
             raise DraftmarkError(ErrorCode.TIMEOUT, "timeout_ms expired while reading the routing maps") from None
         return shard_ids.intersection(scope.shard_ids)
 
-    def predict_full_cost_s(self, query: ModelQuery) -> float:
-        """Return the cost of scanning every row of the table, without evaluating a model."""
-        prior_cost_s = self._compute_prior_cost_s(query, query.scope.row_count, None, 1.0)
-        return prior_cost_s * self._get_correction(query.scope.schema.table_id, False)
-
     def record_cost(self, scope: RowScope, plan: ScanPlan, cost_s: float) -> None:
         key = (scope.schema.table_id, plan.placement_keys is not None)
-        ratio = max(cost_s, _SHARD_COST_S) / plan.prior_cost_s
+        ratio = max(cost_s, SHARD_COST_S) / plan.prior_cost_s
         self._corrections[key] = (0.7 * np.log(self._get_correction(*key)) + 0.3 * np.log(ratio), time.monotonic())
 
     def _plan_key_scan(
-        self,
-        query: ModelQuery,
-        aggregation: Aggregation,
-        key_index: int,
-        keys: pa.Array,
-        max_cost_s: float,
-        min_key_count: int,
+        self, query: ModelQuery, key_index: int, keys: pa.Array, limits: ScanLimits, min_key_count: int
     ) -> ScanPlan | None:
         """Plan a scan of the smallest of `keys`, which are also the ones with the widest intervals."""
+        aggregation = replace(query.aggregation, top_groups=None)
         group_key = ColumnKey(aggregation.group_keys[key_index].column)
-        correction = self._get_correction(query.scope.schema.table_id, True)
-        key_cost_s = _SHARD_COST_S / 8 + _ROW_COST_S * _estimate_key_overhead_rows(query.scope)
-        if min_key_count > _MAX_KEY_COUNT or min_key_count * key_cost_s * correction > max_cost_s:
+        extent = self._measure_extent(query.scope, aggregation)
+
+        def exceeds_limits(key_count: int, row_count: float) -> bool:
+            return not self._create_plan(extent, aggregation, [None] * key_count, row_count, limits).is_within(limits)
+
+        if min_key_count > _MAX_KEY_COUNT or exceeds_limits(min_key_count, 0):
             return None
         keys = keys[:_MAX_KEY_COUNT]
         counts, row_counts = _estimate_read_rows(query, _create_key_condition(group_key.column, keys), (group_key,))
         order = np.argsort(row_counts, kind="stable")
-        prior_costs_s = np.cumsum(key_cost_s + _ROW_COST_S * row_counts[order])
-        key_count = int(np.searchsorted(prior_costs_s, max_cost_s / correction))
-        if key_count < min_key_count:
+        totals = np.cumsum(row_counts[order])
+        key_count = bisect.bisect(range(len(order)), False, key=lambda index: exceeds_limits(index + 1, totals[index]))
+        if key_count < max(min_key_count, 1):
             return None
         keys = counts.keys[0].take(order[:key_count])
         predicate = And((*list_conjuncts(aggregation.predicate), _create_key_condition(group_key.column, keys)))
-        prior_cost_s = float(prior_costs_s[key_count - 1])
         restricted = replace(aggregation, predicate=predicate)
-        return ScanPlan(restricted, prior_cost_s, prior_cost_s * correction, keys.to_pylist(), key_index, keys)
+        plan = self._create_plan(extent, restricted, keys.to_pylist(), totals[key_count - 1], limits)
+        return dataclasses.replace(plan, key_index=key_index, keys=keys)
 
-    def _compute_prior_cost_s(
-        self, query: ModelQuery, row_count: float, keys: list[str | int | None] | None, segment_share: float
-    ) -> float:
-        shard_count = len(query.scope.shard_ids)
-        if keys is not None:
-            overhead_row_count = len(keys) * segment_share * _estimate_key_overhead_rows(query.scope)
-            row_count = min(row_count + overhead_row_count, query.scope.row_count)
-            if query.scope.schema.placement == "key":
-                shard_count = min(shard_count, len(keys))
-        return _ROW_COST_S * row_count + _SHARD_COST_S * max(shard_count, 1)
+    def _measure_extent(self, scope: RowScope, aggregation: Aggregation) -> ScanExtent:
+        return self.statistics.get_statistics(scope).measure_extent(scope, aggregation.predicate)
+
+    def _create_plan(
+        self,
+        extent: ScanExtent,
+        aggregation: Aggregation,
+        keys: list[str | int | None] | None,
+        key_row_count: float,
+        limits: ScanLimits,
+    ) -> ScanPlan:
+        key_count = None if keys is None else len(keys)
+        column_count = len(collect_input_columns(aggregation) | collect_columns(aggregation.predicate))
+        prior_cost_s = extent.predict_cost_s(column_count, key_count, float(key_row_count))
+        cost_s = prior_cost_s * self._get_correction(extent.scope.schema.table_id, keys is not None)
+        duration_s = extent.predict_duration_s(
+            cost_s, extent.count_shards(key_count, key_row_count), limits.parallelism
+        )
+        return ScanPlan(aggregation, prior_cost_s, cost_s, duration_s, keys)
 
     def _get_correction(self, table_id: str, is_keyed: bool) -> float:
         """A pessimistic correction decays, or one slow period would prevent the scans that could revise it."""
@@ -204,32 +205,13 @@ def list_placement_keys(schema: TableSchema, predicate: Predicate) -> list[str |
     return None if keys is None else list(keys)
 
 
-def _estimate_key_overhead_rows(scope: RowScope) -> float:
-    shard_share = 1 / max(len(scope.shard_ids), 1) if scope.schema.placement == "key" else 1
-    return _KEY_READ_SHARE * shard_share * scope.row_count
-
-
-def _estimate_segment_share(query: ModelQuery) -> float:
-    """Return the share of the table's segments that the query's time range does not prune."""
-    conjuncts = list_column_conjuncts(query.aggregation.predicate, query.scope.schema.time_column)
-    if not conjuncts or not query.scope.row_count:
-        return 1.0
-    return min(_count_rows(query, conjuncts, ())[1].sum() / query.scope.row_count + _EXTRA_SEGMENT_SHARE, 1.0)
-
-
 def _estimate_read_rows(
     query: ModelQuery, key_condition: Predicate, group_keys: tuple[ColumnKey, ...]
 ) -> tuple[GroupEstimates, np.ndarray]:
     """Count, from the models, the rows that pass the conditions by which storage prunes."""
     schema = query.scope.schema
     conjuncts = list_column_conjuncts(query.aggregation.predicate, schema.time_column, schema.placement_column)
-    return _count_rows(query, [*conjuncts, *list_conjuncts(key_condition)], group_keys)
-
-
-def _count_rows(
-    query: ModelQuery, conjuncts: list[Predicate], group_keys: tuple[ColumnKey, ...]
-) -> tuple[GroupEstimates, np.ndarray]:
-    aggregation = Aggregation(And(tuple(conjuncts)), group_keys, (Measure("count"),))
+    aggregation = Aggregation(And((*conjuncts, *list_conjuncts(key_condition))), group_keys, (Measure("count"),))
     counts = query.model_set.estimate_groups(aggregation, 0.95)
     return counts, counts.measures[0].estimate.to_numpy()
 

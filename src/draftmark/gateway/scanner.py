@@ -6,9 +6,10 @@ import os
 import random
 import sys
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
+from itertools import chain, pairwise, repeat
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -29,7 +30,9 @@ from draftmark.replication.client import ShardClient
 from draftmark.scan.preview import Preview
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates
-from draftmark.tasks import cancel_tasks
+from draftmark.tasks import cancel_tasks, gather_or_cancel
+
+MAX_CONCURRENT_SHARD_COUNT = 256
 
 # A shard is scanned in pieces, so that little work is lost when its replica stalls; see journal/query-budgets.md.
 _FIRST_PIECE_ROW_COUNT = 8_000_000
@@ -76,7 +79,7 @@ class ScanJob:
     deadline: float  # By time.monotonic().
     is_background: bool = True
     hedge_after_s: float | None = None
-    max_concurrent_shards: int = 256
+    max_concurrent_shards: int = MAX_CONCURRENT_SHARD_COUNT
     shard_interval_s: float = 0.0  # The least mean time between the starts of two shards' scans.
     start_time: float = 0.0  # When the timeout began to count.
     row_count: int = 0
@@ -89,6 +92,7 @@ class _Scan:
     operation: Aggregation | Preview
     is_cheap: bool
     relative_row_cost: float = 1.0  # 1 is one aggregate of every row.
+    split_ticks: Sequence[int] = ()  # Between the parts of a shard, which different replicas scan at once.
     # The requests that a replica may still work on or retain a payload for, by scan id.
     open_requests: dict[bytes, ScanRequest] = field(default_factory=dict)
 
@@ -107,12 +111,18 @@ class ShardScanner:
         self._merge_executor.close()
 
     async def aggregate_rows(
-        self, scope: RowScope, aggregation: Aggregation, job: ScanJob, shard_ids: Iterable[int], read_share: float
+        self,
+        scope: RowScope,
+        aggregation: Aggregation,
+        job: ScanJob,
+        shard_ids: Iterable[int],
+        read_share: float,
+        split_ticks: Sequence[int],
     ) -> GroupEstimates:
         """Evaluate `aggregation` exactly on `shard_ids`, of whose rows about `read_share` survive pruning."""
         is_cheap = scope.row_count * len(aggregation.measures) <= _MAX_CHEAP_ROW_COUNT
         collector = GroupCollector(scope.schema, aggregation, self._merge_executor)
-        scan = _Scan(job, aggregation, is_cheap, read_share * (1 + len(aggregation.measures)) / 2)
+        scan = _Scan(job, aggregation, is_cheap, read_share * (1 + len(aggregation.measures)) / 2, split_ticks)
         async with self._hold_slot(job, is_cheap):
             with ByteScope():
                 await self._scan_shards(scope, shard_ids, scan, collector)
@@ -192,13 +202,30 @@ class ShardScanner:
             scan.open_requests.clear()
 
     async def _scan_shard(self, scope: RowScope, shard_id: int, scan: _Scan, max_payload_bytes: int) -> list[_Piece]:
-        job = scan.job
-        after_tick, through_tick = scope.after_tick, scope.get_through_tick(shard_id)
-        max_row_count, duration_s, node_id = (
-            int(_FIRST_PIECE_ROW_COUNT / scan.relative_row_cost),
-            _PIECE_DURATION_S,
-            None,
+        through_tick = scope.get_through_tick(shard_id)
+        split_ticks = sorted({tick for tick in scan.split_ticks if scope.after_tick < tick < through_tick})
+        parts = list(pairwise([scope.after_tick, *split_ticks, through_tick]))
+        if not split_ticks:
+            return await self._scan_part(scope, shard_id, scan, max_payload_bytes, parts[0], None)
+        # The primary gets the newest part, whose ticks it closes first.
+        node_ids = chain(self._shard_client.list_healthy_replicas(shard_id), repeat(None))
+        results = await gather_or_cancel(
+            self._scan_part(scope, shard_id, scan, max_payload_bytes // len(parts), part, next(node_ids))
+            for part in reversed(parts)
         )
+        return [piece for pieces in reversed(results) for piece in pieces]
+
+    async def _scan_part(
+        self,
+        scope: RowScope,
+        shard_id: int,
+        scan: _Scan,
+        max_payload_bytes: int,
+        tick_range: tuple[int, int],
+        node_id: str | None,
+    ) -> list[_Piece]:
+        job, (after_tick, through_tick) = scan.job, tick_range
+        max_row_count, duration_s = int(_FIRST_PIECE_ROW_COUNT / scan.relative_row_cost), _PIECE_DURATION_S
         max_hedge_after_s = _MIN_HEDGE_AFTER_S + _HEDGE_AFTER_S_PER_ROW * scope.row_count / len(scope.shard_ids)
         pieces = []
         while after_tick < through_tick:

@@ -38,6 +38,7 @@ from draftmark.gateway.scanner import ShardScanner
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import SharedReads
 from draftmark.gateway.sources import Engines
+from draftmark.gateway.statistics_cache import StatisticsCache
 from draftmark.gateway.users import require_role, update_user
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
 from draftmark.gateway.warmup import warm_up_models
@@ -86,9 +87,9 @@ class GatewayService:
         self._statement_limit = CapacityLimit(MAX_STATEMENT_COUNT, "statements in progress")
         self._health = HealthMonitor(context)
         scanner = ShardScanner(context, self._shard_client)
-        planner = ScanPlanner(scanner, self._writer)
+        planner = ScanPlanner(scanner, self._writer, StatisticsCache(context, self._shard_client))
         refiner = Refiner(planner, self._admission, self.metrics)
-        self._engines = Engines(scanner, planner, ModelExecutor(), refiner, Auditor(context, planner))
+        self._engines = Engines(scanner, planner, ModelExecutor(), refiner, Auditor(context, planner, self.metrics))
         self._query_runner = QueryRunner(self._view_cache, self._engines, self.metrics)
         self._deleter = RowDeleter(self._catalog, self._view_cache, self._engines)
 

@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from draftmark.arrow_streams import encode_stream
 from draftmark.coordinator.context import ProcessContext
+from draftmark.cores import count_usable_cores
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor
 from draftmark.node.replica_host import ReplicaHost
@@ -21,8 +22,10 @@ from draftmark.scan.predicates import collect_columns, collect_input_columns, sp
 from draftmark.scan.preview import Preview, collect_preview
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation
+from draftmark.storage.segment_statistics import SegmentStatistics
 from draftmark.storage.shard_store import ShardStore
 
+SCAN_THREAD_COUNT = 2  # In each of the two pools.
 # A replica that has not closed the tick by then is behind, and the gateway asks another.
 _CATCH_UP_TIMEOUT_S = 0.5
 _MEMORY_RETRY_INTERVAL_S = 0.25
@@ -60,6 +63,17 @@ class ScanResponse(msgspec.Struct, frozen=True):
     node_id: str
 
 
+class DescribeRequest(msgspec.Struct, frozen=True):
+    shard_id: int
+    table_id: str
+
+
+class DescribeResponse(msgspec.Struct, frozen=True):
+    statistics: SegmentStatistics
+    core_count: int
+
+
+DESCRIBE_SEGMENTS = Method("describe_segments", DescribeRequest, DescribeResponse, "scans")
 SCAN_SHARD = Method("scan_shard", ScanRequest, ScanResponse, "scans")
 CANCEL_SCAN = Method("cancel_scan", bytes, Empty, "scans")
 
@@ -111,8 +125,8 @@ class _ScanService:
     def __init__(self, host: ReplicaHost, node_id: str) -> None:
         self._host = host
         self._node_id = node_id
-        self._foreground_executor = FairExecutor(2, 16, "refinement scans")
-        self._background_executor = FairExecutor(2, 256, "scans", niceness=5)
+        self._foreground_executor = FairExecutor(SCAN_THREAD_COUNT, 16, "refinement scans")
+        self._background_executor = FairExecutor(SCAN_THREAD_COUNT, 256, "scans", niceness=5)
         self._scan_ids: dict[asyncio.Timeout, bytes] = {}
         self._retained_responses: dict[bytes, tuple[ScanResponse, QueryBudget]] = {}
 
@@ -127,6 +141,10 @@ class _ScanService:
         retention_s = min(request.timeout_s, _MAX_RETENTION_S)
         asyncio.get_running_loop().call_later(retention_s, self._take_response, request.scan_id)
         return msgspec.structs.replace(response, payload=None)
+
+    async def describe_segments(self, request: DescribeRequest) -> DescribeResponse:
+        statistics = self._host.get_store(request.shard_id).describe_segments(request.table_id)
+        return DescribeResponse(statistics, count_usable_cores())
 
     async def cancel_scan(self, scan_id: bytes) -> Empty:
         self._take_response(scan_id)
@@ -170,6 +188,7 @@ class _ScanService:
 def register_scan_service(context: ProcessContext, host: ReplicaHost) -> None:
     service = _ScanService(host, context.node_config.node_id)
     context.rpc_server.register(SCAN_SHARD, service.scan_shard)
+    context.rpc_server.register(DESCRIBE_SEGMENTS, service.describe_segments)
     context.rpc_server.register(CANCEL_SCAN, service.cancel_scan)
 
 

@@ -120,6 +120,10 @@ class ShardClient:
             for call in calls:
                 _abandon_call(call)
 
+    def list_healthy_replicas(self, shard_id: int) -> list[str]:
+        """Return the replicas that have not failed or been slow recently, the primary first."""
+        return [node_id for node_id in self._rank_replicas(shard_id) if not self._is_suspected(node_id)]
+
     async def _wait_until_hedge(
         self, calls: dict[asyncio.Task[ResponseT], str], hedge_after_s: float | None
     ) -> set[asyncio.Task[ResponseT]]:
@@ -154,10 +158,10 @@ class ShardClient:
             node_ids = sorted(record.members, key=lambda node_id: node_id != record.primary)
         else:
             node_ids = list(shard.replicas) if shard else []
-        now_s = time.monotonic()
-        return sorted(
-            node_ids, key=lambda node_id: self._suspected_until_s.get(node_id, 0.0) > now_s or self._has_detour(node_id)
-        )
+        return sorted(node_ids, key=self._is_suspected)
+
+    def _is_suspected(self, node_id: str) -> bool:
+        return self._suspected_until_s.get(node_id, 0.0) > time.monotonic() or self._has_detour(node_id)
 
     def _has_detour(self, node_id: str) -> bool:
         node = self._topology.nodes.get(node_id)

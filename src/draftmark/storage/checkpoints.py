@@ -5,16 +5,21 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
-import numpy as np
-import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
 from draftmark.storage.batch_archive import BatchArchive, merge_archives, write_archive
 from draftmark.storage.commands import AddTombstone
+from draftmark.storage.compaction import (
+    COMPACTION_LOCK,
+    FULL_SEGMENT_BYTES,
+    measure_segment,
+    merge_segments,
+    select_compaction,
+    select_merge,
+)
 from draftmark.storage.data_files import DataFile, FileInfo, create_file_name
 from draftmark.storage.files import create_directory, sync_directory
 from draftmark.storage.manifest import (
@@ -34,15 +39,10 @@ from draftmark.storage.shard_state import MAX_TICK, RowBlock, ShardState
 SNAPSHOT_MANIFEST_SUFFIX = ".manifest"
 MAX_FLUSH_ROW_COUNT = 1 << 21
 MAX_FLUSH_BYTES = 64 << 20
-# Files of at least these sizes are never rewritten, so sustained ingest writes each row to a segment once.
-FULL_SEGMENT_BYTES = 64 << 20
-FULL_ARCHIVE_RECORD_COUNT = 250_000
-MERGE_FILE_COUNT = 4
+FULL_ARCHIVE_RECORD_COUNT = 250_000  # An archive of this size is not merged.
 # Opening verifies every footer, and the whole contents of the newest files up to this size.
 OPEN_VERIFICATION_BYTES = 32 << 20
 MAX_PURGE_DURATION_S = 1.0  # Per checkpoint, since new rows stay in memory until the next one.
-
-FileT = TypeVar("FileT", Segment, BatchArchive)
 
 
 @dataclass(frozen=True)
@@ -127,14 +127,20 @@ def write_checkpoint(
         for blocks in split_blocks(new_blocks, MAX_FLUSH_ROW_COUNT, MAX_FLUSH_BYTES):
             ticks = expand_block_ticks(blocks)
             retained.append(write_segment(directory, schema, partial(decode_block_column, schema, blocks), ticks))
-        while merged := _select_merge(retained, lambda segment: segment.info.decoded_bytes, FULL_SEGMENT_BYTES):
-            retained[-len(merged) :] = [_merge_segments(directory, schema, merged, dropped_tick)]
+        while merged := select_merge(retained, measure_segment, FULL_SEGMENT_BYTES):
+            retained[-len(merged) :] = [merge_segments(directory, schema, merged, dropped_tick)]
             intermediate_files += [segment.file for segment in merged]
         if tombstones := state.list_purgeable_tombstones(table_id):
             intermediate_files += [segment.file for segment in retained]
             deadline_s = time.monotonic() + purge_budget_s
             retained = list(purge_segments(directory, schema, retained, tombstones, deadline_s))
             purge_budget_s = deadline_s - time.monotonic()
+        elif (compacted := select_compaction(retained)) and COMPACTION_LOCK.acquire(blocking=False):
+            try:
+                intermediate_files += [segment.file for segment in retained[compacted]]
+                retained[compacted] = [merge_segments(directory, schema, retained[compacted], dropped_tick)]
+            finally:
+                COMPACTION_LOCK.release()
         if retained:
             segments[table_id] = retained
 
@@ -179,7 +185,7 @@ def _update_archives(
 
     def add_and_merge(archive: BatchArchive) -> None:
         archives.append(archive)
-        while merged := _select_merge(archives, lambda archive: archive.info.record_count, FULL_ARCHIVE_RECORD_COUNT):
+        while merged := select_merge(archives, lambda archive: archive.info.record_count, FULL_ARCHIVE_RECORD_COUNT):
             archives[-len(merged) :] = [merge_archives(directory, merged, state.age_us)]
             intermediate_files.extend(archive.file for archive in merged)
 
@@ -206,30 +212,3 @@ def _load_files(manifest: Manifest, open_file: Callable[[FileInfo], DataFile]) -
         archives.append(BatchArchive(file, msgspec.structs.replace(archive_info, file=file.info)))
     schemas = {table.schema.table_id: table.schema for table in manifest.tables}
     return Checkpoint(manifest.shard_id, manifest.index, manifest.state, schemas, segments, archives)
-
-
-def _select_merge(files: list[FileT], get_size: Callable[[FileT], int], full_size: int) -> list[FileT]:
-    """Return the newest files to merge, if any: MERGE_FILE_COUNT or more, the oldest of them under half their total.
-
-    Each merge at least doubles the size of the oldest file, so a row is rewritten a logarithmic number of times.
-    """
-    selected_count = total_size = 0
-    for count, file in enumerate(reversed(files), 1):
-        size = get_size(file)
-        if size >= full_size or total_size >= 2 * full_size:
-            break
-        if count >= MERGE_FILE_COUNT and size <= total_size:
-            selected_count = count
-        total_size += size
-    return files[len(files) - selected_count :]
-
-
-def _merge_segments(directory: Path, schema: TableSchema, segments: Sequence[Segment], dropped_tick: int) -> Segment:
-    ticks = np.concatenate([segment.read_ticks(schema) for segment in segments])
-    is_retained = ticks > dropped_tick
-
-    def read_column(name: str) -> pa.Array:
-        array = pa.concat_arrays([segment.read_column(schema, name) for segment in segments])
-        return array if is_retained.all() else array.filter(is_retained)
-
-    return write_segment(directory, schema, read_column, ticks[is_retained])

@@ -30,6 +30,7 @@ from draftmark.storage.files import delete_file, run_disk_io
 from draftmark.storage.manifest import encode_manifest
 from draftmark.storage.row_blocks import decode_blocks, expand_block_ticks
 from draftmark.storage.scrubber import Scrubber
+from draftmark.storage.segment_statistics import SegmentStatistics, summarize_segments
 from draftmark.storage.segments import Segment
 from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock, ShardState
 from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
@@ -151,6 +152,11 @@ class ShardStore:
                 return row_count + sum(map(len, _read_blocks(schema, blocks, [], _ALL_ROWS, tombstones)))
 
         return count_rows
+
+    def describe_segments(self, table_id: str) -> SegmentStatistics:
+        blocks = self._buffers[table_id].unflushed if table_id in self._buffers else []
+        spans = summarize_segments(self._checkpoint.segments.get(table_id, []))
+        return SegmentStatistics(spans, sum(block.row_count for block in blocks))
 
     def find_split_tick(self, table_id: str, after_tick: int, through_tick: int, row_count: int) -> int:
         """Return the first end of a segment or block `row_count` or more rows past `after_tick`, or `through_tick`."""

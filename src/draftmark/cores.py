@@ -1,0 +1,8 @@
+"""The number of cores that this process may use."""
+
+import os
+import sys
+
+
+def count_usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
