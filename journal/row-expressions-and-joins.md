@@ -59,3 +59,9 @@ The largest table is the main one. That guess is wrong for 2 orders and 3 custom
 every subset. It found that the models' `COUNT(DISTINCT)` counted NULL. The comparison with PostgreSQL found
 `COUNT(DISTINCT)` NULL under a contradictory filter. One difference is left, on seed 20: PostgreSQL rounds `x / 3` to a whole
 number near 10^18, and the linear rewrite does not.
+
+## Result
+
+On 30.9M rows and one node, right after the load, all 82 queries equal DuckDB in `exact`. `model` answers 69 of them. The
+other 13 need scans of up to 2.3 s, which the default timeout of 300 ms would refuse, so without `timeout_ms` such a scan
+gets 10 s. `auto` then answers all 82.
