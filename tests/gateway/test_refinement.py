@@ -5,11 +5,13 @@ import numpy as np
 import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway import refinement, scan_planner
+from draftmark.gateway import refinement, scan_costs, scan_planner
 from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.api import QueryRequest, User
+from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scanner import ShardScanner
 from draftmark.gateway.served_view import ServedView
+from draftmark.gateway.statistics_cache import StatisticsCache
 from tests.gateway.session import assert_error
 
 ADMIN = User("draftmark", "admin")
@@ -40,8 +42,9 @@ def test_long_timeout_tightens_any_answer_and_a_short_one_keeps_the_model(sessio
 @pytest.fixture
 def costly_rows(monkeypatch):
     """With these costs, a scan of the whole table does not fit in 200 s, but scans of the small lanes do."""
-    monkeypatch.setattr(scan_planner, "_ROW_COST_S", 1e-3)
-    monkeypatch.setattr(scan_planner, "_KEY_READ_SHARE", 0)
+    monkeypatch.setattr(scan_costs, "_VALUE_COST_S", 2e-4)
+    monkeypatch.setattr(scan_costs, "ROW_GROUP_ROW_COUNT", 0)
+    monkeypatch.setattr(StatisticsCache, "get_statistics", lambda *arguments: scan_costs.TableStatistics([], 0, 3))
     monkeypatch.setattr(scan_planner.ScanPlanner, "record_cost", lambda *arguments: None)
 
 
@@ -84,6 +87,25 @@ def test_auto_scans_what_the_models_refuse(session):
     sql = f"SELECT MAX(note) FROM {table}"
     assert_error(session.post_query(sql, mode="model"), 400, "needs_exact")
     assert_error(session.post_query(sql, timeout_ms=0.01), 400, "needs_exact", "'exact' would take about 0.")
+
+
+def test_refused_query_gets_a_long_scan_unless_it_has_a_timeout_or_the_gateway_is_saturated(
+    open_gateway, shipments_table, monkeypatch
+):
+    sql, user = f"SELECT COUNT(DISTINCT t) FROM {shipments_table}", User("draftmark", "admin")
+    monkeypatch.setattr("draftmark.gateway.queries.DEFAULT_FALLBACK_TIMEOUT_S", 120)
+    monkeypatch.setattr(Refiner, "_grant_allowance", lambda self: None)
+
+    async def run():
+        async with open_gateway() as gateway:
+            assert (await gateway.execute_statement(QueryRequest(sql), user)).table[0].to_pylist() == [600_000]
+            with pytest.raises(DraftmarkError, match="would take"):
+                await gateway.execute_statement(QueryRequest(sql, timeout_ms=300), user)
+            monkeypatch.setattr(Refiner, "is_saturated", lambda self: True)
+            with pytest.raises(DraftmarkError, match="would take"):
+                await gateway.execute_statement(QueryRequest(f"{sql} WHERE cost > 0"), user)
+
+    asyncio.run(run())
 
 
 def test_auto_scans_a_table_whose_models_are_being_rebuilt(open_gateway, shipments_table, monkeypatch):
@@ -156,6 +178,7 @@ def test_contended_gateway_scans_only_the_shards_of_a_drill_down(open_gateway, s
     monkeypatch.setattr("draftmark.gateway.auditor.Auditor.offer_answer", lambda *arguments: None)
     monkeypatch.setattr(QueryAdmission, "is_contended", lambda self: True)
     monkeypatch.setattr(refinement, "MAX_UTILIZATION", 2)
+    monkeypatch.setattr(scan_costs, "_VALUE_COST_S", 20e-9)  # So that the table does not count as small.
     monkeypatch.setattr(refinement, "MAX_LIGHT_UTILIZATION", -1)
     monkeypatch.setattr(refinement, "_CONTENDED", replace(refinement._CONTENDED, timeout_s=30))
     monkeypatch.setattr("draftmark.gateway.queries.DEFAULT_TIMEOUT_S", 30)

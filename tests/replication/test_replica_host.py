@@ -4,6 +4,7 @@ import asyncio
 import errno
 import logging
 import shutil
+import threading
 from pathlib import Path
 
 import pytest
@@ -17,7 +18,7 @@ from draftmark.replication.override import force_recovery
 from draftmark.replication.survey import survey_nodes
 from draftmark.storage import wal
 from draftmark.storage.shard_store import ShardStore
-from draftmark.storage.wal_segment import SegmentWriter
+from draftmark.storage.wal_segment import SegmentWriter, WalRecord
 from tests.replication.local_cluster import wait_until, with_cluster
 
 
@@ -41,7 +42,7 @@ def list_segments(directory: Path) -> list[Path]:
 
 
 def list_store_files(directory: Path) -> list[Path]:
-    return sorted((directory / "shards/0/store").glob("*.parquet"))
+    return sorted((directory / "shards/0/store").glob("*.segment"))
 
 
 def flip_byte(path: Path, offset: int) -> None:
@@ -95,6 +96,27 @@ async def test_dead_follower_does_not_retain_the_log(cluster, monkeypatch, caplo
 
 
 @with_cluster
+async def test_catch_up_reads_the_log_off_the_event_loop(cluster, monkeypatch, caplog):
+    read, reading_threads = WalRecord.read, {}
+
+    def record_thread(record: WalRecord) -> memoryview:
+        if record.payload is None:
+            reading_threads.setdefault(threading.current_thread(), []).append(record)
+        return read(record)
+
+    await cluster.create_shard("abc")
+    await cluster.stop_nodes("c")
+    await write_batches(cluster, 10)
+    monkeypatch.setattr(settings, "MAX_APPEND_BYTES", 30_000)
+    monkeypatch.setattr(WalRecord, "read", record_thread)
+    await cluster.start_nodes("c")
+    await cluster.verify_replicas()
+    assert reading_threads and threading.current_thread() not in reading_threads
+    assert "installed a snapshot" not in caplog.text
+    await wait_until(lambda: all(record.payload is None for each in reading_threads.values() for record in each))
+
+
+@with_cluster
 async def test_log_is_retained_while_a_snapshot_is_installed(cluster, monkeypatch, caplog):
     monkeypatch.setattr(replica_host, "MAX_WAL_BYTES", 100_000)
     install_snapshot = ShardStore.install_snapshot
@@ -142,7 +164,7 @@ async def test_damaged_file_on_the_primary_is_repaired_and_blocks_no_other_repai
     shutil.rmtree(cluster.directory / follower)
     await cluster.start_nodes(follower)
     await cluster.wait_for_replication()
-    with pytest.raises(DraftmarkError, match=r"\.parquet"):
+    with pytest.raises(DraftmarkError, match=r"\.segment"):
         cluster.read_values(primary, await cluster.close_tick())
     assert await cluster.client.count_under_replicated_shards() == 1
     await cluster.verify_replicas()

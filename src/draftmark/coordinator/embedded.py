@@ -9,6 +9,7 @@ import msgspec
 from draftmark.config import CoordinatorConfig
 from draftmark.coordinator.base import (
     Entry,
+    Inspection,
     MemberHealth,
     Snapshot,
     require_revision,
@@ -62,6 +63,9 @@ class EmbeddedCoordinator:
         previous = Snapshot() if previous is None else previous
         return (await self._call(READ_CHANGES, ReadChangesRequest(prefix, previous.revision, 0))).apply_to(previous)
 
+    async def read_recent_prefix(self, prefix: str, min_revision: int) -> Snapshot:
+        return await self.read_prefix(prefix)
+
     async def list_keys(self, prefix: str) -> list[str]:
         return list(await self.read_prefix(prefix))
 
@@ -71,6 +75,9 @@ class EmbeddedCoordinator:
         except DraftmarkError:
             return MemberHealth(unreachable_members=(self._address,))
         return MemberHealth()
+
+    async def inspect_members(self) -> Inspection:
+        return Inspection()
 
     async def read_majority(self, key: str, min_revision: int = 0) -> list[Entry | None]:
         return [require_revision(key, await self.read_entry(key), min_revision)]

@@ -11,18 +11,21 @@ import pyarrow as pa
 
 from draftmark.arrow_streams import encode_stream
 from draftmark.coordinator.context import ProcessContext
+from draftmark.cores import count_usable_cores
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.query_budget import MemoryPoolError, QueryBudget, check_budget
 from draftmark.rpc import Empty, Method
 from draftmark.scan.aggregate import scan_rows
-from draftmark.scan.predicates import collect_columns, collect_input_columns
+from draftmark.scan.predicates import collect_columns, collect_input_columns, split_off_expressions
 from draftmark.scan.preview import Preview, collect_preview
 from draftmark.schema import TableSchema
-from draftmark.sql.aggregation import Aggregation, Predicate
+from draftmark.sql.aggregation import Aggregation
+from draftmark.storage.segment_statistics import SegmentStatistics
 from draftmark.storage.shard_store import ShardStore
 
+SCAN_THREAD_COUNT = 2  # In each of the two pools.
 # A replica that has not closed the tick by then is behind, and the gateway asks another.
 _CATCH_UP_TIMEOUT_S = 0.5
 _MEMORY_RETRY_INTERVAL_S = 0.25
@@ -60,6 +63,17 @@ class ScanResponse(msgspec.Struct, frozen=True):
     node_id: str
 
 
+class DescribeRequest(msgspec.Struct, frozen=True):
+    shard_id: int
+    table_id: str
+
+
+class DescribeResponse(msgspec.Struct, frozen=True):
+    statistics: SegmentStatistics
+    core_count: int
+
+
+DESCRIBE_SEGMENTS = Method("describe_segments", DescribeRequest, DescribeResponse, "scans")
 SCAN_SHARD = Method("scan_shard", ScanRequest, ScanResponse, "scans")
 CANCEL_SCAN = Method("cancel_scan", bytes, Empty, "scans")
 
@@ -73,28 +87,36 @@ class _Scan:
         self._through_tick = store.find_split_tick(
             request.schema.table_id, request.after_tick, request.through_tick, request.max_row_count
         )
-        predicate, columns = _plan_read(request)
-        self._chunks = store.read_rows(request.schema, request.after_tick, self._through_tick, columns, predicate)
-        self._row_count = 0
+        self._row_counts: list[int] = []
+        operation = request.preview or request.aggregation
+        assert operation
+        column_predicate, remainder = split_off_expressions(operation.predicate)
+        self._operation = msgspec.structs.replace(operation, predicate=remainder)
+        self._chunks = store.read_rows(
+            request.schema,
+            request.after_tick,
+            self._through_tick,
+            _list_columns(self._operation),
+            column_predicate,
+            self._row_counts.append,
+        )
 
     def run(self) -> ScanResponse:
-        request = self._request
+        schema, operation = self._request.schema, self._operation
         start_time = time.monotonic()
-        if request.preview:
-            rows = collect_preview(request.schema, request.preview, self._count_chunks())
+        if isinstance(operation, Preview):
+            rows = collect_preview(schema, operation, self._read_chunks())
             payload = memoryview(encode_stream(rows))
-            if rows.num_rows == request.preview.limit and not request.preview.order:
-                self._through_tick = request.through_tick
+            if rows.num_rows == operation.limit and not operation.order:
+                self._through_tick = self._request.through_tick
         else:
-            assert request.aggregation
-            payload = memoryview(scan_rows(request.schema, request.aggregation, self._count_chunks()))
+            payload = memoryview(scan_rows(schema, operation, self._read_chunks()))
         duration_s = time.monotonic() - start_time
-        return ScanResponse(payload, len(payload), self._through_tick, self._row_count, duration_s, self._node_id)
+        return ScanResponse(payload, len(payload), self._through_tick, sum(self._row_counts), duration_s, self._node_id)
 
-    def _count_chunks(self) -> Iterator[pa.Table]:
+    def _read_chunks(self) -> Iterator[pa.Table]:
         check_budget()
         for chunk in self._chunks:
-            self._row_count += chunk.num_rows
             yield chunk
             check_budget()
 
@@ -103,8 +125,8 @@ class _ScanService:
     def __init__(self, host: ReplicaHost, node_id: str) -> None:
         self._host = host
         self._node_id = node_id
-        self._foreground_executor = FairExecutor(2, 16, "refinement scans")
-        self._background_executor = FairExecutor(2, 256, "scans", niceness=5)
+        self._foreground_executor = FairExecutor(SCAN_THREAD_COUNT, 16, "refinement scans")
+        self._background_executor = FairExecutor(SCAN_THREAD_COUNT, 256, "scans", niceness=5)
         self._scan_ids: dict[asyncio.Timeout, bytes] = {}
         self._retained_responses: dict[bytes, tuple[ScanResponse, QueryBudget]] = {}
 
@@ -119,6 +141,10 @@ class _ScanService:
         retention_s = min(request.timeout_s, _MAX_RETENTION_S)
         asyncio.get_running_loop().call_later(retention_s, self._take_response, request.scan_id)
         return msgspec.structs.replace(response, payload=None)
+
+    async def describe_segments(self, request: DescribeRequest) -> DescribeResponse:
+        statistics = self._host.get_store(request.shard_id).describe_segments(request.table_id)
+        return DescribeResponse(statistics, count_usable_cores())
 
     async def cancel_scan(self, scan_id: bytes) -> Empty:
         self._take_response(scan_id)
@@ -162,14 +188,10 @@ class _ScanService:
 def register_scan_service(context: ProcessContext, host: ReplicaHost) -> None:
     service = _ScanService(host, context.node_config.node_id)
     context.rpc_server.register(SCAN_SHARD, service.scan_shard)
+    context.rpc_server.register(DESCRIBE_SEGMENTS, service.describe_segments)
     context.rpc_server.register(CANCEL_SCAN, service.cancel_scan)
 
 
-def _plan_read(request: ScanRequest) -> tuple[Predicate, list[str]]:
-    """Return the predicate of `request` and the columns that it needs: at least one, to carry the row count."""
-    if request.preview:
-        predicate, names = request.preview.predicate, set(request.preview.columns)
-    else:
-        assert request.aggregation
-        predicate, names = request.aggregation.predicate, collect_input_columns(request.aggregation)
-    return predicate, sorted(names | collect_columns(predicate)) or [request.schema.columns[0].name]
+def _list_columns(operation: Aggregation | Preview) -> list[str]:
+    names = set(operation.columns) if isinstance(operation, Preview) else collect_input_columns(operation)
+    return sorted(names | collect_columns(operation.predicate))

@@ -1,19 +1,25 @@
 """Checkpoints: immutable durable states of a store, and the blocking steps from one to the next."""
 
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
-import numpy as np
-import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
 from draftmark.storage.batch_archive import BatchArchive, merge_archives, write_archive
-from draftmark.storage.column_buffers import combine_column
+from draftmark.storage.commands import AddTombstone
+from draftmark.storage.compaction import (
+    COMPACTION_LOCK,
+    FULL_SEGMENT_BYTES,
+    measure_segment,
+    merge_segments,
+    select_compaction,
+    select_merge,
+)
 from draftmark.storage.data_files import DataFile, FileInfo, create_file_name
 from draftmark.storage.files import create_directory, sync_directory
 from draftmark.storage.manifest import (
@@ -24,22 +30,19 @@ from draftmark.storage.manifest import (
     read_manifest,
     replace_manifest,
 )
-from draftmark.storage.row_blocks import decode_block_column
+from draftmark.storage.purging import purge_segments
+from draftmark.storage.row_blocks import decode_block_column, expand_block_ticks
 from draftmark.storage.segment_writer import write_segment
 from draftmark.storage.segments import Segment
-from draftmark.storage.shard_state import RowBlock, ShardState
+from draftmark.storage.shard_state import MAX_TICK, RowBlock, ShardState
 
 SNAPSHOT_MANIFEST_SUFFIX = ".manifest"
-MAX_CHUNK_ROW_COUNT = 1 << 20
-MAX_CHUNK_BYTES = 64 << 20
-# Files of at least these sizes are never rewritten, so sustained ingest writes each row to Parquet once.
-FULL_SEGMENT_BYTES = 16 << 20
-FULL_ARCHIVE_RECORD_COUNT = 250_000
-MERGE_FILE_COUNT = 4
+MAX_FLUSH_ROW_COUNT = 1 << 21
+MAX_FLUSH_BYTES = 64 << 20
+FULL_ARCHIVE_RECORD_COUNT = 250_000  # An archive of this size is not merged.
 # Opening verifies every footer, and the whole contents of the newest files up to this size.
 OPEN_VERIFICATION_BYTES = 32 << 20
-
-FileT = TypeVar("FileT", Segment, BatchArchive)
+MAX_PURGE_DURATION_S = 1.0  # Per checkpoint, since new rows stay in memory until the next one.
 
 
 @dataclass(frozen=True)
@@ -115,18 +118,37 @@ def write_checkpoint(
     schemas = previous.schemas | {table_id: schema for table_id, (schema, _) in new_rows.items()}
     intermediate_files: list[DataFile] = []
     segments = {}
+    purge_budget_s = MAX_PURGE_DURATION_S
     for table_id, schema in schemas.items():
         dropped_tick = state.dropped_ticks.get(table_id, 0)
         retained = [segment for segment in previous.segments.get(table_id, []) if segment.last_tick > dropped_tick]
         new_blocks = new_rows[table_id][1] if table_id in new_rows else []
-        for blocks in split_blocks([block for block in new_blocks if block.tick > dropped_tick]):
-            ticks = np.repeat([block.tick for block in blocks], [block.row_count for block in blocks])
+        new_blocks = [block for block in new_blocks if block.tick > dropped_tick]
+        for blocks in split_blocks(new_blocks, MAX_FLUSH_ROW_COUNT, MAX_FLUSH_BYTES):
+            ticks = expand_block_ticks(blocks)
             retained.append(write_segment(directory, schema, partial(decode_block_column, schema, blocks), ticks))
-        while merged := _select_merge(retained, lambda segment: segment.info.decoded_bytes, FULL_SEGMENT_BYTES):
-            retained[-len(merged) :] = [_merge_segments(directory, schema, merged, dropped_tick)]
+        while merged := select_merge(retained, measure_segment, FULL_SEGMENT_BYTES):
+            retained[-len(merged) :] = [merge_segments(directory, schema, merged, dropped_tick)]
             intermediate_files += [segment.file for segment in merged]
+        if tombstones := state.list_purgeable_tombstones(table_id):
+            intermediate_files += [segment.file for segment in retained]
+            deadline_s = time.monotonic() + purge_budget_s
+            retained = list(purge_segments(directory, schema, retained, tombstones, deadline_s))
+            purge_budget_s = deadline_s - time.monotonic()
+        elif (compacted := select_compaction(retained)) and COMPACTION_LOCK.acquire(blocking=False):
+            try:
+                intermediate_files += [segment.file for segment in retained[compacted]]
+                retained[compacted] = [merge_segments(directory, schema, retained[compacted], dropped_tick)]
+            finally:
+                COMPACTION_LOCK.release()
         if retained:
             segments[table_id] = retained
+
+    def is_needed(tombstone: AddTombstone) -> bool:
+        table_id = tombstone.schema.table_id
+        if tombstone.number > state.purged_counts.get(table_id, 0):
+            return state.dropped_ticks.get(table_id) != MAX_TICK
+        return any(segment.select_tombstones([tombstone]) for segment in segments.get(table_id, ()))
 
     archives = _update_archives(directory, previous.archives, state, intermediate_files)
     checkpoint = Checkpoint(
@@ -137,19 +159,20 @@ def write_checkpoint(
         segments=segments,
         archives=archives,
     )
+    checkpoint.state.retain_tombstones(is_needed)
     replace_manifest(directory, checkpoint.to_manifest())
     for file in {*previous.list_files(), *intermediate_files} - set(checkpoint.list_files()):
         file.mark_obsolete()
     return checkpoint
 
 
-def split_blocks(blocks: Sequence[RowBlock]) -> Iterator[Sequence[RowBlock]]:
+def split_blocks(blocks: Sequence[RowBlock], max_row_count: int, max_bytes: int) -> Iterator[Sequence[RowBlock]]:
     """Yield consecutive runs of `blocks` that are small enough to decode at once."""
     start = row_count = size_bytes = 0
     for stop, block in enumerate(blocks, 1):
         row_count += block.row_count
         size_bytes += block.size_bytes
-        if row_count >= MAX_CHUNK_ROW_COUNT or size_bytes >= MAX_CHUNK_BYTES or stop == len(blocks):
+        if row_count >= max_row_count or size_bytes >= max_bytes or stop == len(blocks):
             yield blocks[start:stop]
             start, row_count, size_bytes = stop, 0, 0
 
@@ -162,7 +185,7 @@ def _update_archives(
 
     def add_and_merge(archive: BatchArchive) -> None:
         archives.append(archive)
-        while merged := _select_merge(archives, lambda archive: archive.info.record_count, FULL_ARCHIVE_RECORD_COUNT):
+        while merged := select_merge(archives, lambda archive: archive.info.record_count, FULL_ARCHIVE_RECORD_COUNT):
             archives[-len(merged) :] = [merge_archives(directory, merged, state.age_us)]
             intermediate_files.extend(archive.file for archive in merged)
 
@@ -189,27 +212,3 @@ def _load_files(manifest: Manifest, open_file: Callable[[FileInfo], DataFile]) -
         archives.append(BatchArchive(file, msgspec.structs.replace(archive_info, file=file.info)))
     schemas = {table.schema.table_id: table.schema for table in manifest.tables}
     return Checkpoint(manifest.shard_id, manifest.index, manifest.state, schemas, segments, archives)
-
-
-def _select_merge(files: list[FileT], get_size: Callable[[FileT], int], full_size: int) -> list[FileT]:
-    """Return the newest files to merge, if any: MERGE_FILE_COUNT or more, the oldest of them under half their total.
-
-    Each merge at least doubles the size of the oldest file, so a row is rewritten a logarithmic number of times.
-    """
-    selected_count = total_size = 0
-    for count, file in enumerate(reversed(files), 1):
-        size = get_size(file)
-        if size >= full_size or total_size >= 2 * full_size:
-            break
-        if count >= MERGE_FILE_COUNT and size <= total_size:
-            selected_count = count
-        total_size += size
-    return files[len(files) - selected_count :]
-
-
-def _merge_segments(directory: Path, schema: TableSchema, segments: Sequence[Segment], dropped_tick: int) -> Segment:
-    tables, tick_arrays = zip(*(segment.read_all(schema) for segment in segments), strict=True)
-    rows, ticks = pa.concat_tables(tables), np.concatenate(tick_arrays)
-    if segments[0].first_tick <= dropped_tick:
-        rows, ticks = rows.filter(ticks > dropped_tick), ticks[ticks > dropped_tick]
-    return write_segment(directory, schema, lambda name: combine_column(rows[name]), ticks)
