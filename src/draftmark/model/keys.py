@@ -1,4 +1,4 @@
-"""Keys: the sets of rows that get a leaf of their own.
+"""Keys: the sets of rows whose exact totals a delta has.
 
 Keys come in families: the whole table, each group column, and, with several group columns, their combination. Every
 row belongs to one key of each family. Keys are numbered consecutively, family by family.

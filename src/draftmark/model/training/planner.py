@@ -32,7 +32,7 @@ _STRUCTURE_SAMPLE_SIZE = 1_000_000
 _MAX_STRUCTURE_PRODUCT_COUNT = 1_500_000_000  # Sampled rows times squared columns, which the trees' time follows.
 _MAX_RETAINED_SAMPLE_SIZE = 1_000_000
 # Shares of the budget. Keys and their exact totals are never dropped to fit it, so they can take a window past it.
-_DENSITY_SHARE, _SAMPLE_SHARE, _MIN_TIER_SHARE, _EXACT_TOTALS_SHARE = 0.2, 0.22, 0.2, 0.25
+_MIN_TIER_SHARE, _EXACT_TOTALS_SHARE = 0.2, 0.25
 _MIN_EXACT_TOTALS_LIMIT_BYTES = 32_000_000
 _FINE_BIN_BYTES, _TIME_BIN_BYTES = 40, 100
 _MAX_OTHER_FAMILY_COUNT = 24
@@ -47,13 +47,12 @@ def create_plan(
     contexts = [(200 * compute_ranks(times[:DEPENDENCE_SAMPLE_SIZE])).astype(np.int32)]
     contexts += [summary.sample_columns[name].to_numpy()[:DEPENDENCE_SAMPLE_SIZE] for name in schema.group_columns]
     encoding = _complete_encoding(learn_encoding(schema, summary, contexts, limits.bin_budget_bytes), summary)
-    sample, sample_bytes = _encode_sample(encoding, summary.sample, _SAMPLE_SHARE * limits.budget_bytes)
+    sample, sample_bytes = _encode_sample(encoding, summary.sample, limits.retained_sample_bytes)
     resolved = _find_attributes(summary, schema.group_columns[:2])
     is_filtered = np.array([column.name not in resolved for column in encoding.columns])
     size = min(_STRUCTURE_SAMPLE_SIZE, _MAX_STRUCTURE_PRODUCT_COUNT // len(encoding.columns) ** 2)
     contexts = [labels[:size].copy() for labels in contexts]
-    density_bytes = _DENSITY_SHARE * limits.budget_bytes
-    structure = learn_structure(encoding, sample.rows.slice_rows(size), contexts, is_filtered, density_bytes)
+    structure = learn_structure(encoding, sample.rows.slice_rows(size), contexts, is_filtered, limits.density_bytes)
     all_keys = _list_families(schema, summary, encoding, limits.max_pair_count)
     families = _plan_families(structure, all_keys, sample, limits, sample_bytes + _count_structure_bytes(structure))
     predictor = families[min(1, len(families) - 1)]

@@ -7,7 +7,7 @@ from draftmark.schema import TableSchema
 KEY_BYTES = 8  # The codes and the row count of a listed key.
 MAX_WINDOW_BYTES = 450_000_000  # It bounds the memory of the merger and of each host, whatever the row count.
 
-_SETTLED_SHARE, _BACKGROUND_SHARE = 0.039, 0.015  # Of the raw bytes.
+_SETTLED_SHARE, _BACKGROUND_SHARE = 0.039, 0.023  # Of the raw bytes.
 _FULL_SHARE_ROW_COUNT = 100_000_000  # A larger window's bytes grow with the next power of its rows.
 _LARGE_WINDOW_EXPONENT = 0.4
 _SMALL_WINDOW_SHARE, _SMALL_WINDOW_BYTES, _MIN_WINDOW_BYTES = 0.25, 4_000_000, 256_000
@@ -19,13 +19,16 @@ _FULL_RATIO_HOST_BYTES, _HOST_RATIO_EXPONENT = 250_000_000, 0.4
 _BIN_BUDGET_HOST_RATIO = 0.08
 _MIN_LIMITED_BYTES = 10_000_000
 
+# Shares of the budget. In a smaller one, the marginals gain the most from each byte.
+_SETTLED_DENSITY_SHARE, _BACKGROUND_DENSITY_SHARE = 0.2, 0.08
+_SETTLED_SAMPLE_SHARE, _BACKGROUND_SAMPLE_SHARE = 0.22, 0.14
 _BUDGET_BYTES_PER_SAMPLED_ROW = 80
 _MAX_SAMPLE_RATE = 0.03
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_BYTES = 50_000, 200_000_000
 _PAIR_LIST_SHARE, _MIN_PAIR_LIMIT = 0.15, 500_000
 _DICTIONARY_SHARE, _MIN_DICTIONARY_LIMIT_BYTES = 0.03, 500_000
 MAX_PRECISE_HOST_COUNT = 32  # Up to this many hosts, precision matters more than traffic.
-_FINE_ROUNDING_RATIO, _COARSE_ROUNDING_RATIO = 0.01, 0.25
+_FINE_ROUNDING_RATIO, _COARSE_ROUNDING_RATIO = 0.01, 0.1
 _EXACT_TOTALS_TRAFFIC_SHARE = 0.003
 
 
@@ -39,6 +42,8 @@ def compute_budget_bytes(schema: TableSchema, row_count: int, is_settled: bool) 
 
 class WindowLimits(msgspec.Struct, frozen=True):
     budget_bytes: float
+    density_bytes: float
+    retained_sample_bytes: float
     bin_budget_bytes: float  # Sets the number of fine bins, which every host receives and reports.
     host_count: int
     sample_rate: float
@@ -62,6 +67,8 @@ def choose_limits(
     )
     return WindowLimits(
         budget_bytes,
+        budget_bytes * (_SETTLED_DENSITY_SHARE if is_settled else _BACKGROUND_DENSITY_SHARE),
+        budget_bytes * (_SETTLED_SAMPLE_SHARE if is_settled else _BACKGROUND_SAMPLE_SHARE),
         budget_bytes if has_few_hosts else min(budget_bytes, _BIN_BUDGET_HOST_RATIO * host_bytes),
         host_count,
         min(max(sample_size, _MIN_SAMPLE_SIZE) / row_count, 1.0),
