@@ -14,6 +14,7 @@ from draftmark.storage_types import StorageType
 
 _LEVEL_SIZES = 4 * 2 ** np.arange(BIN_LEVEL_COUNT)
 _MAX_RESOLUTION = 4
+_RESOLUTION_EXPONENTS = np.array([0.5, 0.6, 0.75, 1, 1, 1])  # The grids with time buckets use the first levels.
 _FINE_BIN_COUNT = 2048
 _ANOMALY_SHARE, _MAX_ANOMALY_WEIGHT = 0.6, 40  # Of the other rows' weight; of one row.
 _MAX_TIME_LEVEL = 13
@@ -40,7 +41,7 @@ def learn_encoding(schema: TableSchema, summary: Summary, contexts: list[np.ndar
     for column in schema.columns:
         name = column.name
         if name in summary.dictionaries:
-            columns.append(_create_category(name, summary.dictionaries[name]))
+            columns.append(_create_category(name, summary.dictionaries[name], summary.categories[name].counts))
             rarities.append(np.log1p(summary.sample_columns[name].to_numpy()[: len(contexts[0])].clip(0)))
         elif column.storage_type is not StorageType.TEXT and name != schema.time_column:
             values, is_valid = read_numbers(sample[name])
@@ -90,9 +91,14 @@ def _compute_spread(values: np.ndarray) -> float:
     return float(np.diff(np.quantile(values, [0.25, 0.75]))[0])
 
 
-def _create_category(name: str, dictionary: pa.Array) -> ColumnEncoding:
+def _create_category(name: str, dictionary: pa.Array, counts: np.ndarray) -> ColumnEncoding:
     """The last bin of each level holds all the rarer values."""
-    edges = [np.append(np.arange(min(2 * int(size), len(dictionary))), len(dictionary)) for size in _LEVEL_SIZES]
+    frequent_counts = [int(np.count_nonzero(8 * size * counts[: 2 * size] >= counts.sum())) for size in _LEVEL_SIZES]
+    own_counts = [
+        len(counts) if len(counts) <= 2 * size else max(count, size // 2)
+        for count, size in zip(frequent_counts, _LEVEL_SIZES.tolist(), strict=True)
+    ]
+    edges = [np.append(np.arange(count), len(dictionary)) for count in own_counts]
     return ColumnEncoding(name, create_levels(edges), dictionary)
 
 
@@ -113,7 +119,7 @@ def _learn_number_bins(
     occupied, indices = np.unique(fine_bins, return_inverse=True)
     masses, counts = np.bincount(indices, masses), np.bincount(indices, counts)
     edges, level_edges = np.array([0, is_nullable, len(bounds) + 2]), []
-    for size in resolution * _LEVEL_SIZES:
+    for size in resolution**_RESOLUTION_EXPONENTS * _LEVEL_SIZES:
         cuts = _cut_masses(masses, counts, size)
         edges = np.union1d(edges, occupied[cuts[(cuts > 0) & (cuts < len(occupied))]])
         level_edges.append(edges)

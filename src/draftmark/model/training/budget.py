@@ -8,13 +8,14 @@ from draftmark.model.format.model import COUNTS, HISTOGRAM, PROFILE, SERIES, TIE
 from draftmark.model.format.structure import Structure
 
 _ALLOWANCE_EXPONENT = 0.7  # A key's bytes grow with this power of its row count.
-_FULL_ALLOWANCE_ROW_COUNT = 8000  # No cell of a smaller key can be certified, so its allowance tapers off.
-_ENTRY_SHARE, _ARRIVALS_SHARE, _TOTALS_SHARE = 0.12, 0.02, 0.08
-_COUNTS_SHARE, _SERIES_SHARE, _PROFILE_SHARE = 0.25, 0.45, 0.15
+_FULL_ALLOWANCE_ROW_COUNT = 30_000  # Few cells of a smaller key can be certified, so its allowance tapers off.
+_ENTRY_SHARE, _ARRIVALS_SHARE, _TOTALS_SHARE = 0.15, 0.04, 0.15
+_COUNTS_SHARE, _SERIES_SHARE, _PROFILE_SHARE = 0.23, 0.55, 0.08
 _MIN_BUCKET_ROW_COUNT = 700  # Finer time buckets cost a query more than they gain.
-_MIN_SERIES_BUCKET_COUNTS = np.array([1, 3, 16, 80])  # For each level of coarse bins.
+_MIN_SERIES_BUCKET_COUNTS = np.array([1, 10, 50, 200])  # For each level of coarse bins.
 _MIN_TABLE_PROFILE_LEVEL = 4  # All keys divide their cut bins by the table's profile.
 _HISTOGRAM_SHARE = 0.1
+_MIN_SLOTS_TAPER = 0.3
 _MIN_HOST_ROWS_PER_HISTOGRAM_BIN = 8
 _MAX_FREE_TOTALS_SHARE = 0.04  # Of the budget, for the totals of one family's keys that their allowance does not cover.
 _MIN_FREE_TOTALS_KEY_COUNT = 8192
@@ -78,9 +79,9 @@ def _plan_family(
     structure: Structure, family: FamilySizes, scale: float, limits: _Limits, is_table: bool
 ) -> np.ndarray:
     row_counts, slot_counts, weight_count = family.mean_row_counts, family.slot_counts, structure.encoding.weight_count
-    taper = np.minimum(row_counts / np.clip(limits.table_row_count / 100, 2000, _FULL_ALLOWANCE_ROW_COUNT), 1)
+    taper = np.minimum(row_counts / np.clip(limits.table_row_count / 400, 2000, _FULL_ALLOWANCE_ROW_COUNT), 1)
     allowances = scale * (family.priority * row_counts) ** _ALLOWANCE_EXPONENT * taper / 2  # In float16 values.
-    has_slots = is_table | (taper > 0.6) & (allowances >= 2 * slot_counts[0])
+    has_slots = is_table | (taper > _MIN_SLOTS_TAPER) & (allowances >= 2 * slot_counts[0])
     has_sums = is_table | (allowances >= 1.5 * weight_count * slot_counts[0])
     has_totals = has_slots | (allowances >= weight_count) | (family.key_counts.cumsum() <= limits.free_key_count)
     tiers = np.zeros(len(row_counts), TIER)

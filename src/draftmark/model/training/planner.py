@@ -30,7 +30,7 @@ DEPENDENCE_SAMPLE_SIZE = 200_000
 
 _STRUCTURE_SAMPLE_SIZE = 1_000_000
 _MAX_STRUCTURE_PRODUCT_COUNT = 1_500_000_000  # Sampled rows times squared columns, which the trees' time follows.
-_MAX_RETAINED_SAMPLE_SIZE = 1_000_000
+_MIN_RETAINED_SAMPLE_SIZE, _MAX_RETAINED_SAMPLE_SIZE = 60_000, 400_000  # The first may take twice the sample's share.
 # Shares of the budget. Keys and their exact totals are never dropped to fit it, so they can take a window past it.
 _MIN_TIER_SHARE, _EXACT_TOTALS_SHARE = 0.2, 0.25
 _MIN_EXACT_TOTALS_LIMIT_BYTES = 32_000_000
@@ -79,7 +79,8 @@ def _encode_sample(encoding: Encoding, rows: pa.RecordBatch, max_bytes: float) -
     """Return the sample, and the bytes of the part that the model retains."""
     point_bytes = 8 * (1 + len(encoding.lagged_columns))
     point_bytes += sum(np.min_scalar_type(column.levels.edges[-1]).itemsize for column in encoding.columns)
-    size = min(max(int(max_bytes / point_bytes), 1), len(rows), _MAX_RETAINED_SAMPLE_SIZE)
+    size = int(max_bytes / point_bytes) + 1
+    size = min(max(size, min(2 * size, _MIN_RETAINED_SAMPLE_SIZE)), len(rows), _MAX_RETAINED_SAMPLE_SIZE)
     lagged_values = {name: read_numbers(rows[name]) for name in encoding.lagged_columns}
     sample = TrainingSample(encode_rows(encoding, rows), read_times(rows, encoding.time_column), lagged_values, size)
     return sample, size * point_bytes

@@ -12,8 +12,8 @@ from draftmark.model.training.row_encoding import EncodedRows, sort_rows
 
 TREE_COUNT = 4
 
-_MIN_FULL_BUDGET_BYTES = 6e6  # Smaller windows are frequent, and each tree costs them 70 ns a row.
-_MAX_COMPONENT_COUNT = 3000
+_MIN_FULL_BUDGET_BYTES = 2.4e6  # Smaller windows are frequent, and each tree costs them 70 ns a row.
+_MAX_COMPONENT_COUNT = 2000
 _MIN_SPLIT_ROW_COUNT = 48
 _MAX_SEARCH_ROW_COUNT = 8000
 _MAX_INDICATOR_COUNT = 8
@@ -33,7 +33,7 @@ def learn_structure(
     """
     top_bins, column_count = sample.top_bins, len(encoding.columns)
     scores, feature_columns, feature_values = _learn_features(encoding, top_bins[:100_000])
-    layout = _create_layout(encoding, scores, np.clip(np.sqrt(budget_bytes / column_count) / 2.5, 16, 90))
+    layout = _create_layout(encoding, scores, np.clip(np.sqrt(budget_bytes / column_count) / 2, 16, 90))
     time_sizes = encoding.time_levels.sizes
     time_level = int(np.flatnonzero(time_sizes <= np.clip(layout.starts[-1] / 3, 1, 200))[-1])
     component_bytes = _count_component_bytes(layout, time_sizes[time_level])

@@ -1,0 +1,161 @@
+"""The kernels that integrate and calibrate a mixture equal a plain NumPy implementation."""
+
+import functools
+from itertools import combinations
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from draftmark.model.cells.filters import compute_range_shares, prepare_filters
+from draftmark.model.cells.groups import GROUP, ScaledMeasure
+from draftmark.model.cells.integration import integrate_splits
+from draftmark.model.cells.parts import add_cells
+from draftmark.model.cells.sampled_rows import add_sampled_rows, select_sampled_rows
+from draftmark.model.cells.time_groups import TimeSegments, select_all_time
+from draftmark.model.format.model import CORRELATION_SCALE, COUNT, HISTOGRAM_SCALE, MOMENT_COUNT, SQUARE
+from tests.model.awkward_tables import convert_hours
+from tests.model.model_helpers import draw_zipf, encode_text, infer_table, train_model
+
+ROW_COUNT = 200_000
+FILTER_SETS = [("x",), ("y", "kind"), ("x", "z"), ("x", "y", "z"), ("kind", "z", "y", "x")]
+
+
+@functools.cache
+def build_mixture():
+    random = np.random.default_rng(1)
+    accounts, factors = draw_zipf(random, 4, ROW_COUNT), random.normal(0, 1, (4, ROW_COUNT))
+    columns = {
+        "ts": convert_hours(np.sort(random.uniform(0, 24, ROW_COUNT))),
+        "account": accounts,
+        "kind": encode_text((draw_zipf(random, 12, ROW_COUNT) + (factors[0] > 0)) % 12),
+        "x": factors[0] + factors[1] + accounts / 2,
+        "y": pa.array(np.exp((factors[0] + factors[2]) / 2), mask=random.random(ROW_COUNT) < 0.2),
+        "z": np.rint(3 * (factors[3] - factors[0])).astype(np.int64),
+    }
+    return train_model(*infer_table(columns, "account")).mixture
+
+
+def compute_pass_shares(model, names):
+    indices, ranges = model.structure.encoding.column_indices, {"x": (-0.7, 1.9), "y": (0.8, np.inf), "z": (-30, 2)}
+    return {
+        indices[name]: compute_range_shares(model.fine_bins[indices[name]], np.array([ranges[name]], float))
+        if name in ranges
+        else (np.arange(12) % 3 != 1).astype(np.float32)
+        for name in names
+    }
+
+
+def integrate_components(model, density, functions):
+    """Return each component's mean of the product of `functions`, which map a column to a value per histogram bin."""
+    layout, means, slopes = model.structure.layout, {}, {}
+    for column, values in functions.items():
+        histograms = density.histograms[layout.starts[column] : layout.starts[column + 1]].view(np.float16)
+        histograms = histograms / histograms.sum(0, dtype=float).clip(HISTOGRAM_SCALE / 2)
+        scores = (layout.scores[column, : len(values), None] - density.centers[column]) / density.deviations[column]
+        means[column], slopes[column] = values @ histograms, values @ (histograms * np.nan_to_num(scores))
+    total = np.prod(list(means.values()), 0)
+    for first, second in combinations(sorted(functions), 2):
+        correlations = density.correlations[second * (second - 1) // 2 + first] / CORRELATION_SCALE
+        others = np.prod([means[column] for column in functions if column not in (first, second)], 0)
+        total = total + correlations * slopes[first] * slopes[second] * others
+    return total
+
+
+def integrate_subsets(model, density, pass_shares, measure):
+    """Return [subset of `pass_shares`, moment, component]."""
+    encoding, layout, bins = model.structure.encoding, model.structure.layout, model.fine_bins[measure]
+    moments = [bins.counts, bins.counts * (np.arange(len(bins.counts)) > 0), bins.sums, bins.squares]
+    values = np.empty((2 ** len(pass_shares), MOMENT_COUNT, density.centers.shape[1]))
+    for subset, moment in np.ndindex(values.shape[:2]):
+        sums, functions = {measure: moments[moment]}, {}
+        for bit, (column, shares) in enumerate(pass_shares.items()):
+            if subset >> bit & 1:
+                sums[column] = sums.get(column, model.fine_bins[column].counts) * shares
+        for column, fine_sums in sums.items():
+            edges = encoding.columns[column].levels.get_edges(layout.levels[column])[:-1]
+            counts = np.add.reduceat(model.fine_bins[column].counts, edges)
+            functions[column] = np.add.reduceat(fine_sums, edges) / counts.clip(1)
+        values[subset, moment] = integrate_components(model, density, functions)
+    return values
+
+
+def compute_component_weights(density, excesses):
+    """`excesses` maps a split to the share of the rows that go left beyond the table's proportion."""
+    weights = np.ones(len(density.children))
+    for split, (node, share) in enumerate(zip(density.split_nodes, density.left_shares, strict=True), 1):
+        weights[2 * split - 1] = weights[node] * share + excesses.get(split, 0)
+        weights[2 * split] = weights[node] - weights[2 * split - 1]
+    return weights[density.children == 0]
+
+
+def rake_subsets(subset_shares, marginals):
+    """Return the share that passes all filters, after scaling the pass/fail patterns to their `marginals`."""
+    patterns = np.arange(len(subset_shares))
+    shares = np.linalg.solve(patterns & patterns[:, None] == patterns[:, None], subset_shares)
+    for bit, marginal in [*enumerate(marginals)] * 50:
+        is_passing = patterns >> bit & 1 == 1
+        shares *= np.where(is_passing, marginal / shares[is_passing].sum(), (1 - marginal) / shares[~is_passing].sum())
+    return shares[-1]
+
+
+def estimate_counts(model, family, pass_shares):
+    keys = np.arange(len(family.marginals.row_counts))
+    groups = np.zeros((len(keys), 1), GROUP)
+    add_cells(model, family, keys, pass_shares, select_all_time(model), ScaledMeasure(None), keys, groups)
+    return groups["sums"][:, 0, COUNT]
+
+
+@pytest.mark.parametrize("names", FILTER_SETS)
+def test_split_values_give_the_moments_of_any_component_weights(names):
+    model = build_mixture()
+    pass_shares = compute_pass_shares(model, names)
+    prepared = prepare_filters(model, "y", pass_shares, 1.0)
+    measure, *columns = prepared.filters.columns
+    for density, weights in zip(model.densities, model.families[1].component_weights, strict=True):
+        values = integrate_subsets(model, density, {column: pass_shares[column] for column in columns}, measure)
+        split_values = integrate_splits(density, model.structure.layout, prepared.factors)
+        for start, stop in [(0, 0), *zip(weights.starts, weights.starts[1:], strict=False)]:
+            splits, excesses = weights.splits[start:stop], weights.excesses[start:stop]
+            expected = values @ compute_component_weights(density, dict(zip(splits, excesses, strict=True)))
+            assert split_values[0] + excesses @ split_values[splits] == pytest.approx(expected.ravel(), rel=1e-3)
+
+
+@pytest.mark.parametrize("names", FILTER_SETS[1:])
+def test_calibrated_counts_lie_between_those_of_the_raked_trees(names):
+    model = build_mixture()
+    family, pass_shares = model.families[1], compute_pass_shares(model, names)
+    row_counts, measure = family.marginals.row_counts, model.structure.encoding.column_indices["y"]
+    marginals = np.array([estimate_counts(model, family, dict([item])) / row_counts for item in pass_shares.items()])
+    expected = np.empty((len(model.densities), len(row_counts)))
+    for tree, (density, weights) in enumerate(zip(model.densities, family.component_weights, strict=True)):
+        values = integrate_subsets(model, density, pass_shares, measure)[:, COUNT]
+        for key, row_count in enumerate(row_counts):
+            entries = slice(*weights.starts[key : key + 2])
+            excesses = dict(zip(weights.splits[entries], weights.excesses[entries], strict=True))
+            subset_shares = values @ compute_component_weights(density, excesses)
+            expected[tree, key] = row_count * rake_subsets(subset_shares, marginals[:, key])
+    counts = estimate_counts(model, family, pass_shares)
+    assert counts == pytest.approx(counts.clip(expected.min(0), expected.max(0)), rel=1e-3)
+
+
+@pytest.mark.parametrize("names", [(), *FILTER_SETS])
+def test_sampled_rows_add_their_weighted_moments(names):
+    model = build_mixture()
+    sample, encoding, pass_shares = model.sample, model.structure.encoding, compute_pass_shares(model, names)
+    ranges = sample.times[np.array([[3, 5], [5, 1001], [2007, 2007], [4000, len(sample.times) - 1]])]
+    selected = select_sampled_rows(model, pass_shares, TimeSegments(ranges, np.array([0, 1, 1, 2]), 3), None)
+    groups, bins = np.zeros((4, 3), GROUP), model.fine_bins[encoding.column_indices["y"]]
+    measure = ScaledMeasure("y", encoding.measure_units["y"])
+    add_sampled_rows(model, selected, sample.columns["account"][selected.rows], measure, groups)
+    weights = np.ones(len(sample.times))
+    for column, shares in pass_shares.items():
+        weights *= shares[sample.columns[encoding.columns[column].name]]
+    fine_bins = sample.columns["y"]
+    moments = np.array([np.ones(len(weights)), fine_bins > 0, bins.sums[fine_bins] / bins.counts[fine_bins]])
+    for account, time_group in np.ndindex(groups.shape):
+        low, high = ranges[[0, 1, 3][time_group]]
+        is_member = (sample.columns["account"] == account) & (sample.times >= low) & (sample.times < high)
+        group, expected = groups[account, time_group], moments @ (weights * is_member) / sample.rate
+        assert group["sampled"][:SQUARE] == pytest.approx(expected, rel=1e-5)
+        assert group["certain_counts"][COUNT] == np.count_nonzero(weights * is_member == 1)
