@@ -75,15 +75,10 @@ def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, grou
         squares = compute_moved_squares(request, cell.valid_share, cell.mean, cell.row_variance)
     mean_bias = request.shared_errors.mean_variance * variation * valid_count
     sum_bias, mean_bias = mean_bias + moved * squares[1], mean_bias + moved * squares[2]
-    shared, own = request.constants.bias_correlation, 1 - request.constants.bias_correlation
-    variances = (
-        count_scale * (cell.variances[0] + own * cell.squared_biases[0]),
-        sum_scale * (cell.variances[1] + own * cell.squared_biases[1]),
-        sum_scale * (cell.variances[2] + own * cell.squared_biases[2]),
-    )
+    variances = count_scale * cell.variances[0], sum_scale * cell.variances[1], sum_scale * cell.variances[2]
     biases = (
-        np.sqrt(count_scale * shared * cell.squared_biases[0] + relative_variance * count**2),
-        np.sqrt(sum_scale * shared * cell.squared_biases[1] + sum_bias),
-        np.sqrt(sum_scale * shared * cell.squared_biases[2] + mean_bias),
+        np.sqrt(count_scale * cell.squared_biases[0] + relative_variance * count**2),
+        np.sqrt(sum_scale * cell.squared_biases[1] + sum_bias),
+        np.sqrt(sum_scale * cell.squared_biases[2] + mean_bias),
     )
     add_errors(group, mean, variances, biases)

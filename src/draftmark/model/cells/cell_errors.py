@@ -21,6 +21,7 @@ from draftmark.model.simd.lanes import TINY, Record, compile_inline
 VARIANCE, SQUARED_BIAS = range(2)
 
 _FLOAT16_ERROR = 2e-4
+_MIN_DEPENDENCE = 0.15
 
 
 class FittedCell(NamedTuple):
@@ -131,7 +132,7 @@ def _add_mixture_errors(
     for index in range(1, len(columns)):
         product *= table[1 << index >> 1, COUNT]
     gap, mean = abs(fit.rates[COUNT] - product), fit.rates[SUM] / (fit.rates[VALID] + TINY)
-    dependence = gap / (gap + np.sqrt(fit.residuals[COUNT] * fit.rates[COUNT]) + TINY) + constants.min_dependence
+    dependence = gap / (gap + np.sqrt(fit.residuals[COUNT] * fit.rates[COUNT]) + TINY) + _MIN_DEPENDENCE
     time_variances = _find_two_largest(request.marginals.time_variances[0], columns[1:])
     relative_bias = constants.misfit**2 * fit.misfit + (constants.mixture_drift * cell.dependence_change) ** 2
     relative_bias += constants.interaction**2 * max(fit.interaction - 2 * cluster_size / cell.row_count, 0)
@@ -140,6 +141,7 @@ def _add_mixture_errors(
     for aggregate, disagreement in enumerate((gaps[COUNT], gaps[SUM], gaps[SUM] - mean * gaps[VALID])):
         if len(columns) > 2 or (aggregate and not cell.has_sums):
             residual = fit.residuals[aggregate]
-            shift = residual * (fit.shifts[aggregate] + constants.min_shift**2) + fit.corrections[aggregate]
+            shift = residual * fit.shifts[aggregate] + fit.corrections[aggregate]
             squared_biases[aggregate] += (constants.shift * dependence) ** 2 * shift + relative_bias * residual
             squared_biases[aggregate] += (constants.disagreement * disagreement) ** 2
+            squared_biases[aggregate] += (constants.min_bias * fit.rates[SUM if aggregate else COUNT]) ** 2

@@ -12,10 +12,8 @@ class ErrorConstants(NamedTuple):
     # Cut time buckets
     time_bin: float = 1.6
     arrival_variation: float = 1.5
-    time_variation: float = 1.5
+    time_variation: float = 1.2
     series_variation: float = 0.4
-    series_trend: float = 1.0
-    arrival_trend: float = 1.0
     edge_values: float = 1.5
     table_trend: float = 0.6
     trend: float = 0.7
@@ -24,30 +22,28 @@ class ErrorConstants(NamedTuple):
     # Cut bins
     fine_bin: float = 1.0
     fine_dependence: float = 1.0
-    fine_selection: float = 1.0
     key_bin: float = 1.9
-    bin_mean: float = 0.2
-    bin_slope: float = 0.6
-    drift: float = 0.5
+    bin_mean: float = 0.35
+    bin_slope: float = 1.0
+    drift: float = 0.45
     bin_drift: float = 1.0
     moved_rows: float = 0.5
     # The mixture
     key_dependence: float = 1.5
-    small_key_bias: float = 0.05
-    shift: float = 0.4
-    min_shift: float = 0.006
-    min_dependence: float = 0.15
-    interaction: float = 0.3
-    joint_drift: float = 0.05
-    mixture_drift: float = 1.0
+    small_key_bias: float = 0.2
+    shift: float = 0.33
+    interaction: float = 0.4
+    joint_drift: float = 0.02
+    mixture_drift: float = 0.4
     misfit: float = 0.5
     disagreement: float = 0.8
+    min_bias: float = 0.002
     # The sample
     mixture_check: float = 1.0
     untested: float = 3.0
     evidence: float = 1.0  # 1 or 0.
     # Groups and intervals
-    bias_correlation: float = 0.8  # Between the cells of a group.
+    small_group: float = 0.35
     skew: float = 1.0
     tail_exponent: float = 1.5
 

@@ -19,6 +19,7 @@ _MIN_ROUNDING_COUNT = 128  # Roundings of float64 that any sum may have: in read
 _MAX_ROUNDING_COUNT = 1 << 22  # Longer chains of additions do not round in one direction.
 _MIN_UNCANCELLED_SHARE = 1e-3  # A sum of doubles that keeps this share of its magnitudes is as precise as a scan's.
 _MIN_DEVIATION_SHARE = 1e-9  # Of the range between the hard limits, so that only an exact answer has no width.
+_SMALL_GROUP_COUNT = 2500
 # The claim that a group has rows must hold for every group, not at a rate.
 _PRESENCE_DEVIATION_COUNT, _MIN_PRESENCE_COUNT, _MAX_MISSED_SAMPLE_SIZE = 6, 1000, 5
 
@@ -60,7 +61,7 @@ def bound_aggregate(
     if constants.evidence:
         combine_evidence(aggregate, groups, estimates, variances)
     limits = float(value_range[0]), float(value_range[1]), float(integer_step)
-    return _bound_groups(aggregate, groups, estimates, variances, quantile, constants.skew, limits)
+    return _bound_groups(aggregate, groups, estimates, variances, quantile, constants, limits)
 
 
 @compile_kernel
@@ -123,7 +124,7 @@ def _bound_groups(
     estimates: np.ndarray,
     variances: np.ndarray,
     quantile: float,
-    skew: float,
+    constants: ErrorConstants,
     limits: tuple[float, float, float],
 ) -> np.ndarray:
     result, (minimum, maximum, _) = np.empty((3, len(groups))), limits
@@ -133,7 +134,10 @@ def _bound_groups(
             groups[index].sums[VALID],
         )
         center = min(max(estimates[index], low), high)
-        radius = quantile * (np.sqrt(variances[index]) + _MIN_DEVIATION_SHARE * (high - low)) + rounding + 1e-300
+        margin = 1 + constants.small_group * _SMALL_GROUP_COUNT**2 / (_SMALL_GROUP_COUNT**2 + valid_count**2)
+        radius = (
+            quantile * (margin * np.sqrt(variances[index]) + _MIN_DEVIATION_SHARE * (high - low)) + rounding + 1e-300
+        )
         # An estimate near the smallest possible value errs further upward than downward, and the reverse.
         below, above = center, np.inf
         if aggregate == AVG_AGGREGATE:
@@ -141,8 +145,8 @@ def _bound_groups(
         elif aggregate == SUM_AGGREGATE:
             below = abs(center - min(minimum, 0) * valid_count) if maximum > 0 else np.inf
             above = abs(max(maximum, 0) * valid_count - center) if minimum < 0 else np.inf
-        lower = center - radius * (1 + skew * radius / (above + radius))
-        upper = center + radius * (1 + skew * radius / (below + radius))
+        lower = center - radius * (1 + constants.skew * radius / (above + radius))
+        upper = center + radius * (1 + constants.skew * radius / (below + radius))
         # An infinite variance gives NaN, which these comparisons replace with the hard limits.
         result[0, index] = center
         result[1, index], result[2, index] = lower if lower > low else low, upper if upper < high else high

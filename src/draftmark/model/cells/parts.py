@@ -19,7 +19,7 @@ from draftmark.model.format.model import COUNT, MOMENT_COUNT, SUM, VALID, Family
 from draftmark.model.simd.lanes import TINY, compile_kernel
 
 _CALIBRATION_LIMITS = (48, 2500)  # See scale_keys.
-_MAX_TARGETED_KEY_COUNTS = (8, 32)  # If they are most of the family, and if not.
+_MAX_TARGETED_KEY_COUNTS = (8, 128)  # If they are most of the family, and if not.
 _MIN_UNSAMPLED_TIME_SHARE = 0.1
 _MIN_CHECKED_EDGE = 0.03  # With one filter, the table's profile answers for all but this share of the passing rows.
 _MEASURE_IMPORTANCE = 0.2  # In the choice of trees, relative to a filter.
@@ -146,6 +146,7 @@ class _Part:
         values = self._split_values[0][0].tolist()
         request = Request(
             marginals,
+            self._family.exact_totals,
             model.time_grid,
             filters,
             time_groups,
@@ -161,8 +162,7 @@ class _Part:
             is_targeted,
         )
         passing = abs(values[-MOMENT_COUNT]), _compute_variance(values[-MOMENT_COUNT:])
-        selecting_columns = key_columns + [-1] * (not time_groups.is_whole)
-        bin_variances = compute_bin_variances(model, self._prepared, *passing, selecting_columns, constants)
+        bin_variances = compute_bin_variances(model, self._prepared, *passing, constants)
         count_variance, mean_variance = np.add(bin_variances, self._check_mixture(request))
         variances = compute_time_variances(model, time_groups, self._columns + key_columns, constants)
         return request._replace(shared_errors=SharedErrors(variances + count_variance, float(mean_variance)))

@@ -23,6 +23,7 @@ class Request(NamedTuple):
     """One conjunction of conditions, and one measure, on one family."""
 
     marginals: Marginals
+    exact_totals: np.ndarray  # As in Family.
     grid: TimeGrid
     filters: Filters
     time_groups: TimeGroups

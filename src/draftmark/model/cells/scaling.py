@@ -102,7 +102,7 @@ def _scale_keys(
         tier, start = marginals.tiers[tier_index], stop
         stop = find_position(keys, start, len(keys), tier.first_key + tier.key_count)
         has_profile = has_filters and tier.bucket_counts[PROFILE] > 0
-        is_small = tier.bucket_counts[ARRIVALS] <= (not request.is_targeted) and not has_profile
+        is_small = tier.bucket_counts[ARRIVALS] <= 1 and not has_profile
         is_small &= tier.max_entry_count < _MIN_OWN_ENTRY_COUNT or not tier.bucket_counts[TOTALS]
         for position in range(start, min(start + 1, stop) if is_small else stop):
             rates = _compute_key_rates(request, tier, -1 if is_small else keys[position], mixtures, has_profile, work)

@@ -36,13 +36,11 @@ def compute_bin_variances(
     prepared: PreparedFilters,
     share: float,
     row_variance: float,
-    selecting_columns: list[int],
     constants: ErrorConstants,
 ) -> tuple[float, float]:
     """Return the relative variances of the count and of the mean that arise within the bins that the filters cut.
 
     `share` of the table's rows pass all filters, and their values have `row_variance`.
-    `selecting_columns` select the cells' keys and times.
     """
     count_variance, mean_variance, (measure, *columns) = 0.0, 0.0, prepared.filters.columns.tolist()
     for column, cuts in zip(columns, prepared.cuts.tolist(), strict=True):
@@ -50,7 +48,6 @@ def compute_bin_variances(
         dependence = (explained / (within_bins + cuts[PASS_SHARE] ** 2 * (1 - within_bins) + TINY)).tolist()
         odds = max(cuts[PASS_SHARE] / (share + TINY) - 1, 0)
         square = odds * min(sum(dependence[other] for other in columns), 1)
-        square += constants.fine_selection**2 * min(sum(dependence[other] for other in selecting_columns), 1)
         scale = (constants.fine_dependence * cuts[HISTOGRAM_EDGE]) ** 2
         count_variance += (constants.fine_bin * cuts[FINE_BIN_DEVIATION]) ** 2 + scale * square
         mean_variance += scale * dependence[measure]

@@ -14,7 +14,7 @@ from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_groups import ROWS
 from draftmark.model.cells.time_slices import Totals, get_rounding_variance
 from draftmark.model.format.model import SUM, TOTALS, VALID
-from draftmark.model.simd.lanes import TINY, compile_inline
+from draftmark.model.simd.lanes import TINY, Record, compile_inline
 
 
 class KeyRates(NamedTuple):
@@ -41,6 +41,18 @@ class PassRate(NamedTuple):
 
 
 @compile_inline
+def _read_totals(request: Request, tier: Record, key: np.uint64, row_count: float, is_exact: bool) -> Totals:
+    weights, values = request.filters.weights, request.marginals.totals
+    if is_exact:
+        return Totals(
+            1, row_count, request.exact_totals[weights[VALID], key], request.exact_totals[weights[SUM], key], 0.0
+        )
+    valid_count = np.float64(values[locate_values(tier, TOTALS, np.int64(key), weights[VALID], 0)])
+    total = np.float64(values[locate_values(tier, TOTALS, np.int64(key), weights[SUM], 0)])
+    return Totals(1, row_count, valid_count, total, get_rounding_variance(request, key) * row_count)
+
+
+@compile_inline
 def add_small_keys(
     request: Request,
     tier_index: int,
@@ -56,7 +68,9 @@ def add_small_keys(
     marginals, constants, weights, scale = request.marginals, request.constants, request.filters.weights, request.scale
     tier, (minimum, maximum) = marginals.tiers[tier_index], request.filters.passing_range
     time_share = min(request.time_groups.sums[time_group, ROWS] / request.grid.row_counts[0], 1)
-    has_totals, share = tier.bucket_counts[TOTALS] > 0 and weights[SUM] > 0, time_share * pass_rate.share
+    is_exact, share = tier.first_key < request.exact_totals.shape[1], time_share * pass_rate.share
+    has_totals = (is_exact or tier.bucket_counts[TOTALS] > 0) and weights[SUM] > 0
+    anomaly = request.is_targeted * (constants.anomaly * (1 - time_share) * pass_rate.share * scale) ** 2
     is_whole = request.time_groups.is_whole and len(request.filters.columns) == 1
     risk, row_weight = time_share * (1 - time_share) * pass_rate.share**2, constants.noise**2 * (not is_whole)
     noise = time_share * pass_rate.noise + risk * constants.noise**2 * request.cluster_sizes[-1]
@@ -73,16 +87,12 @@ def add_small_keys(
     count_bias = np.sqrt(squared_bias)
     mean_bias = scale * np.sqrt(mean_bias * (share * valid_share) ** 2 + squared_bias * moved_square)
     slope, variance = min(rates.passing_variance / rates.variance, 1), rates.passing_variance * scale**2
-    valid_counts = marginals.totals[locate_values(tier, TOTALS, tier.first_key, weights[VALID], 0) :]
-    sums = marginals.totals[locate_values(tier, TOTALS, tier.first_key, weights[SUM], 0) :]
-    first_key = tier.first_key
     for position in range(len(keys) if time_share else 0):
         key = np.uint64(keys[position])
         row_count, mean = np.float64(marginals.row_counts[key]), rates.passing_mean + slope * mean_change
         totals = Totals(0, row_count, 0.0, 0.0, 0.0)
         if has_totals:
-            index, rounding = np.uint64(keys[position] - first_key), get_rounding_variance(request, key) * row_count
-            totals = Totals(1, row_count, np.float64(valid_counts[index]), np.float64(sums[index]), rounding)
+            totals = _read_totals(request, tier, key, row_count, is_exact)
             mean += slope * (totals.total / (totals.valid_count + TINY) - rates.mean)
             if request.filters.passes_null:
                 valid_share = min(totals.valid_count / (row_count + TINY) * rates.valid_ratio, 1)
@@ -98,6 +108,7 @@ def add_small_keys(
         rows = row_count * (noise + row_count * mean_dependence) + row_weight
         mean_variance = rows * valid_share * variance
         mean_variance += (constants.rounding * scale * share) ** 2 * totals.rounding_variance
+        mean_variance += anomaly * (totals.total - totals.valid_count * rates.mean) ** 2
         sum_variance = mean_variance + count_variance * row_mean**2 + rows * row_mean * (mean - row_mean)
         biases = count_bias, count_bias * abs(row_mean) + mean_bias, mean_bias
         variances = count_variance, sum_variance, mean_variance

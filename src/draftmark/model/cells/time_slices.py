@@ -183,7 +183,7 @@ def sum_arrivals(request: Request, tier_index: int, key: int, group: int, time_s
                 variation += _compute_variation(request, level, share, request.marginals.time_variances[level, -1], 0.0)
             variance += constants.noise**2 * cluster_size * count * risk
             variance += (constants.arrival_variation * count) ** 2 * variation
-            variance += constants.arrival_trend**2 * _compute_trend_variance(
+            variance += _compute_trend_variance(
                 request, arrivals, table_counts, np.int64(bucket), share, stop - first, -cluster_size
             )
     return Arrivals(length, row_count, min_count, max_count, variance)
@@ -396,10 +396,12 @@ def _sum_series(
         cut_rows += _count_cut_rows(request, tier, np.int64(SERIES), index, count, share)
         for moment in range(VALID if request.filters.weights[VALID] else SUM, SQUARE if index else 0):
             sums, variance = table[moment][: tier.bucket_counts[SERIES]], row_variance if moment == SUM else -1.0
-            variances[moment] += request.constants.series_trend**2 * _compute_trend_variance(
+            variances[moment] += _compute_trend_variance(
                 request, sums, table[moment - 1], bucket, share, length, cluster_size * variance
             )
     time_slice.cut_rows[SERIES, index] = cut_rows
-    if index:  # The regression gives the rows that COUNTS adds or removes the slice's mean.
-        change = row_count * (time_slice.means[COUNTS, index, COUNT] - means[COUNT])
-        variances[SUM] += row_variance * _count_edge_rows(request, change**2, np.int64(0))
+    if index:  # The regression gives the slice's mean to the rows that COUNTS adds, and to those by which it errs.
+        share = time_slice.means[COUNTS, index, COUNT]
+        square = (row_count * (share - means[COUNT])) ** 2 + time_slice.cut_variances[COUNTS, index, COUNT]
+        square += time_slice.cut_rows[COUNTS, index] * abs(share * (1 - share))
+        variances[SUM] += row_variance * _count_edge_rows(request, square, np.int64(0))

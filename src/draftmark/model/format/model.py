@@ -124,7 +124,7 @@ class Model:
     cluster_sizes: np.ndarray  # [column + 1]: how many rows repeat one value; last, how many arrive together.
     time_roughness: float  # The variance of interpolating a fine time bin at the share s, divided by s * (1 - s).
     lag_dependence: dict[str, np.ndarray]  # [column]: the root of the share of a lag's variance that it explains.
-    # [column, (explained, total), other column or last time]: the share of the other's variance that lies within the
+    # [column, (explained, total), other column]: the share of the other's variance that lies within the
     # column's histogram bins, and the part of that share which the fine bins explain.
     fine_dependence: np.ndarray
     # uint8 [index in DRIFT_BUCKET_COUNTS, column, top bin], times DRIFT_SCALE: the coefficient of variation, among that

@@ -12,13 +12,13 @@ _FULL_ALLOWANCE_ROW_COUNT = 30_000  # Few cells of a smaller key can be certifie
 _ENTRY_SHARE, _ARRIVALS_SHARE, _TOTALS_SHARE = 0.15, 0.04, 0.15
 _COUNTS_SHARE, _SERIES_SHARE, _PROFILE_SHARE = 0.23, 0.55, 0.08
 _MIN_BUCKET_ROW_COUNT = 700  # Finer time buckets cost a query more than they gain.
-_MIN_SERIES_BUCKET_COUNTS = np.array([1, 10, 50, 200])  # For each level of coarse bins.
+_MIN_SERIES_BUCKET_COUNTS = np.array([1, 8, 28, 70, 160])  # For each level of coarse bins.
 _MIN_TABLE_PROFILE_LEVEL = 4  # All keys divide their cut bins by the table's profile.
 _HISTOGRAM_SHARE = 0.1
 _MIN_SLOTS_TAPER = 0.3
 _MIN_HOST_ROWS_PER_HISTOGRAM_BIN = 8
-_MAX_FREE_TOTALS_SHARE = 0.04  # Of the budget, for the totals of one family's keys that their allowance does not cover.
-_MIN_FREE_TOTALS_KEY_COUNT = 8192
+_MAX_FREE_TOTALS_SHARE = 0.02  # Of the budget, for the totals of one family's keys that their allowance does not cover.
+_MIN_FREE_TOTALS_KEY_COUNT = 2048
 _ENTRY_BYTES = 6  # Of one tree.
 _GRID_VALUE_BYTES = np.array([4, 4, 2, 2, 2, 2])
 _MIN_HOST_ROWS_PER_SPLIT = 8  # With fewer, a report would nearly list the component of every row.
@@ -120,7 +120,7 @@ def _choose_levels(
         family.slot_counts,
     )
     has_sums, limits = tiers["weight_counts"][:, SERIES] > 1, allowances / tiers["weight_counts"][:, SERIES]
-    coarse_bins = _find_levels(slot_counts[:4] * _MIN_SERIES_BUCKET_COUNTS, _SERIES_SHARE * limits)
+    coarse_bins = _find_levels(slot_counts[:-1] * _MIN_SERIES_BUCKET_COUNTS, _SERIES_SHARE * limits)
     coarse_counts = np.maximum(slot_counts[coarse_bins], 1)
     finest = _find_levels(time_sizes, row_counts / _MIN_BUCKET_ROW_COUNT)
     series = np.minimum(_find_levels(time_sizes, _SERIES_SHARE * limits / coarse_counts), finest) * has_sums

@@ -42,7 +42,7 @@ def write_component_weights(
                 excess = count * difference * max(1 - (_MIN_CHI_SQUARE / (chi_square + 1e-12)) ** 2, 0)
             else:
                 continue
-            if excess:
+            if abs(excess) >= max(0.5, 1e-6 * count):  # Less is rounding error.
                 weights.splits[entry], weights.excesses[entry] = left // 2 + 1, excess / row_count
                 entry += 1
             for child, child_count in ((left, count * share + excess), (left + 1, count * (1 - share) - excess)):

@@ -13,7 +13,7 @@ from draftmark.model.training.row_encoding import EncodedRows, sort_rows
 TREE_COUNT = 4
 
 _MIN_FULL_BUDGET_BYTES = 2.4e6  # Smaller windows are frequent, and each tree costs them 70 ns a row.
-_MAX_COMPONENT_COUNT = 2000
+_MAX_COMPONENT_COUNT = 3000
 _MIN_SPLIT_ROW_COUNT = 48
 _MAX_SEARCH_ROW_COUNT = 8000
 _MAX_INDICATOR_COUNT = 8

@@ -133,9 +133,8 @@ def measure_fine_dependence(structure: Structure, sample: EncodedRows) -> np.nda
     size = len(structure.scores)
     sample = sample.slice_rows(min(_MAX_FINE_DEPENDENCE_PRODUCT_COUNT // size**2, 200_000))
     scores = np.nan_to_num(structure.scores, nan=-0.5)[np.arange(size), sample.top_bins]
-    scores = np.column_stack([scores, sample.time_bins / (sample.time_bins.max() + 1.0)])
     scores = np.ascontiguousarray((scores - scores.mean(0)) / (scores.std(0) + 1e-6), np.float32)
-    result, row_count = np.zeros((size, 2, size + 1), np.float32), len(scores)
+    result, row_count = np.zeros((size, 2, size), np.float32), len(scores)
     for column, fine_bins in enumerate(sample.fine_bins):
         coarse, coarse_count = _explain_variance(structure.layout.parents[column, sample.top_bins[:, column]], scores)
         fine, fine_count = _explain_variance(fine_bins, scores)
