@@ -117,9 +117,8 @@ def _add_bin_errors(
             squared_biases[0] += weight
             squared_biases[1] += weight * abs(moved_squares[1] + valid_share**2 * (2 * mean * offset + square))
             squared_biases[2] += weight * (moved_squares[2] + valid_share**2 * square)
-        if columns[index] != columns[0]:
-            for aggregate in range(1, AGGREGATE_COUNT):
-                squared_biases[aggregate] += (constants.bin_mean * sensitivity * profile_edge) ** 2 * moved_squares[2]
+        for aggregate in range(1, AGGREGATE_COUNT):
+            squared_biases[aggregate] += (constants.bin_mean * sensitivity * edge * item.slope / overall_edge) ** 2
     return count_edge, measure_edge
 
 

@@ -7,7 +7,7 @@ class ErrorConstants(NamedTuple):
     """Each multiplies the standard deviation of its term, so 0 removes the term."""
 
     # Which rows pass
-    noise: float = 1.15
+    noise: float = 1.1
     rounding: float = 1.3
     # Cut time buckets
     time_bin: float = 1.6
@@ -17,26 +17,29 @@ class ErrorConstants(NamedTuple):
     edge_values: float = 1.5
     table_trend: float = 0.6
     trend: float = 0.7
-    anomaly: float = 0.6
-    lag: float = 0.55
+    anomaly: float = 0.55
+    spike: float = 0.6
+    lag: float = 0.5
     # Cut bins
     fine_bin: float = 1.0
-    fine_dependence: float = 1.0
+    fine_dependence: float = 0.8
     key_bin: float = 1.9
-    bin_mean: float = 0.35
+    bin_mean: float = 0.8
     bin_slope: float = 1.0
-    drift: float = 0.45
+    drift: float = 0.4
     bin_drift: float = 1.0
     moved_rows: float = 0.5
     # The mixture
     key_dependence: float = 1.5
+    key_excess: float = 0.5
+    rare_burst: float = 1.0
     small_key_bias: float = 0.2
-    shift: float = 0.33
-    interaction: float = 0.4
+    shift: float = 0.3
+    interaction: float = 0.33
     joint_drift: float = 0.02
     mixture_drift: float = 0.4
     misfit: float = 0.5
-    disagreement: float = 0.8
+    disagreement: float = 0.65
     min_bias: float = 0.002
     # The sample
     mixture_check: float = 1.0
@@ -45,7 +48,6 @@ class ErrorConstants(NamedTuple):
     # Groups and intervals
     small_group: float = 0.35
     skew: float = 1.0
-    tail_exponent: float = 1.5
 
 
 DEFAULT_CONSTANTS = ErrorConstants()

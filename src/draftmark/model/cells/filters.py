@@ -50,6 +50,7 @@ class Filters(NamedTuple):
     value_range: tuple[float, float]  # Of the measure, in its unit.
     passing_range: tuple[float, float]  # The same within the measure's own filter.
     passes_null: bool  # Whether the measure of a passing row can be NULL.
+    min_share: float  # Of the table's rows that pass one filter.
 
 
 class Factors(NamedTuple):
@@ -127,6 +128,7 @@ def prepare_filters(
         value_range,
         value_range if own_shares is None else _find_value_range(model, measure, own_shares[1:] > 0),
         weights[VALID] > 0 and (own_shares is None or bool(own_shares[0])),
+        min(cuts[:, PASS_SHARE].tolist(), default=1.0),
     )
     functions.reverse()
     factors = Factors(np.array(columns[::-1]), np.concatenate(functions), np.array([len(item) for item in functions]))

@@ -20,6 +20,7 @@ _MAX_ROUNDING_COUNT = 1 << 22  # Longer chains of additions do not round in one 
 _MIN_UNCANCELLED_SHARE = 1e-3  # A sum of doubles that keeps this share of its magnitudes is as precise as a scan's.
 _MIN_DEVIATION_SHARE = 1e-9  # Of the range between the hard limits, so that only an exact answer has no width.
 _SMALL_GROUP_COUNT = 2500
+_TAIL_EXPONENT = 0.6
 # The claim that a group has rows must hold for every group, not at a rate.
 _PRESENCE_DEVIATION_COUNT, _MIN_PRESENCE_COUNT, _MAX_MISSED_SAMPLE_SIZE = 6, 1000, 5
 
@@ -56,7 +57,7 @@ def bound_aggregate(
     """
     quantile = NormalDist().inv_cdf((1 + confidence) / 2)
     # The constants are calibrated at 0.95, and errors have heavier tails than a normal distribution.
-    quantile *= widening * max(quantile / 1.96, 1) ** (constants.tail_exponent - 1)
+    quantile *= widening * max(quantile / 1.96, 1) ** _TAIL_EXPONENT
     estimates, variances = _estimate_groups(aggregate, groups)
     if constants.evidence:
         combine_evidence(aggregate, groups, estimates, variances)

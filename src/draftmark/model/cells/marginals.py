@@ -28,6 +28,7 @@ OVERALL = np.dtype(
         ("edges", "f8", 3),  # Of n * s * (1 - s), over coarse bins.
         ("uncertain", "f8", 3),  # Of the standard deviation of the passing rows, over the key's finest bins.
         ("profile_edge", "f8"),  # As edges[0], over the bins of PROFILE.
+        ("slope", "f8"),  # The same, with each bin times the change of the key's mean toward its neighbors.
         ("drift_count", "f8"),  # The standard deviation of the passing rows from drift within coarse bins.
         ("max_passing_count", "f8"),
         ("max_failing_count", "f8"),
@@ -77,7 +78,8 @@ def read_marginals(
 
 @compile_inline
 def clear_overall(overall: Record) -> None:
-    overall.profile_edge = overall.drift_count = overall.max_passing_count = overall.max_failing_count = 0
+    overall.profile_edge = overall.slope = overall.drift_count = 0
+    overall.max_passing_count = overall.max_failing_count = 0
     for moment in range(SQUARE):
         overall.passing[moment] = overall.edges[moment] = overall.uncertain[moment] = 0
 
@@ -91,9 +93,9 @@ def get_count_limits(overall: Record) -> tuple[float, float]:
 
 @compile_inline
 def _find_span(request: Request, tier: Record, grid: int) -> tuple[int, int]:
-    """Return the range of the buckets that the query touches, and of their two neighbors."""
+    """Return the range of the buckets that the query touches, and of two more on each side."""
     spans, level = request.time_groups.spans, tier.time_levels[grid]
-    return max(spans[level, 0] - 1, 0), min(spans[level, 1] + 1, tier.bucket_counts[grid])
+    return max(spans[level, 0] - 2, 0), min(spans[level, 1] + 2, tier.bucket_counts[grid])
 
 
 @compile_inline
@@ -167,6 +169,9 @@ def sum_profile(
             _divide_bin(request, tier, key, index, bins[position - 1].edge, bins[position].edge, sums[2:], overall)
             share = np.float64(min(sums[2, COUNT] / sums[3, COUNT], 1))
             overall.profile_edge += count * share * (1 - share)
+            if moment_count > SUM:
+                slope = _measure_slope(request, tier, key, bins, start, position - 1)
+                overall.slope += count * share * (1 - share) * slope
         else:
             overall.max_passing_count += count * share
             overall.max_failing_count += count * (1 - share)
@@ -226,6 +231,21 @@ def _divide_bin(
             sums[0, moment] += count * item.passing_means[moment] * (1 + (1 - share) * tilt)
             sums[1, moment] += count * item.means[moment]
         position += 1
+
+
+@compile_inline
+def _measure_slope(request: Request, tier: Record, key: int, bins: np.ndarray, start: int, position: int) -> float:
+    """Return how much the key's mean, less the table's, changes from the profile's bin `position` to its neighbors."""
+    slope, previous_count, previous_excess, grid = 0.0, 0.0, 0.0, np.int64(PROFILE)
+    own_count = read_profile(request.marginals, tier, grid, key, 0, start + position)
+    for other in range(max(position - 1, 0), min(position + 2, len(bins) - 1)):
+        count = read_profile(request.marginals, tier, grid, key, 0, start + other)
+        total = read_profile(request.marginals, tier, grid, key, request.filters.weights[SUM], start + other)
+        excess = total / (count + TINY) - bins[other].means[SUM]
+        # The mean of a neighbor with far fewer rows is mostly noise.
+        slope += (excess - previous_excess) ** 2 * min(2 * min(count, previous_count) / own_count, 1) / 2
+        previous_count, previous_excess = count, excess
+    return np.sqrt(slope)
 
 
 @compile_inline

@@ -150,9 +150,7 @@ class _Part:
             model.time_grid,
             filters,
             time_groups,
-            compute_table_trends(
-                table, marginals, model.time_grid, filters, time_groups, _compute_variance(values[:MOMENT_COUNT])
-            ),
+            compute_table_trends(table, marginals, model.time_grid, filters, time_groups, _compute_variance(values)),
             SharedErrors(np.zeros(1), 0.0),
             constants,
             model.cluster_sizes,
@@ -162,7 +160,7 @@ class _Part:
             is_targeted,
         )
         passing = abs(values[-MOMENT_COUNT]), _compute_variance(values[-MOMENT_COUNT:])
-        bin_variances = compute_bin_variances(model, self._prepared, *passing, constants)
+        bin_variances = compute_bin_variances(model, self._prepared, *passing, _compute_variance(values), constants)
         count_variance, mean_variance = np.add(bin_variances, self._check_mixture(request))
         variances = compute_time_variances(model, time_groups, self._columns + key_columns, constants)
         return request._replace(shared_errors=SharedErrors(variances + count_variance, float(mean_variance)))

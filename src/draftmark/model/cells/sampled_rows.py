@@ -14,7 +14,7 @@ _WORD_SIZE = 8
 _BIT_GATHERER = np.uint64(0x0102040810204080)  # Multiplying by it moves the lowest bit of each byte to the top byte.
 _BITS = np.arange(256)[:, None] >> np.arange(_WORD_SIZE) & 1
 _BIT_COUNTS, _BIT_POSITIONS = _BITS.sum(1).astype(np.uint8), np.argsort(-_BITS, kind="stable").astype(np.uint32)
-_SAMPLED_FIELD = (GROUP.fields or {})["sampled"][1] // 8
+_SAMPLED_FIELD = GROUP.itemsize // 8 - LANE_COUNT
 
 
 class SampledRows(NamedTuple):

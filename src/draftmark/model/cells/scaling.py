@@ -10,7 +10,7 @@ from draftmark.model.cells.groups import Triple, compute_mean_and_variance, comp
 from draftmark.model.cells.integration import integrate_key
 from draftmark.model.cells.marginals import OVERALL, clear_overall, get_count_limits, sum_profile
 from draftmark.model.cells.request import Request
-from draftmark.model.cells.small_keys import KeyRates, PassRate, add_small_keys
+from draftmark.model.cells.small_keys import KeyRates, PassRate, add_small_keys, compute_excess_variance
 from draftmark.model.cells.table_trends import MEAN_SERIES, follow_share
 from draftmark.model.cells.time_groups import ROWS, WHOLE_SHARE
 from draftmark.model.cells.time_slices import Arrivals, TimeSlice, Totals, allocate_time_slice, sum_arrivals, sum_totals
@@ -22,6 +22,7 @@ _MIN_OWN_ENTRY_COUNT = 2
 _MAX_ANOMALY_ROW_COUNT = 5000  # Larger buckets show an anomaly against their neighbors.
 _MIN_RESIDUAL = 1e-3  # Of the variance per row, where the mixture expects nearly none or nearly all of them to pass.
 _MIN_KEY_DEPENDENCE = 0.02
+_RARE_SHARE = 0.03
 
 
 class KeyMixtures(NamedTuple):
@@ -79,6 +80,9 @@ def _follow_table(request: Request, mixtures: KeyMixtures, work: _Workspace) -> 
                 share, max_share = share * rates[0] / (rates[1] + TINY), min(max_share, rates[0])
                 dependence += (1 - groups.shares[entry]) * request.trends.time_variances[0, index]
             share = min(share, max(max_share, overall_share))
+            # In a short time, all the rows that pass a rare filter may belong to a few keys.
+            rarity = 1 / (1 + (request.filters.min_share / _RARE_SHARE) ** 2)
+            dependence += request.constants.rare_burst**2 * rarity * (1 - groups.shares[entry]) ** 4
         work.table_rates[group, 0], work.table_rates[group, 1] = share, overall_share
         work.dependences[group] = min(dependence + _MIN_KEY_DEPENDENCE**2, 1)
 
@@ -136,7 +140,7 @@ def _compute_key_rates(
     passing, (mean, variance) = values[MOMENT_COUNT:], compute_mean_and_variance(values)
     valid_share = min(abs(values[VALID]) + TINY, 1)
     if len(request.filters.columns) == 1:
-        return KeyRates(1.0, np.inf, 0.0, valid_share, 1.0, mean, variance, mean, variance)
+        return KeyRates(1.0, np.inf, 0.0, valid_share, 1.0, mean, variance, mean, variance, mixtures.dependence)
     share, min_share, max_passing, max_failing = min(abs(passing[COUNT]), 1), 1.0, np.inf, 0.0
     for index in range(1, len(request.filters.columns) * has_profile):
         clear_overall(overall)
@@ -149,8 +153,19 @@ def _compute_key_rates(
         for moment in range(MOMENT_COUNT):  # The key's own moments are mostly rounding error.
             passing[moment] = mixtures.split_values[0, MOMENT_COUNT + moment]
     valid_ratio = abs(passing[VALID] / (passing[COUNT] + TINY)) / valid_share
-    moments = compute_mean_and_variance(passing)
-    return KeyRates(share, max_passing, max_failing, valid_share, valid_ratio, mean, variance, *moments)
+    passing_mean, passing_variance = compute_mean_and_variance(passing)
+    return KeyRates(
+        share,
+        max_passing,
+        max_failing,
+        valid_share,
+        valid_ratio,
+        mean,
+        variance,
+        passing_mean,
+        passing_variance,
+        mixtures.dependence,
+    )
 
 
 @compile_inline
@@ -181,10 +196,8 @@ def _scale_cell(
     valid_share, cut_variances = time_slice.means[TOTALS, 0, VALID] + TINY, time_slice.cut_variances[TOTALS, 0]
     excess = time_slice.means[TOTALS, 0, SUM] / valid_share - rates.mean
     mean, total_variance = rates.passing_mean + min(variance / rates.variance, 1) * excess, cut_variances[SUM]
-    if request.is_targeted and totals.length == 1 and totals.row_count < _MAX_ANOMALY_ROW_COUNT:
-        # All that the bucket's sum has beyond the mixture's may lie in the selected part.
-        square = (totals.total - totals.valid_count * rates.mean) ** 2
-        total_variance += constants.anomaly**2 * square * (1 - count / totals.row_count) ** 2
+    if totals.length == 1 and totals.row_count < _MAX_ANOMALY_ROW_COUNT:
+        total_variance += compute_excess_variance(request, rates, totals, count / totals.row_count)
     # Both are variances, divided by that of one row.
     measure_rows = time_slice.cut_rows[TOTALS, 0] + total_variance / (rates.variance * valid_share)
     measure_rows += cut_variances[VALID] / (abs(valid_share * (1 - valid_share)) + 1e-3)

@@ -14,6 +14,7 @@ from draftmark.model.cells.time_groups import CUT_VARIANCE, LAG_RISK, LAG_VARIAN
 from draftmark.model.format.model import COUNT, SUM, VALID, Model
 from draftmark.model.simd.lanes import TINY, Record, compile_kernel
 
+_VALUES_PER_FINE_BIN = 10  # The means of single values vary so many times more than those of fine bins.
 _BLOCK_SIZE = 256
 _MAX_CHECKED_ROW_COUNT = 25_000  # Of passing rows.
 
@@ -36,11 +37,12 @@ def compute_bin_variances(
     prepared: PreparedFilters,
     share: float,
     row_variance: float,
+    table_variance: float,
     constants: ErrorConstants,
 ) -> tuple[float, float]:
     """Return the relative variances of the count and of the mean that arise within the bins that the filters cut.
 
-    `share` of the table's rows pass all filters, and their values have `row_variance`.
+    `share` of the table's rows pass all filters. Their values have `row_variance`, and all values `table_variance`.
     """
     count_variance, mean_variance, (measure, *columns) = 0.0, 0.0, prepared.filters.columns.tolist()
     for column, cuts in zip(columns, prepared.cuts.tolist(), strict=True):
@@ -50,7 +52,10 @@ def compute_bin_variances(
         square = odds * min(sum(dependence[other] for other in columns), 1)
         scale = (constants.fine_dependence * cuts[HISTOGRAM_EDGE]) ** 2
         count_variance += (constants.fine_bin * cuts[FINE_BIN_DEVIATION]) ** 2 + scale * square
-        mean_variance += scale * dependence[measure]
+        # The rows at the bound may be those of an identifier, whose values are unlike the other passing rows'.
+        spread = explained.item(measure) * table_variance / row_variance
+        mean_variance += scale * max(dependence[measure], spread)
+        mean_variance += (constants.fine_bin * cuts[FINE_BIN_DEVIATION]) ** 2 * _VALUES_PER_FINE_BIN * spread
         mean_variance += (column != measure) * (constants.bin_slope * cuts[PROFILE_SLOPE]) ** 2 / row_variance
     return count_variance, mean_variance
 

@@ -14,7 +14,10 @@ from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_groups import ROWS
 from draftmark.model.cells.time_slices import Totals, get_rounding_variance
 from draftmark.model.format.model import SUM, TOTALS, VALID
-from draftmark.model.simd.lanes import TINY, Record, compile_inline
+from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_inline, prefetch
+
+_EXCESS_CHI_SQUARE = 5
+_PREFETCH_DISTANCE, _PREFETCHED_FIELD_COUNT = 6, 32
 
 
 class KeyRates(NamedTuple):
@@ -29,6 +32,7 @@ class KeyRates(NamedTuple):
     variance: float
     passing_mean: float
     passing_variance: float
+    dependence: float  # As in KeyMixtures.
 
 
 class PassRate(NamedTuple):
@@ -38,6 +42,17 @@ class PassRate(NamedTuple):
     noise: float  # The variance of the passing rows is noise * n + dependence * n^2.
     dependence: float
     squared_bias: float  # Divided by n^2.
+
+
+@compile_inline
+def compute_excess_variance(request: Request, rates: KeyRates, totals: Totals, share: float) -> float:
+    """Return the variance of the `share` of one bucket's sum, if its excess over the mixture's is one incident."""
+    square = (totals.total - totals.valid_count * rates.mean) ** 2
+    if not request.is_targeted:
+        square -= (
+            _EXCESS_CHI_SQUARE * rates.variance * totals.valid_count * (1 + rates.dependence**2 * totals.valid_count)
+        )
+    return (request.constants.key_excess * (1 - share)) ** 2 * max(square, 0)
 
 
 @compile_inline
@@ -70,7 +85,6 @@ def add_small_keys(
     time_share = min(request.time_groups.sums[time_group, ROWS] / request.grid.row_counts[0], 1)
     is_exact, share = tier.first_key < request.exact_totals.shape[1], time_share * pass_rate.share
     has_totals = (is_exact or tier.bucket_counts[TOTALS] > 0) and weights[SUM] > 0
-    anomaly = request.is_targeted * (constants.anomaly * (1 - time_share) * pass_rate.share * scale) ** 2
     is_whole = request.time_groups.is_whole and len(request.filters.columns) == 1
     risk, row_weight = time_share * (1 - time_share) * pass_rate.share**2, constants.noise**2 * (not is_whole)
     noise = time_share * pass_rate.noise + risk * constants.noise**2 * request.cluster_sizes[-1]
@@ -88,7 +102,9 @@ def add_small_keys(
     mean_bias = scale * np.sqrt(mean_bias * (share * valid_share) ** 2 + squared_bias * moved_square)
     slope, variance = min(rates.passing_variance / rates.variance, 1), rates.passing_variance * scale**2
     for position in range(len(keys) if time_share else 0):
-        key = np.uint64(keys[position])
+        key, later_group = np.uint64(keys[position]), key_groups[min(position + _PREFETCH_DISTANCE, len(keys) - 1)]
+        for field in range(0, _PREFETCHED_FIELD_COUNT, LANE_COUNT):
+            prefetch(groups[np.uint64(later_group), time_group].sums[:], field)
         row_count, mean = np.float64(marginals.row_counts[key]), rates.passing_mean + slope * mean_change
         totals = Totals(0, row_count, 0.0, 0.0, 0.0)
         if has_totals:
@@ -108,7 +124,7 @@ def add_small_keys(
         rows = row_count * (noise + row_count * mean_dependence) + row_weight
         mean_variance = rows * valid_share * variance
         mean_variance += (constants.rounding * scale * share) ** 2 * totals.rounding_variance
-        mean_variance += anomaly * (totals.total - totals.valid_count * rates.mean) ** 2
+        mean_variance += (pass_rate.share * scale) ** 2 * compute_excess_variance(request, rates, totals, time_share)
         sum_variance = mean_variance + count_variance * row_mean**2 + rows * row_mean * (mean - row_mean)
         biases = count_bias, count_bias * abs(row_mean) + mean_bias, mean_bias
         variances = count_variance, sum_variance, mean_variance

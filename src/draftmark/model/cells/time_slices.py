@@ -30,7 +30,7 @@ from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_ker
 MIXTURE = SERIES + 1  # Beside the grids, the source of the marginals that the mixture expects.
 
 _MAX_TARGETED_BUCKET_COUNT = 4
-_SIGNIFICANT_CHI_SQUARE = 4
+_SIGNIFICANT_CHI_SQUARE, _SPIKE_CHI_SQUARE = 4, 6  # The second is beyond the first.
 _FLOAT32_ERROR = 3e-7
 
 
@@ -113,14 +113,14 @@ def _compute_trend_variance(
 
     `sums` ends with the last bucket. A negative `row_variance` stands for that of a proportion, times its magnitude.
     """
-    count, square = np.float64(counts[bucket]) + TINY, 0.0
+    count, square, min_noise = np.float64(counts[bucket]) + TINY, 0.0, np.inf
     for neighbor in (bucket - 1, bucket + 1):
         if 0 <= neighbor < len(sums) and counts[neighbor] > 0:
             pooled = (sums[bucket] + sums[neighbor]) / (count + counts[neighbor])
             variance = row_variance if row_variance >= 0 else -row_variance * abs(pooled * (1 - pooled))
             noise = variance * (1 / count + 1 / counts[neighbor])
             difference = sums[bucket] / count - np.float64(sums[neighbor]) / counts[neighbor]
-            square = max(square, difference**2 - _SIGNIFICANT_CHI_SQUARE * noise)
+            square, min_noise = max(square, difference**2 - _SIGNIFICANT_CHI_SQUARE * noise), min(min_noise, noise)
     if square == 0:
         return 0.0
     if row_variance < 0:  # No part of a bucket has more rows than the whole.
@@ -128,7 +128,26 @@ def _compute_trend_variance(
     scale = request.constants.trend * share * (1 - share)
     if request.is_targeted and length <= _MAX_TARGETED_BUCKET_COUNT:
         scale = max(scale, request.constants.anomaly * np.sqrt(1 - share))
-    return (scale * count) ** 2 * square
+    spike = (
+        _measure_spike(sums, counts, bucket, max(row_variance, 0)) if square > _SPIKE_CHI_SQUARE * min_noise else 0.0
+    )
+    spike_share = request.constants.spike**2 * (1 - share) * (1 if length <= _MAX_TARGETED_BUCKET_COUNT else share)
+    return count**2 * max(scale**2 * square, spike_share * min(spike, square))
+
+
+@compile_inline
+def _measure_spike(sums: np.ndarray, counts: np.ndarray, bucket: int, row_variance: float) -> float:
+    """Return the square of how far a bucket's mean stands out on both sides, as far as that rivals their own means."""
+    mean, rise, fall = sums[bucket] / (np.float64(counts[bucket]) + TINY), np.inf, np.inf
+    for direction in (-1, 1):
+        low, high = np.inf, -np.inf
+        for neighbor in (bucket + direction, bucket + 2 * direction):  # A spike may span two buckets.
+            if 0 <= neighbor < len(sums) and counts[neighbor] > 0:
+                low, high = min(low, sums[neighbor] / counts[neighbor]), max(high, sums[neighbor] / counts[neighbor])
+        if low <= high:
+            rise, fall = min(rise, mean - low), min(fall, high - mean)
+    square, baseline = max(rise, fall, 0) ** 2, mean - rise if rise > fall else mean + fall
+    return square**2 / (square + baseline**2 + 0.05 * row_variance + TINY)
 
 
 @compile_inline

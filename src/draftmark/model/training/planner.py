@@ -30,7 +30,7 @@ DEPENDENCE_SAMPLE_SIZE = 200_000
 
 _STRUCTURE_SAMPLE_SIZE = 1_000_000
 _MAX_STRUCTURE_PRODUCT_COUNT = 1_500_000_000  # Sampled rows times squared columns, which the trees' time follows.
-_MIN_RETAINED_SAMPLE_SIZE, _MAX_RETAINED_SAMPLE_SIZE = 60_000, 400_000  # The first may take twice the sample's share.
+_MIN_RETAINED_SAMPLE_SIZE, _MAX_RETAINED_SAMPLE_SIZE = 60_000, 500_000  # The first may take twice the sample's share.
 # Shares of the budget. Keys and their exact totals are never dropped to fit it, so they can take a window past it.
 _MIN_TIER_SHARE, _EXACT_TOTALS_SHARE = 0.2, 0.25
 _MIN_EXACT_TOTALS_LIMIT_BYTES = 32_000_000

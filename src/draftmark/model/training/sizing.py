@@ -21,7 +21,7 @@ _MIN_LIMITED_BYTES = 10_000_000
 
 # Shares of the budget. In a smaller one, the marginals gain the most from each byte.
 _SETTLED_DENSITY_SHARE, _BACKGROUND_DENSITY_SHARE = 0.12, 0.08
-_SAMPLE_SHARE = 0.11
+_SETTLED_SAMPLE_SHARE, _BACKGROUND_SAMPLE_SHARE = 0.2, 0.11
 _BUDGET_BYTES_PER_SAMPLED_ROW = 80
 _MAX_SAMPLE_RATE = 0.03
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_BYTES = 50_000, 200_000_000
@@ -68,7 +68,7 @@ def choose_limits(
     return WindowLimits(
         budget_bytes,
         budget_bytes * (_SETTLED_DENSITY_SHARE if is_settled else _BACKGROUND_DENSITY_SHARE),
-        budget_bytes * _SAMPLE_SHARE,
+        budget_bytes * (_SETTLED_SAMPLE_SHARE if is_settled else _BACKGROUND_SAMPLE_SHARE),
         budget_bytes if has_few_hosts else min(budget_bytes, _BIN_BUDGET_HOST_RATIO * host_bytes),
         host_count,
         min(max(sample_size, _MIN_SAMPLE_SIZE) / row_count, 1.0),
