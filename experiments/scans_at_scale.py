@@ -45,13 +45,14 @@ _SEED = 9
 SITUATIONS = {"busy": (0.3, True), "idle": (0.3, False), "2_s": (2.0, False), "10_s": (10.0, False)}
 
 
-def simulate_segments(row_count, row_bytes, start_us, end_us):
+def simulate_segments(row_count, schema, start_us, end_us):
     """Return stand-ins for the segments of a shard with `row_count` rows, whose ticks are row indices."""
 
     def create_segment(first_row, last_row):
         first_us, last_us = (start_us + (end_us - start_us) * row // row_count for row in (first_row, last_row))
         bounds = (first_us - _MAX_LATENESS_US, last_us)
-        info = SimpleNamespace(decoded_bytes=row_bytes * (last_row - first_row), time_bounds=bounds)
+        decoded_bytes = schema.raw_row_bytes * (last_row - first_row)
+        info = SimpleNamespace(decoded_bytes=decoded_bytes, column_count=len(schema.columns), time_bounds=bounds)
         return SimpleNamespace(info=info, row_count=last_row - first_row, first_tick=first_row, last_tick=last_row)
 
     segments = []
@@ -74,7 +75,7 @@ class SimulatedTable:
         schema, self._sample = self.generator.schema, self.generator.sample_rows(_SAMPLE_ROW_COUNT)
         self.scope = RowScope(schema, tuple(range(SHARD_COUNT)), 0, row_count, {}, row_count)
         times = pc.min_max(self._sample[schema.time_column].cast(pa.int64())).as_py()
-        self.segments = simulate_segments(row_count // SHARD_COUNT, schema.raw_row_bytes, times["min"], times["max"])
+        self.segments = simulate_segments(row_count // SHARD_COUNT, schema, times["min"], times["max"])
         shard = SegmentStatistics(summarize_segments(self.segments), _CHECKPOINT_ROW_COUNT // 2)
         self._statistics = TableStatistics([shard], row_count, MAX_CONCURRENT_SHARD_COUNT)
 

@@ -1,5 +1,7 @@
 # Row encodings in the log and in Parquet
 
+These are the formats of version 0.2.0. bit-packed-rows.md has their replacement.
+
 Figures are for one shard of 32 of the freight generator (10 columns, 66 bytes a row as Arrow), on a 32-core AMD EPYC
 virtual machine under unrelated load. Times are thread CPU per row; single runs varied up to fourfold.
 

@@ -18,6 +18,7 @@ FULL_SEGMENT_BYTES = 64 << 20  # A new segment of this size is not merged, so fa
 MAX_COMPACTED_BYTES = 512 << 20
 RECENT_SEGMENT_COUNT = 32
 _MIN_ROW_BYTES = 64  # About the working memory of a merge, whatever the number of columns.
+_TEXT_WEIGHT = 8  # A scan decodes rows in chunks, but may hold a segment's whole dictionaries.
 
 # Held during a compaction, so that a process needs the memory and the core for only one.
 COMPACTION_LOCK = threading.Lock()
@@ -26,7 +27,9 @@ FileT = TypeVar("FileT")
 
 
 def measure_segment(segment: Segment) -> int:
-    return max(segment.info.decoded_bytes, _MIN_ROW_BYTES * segment.row_count)
+    info = segment.info
+    min_text_bytes = info.decoded_bytes - 8 * info.column_count * segment.row_count
+    return max(info.decoded_bytes, _MIN_ROW_BYTES * segment.row_count, _TEXT_WEIGHT * min_text_bytes)
 
 
 def select_merge(files: list[FileT], get_size: Callable[[FileT], int], full_size: int) -> list[FileT]:

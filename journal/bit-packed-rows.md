@@ -1,0 +1,89 @@
+# One bit-packed encoding for the network, the log and segments
+
+Unless a table says otherwise, figures are single runs on a 32-core Xeon VM at a load average of 25 to 130. Byte counts are
+exact; times are thread CPU, and vary by about 30%.
+
+## Problem
+
+Rows crossed the network three times at 57% of their raw size, each replica then encoded them as Parquet, and decoding
+Parquet made `exact` three times slower than ClickHouse.
+
+## Rooflines
+
+| Resource | Limit |
+|---|---|
+| Bytes | Sorted and compressed, freight takes 13.4 bytes a row (row-storage.md), or 63% of the raw bytes in three copies. `sent_bytes` counts the gateway's copy even on one host, so the goal of 50% is below this limit. Between servers, a local primary leaves two copies. |
+| Checkpoints | Decoding, gathering and packing a value are about 1, 2 and 2 ns: 55 ns a freight row, or 0.33 cores for 3 x 2M rows/s |
+| Scans | 1.5 bytes a value from the page cache are 0.3 ns with their checksum. Unpacking is 0.4 ns, and a scattered addition 1 ns: about 5 ns a row for three columns. |
+
+## Log entries
+
+Bytes and nanoseconds a row, for one entry of 4,000 freight rows:
+
+| Encoding | Bytes | Added on the gateway | Added on each replica |
+|---|---|---|---|
+| Whole bytes (0.2.0) | 37.3 | | |
+| The same under zstd level 1 | 20.1 | 111 | 59 |
+| Bit-packed, with exceptions and a common divisor | 18.8 | 29 | None |
+| Also deltas | 16.3 | 37 | None |
+| Also zstd on the whole entry | 15.2 | 77 | 23 |
+| Also zstd on each text column of 2 KiB or more (chosen) | 14.9 | Not separated | Not separated |
+| Also zstd on each column | 14.1 | Not timed | Not timed |
+
+zstd alone misses the limit of 17.1 bytes. On packed numbers it saves under 10% and makes every replica run Huffman
+decoding, so only text, whose dictionaries are most of its size, is compressed.
+
+The generator's event times are evenly spaced, which flatters deltas. With Poisson arrivals, three copies are 76% of the raw
+bytes instead of 70%.
+
+`ingest` plus `replication` in `sent_bytes`, in percent of the raw bytes: 1M rows in batches of 4,000 on four hosts, with
+text compressed from 1 KiB. Only freight and shipments were used to choose the encoding.
+
+| Table | Before | After | Gateway ns a row, before and after |
+|---|---|---|---|
+| freight, `arrival` | 170 | 69 | 1,600; 1,510 |
+| shipments | 136 | 40 | 2,970; 2,950 |
+| many_to_many | 172 | 70 | 1,700; 1,760 |
+| wide | 96 | 54 | 2,910; 2,930 |
+| payments | 188 | **107** | 1,300; 1,270 |
+| flights; lineitem (three times one entry) | 122; 126 | 38; 42 | |
+| freight, `key` | 172 | **83** | 1,780; 1,810 |
+
+Two columns of random doubles are 15 of the 24 bytes of payments.
+Small entries gain least, since each has the schema and its own dictionaries: at 125 rows, 174% against 228%. Under `arrival`
+a gateway already preferred a primary on its own host, so that needed no change.
+
+## Segments
+
+Not built: one replica encodes a segment and sends it to the others. That adds 46% of the raw bytes to the network, which
+the limit does not allow. Tuning Parquet was not tried again either: its reader cannot skip the rows that a filter rejects.
+
+A segment is now row groups of 4,096 in the log's encoding. Values are interleaved over 64-bit lanes, so plain loops compile
+to SIMD. Unpacking takes 0.4 to 1.1 ns an integer and 1.6 to 3 ns a decimal double, whose division must be exact.
+
+6M rows in one store:
+
+| | freight, Parquet | freight | shipments, Parquet | shipments |
+|---|---|---|---|---|
+| Bytes a row | 15.9 | 14.6 | 36.3 | 20.0 |
+| Checkpoint, ns a row | 359 | 233 | 605 | 374 |
+| Read every column, ns a row | 86 | 33 | 175 | 89 |
+| Scan, median and mean, ms | 91; 137 | 34; 57 | 105; 117 | 33; 61 |
+| Also kernels for sums, counts and time buckets | | | | 27; 51 |
+
+The queries are 40 of the standard mix, and 79 statements of shipments. Every answer was compared with the Parquet store's.
+One differed, in which of many tied groups its LIMIT kept.
+
+A checkpoint stays at four times its roofline: 85 ns go to gathering from 9 MB columns and packing, 38 to decoding, and a
+fifth of everything to the kernel, mostly for page faults. The scan's profile is flat: decoding 17%, filtering 11%,
+reading and verifying 12%, numbering groups 12%.
+
+## Wrong guesses
+
+- **"Run-length encoding is needed for the sorted key."** Deltas of zero bits with exceptions are the same thing, and one
+  layout fewer.
+- **"Latency follows the scan's CPU."** With the CPU equal to ClickHouse's, the median was still 101 against 54 ms, and 100 ms
+  on a table of 300,000 rows. Each exact query waits for a new tick, and ticks were 100 ms apart. With `as_of`, 100,000 rows
+  took 7.5 ms. Ticks without new rows are now 25 ms apart on demand.
+- **"zstd on text is free on a node."** Decompression was 7% of the event loop's samples with a new context for each column.
+  The context is now reused, and the smallest compressed column went from 1 to 2 KiB. That gain was not measured by itself.
