@@ -169,8 +169,25 @@ def test_vectorized_rows_equal_rows_encoded_one_by_one(format_code):
             "i": pa.array(integers, mask=~is_null),
             "s": pa.array([f"é{value}" for value in integers], mask=is_null),
             "t": pa.array(integers % 10**15, pa.timestamp("us", "UTC"), mask=is_null),
+            "b": pa.array(floats > 0, mask=is_null),
+            "null": pa.nulls(3_000, pa.string()),
+            "empty": [""] * 3_000,
+            "smallint": integers.astype(np.int16),
         }
     )
-    for rows in (table, table.slice(77)):
-        encoder = RowEncoder([describe_field(field) for field in rows.schema], [format_code] * 4, [], UTC)
+    for rows in (table, table.slice(77), pa.concat_tables([table[:5], table[:20]])):
+        columns = [describe_field(field) for field in (*rows.schema, rows.field("s"))]
+        encoder = RowEncoder(columns, [format_code] * len(columns), ["a constant"], UTC)
         assert encoder.encode_table(rows) == encoder.encode_rows(row.values() for row in rows.to_pylist())
+
+
+def test_kernel_writes_the_shortest_digits_of_floats():
+    generator = np.random.default_rng(3)
+    floats = 10 ** generator.uniform(-6, 16, 30_000)
+    ties = generator.integers(0, 2**53, 30_000) / 2.0 ** generator.integers(1, 40, 30_000)
+    powers = np.concatenate([base ** np.arange(-60.0, 60) for base in (2, 10)])
+    neighbors = [np.nextafter(powers, target) for target in (0, np.inf)]
+    values = np.concatenate([floats, -floats.astype(np.float32), floats.round(2), ties, powers, *neighbors])
+    table = pa.table({"f": values})
+    encoder = RowEncoder([describe_field(table.field(0))], [0], [], UTC)
+    assert encoder.encode_table(table) == encoder.encode_rows(zip(values.tolist()))

@@ -27,6 +27,7 @@ _WARMUP_FUNCTIONS = (
     "draftmark.ingest.warmup:compile_ingest_kernels",
     "draftmark.scan.kernels:compile_scan_kernels",
     "draftmark.protocols.http.json_rows:compile_json_kernel",
+    "draftmark.protocols.postgres.data_rows:compile_row_kernels",
 )
 _MAX_PROCESS_COUNT = 8  # Each takes about 300 MB.
 

@@ -297,6 +297,6 @@ async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
     schema = plan.result_schema
     if any(pa.types.is_decimal(values.type) for values in arrays):
         schema = pa.schema([field.with_type(values.type) for field, values in zip(schema, arrays, strict=True)])
-    max_relative_error = float(projection.row_errors.max(initial=executor.max_selection_error))
+    max_relative_error = float(np.maximum(projection.compute_max_error(), executor.max_selection_error))
     group_ids = None if frame.group_ids is None else frame.group_ids.tolist()
     return SelectResult(pa.Table.from_arrays(arrays, schema=schema), max_relative_error, group_ids)

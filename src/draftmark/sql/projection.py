@@ -40,6 +40,11 @@ class Projection:
                 )
         return errors
 
+    def compute_max_error(self) -> float:
+        if self.frame.has_rows is not None and not self.frame.has_rows.all():
+            return np.inf  # Spares most large results the cost of `row_errors`.
+        return float(self.row_errors.max(initial=0.0))
+
     def include_contenders(self) -> Frame:
         """Return `frame` with every row that LIMIT and OFFSET might select, for an operator that combines rows."""
         stage, errors, source = self.stage, self.selection_errors, self.selection.frame

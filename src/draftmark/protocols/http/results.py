@@ -7,10 +7,11 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
+from draftmark.arrow_streams import encode_stream
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.http.json_rows import encode_rows
 from draftmark.sql.plan import find_may_be_empty_index
-from draftmark.table_sizes import slice_table
+from draftmark.table_sizes import measure_table, slice_table
 
 _JSON_SLICE_BYTES = 512 << 10
 _ARROW_SLICE_BYTES = 2 << 20
@@ -30,6 +31,9 @@ def encode_arrow(result: QueryResult) -> Iterator[bytes | memoryview]:
         for name, value in _collect_answer_fields(result).items()
     }
     table = result.table.replace_schema_metadata(metadata)
+    if measure_table(table) <= _ARROW_SLICE_BYTES:
+        yield memoryview(encode_stream(table))
+        return
     sink = io.BytesIO()
     with pa.ipc.new_stream(sink, table.schema, options=_ARROW_OPTIONS) as writer:
         for rows in slice_table(table, _ARROW_SLICE_BYTES):

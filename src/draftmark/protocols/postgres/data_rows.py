@@ -1,7 +1,7 @@
-"""DataRow messages: value by value for few rows, and with Arrow kernels for many."""
+"""DataRow messages: value by value for few rows, and with kernels for many."""
 
 from collections.abc import Iterable, Sequence
-from datetime import tzinfo
+from datetime import UTC, tzinfo
 from typing import Any
 
 import numpy as np
@@ -9,13 +9,24 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.column_types import TYPE_DESCRIPTIONS
+from draftmark.protocols.cells import (
+    BOOLEAN,
+    ENCODED,
+    MAX_NUMBER_BYTES,
+    NULL,
+    SLACK_BYTES,
+    compile_kernel,
+    convert_cells,
+    view_words,
+    write_number,
+)
 from draftmark.protocols.postgres.types import NUMBER_FORMATS, Oid, ResultColumn
 from draftmark.protocols.postgres.values import encode_field, encode_value
 
-# Below this, the fixed cost of the Arrow kernels exceeds the cost of a Python call per value.
-_MIN_VECTORIZED_ROW_COUNT = 48
-_EMPTY = pa.scalar(b"")
-_JOIN_OPTIONS = pc.JoinOptions(null_handling="replace")
+# Below this, the fixed cost of the kernels exceeds the cost of a Python call per value.
+_MIN_VECTORIZED_ROW_COUNT = 12
+_HEADER_BYTES = 7
+_FALSE, _TRUE = b"ft"
 _ARROW_OIDS = {
     **{item.arrow_type: Oid[item.postgres_name.upper()] for item in TYPE_DESCRIPTIONS.values()},
     pa.timestamp("us", "UTC"): Oid.TIMESTAMPTZ,
@@ -49,21 +60,26 @@ class RowEncoder:
     def encode_table(self, table: pa.Table) -> bytes:
         if table.num_rows < _MIN_VECTORIZED_ROW_COUNT:
             return self.encode_rows(zip(*(column.to_pylist() for column in table.columns), strict=True))
-        sizes = np.full(table.num_rows, 6 + 4 * table.num_columns + len(self._suffix), np.int32)
-        pieces = []
-        for column, (oid, is_binary) in zip(table.columns, self._encodings, strict=True):
-            values = self._encode_column(column.combine_chunks(), oid, is_binary)
-            lengths = pc.binary_length(values)
-            lengths = (lengths.fill_null(-1) if values.null_count else lengths).to_numpy()
-            sizes += np.maximum(lengths, 0)
-            pieces += [_wrap_as_binary(lengths.astype(">i4")), values]
-        headers = np.empty(table.num_rows, [("type", "S1"), ("size", ">i4"), ("column_count", ">u2")])
-        headers["type"], headers["size"] = self.message_type, sizes
-        headers["column_count"] = int.from_bytes(self._column_count)
-        messages = pc.binary_join_element_wise(
-            _wrap_as_binary(headers), *pieces, pa.scalar(self._suffix, pa.binary()), _EMPTY, options=_JOIN_OPTIONS
-        )
-        return messages.buffers()[2][: int(sizes.sum()) + table.num_rows].to_pybytes()
+        values = np.empty((table.num_columns, table.num_rows), np.int64)
+        kinds = np.empty(values.shape, np.uint8)
+        data = bytearray(self._suffix)
+        for index, (chunks, (oid, is_binary)) in enumerate(zip(table.columns, self._encodings, strict=True)):
+            column = chunks.chunk(0) if chunks.num_chunks == 1 else chunks.combine_chunks()
+            if is_binary:
+                column = self._encode_column(column, oid, True)
+            if (remaining := convert_cells(column, kinds[index], values[index])) is not None:
+                encoded = remaining if is_binary else self._encode_column(remaining, oid, False)
+                _, offset_buffer, content = encoded.buffers()
+                offsets = np.frombuffer(offset_buffer, np.int32, len(encoded) + 1, 4 * encoded.offset).astype(np.int64)
+                _locate_cells(offsets, len(data) - offsets[0], kinds[index], values[index])
+                data += memoryview(content or b"")[offsets[0] : offsets[-1]]
+        row_bytes = _HEADER_BYTES + (4 + MAX_NUMBER_BYTES) * table.num_columns + len(self._suffix)
+        output = np.empty(len(data) + row_bytes * table.num_rows + SLACK_BYTES, np.uint8)
+        data += bytes(SLACK_BYTES)
+        data_words = view_words(np.frombuffer(data, np.uint8))
+        header = int.from_bytes(self.message_type + bytes(4) + self._column_count, "little")
+        size_bytes = _write_rows(kinds, values, header, data_words, len(self._suffix), output, view_words(output))
+        return output[:size_bytes].tobytes()
 
     def encode_chunk(self, rows: pa.Table | Sequence[Sequence[Any]]) -> bytes:
         return self.encode_table(rows) if isinstance(rows, pa.Table) else self.encode_rows(rows)
@@ -74,21 +90,12 @@ class RowEncoder:
 
     def _encode_column(self, values: pa.Array, oid: int, is_binary: bool) -> pa.Array:
         if values.type == pa.string():
-            return values.view(pa.binary())
+            return values
         if is_binary and oid in NUMBER_FORMATS:
             encoded = _wrap_as_binary(values.fill_null(0).to_numpy().astype(NUMBER_FORMATS[oid]))
             return pc.if_else(values.is_valid(), encoded, None) if values.null_count else encoded
         if not is_binary and pa.types.is_integer(values.type):
-            return values.cast(pa.string()).view(pa.binary())
-        if not is_binary and values.type == pa.float64():
-            # Outside this range, Arrow chooses or spells the exponent differently from PostgreSQL.
-            magnitudes = np.abs(values.to_numpy(zero_copy_only=False))
-            is_extreme = (magnitudes >= 1e10) | ((magnitudes < 1e-4) & (magnitudes > 0))
-            encoded = values.cast(pa.string()).view(pa.binary())
-            if not is_extreme.any():
-                return encoded
-            mask = pa.array(is_extreme)
-            return pc.replace_with_mask(encoded, mask, self._encode_values(values.filter(mask), oid, is_binary))
+            return values.cast(pa.string())
         distinct = pc.dictionary_encode(values)
         return self._encode_values(distinct.dictionary, oid, is_binary).take(distinct.indices)
 
@@ -102,3 +109,57 @@ def _wrap_as_binary(values: np.ndarray) -> pa.Array:
     offsets = np.arange(0, values.nbytes + 1, values.itemsize, dtype=np.int32)
     buffers = [None, pa.py_buffer(offsets), pa.py_buffer(values.view(np.uint8))]
     return pa.Array.from_buffers(pa.binary(), len(values), buffers)
+
+
+def compile_row_kernels() -> None:
+    table = pa.table({"text": [""] * _MIN_VECTORIZED_ROW_COUNT})
+    RowEncoder([describe_field(table.field(0))], [0], [], UTC).encode_table(table)
+
+
+@compile_kernel
+def _locate_cells(offsets: np.ndarray, shift: int, kinds: np.ndarray, values: np.ndarray) -> int:
+    """Set the value of each ENCODED cell to `start << 32 | length`, and return their count."""
+    index = 0
+    for row in range(len(kinds)):
+        if kinds[row] == ENCODED:
+            values[row] = (offsets[index] + shift) << 32 | (offsets[index + 1] - offsets[index])
+            index += 1
+    return index
+
+
+@compile_kernel
+def _write_rows(
+    kinds: np.ndarray, values: np.ndarray, header: int, data: Any, suffix_bytes: int, output: Any, words: Any
+) -> int:
+    """`data` holds the suffix of every row, and then the ENCODED cells."""
+    position = 0
+    for row in range(kinds.shape[1]):
+        row_start, words[position] = position, header
+        position += _HEADER_BYTES
+        for column in range(kinds.shape[0]):
+            kind, value, start = kinds[column, row], values[column, row], position + 4
+            if kind == ENCODED:
+                position = _copy_bytes(data, value >> 32, value & 0xFFFFFFFF, words, start)
+            elif kind == NULL:
+                position = start
+            elif kind == BOOLEAN:
+                output[start], position = _TRUE if value else _FALSE, start + 1
+            else:
+                position = write_number(kind, value, False, output, words, start)
+            _write_int32(-1 if kind == NULL else position - start, output, start - 4)
+        position = _copy_bytes(data, 0, suffix_bytes, words, position)
+        _write_int32(position - row_start - 1, output, row_start + 1)
+    return position
+
+
+@compile_kernel
+def _copy_bytes(source_words: np.ndarray, start: int, size_bytes: int, words: np.ndarray, position: int) -> int:
+    for offset in range(0, size_bytes, 8):
+        words[np.uint64(position + offset)] = source_words[np.uint64(start + offset)]
+    return position + size_bytes
+
+
+@compile_kernel
+def _write_int32(value: int, output: np.ndarray, position: int) -> None:
+    for index in range(4):
+        output[np.uint64(position + index)] = value >> (24 - 8 * index)
