@@ -96,6 +96,15 @@ def test_keywords_in_place_of_a_column_parse_as_in_the_general_parser():
             assert describe_statement(parse_statement, sql) == describe_statement(parse_uncached_statement, sql), sql
 
 
+@pytest.mark.parametrize("form", ["{} IN ( {} )", "{} = ANY( ARRAY[{}] )", "{}=any(array[ {}])"])
+@pytest.mark.parametrize("literal", ["'{}'", "' ,{}'", "{}", "-{}", "{}.5", "'{}'::INT2", "{}000000000"])
+def test_long_list_skips_the_general_parser(form, literal):
+    for column in ("lane", "pieces", "cost"):
+        sql = FRAMES[0].format(form.format(column, " ,\n".join(map(literal.format, range(1, 1200, 2)))))
+        assert parse_statement(sql).template is not None
+        assert describe_statement(parse_statement, sql) == describe_statement(parse_uncached_statement, sql)
+
+
 def test_statements_with_other_filters_share_a_template():
     first, second = (parse_statement(FRAMES[1].format(condition)) for condition in ("cost > 1", "lane IN ('a', 'b')"))
     assert first.template is second.template is not None

@@ -99,9 +99,20 @@ def _compile_text_comparison(
     return TextCondition(operand.name, operator, values, is_negated) if type(operand) is TableColumn else None
 
 
+def _find_integer_column(operand: Expression) -> TableColumn | None:
+    if type(operand) is Call and operand.type in INTEGER_TYPES and is_exact_cast(operand):
+        operand = operand.arguments[0]
+    return operand if type(operand) is TableColumn and operand.type in INTEGER_TYPES else None
+
+
+def _list_integer_edges(values: tuple[int, ...]) -> list[int]:
+    """A run of consecutive integers has only two edges."""
+    return sorted({value + 1 for value in values}.symmetric_difference(values))
+
+
 def _list_cuts(sorted_values: tuple[Any, ...], sql_type: SqlType) -> list[Cut]:
-    if sql_type in INTEGER_TYPES:  # A run of consecutive integers needs only two.
-        return list(map(Cut, sorted({value + 1 for value in sorted_values}.symmetric_difference(sorted_values))))
+    if sql_type in INTEGER_TYPES:
+        return list(map(Cut, _list_integer_edges(sorted_values)))
     return [Cut(value, is_after) for value in sorted_values for is_after in (False, True)]
 
 
@@ -215,6 +226,8 @@ class FilterCompiler:
             description = "the number of operators to invert for the bounds of filters"
             self._charge_limit(description, len(values) * operand.depth * 2, MAX_COMPUTED_BOUND_COUNT)
         if operator == "in":
+            if (column := _find_integer_column(operand)) and values[0] > -(2**63) and values[-1] < 2**63 - 1:
+                return build_range_condition(column.name, is_negated, _list_integer_edges(values), False)
             return compute_preimage(operand, ValueSet(is_negated, _list_cuts(values, operand.type)))
         return compute_preimage(operand, ValueSet(not is_negated, [Cut(values[0], operator == "<=")]))
 

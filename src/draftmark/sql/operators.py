@@ -34,6 +34,13 @@ from draftmark.sql.literals import (
 from draftmark.sql.numbers import build_range_error, convert_number
 from draftmark.sql.time_zones import DAY_US
 
+# By the type of the operand of IN, those of the constants whose values a cast to it would not change.
+_UNCONVERTED_MEMBER_TYPES = {
+    SqlType.TEXT: {SqlType.TEXT, SqlType.UNKNOWN},
+    SqlType.INTEGER: {SqlType.INTEGER},
+    SqlType.BIGINT: {SqlType.INTEGER, SqlType.BIGINT},
+}
+
 
 def build_call(name: str, arguments: tuple[Expression, ...], result_type: SqlType, parameter: Any = None) -> Expression:
     """Build a strict operator, folding it if its arguments are constant or one is NULL."""
@@ -252,6 +259,10 @@ def build_in(operand: Expression, members: Sequence[Expression], time_zone: str 
         return build_or(*(build_comparison("=", operand, member, time_zone) for member in members))
     if variables := [member for member in members if type(member) is not Constant]:
         return build_or(build_in(operand, constants, time_zone), build_in(operand, variables, time_zone))
+    if {member.type for member in constants} <= _UNCONVERTED_MEMBER_TYPES.get(operand.type, set()):
+        values = frozenset([member.value for member in constants])
+        if None not in values:
+            return build_call("in", (operand,), SqlType.BOOLEAN, values)
     _, *members = unify_types((operand, *members), "IN", time_zone)
     operand = unify_operands("=", operand, members[0], time_zone)[0]
     members = [build_cast(member, operand.type) for member in members]

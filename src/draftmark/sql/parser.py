@@ -16,7 +16,7 @@ from draftmark.sql.simple_filters import find_simple_filter
 from draftmark.sql.statements import MAX_TEMPLATE_COUNT, DeleteRows, Explain, QueryTemplate, Select, Statement
 from draftmark.sql.syntax import Name
 from draftmark.sql.token_rewrites import rewrite_tokens
-from draftmark.sql.tokens import DIALECT, MAX_SQL_LENGTH, tokenize_statement
+from draftmark.sql.tokens import DIALECT, MAX_SQL_LENGTH, MAX_TOKEN_COUNT, tokenize_statement
 
 __all__ = ["MAX_SQL_LENGTH", "parse_statement", "parse_uncached_statement"]
 
@@ -33,6 +33,7 @@ _CLAUSE_TYPES = frozenset({
 # sqlglot backtracks exponentially on input such as date(date(date(...))). Discarded nodes count toward its limit.
 _MAX_NODES_PER_TOKEN = 8
 _MAX_TEMPLATE_SQL_LENGTH = 2048
+_MAX_SIMPLE_SQL_LENGTH = MAX_TOKEN_COUNT  # So the tokens of a simple filter need no counting.
 _SELECT_PATTERN = re.compile(r"\s*(SELECT|WITH)\s", re.ASCII | re.IGNORECASE)
 _FILTER_MARKER = "\1"  # As a quoted identifier, it replaces the filter in the text of a template.
 
@@ -92,14 +93,18 @@ def _parse_template(text: str) -> Select | None:
     return Select(select.table_name, query, QueryTemplate(query))
 
 
+def _get_template(text: str) -> Select | None:
+    return _parse_template(text) if len(text) <= _MAX_TEMPLATE_SQL_LENGTH else None
+
+
 def parse_statement(text: str) -> Statement:
-    """Parse `text`. Of a short SELECT with a simple filter, only the filter is parsed if the rest has been before."""
-    if len(text) <= _MAX_TEMPLATE_SQL_LENGTH and _SELECT_PATTERN.match(text) and _FILTER_MARKER not in text:
+    """Parse `text`. Of a SELECT with a simple filter, only the filter is parsed if the rest has been before."""
+    if len(text) <= _MAX_SIMPLE_SQL_LENGTH and _SELECT_PATTERN.match(text) and _FILTER_MARKER not in text:
         if (simple_filter := find_simple_filter(text)) is None:
-            return _parse_template(text) or parse_uncached_statement(text)
+            return _get_template(text) or parse_uncached_statement(text)
         start, end, condition = simple_filter
         with suppress(DraftmarkError):  # The error is repeated below, in terms of the original text.
-            if select := _parse_template(f'{text[:start]}"{_FILTER_MARKER}"{text[end:]}'):
+            if select := _get_template(f'{text[:start]}"{_FILTER_MARKER}"{text[end:]}'):
                 return Select(select.table_name, replace(select.query, where=condition), select.template)
     return parse_uncached_statement(text)
 

@@ -4,6 +4,7 @@ It builds the same syntax tree as the general parser, several times faster, and 
 """
 
 import re
+from collections.abc import Iterable
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -15,18 +16,23 @@ from draftmark.sql.literals import parse_number
 from draftmark.sql.syntax import Literal, Name, Node, Operation
 from draftmark.sql.tokens import DIALECT, fold_identifier
 
+_MAX_COMPARISON_COUNT = 256
 _FLAGS = re.ASCII | re.IGNORECASE
 _STRING = r"'[^'\\\0\ud800-\udfff]*'"
 _NUMBER = rf"-?\d{{1,30}}(?:\.\d{{1,30}})?|{_STRING}::(?:INT[248]|FLOAT[48]|NUMERIC)"  # The latter is a parameter.
 _LITERAL = rf"{_NUMBER}|(?:(?:TIMESTAMPTZ|TIMESTAMP|DATE) )?{_STRING}"
+_LITERAL_LIST = rf"(?:\s*(?:{_LITERAL})\s*,)*+\s*(?:{_LITERAL})\s*"
 _IDENTIFIER = r'[a-z_]\w*|"\w+"'
 _LITERAL_PATTERN = re.compile(_LITERAL, _FLAGS)
+_STRING_LIST_PATTERN = re.compile(r"(?:[\s,]*+'[^']*+')++\s*", _FLAGS)
+_INTEGER_LIST_PATTERN = re.compile(r"[\s,\d]*", _FLAGS)
 _WHERE_PATTERN = re.compile(r".*\sWHERE\s+", _FLAGS | re.DOTALL)
 _COMPARISON_PATTERN = re.compile(
     rf"(?:({_IDENTIFIER})\.)?({_IDENTIFIER})"
     rf"(?:\s*(<=|>=|<>|!=|[=<>])\s*({_LITERAL})"
     rf"|\s+BETWEEN\s+({_LITERAL})\s+AND\s+({_LITERAL})"
-    rf"|\s+IN\s*\(((?:{_LITERAL})(?:,\s*(?:{_LITERAL}))*)\))"
+    rf"|\s+IN\s*\(({_LITERAL_LIST})\)"
+    rf"|\s*=\s*ANY\s*\(\s*ARRAY\[({_LITERAL_LIST})\]\s*\))"
     r"(?:\s+(AND)\s+|(?=\s+(?:GROUP|HAVING|ORDER|LIMIT)\s|[\s;]*\Z))",
     _FLAGS,
 )
@@ -48,14 +54,14 @@ def find_simple_filter(text: str) -> SimpleFilter | None:
         return None
     comparisons: list[Node] = []
     position = where.end()
-    while match := _COMPARISON_PATTERN.match(text, position):
-        qualifier, name, operator, operand, low, high, members, connector = match.groups()
+    while len(comparisons) < _MAX_COMPARISON_COUNT and (match := _COMPARISON_PATTERN.match(text, position)):
+        qualifier, name, operator, operand, low, high, members, elements, connector = match.groups()
         if (column := _convert_column(qualifier, name)) is None:
             break
         if operator:
             comparison = Operation("<>" if operator == "!=" else operator, (column, _convert_literal(operand)))
-        elif members:
-            comparison = Operation("in", (column, *map(_convert_literal, _LITERAL_PATTERN.findall(members))))
+        elif members or elements:
+            comparison = Operation("in" if members else "any", (column, *_convert_list(members or elements)))
         else:
             comparison = Operation("between", (column, _convert_literal(low), _convert_literal(high)))
         comparisons.append(comparison)
@@ -79,6 +85,14 @@ def _convert_column(qualifier: str | None, name: str) -> Name | None:
             return None
         parts.append(fold_identifier(part.strip('"'), is_quoted))
     return Name(*parts)
+
+
+def _convert_list(text: str) -> Iterable[Node]:
+    if _STRING_LIST_PATTERN.fullmatch(text):
+        return map(Literal, text.split("'")[1::2])
+    if _INTEGER_LIST_PATTERN.fullmatch(text):
+        return map(Literal, map(int, text.split(",")))
+    return map(_convert_literal, _LITERAL_PATTERN.findall(text))
 
 
 def _convert_literal(text: str) -> Node:
