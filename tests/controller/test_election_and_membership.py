@@ -8,7 +8,7 @@ import pytest
 
 from draftmark.cluster import admin
 from draftmark.config import CoordinatorConfig, NodeConfig
-from draftmark.controller import handover, membership
+from draftmark.controller import election, handover, membership
 from draftmark.controller.election import CANDIDATE_COUNT, run_controller_election, select_candidates
 from draftmark.controller.liveness import LivenessMonitor
 from draftmark.controller.membership import is_move_in_progress
@@ -326,3 +326,18 @@ async def test_drain_empties_a_node_and_keeps_three_nodes(fleet):
     assert (progress[0], progress[-1]) == (3, 0)
     with pytest.raises(DraftmarkError, match="add a node first"):
         await admin.set_draining(context, "node-2", True)
+
+
+def test_only_the_candidates_of_a_large_cluster_stay_connected_to_every_node(monkeypatch):
+    monkeypatch.setattr(election, "MAX_COLD_NODE_COUNT", 6)
+    monkeypatch.setattr(election, "_STANDBY_ROUND_COUNT", 2)
+
+    async def run():
+        async with Fleet(controller_timeout_s=60) as fleet:
+            await fleet.add_nodes(7)
+            connections = {node_id: context.rpc_client._connections for node_id, context in fleet.contexts.items()}
+            standby_ids = select_candidates(fleet.topology) - fleet.terms.keys()
+            await wait_until(lambda: all(len(connections[node_id]) == 7 for node_id in standby_ids))
+            assert len(standby_ids) == CANDIDATE_COUNT - 1 and not connections["node-6"]
+
+    asyncio.run(run())

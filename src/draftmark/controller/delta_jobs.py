@@ -109,14 +109,14 @@ class DeltaScheduler:
         return job.attempted_at_s + LARGE_DELTA_TIMEOUT_S + spare_s
 
     def _list_mergers(self) -> list[str]:
-        """Return the same few nodes at every tick. The controller is one of them only if no other node is usable."""
+        """Return the same few nodes in every tick and term. The controller is one only if no other is usable."""
         own_id = self._context.node_config.node_id
         nodes = [
             node
             for node in self._context.topology.nodes.values()
             if node.node_id != own_id and not node.is_draining and node.node_id not in self._suspects
         ]
-        return order_holders(nodes, own_id)[:_MAX_MERGER_COUNT] or [own_id]
+        return order_holders(nodes, "")[:_MAX_MERGER_COUNT] or [own_id]
 
     async def _run_job(self, job: DeltaJob, node_ids: list[str], deadline_s: float) -> ModelRecord | None:
         request = job.request

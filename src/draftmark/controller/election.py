@@ -14,10 +14,11 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from draftmark.coordinator.base import Coordinator
-from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.context import PING_NODE, ProcessContext
 from draftmark.coordinator.records import CONTROLLER_KEY, ControllerRecord, encode_record
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
+from draftmark.rpc import Empty
 
 logger = logging.getLogger(__name__)
 
@@ -26,6 +27,9 @@ CANDIDATE_COUNT = 5
 _POLLS_PER_TIMEOUT = 6
 _NODES_PER_TIMEOUT = 500  # The controller calls every shard at once, so its event loop lags more in a larger cluster.
 _STANDBY_POLLS_PER_S = 25  # Over all nodes that are not candidates.
+MAX_COLD_NODE_COUNT = 32  # A new controller connects to this many nodes in a fraction of a second.
+_STANDBY_PING_INTERVAL_S = 0.25
+_STANDBY_ROUND_COUNT = 100  # In which each node gets one ping, well before its connection would close as idle.
 
 
 @dataclass(frozen=True)
@@ -51,7 +55,11 @@ async def run_controller_election(
 ) -> None:
     """Campaign until cancelled. `run(term)` runs while this node is the controller, and is cancelled on loss."""
     while True:
-        term, successor_id = await _win_election(context, is_healthy), ""
+        standby = asyncio.create_task(_keep_connections_open(context))
+        try:
+            term, successor_id = await _win_election(context, is_healthy), ""
+        finally:
+            standby.cancel()
         logger.info("became the controller in term %d", term.revision)
         tasks = [asyncio.ensure_future(run(term)), asyncio.create_task(_send_heartbeats(context, term))]
         try:
@@ -83,6 +91,21 @@ def select_candidates(topology: Topology) -> set[str]:
         for node_id, node in sorted(topology.nodes.items())
     ]
     return {node_id for *_, node_id in heapq.nsmallest(CANDIDATE_COUNT, ranked_nodes)}
+
+
+async def _keep_connections_open(context: ProcessContext) -> None:
+    """Spare a candidate's first tick a handshake with every node; see journal/controller-takeover.md."""
+    topology = context.topology
+    while True:
+        is_large = len(topology.nodes) > MAX_COLD_NODE_COUNT
+        if not is_large or context.node_config.node_id not in select_candidates(topology):
+            await asyncio.sleep(_STANDBY_PING_INTERVAL_S * _STANDBY_ROUND_COUNT)
+            continue
+        nodes = list(topology.nodes.values())
+        for first_index in range(_STANDBY_ROUND_COUNT):
+            for node in nodes[first_index::_STANDBY_ROUND_COUNT]:
+                context.rpc_client.send(node.address, PING_NODE, Empty())
+            await asyncio.sleep(_STANDBY_PING_INTERVAL_S)
 
 
 async def _win_election(context: ProcessContext, is_healthy: Callable[[], bool]) -> Term:

@@ -286,7 +286,8 @@ class EtcdCoordinator:
         interval_s = max(_WATCH_PROBE_INTERVAL_S, key_count / _KEYS_PER_PROBE_INTERVAL_S)
         while True:
             try:
-                async with asyncio.timeout(interval_s):
+                # With jitter, since an event restarts the wait of every watcher at once.
+                async with asyncio.timeout(interval_s * random.uniform(0.5, 1)):
                     return await stream.readany()
             except TimeoutError:
                 async with asyncio.timeout(max(_WATCH_PROBE_TIMEOUT_S, interval_s / 4)):
