@@ -6,6 +6,8 @@ from typing import Literal
 
 CoordinatorKind = Literal["embedded", "etcd"]
 
+MAX_GATEWAY_COUNT = 256  # That one command starts.
+
 
 @dataclass(frozen=True)
 class TlsConfig:
@@ -48,3 +50,7 @@ class GatewayConfig(ProcessConfig):
     http_port: int
     postgres_port: int
     admin_token: str = field(repr=False)
+    # Load a table's models only from its first model query on. That saves a gateway that only takes inserts their
+    # memory and downloads. It is off because that first query waits for the download (journal/controller-takeover.md).
+    loads_models_lazily: bool = False
+    process_index: int = 0  # Among the gateways that one command starts.

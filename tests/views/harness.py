@@ -101,7 +101,7 @@ class InProcessCluster:
     async def stop_nodes(self, *node_ids):
         await cancel_tasks([self._nodes.pop(node_id) for node_id in node_ids])
 
-    async def start_gateway(self, host_id):
+    async def start_gateway(self, host_id, **options):
         config = GatewayConfig(
             gateway_id=uuid.uuid4().hex,
             host_id=host_id,
@@ -109,6 +109,7 @@ class InProcessCluster:
             http_port=0,
             postgres_port=0,
             admin_token="",
+            **options,
             **COMMON_CONFIG,
         )
         context = await self._stack.enter_async_context(open_context(config, self.coordinator))

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import re
 import signal
 import sys
@@ -59,7 +60,7 @@ def cluster() -> None:
 @cluster.command("up")
 @_directory_option
 @click.option("--nodes", type=int, help="Number of nodes in a new cluster.  [default: 3]")
-@click.option("--gateways", type=int, help="Number of gateways in a new cluster.  [default: 1]")
+@click.option("--gateways", type=int, help="Number of gateways in a new cluster.  [default: one per 4 cores, up to 8]")
 @click.option("--hosts", type=int, help="Number of simulated servers in a new cluster.  [default: 1]")
 @click.option("--coordinator", type=click.Choice(["embedded", "etcd"]), help="[default: embedded]")
 @_settings_option
@@ -74,7 +75,8 @@ def start_cluster(
     wait: bool,
 ) -> None:
     """Start a cluster on this host, or the stopped processes of the one in --directory."""
-    node_count, gateway_count = 3 if nodes is None else nodes, 1 if gateways is None else gateways
+    node_count = 3 if nodes is None else nodes
+    gateway_count = min(max(len(os.sched_getaffinity(0)) // 4, 1), 8) if gateways is None else gateways
     host_count = 1 if hosts is None else hosts
     cluster_file = local.start_cluster(
         directory, node_count, gateway_count, coordinator or "embedded", changes, wait, host_count

@@ -13,10 +13,10 @@ import click
 
 from draftmark.cli.options import DIRECTORY, EXISTING_FILE, Command, add_connection_options
 from draftmark.cluster.credentials import read_secret_file
-from draftmark.cluster.local import MAX_GATEWAY_COUNT, MAX_NODE_COUNT
+from draftmark.cluster.local import MAX_NODE_COUNT
 from draftmark.cluster.runtime import SERVER_ENVIRONMENT, ServerConfig
 from draftmark.cluster.supervisor import run_servers
-from draftmark.config import GatewayConfig, NodeConfig, ProcessConfig
+from draftmark.config import MAX_GATEWAY_COUNT, GatewayConfig, NodeConfig, ProcessConfig
 
 _PORT = click.IntRange(1, 65535)
 
@@ -77,6 +77,7 @@ def node(
 @click.option(
     "--postgres-port", type=_PORT, default=5433, show_default=True, help="First of --count consecutive ports."
 )
+@click.option("--lazy-models", is_flag=True, help="Load a table's models at its first query; for ingest gateways.")
 @_add_server_options
 def gateway(
     config: ProcessConfig,
@@ -85,6 +86,7 @@ def gateway(
     count: int,
     http_port: int,
     postgres_port: int,
+    lazy_models: bool,
     log_directory: Path | None,
     **options: Any,
 ) -> None:
@@ -100,6 +102,8 @@ def gateway(
             http_port=http_port + index,
             postgres_port=postgres_port + index,
             admin_token=read_secret_file(token_file),
+            loads_models_lazily=lazy_models,
+            process_index=index,
         )
         for index in range(count)
     ]

@@ -160,6 +160,7 @@ class ClusterDirectory:
             coordinator=self.get_coordinator_config(layout),
             secret=read_secret_file(self.secret_file),
             admin_token=read_secret_file(self.token_file),
+            process_index=list(layout.gateways).index(gateway_id),
         )
 
     def write_cluster_file(self, layout: Layout) -> ClusterFile:

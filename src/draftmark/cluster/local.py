@@ -21,7 +21,7 @@ from draftmark.cluster.processes import (
     stop_processes,
 )
 from draftmark.cluster.status import fetch_gateway_status
-from draftmark.config import CoordinatorKind
+from draftmark.config import MAX_GATEWAY_COUNT, CoordinatorKind
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import ClusterSettings
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -30,7 +30,6 @@ from draftmark.replication.client import ShardClient
 logger = logging.getLogger(__name__)
 
 MAX_NODE_COUNT = 4096
-MAX_GATEWAY_COUNT = 256
 _READY_TIMEOUT_S = 120.0
 _READY_TIMEOUT_PER_NODE_S = 0.5
 _CATCH_UP_TIMEOUT_S = 30.0

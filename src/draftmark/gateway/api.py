@@ -51,8 +51,8 @@ class QueryResult:
     max_error: float = DEFAULT_MAX_ERROR
     now: datetime | None = None  # The value of now(), if the statement uses it.
     group_ids: list[str] | None = None
-    # By content type. It is None unless the result is cached and has been requested again.
-    encoded_bodies: dict[str, list[bytes | memoryview]] | None = field(default=None, compare=False)
+    # Buffers by content type. It is None unless the result is cached and has been requested again.
+    encoded_bodies: dict[str, list[Any]] | None = field(default=None, compare=False)
 
     @cached_property
     def size_bytes(self) -> int:

@@ -59,6 +59,7 @@ class ModelCache:
     def __init__(self, context: ProcessContext, handle_table_load: Callable[[LoadedManifest], None]) -> None:
         self.fetched_bytes = 0
         self.fetched_wire_bytes = 0
+        self.queried_table_ids: set[str] = set()  # Only if models load lazily.
         self._context = context
         self._handle_table_load = handle_table_load
         self._store = ModelFileStore(context.gateway_config.cache_directory / "models", is_durable=False)
@@ -80,6 +81,9 @@ class ModelCache:
     def has_model(self, digest: str) -> bool:
         return digest in self._models
 
+    def is_table_needed(self, table_id: str) -> bool:
+        return not self._context.gateway_config.loads_models_lazily or table_id in self.queried_table_ids
+
     async def read_manifest(self, reference: FileReference) -> LoadedManifest:
         return LoadedManifest(reference.digest, decode_manifest(await self._read_file(reference)))
 
@@ -87,6 +91,8 @@ class ModelCache:
         """Load the tables that `loaded` lacks. A file that has failed before is retried without being waited for."""
         schemas = {schema.table_id: schema for schema in self._context.topology.tables.values()}
         for table_id, view in loaded.manifest.tables.items():
+            if not self.is_table_needed(table_id):
+                continue
             files = [model.file for model in view.models if model.file]
             digests = tuple(file.digest for file in files)
             for file in view.iterate_files():

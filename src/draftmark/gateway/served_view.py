@@ -53,10 +53,6 @@ class LoadedManifest:
     loading_table_ids: set[str] = field(default_factory=set)
     is_released: bool = False  # A later view has replaced it.
 
-    @property
-    def has_all_tables(self) -> bool:
-        return self.manifest.tables.keys() <= self.tables.keys()
-
 
 @dataclass(frozen=True)
 class ServedView:

@@ -24,6 +24,7 @@ from draftmark.gateway.deletion import RowDeleter
 from draftmark.gateway.health import HealthMonitor
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.model_executor import ModelExecutor
+from draftmark.gateway.offloading import LoadTable, QueryOffloader
 from draftmark.gateway.queries import (
     EXPLAIN_SCHEMA,
     NO_TABLE,
@@ -76,7 +77,7 @@ _long_statement_executor = FairExecutor(1, 256, "long statements")
 class GatewayService:
     """Implements gateway.api.Gateway."""
 
-    def __init__(self, context: ProcessContext, shared_reads: SharedReads) -> None:
+    def __init__(self, context: ProcessContext, shared_reads: SharedReads, load_table: LoadTable | None = None) -> None:
         self.metrics = GatewayMetrics()
         self._context = context
         self._catalog = Catalog(context.coordinator, context.gateway_config.admin_token, shared_reads.catalog_version)
@@ -92,6 +93,9 @@ class GatewayService:
         self._engines = Engines(scanner, planner, ModelExecutor(), refiner, Auditor(context, planner, self.metrics))
         self._query_runner = QueryRunner(self._view_cache, self._engines, self.metrics)
         self._deleter = RowDeleter(self._catalog, self._view_cache, self._engines)
+        self._offloader = QueryOffloader(
+            context.gateway_config, load_table or LoadTable(), self._execute_locally, self.metrics.registry
+        )
 
     @asynccontextmanager
     async def serve(self) -> AsyncIterator[None]:
@@ -116,6 +120,7 @@ class GatewayService:
                 stack.callback(group.create_task(run()).cancel)
             await self._catalog.refresh(DEFAULT_DDL_TIMEOUT_S)
             await asyncio.to_thread(warm_up_models, self._view_cache.latest_view, list(self._catalog.tables.values()))
+            await stack.enter_async_context(self._offloader.serve())
             yield
 
     async def authenticate_token(self, token: str) -> User:
@@ -149,6 +154,9 @@ class GatewayService:
         return EXPLAIN_SCHEMA if isinstance(statement, Explain) else pa.schema([]), ()
 
     async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult:
+        return await self._offloader.execute_statement(request, user)
+
+    async def _execute_locally(self, request: QueryRequest, user: User) -> QueryResult:
         arrival_time = time.monotonic()
         with (
             self._count_errors(),

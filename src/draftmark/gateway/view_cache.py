@@ -112,6 +112,10 @@ class ViewCache:
                         f"the watermark is {format_watermark(self._tick)} after {timeout_s:.3g} s, "
                         f"before the required {format_watermark(min_tick)}",
                     )
+        if table_id and not self._models.is_table_needed(table_id):
+            self._models.queried_table_ids.add(table_id)
+            for loaded in self._list_manifests():
+                self._models.start_table_loads(loaded)
         view = self.latest_view
         while view.lacks_models(table_id) and (view.is_loading(table_id) or view.is_behind(table_id)):
             if (remaining_s := started_at_s + floor_timeout_s - time.monotonic()) <= 0:
@@ -195,7 +199,9 @@ class ViewCache:
         }
 
     def _is_complete(self) -> bool:
-        return self._loaded is not None and self._loaded.has_all_tables and self.latest_view.status == "complete"
+        view = self.latest_view
+        table_ids = filter(self._models.is_table_needed, self._loaded.manifest.tables if self._loaded else ())
+        return view.status == "complete" and not any(map(view.lacks_models, table_ids))
 
     async def _wait_until(self, condition: Callable[[], bool], timeout_s: float) -> bool:
         deadline_s = time.monotonic() + timeout_s
@@ -220,10 +226,10 @@ class ViewCache:
         upcoming_digests = (
             model.file.digest
             for loaded in manifests
-            for table in loaded.manifest.tables.values()
+            for table_id, table in loaded.manifest.tables.items()
             for version in table.list_versions()
             for model in version.upcoming_models
-            if model.file and self._models.has_model(model.file.digest)
+            if model.file and (self._models.has_model(model.file.digest) or not self._models.is_table_needed(table_id))
         )
         loaded_digests = (loaded.digest for loaded in manifests if not loaded.loading_table_ids)
         demands = sorted(self._demands, key=lambda demand: demand.tick)

@@ -12,6 +12,7 @@ import psutil
 
 from draftmark.config import GatewayConfig
 from draftmark.coordinator.context import open_context
+from draftmark.gateway.offloading import LoadTable
 from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
 from draftmark.protocols.http.server import HttpServer
@@ -32,6 +33,7 @@ _LOW_MMAP_THRESHOLD_BYTES = 1 << 20
 _M_MMAP_THRESHOLD = -3  # From malloc.h.
 # The supervisor imports this module before it forks the gateways of a host, so they inherit the same memory.
 _SHARED_READS = SharedReads()
+_LOAD_TABLE = LoadTable()
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +43,7 @@ async def run_gateway(config: GatewayConfig) -> None:
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(*_GC_THRESHOLDS)
     async with AsyncExitStack() as stack:
-        gateway = GatewayService(await stack.enter_async_context(open_context(config)), _SHARED_READS)
+        gateway = GatewayService(await stack.enter_async_context(open_context(config)), _SHARED_READS, _LOAD_TABLE)
         await stack.enter_async_context(gateway.serve())
         gc.freeze()
         ssl_context = create_server_context(config.tls)

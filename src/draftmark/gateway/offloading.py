@@ -1,0 +1,212 @@
+"""Sends the queries of a busy gateway process to a less busy one on its host. See journal/query-offloading.md.
+
+Any gateway may answer any query, and checks the user and the watermark itself. Loads are therefore only hints.
+"""
+
+import asyncio
+import dataclasses
+import math
+import mmap
+import random
+import time
+import zlib
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AsyncExitStack, asynccontextmanager
+
+import msgspec
+import pyarrow as pa
+from prometheus_client import CollectorRegistry, Counter
+
+from draftmark.arrow_streams import encode_stream
+from draftmark.config import MAX_GATEWAY_COUNT, GatewayConfig
+from draftmark.errors import DraftmarkError
+from draftmark.gateway.api import QueryRequest, QueryResult, User
+from draftmark.rpc import Empty, Method, RpcClient, RpcServer
+from draftmark.rpc.connection import ErrorBody
+from draftmark.table_sizes import measure_table
+
+MIN_LOAD_DIFFERENCE = 2.0  # A load is in units of one running query.
+MAX_SILENCE_S = 0.15
+MAX_RESULT_BYTES = 8 << 20  # A query with a larger result runs again in the process that has its client.
+
+_OFFLOADED_QUERY_LOAD = 0.5
+_THREAD_CORE_LOAD = 8.0  # Inserts, model loading and large results run in threads, which contend for the GIL.
+_SAMPLE_INTERVAL_S = 0.05
+_LOAD_WINDOW_S = 0.5
+_MAX_OFFLOADED_COUNT = 512
+_MAX_SQL_LENGTH = 16 << 10
+_MAX_TIMEOUT_MS = 1000
+_CALL_TIMEOUT_S = 90.0  # Above every timeout of an offloaded query.
+_LOOPBACK_HOST = "127.0.0.1"
+
+
+class _Query(msgspec.Struct, frozen=True, array_like=True):
+    query_id: int
+    request: QueryRequest
+    user: User
+
+
+class _Outcome(msgspec.Struct, frozen=True, array_like=True):
+    """Has neither field if the result exceeds MAX_RESULT_BYTES."""
+
+    encoded_result: memoryview | None = None
+    error: ErrorBody | None = None
+
+
+_RUN_QUERY = Method("gateway.run_query", _Query, _Outcome)
+_CANCEL_QUERY = Method("gateway.cancel_query", int, Empty)
+_result_encoder = msgspec.msgpack.Encoder(enc_hook=lambda table: memoryview(encode_stream(table)))
+_result_decoder = msgspec.msgpack.Decoder(QueryResult, dec_hook=lambda _, data: pa.ipc.open_stream(data).read_all())
+
+
+class LoadTable:
+    """A row for each `process_index`, in memory that forks share. It has no lock, which a paused process could hold."""
+
+    def __init__(self) -> None:
+        cells = memoryview(mmap.mmap(-1, 4 * 8 * MAX_GATEWAY_COUNT)).cast("d")
+        self.host_hashes, self.ports, self.sample_times_s, self.loads = (cells[index::4] for index in range(4))
+
+
+class QueryOffloader:
+    def __init__(
+        self,
+        config: GatewayConfig,
+        table: LoadTable,
+        execute_locally: Callable[[QueryRequest, User], Awaitable[QueryResult]],
+        registry: CollectorRegistry,
+    ) -> None:
+        self._config = config
+        self._index = config.process_index
+        self._table = table
+        self._execute_locally = execute_locally
+        self._counter = Counter("draftmark_offloaded_queries", "Queries sent to another gateway", registry=registry)
+        self._client = RpcClient(config.secret)
+        self._sibling_indices: list[int] = []
+        self._accepted_tasks: dict[int, asyncio.Task[object] | None] = {}
+        self._running_count = 0
+        self._offloaded_count = 0
+        self._thread_core_count = 0.0  # The CPU time per second outside the event loop, as a moving average.
+
+    @asynccontextmanager
+    async def serve(self) -> AsyncIterator[None]:
+        """Exchange queries with the other gateways of the host until exit."""
+        async with AsyncExitStack() as stack:
+            server = RpcServer(self._config.secret)
+            server.register(_RUN_QUERY, self._accept_query)
+            server.register(_CANCEL_QUERY, self._cancel_query)
+            stack.push_async_callback(server.close)
+            stack.push_async_callback(self._client.close)
+            self._table.ports[self._index] = await server.start(_LOOPBACK_HOST, 0)
+            self._table.host_hashes[self._index] = zlib.crc32(self._config.host_id.encode())
+            group = await stack.enter_async_context(asyncio.TaskGroup())
+            stack.callback(group.create_task(self._run_samples()).cancel)
+            yield
+
+    async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult:
+        if not _may_offload(request):
+            return await self._execute_locally(request, user)
+        if (index := self._choose_sibling()) is not None:
+            outcome = await self._offload_query(index, _Query(random.getrandbits(63), request, user))
+            if outcome.error is not None:
+                raise DraftmarkError(outcome.error.code, outcome.error.message)
+            if outcome.encoded_result is not None:
+                return _result_decoder.decode(outcome.encoded_result)
+        return await self._run_query(request, user)
+
+    def _choose_sibling(self) -> int | None:
+        loads = self._table.loads
+        max_load = loads[self._index] - MIN_LOAD_DIFFERENCE
+        if max_load < 0 or not self._sibling_indices or self._offloaded_count >= _MAX_OFFLOADED_COUNT:
+            return None
+        index = min(self._sibling_indices, key=lambda index: loads[index])
+        return index if loads[index] <= max_load else None
+
+    async def _offload_query(self, index: int, query: _Query) -> _Outcome:
+        address = self._get_address(index)
+        self._counter.inc()
+        self._table.loads[index] += 1  # Until that process has received the query and published its load.
+        self._offloaded_count += 1
+        self._publish_load()
+        try:
+            return await self._client.call(address, _RUN_QUERY, query, _CALL_TIMEOUT_S)
+        except DraftmarkError:
+            self._sibling_indices = [other for other in self._sibling_indices if other != index]
+            return _Outcome()
+        except asyncio.CancelledError:
+            self._client.send(address, _CANCEL_QUERY, query.query_id)
+            raise
+        finally:
+            self._offloaded_count -= 1
+            self._publish_load()
+
+    async def _run_query(self, request: QueryRequest, user: User) -> QueryResult:
+        self._running_count += 1
+        self._publish_load()
+        try:
+            return await self._execute_locally(request, user)
+        finally:
+            self._running_count -= 1
+            self._publish_load()
+
+    async def _accept_query(self, query: _Query) -> _Outcome:
+        self._accepted_tasks[query.query_id] = asyncio.current_task()
+        try:
+            result = await self._run_query(query.request, query.user)
+        except DraftmarkError as error:
+            return _Outcome(error=ErrorBody(error.code, error.message))
+        finally:
+            del self._accepted_tasks[query.query_id]
+        if measure_table(result.table) > MAX_RESULT_BYTES:
+            return _Outcome()
+        if result.encoded_bodies is not None:
+            result = dataclasses.replace(result, encoded_bodies=None)
+        return _Outcome(memoryview(_result_encoder.encode(result)))
+
+    async def _cancel_query(self, query_id: int) -> Empty:
+        if task := self._accepted_tasks.get(query_id):
+            task.cancel()
+        return Empty()
+
+    def _get_address(self, index: int) -> str:
+        return f"{_LOOPBACK_HOST}:{self._table.ports[index]:.0f}"
+
+    def _publish_load(self) -> None:
+        query_load = self._running_count + _OFFLOADED_QUERY_LOAD * self._offloaded_count
+        self._table.loads[self._index] = query_load + _THREAD_CORE_LOAD * self._thread_core_count
+
+    async def _run_samples(self) -> None:
+        sample_time_s, thread_cpu_s = -math.inf, 0.0
+        while True:
+            previous_time_s, sample_time_s = sample_time_s, time.monotonic()
+            previous_cpu_s, thread_cpu_s = thread_cpu_s, time.process_time() - time.thread_time()
+            elapsed_s = sample_time_s - previous_time_s
+            core_count = max(thread_cpu_s - previous_cpu_s, 0.0) / elapsed_s
+            self._thread_core_count += (core_count - self._thread_core_count) * min(elapsed_s / _LOAD_WINDOW_S, 1)
+            self._publish_load()
+            self._table.sample_times_s[self._index] = sample_time_s
+            self._update_siblings(sample_time_s - MAX_SILENCE_S)
+            await asyncio.sleep(_SAMPLE_INTERVAL_S)
+
+    def _update_siblings(self, min_sample_time_s: float) -> None:
+        """Closing the connection to a silent process makes its queries run in this one."""
+        table, self._sibling_indices = self._table, []
+        host_hash = table.host_hashes[self._index]
+        for index, other_hash in enumerate(table.host_hashes):
+            if other_hash == host_hash and index != self._index:
+                if table.sample_times_s[index] >= min_sample_time_s:
+                    self._sibling_indices.append(index)
+                else:
+                    self._client.close_connection(self._get_address(index), "the gateway is silent")
+
+
+def _may_offload(request: QueryRequest) -> bool:
+    """Other statements have side effects, or mostly wait for nodes, or have requests of any size."""
+    return (
+        request.mode != "exact"
+        and request.min_watermark is None
+        and (request.timeout_ms or 0) <= _MAX_TIMEOUT_MS
+        and not request.include_group_ids
+        and not (request.now and request.now.utcoffset())  # MessagePack would convert it to UTC.
+        and len(request.sql) <= _MAX_SQL_LENGTH
+        and request.sql.lstrip()[:6].upper().startswith(("SELECT", "WITH"))
+    )
