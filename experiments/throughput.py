@@ -46,6 +46,9 @@ def create_parser(description: str) -> argparse.ArgumentParser:
         ("seed", 11, "seed of the rows and the queries"),
     ):
         parser.add_argument(f"--{name}", type=lambda text: int(float(text)), default=default, help=help_text)
+    parser.add_argument("--generator", default="freight", help="the data set")
+    parser.add_argument("--table", default="shipments", help="the name of the data set's table")
+    parser.add_argument("--mix", help="the query mix, if not the default of `bench load`")
     parser.add_argument("--json", type=Path, help="write the full reports here")
     return parser
 
@@ -78,7 +81,7 @@ class Benchmark:
     def load_table(self) -> Report:
         """Insert the initial rows as fast as possible, and wait until they are trained."""
         report = self._insert_rows(self._options.rows, "--processes", _LOAD_PROCESS_COUNT)
-        run_command("sql", "--directory", self._directory / "query", "OPTIMIZE TABLE shipments")
+        run_command("sql", "--directory", self._directory / "query", f"OPTIMIZE TABLE {self._options.table}")
         return report
 
     def run_traffic(self, fault: str) -> tuple[Report, Report]:
@@ -87,6 +90,7 @@ class Benchmark:
         row_count = options.ingest_rate * (options.warmup + options.duration + _INGEST_MARGIN_S)
         arguments = [f"--{name}={getattr(options, name)}" for name in ("rate", "duration", "warmup", "check")]
         arguments += [f"--query-seed={options.seed + self._row_count}", f"--fault={fault}", "--fault-node=1"]
+        arguments += [f"--mix={options.mix}"] if options.mix else []
         with ThreadPoolExecutor(1) as pool:
             ingest = pool.submit(
                 self._insert_rows, row_count, "--rate", options.ingest_rate, "--processes", _STREAM_PROCESS_COUNT
@@ -99,6 +103,7 @@ class Benchmark:
 
     def _run_bench(self, name: str, role: str, *arguments: object) -> Report:
         dataset = ("--rows", self._options.dataset_rows or self._options.rows, "--seed", self._options.seed)
+        dataset += ("--generator", self._options.generator)
         return json.loads(
             run_command("bench", name, "--directory", self._directory / role, *dataset, *arguments, "--json", "-")
         )
