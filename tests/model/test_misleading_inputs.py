@@ -116,6 +116,12 @@ def test_unfiltered_extremes_of_integers_are_exact(state):
 
 
 @in_every_state
+def test_average_of_rounded_integers_is_not_exact(state):
+    _, low, high = ModelledTable(state, {"flag": 2**60 + NUMBERS % 5}).estimate_cell("SELECT AVG(flag) FROM events")
+    assert low < 2**60 + 2 < high
+
+
+@in_every_state
 @pytest.mark.parametrize("dtype", [np.int64, np.float64])
 def test_totals_whose_signs_cancel_include_their_rounding(state, dtype):
     values = np.random.default_rng(3).integers(0, 10**13, ROW_COUNT // 2 - 1)

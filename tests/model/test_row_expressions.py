@@ -28,6 +28,7 @@ CONDITIONS = [
     "TRUE",
     "weight > quoted",
     "weight = quoted",
+    "pieces > site + 10",
     "distance > 300 AND delivered > ts + INTERVAL '90 seconds'",
     "kind = '1' OR weight * pieces < distance",
     "pieces <> 0 AND weight / pieces > 20",
@@ -98,7 +99,7 @@ def test_sum_of_an_input_narrows_the_interval_of_a_product(state):
     [
         ("SELECT MAX(weight * distance) FROM events", "only COUNT, SUM and AVG"),
         ("SELECT SUM(site / pieces) FROM events", "division by zero"),
-        ("SELECT SUM(weight * distance) FROM events WHERE pieces > site + 15", "fewer than 10 rows"),
+        ("SELECT SUM(weight * (pieces / 13)) FROM events", "fewer than 10 nonzero values"),
     ],
 )
 def test_expression_without_an_honest_interval_is_refused(sql, message):

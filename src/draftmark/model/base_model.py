@@ -1,4 +1,4 @@
-"""What leaf models and point models have in common."""
+"""What windows and point models have in common."""
 
 from functools import cached_property
 

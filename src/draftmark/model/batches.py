@@ -19,8 +19,8 @@ from draftmark.model.integer_values import (
     find_time_extents,
     has_rounded_values,
 )
-from draftmark.model.intrinsics import load_element
 from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
+from draftmark.model.simd.pointers import load_element
 from draftmark.schema import TableSchema
 from draftmark.storage_types import ARROW_TYPES, StorageType
 

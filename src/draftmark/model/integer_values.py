@@ -30,6 +30,11 @@ def round_up_to_float(bound: float) -> float:
     return rounded if rounded >= bound else math.nextafter(rounded, math.inf)
 
 
+def bound_rounding(value: float) -> float:
+    """Return how far an integer can be from the `value` that it is read as."""
+    return ROUNDING_STEP + math.ulp(value) if abs(value) >= MAX_EXACT_INTEGER else 0.0
+
+
 def convert_to_floats(values: np.ndarray) -> np.ndarray:
     """Return a float64 copy of int64 or float64 `values`, rounded as models read them."""
     if values.dtype.kind == "i":

@@ -39,7 +39,7 @@ class KeyTable:
         key_count, name = self.count_candidates(accepted_codes)
         if name is None or (len(accepted_codes[name]) > 1 and key_count > _MAX_INDEXED_SHARE * len(self.row_counts)):
             return np.arange(len(self.row_counts))
-        keys = np.empty(key_count, np.int64)
+        keys = np.zeros(key_count, np.int64)
         _copy_keys(*self._indexes[name], accepted_codes[name], keys)
         if len(accepted_codes[name]) > 1:
             keys.sort()

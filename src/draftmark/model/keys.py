@@ -197,10 +197,6 @@ def merge_key_sets(schema: TableSchema, key_sets: Sequence[KeySet]) -> tuple[Key
     return merged, key_maps
 
 
-def compute_starts(counts: np.ndarray) -> np.ndarray:
-    return np.concatenate([[0], np.cumsum(counts, dtype=np.int64)])
-
-
 @compile_kernel
 def sum_by_key(tuple_keys: np.ndarray, tuple_values: np.ndarray, key_count: int) -> np.ndarray:
     sums = np.zeros(key_count, tuple_values.dtype)
@@ -208,19 +204,3 @@ def sum_by_key(tuple_keys: np.ndarray, tuple_values: np.ndarray, key_count: int)
         for index in range(len(keys)):
             sums[keys[index]] += tuple_values[index]
     return sums
-
-
-@compile_kernel
-def sort_rows(row_keys: RowKeys, family: int, order: np.ndarray, key_count: int) -> np.ndarray:
-    """Fill `order` with the rows in stable order of their key in `family`, and return where each key starts."""
-    keys, starts = row_keys.tuple_keys[family], np.zeros(key_count + 2, np.int64)
-    for index in range(len(keys)):
-        starts[keys[index] + 2] += row_keys.tuple_row_counts[index]
-    for key in range(key_count):
-        starts[key + 2] += starts[key + 1]
-    cursors = starts[1:]
-    for row in range(len(order)):
-        row_key = np.uint32(keys[np.uint32(row_keys.row_tuples[row])])
-        order[np.uint64(cursors[row_key])] = row
-        cursors[row_key] += 1
-    return starts[:-1]

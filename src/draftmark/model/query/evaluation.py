@@ -111,7 +111,7 @@ class Evaluation:
 
     def count_values(self, measure_filter: Predicate, column: str | None) -> Pass:
         """Return a pass whose COUNT is that of the values of `column`, or of the rows for None."""
-        if column is None or not self.index.summaries[column].null_count:
+        if column is None or not self.get_plan(measure_filter).matches_null(column):
             return self.sum_column(measure_filter, None)
         with ByteScope():
             return self._run_pass(self._create_plan(measure_filter, column), Operand(column, counts_values=True))
@@ -147,14 +147,18 @@ class Evaluation:
         return measure.function == "count"
 
     def _find_top_groups(self, top: TopGroups, measures: tuple[Measure, ...]) -> None:
-        """Reduce `table` to the ids whose hard limit reaches the top groups' lower bounds, and run the first pass."""
-        measure, all_ids, top_count = measures[top.measure_index], self.table.ids, top.group_count
+        """Reduce `table` to the ids whose upper limit reaches the top groups' lower bounds, and run the first pass."""
+        measure, full_table, top_count = measures[top.measure_index], self.table, top.group_count
         operand, is_sum = self._choose_first_operand((measure, *measures)), measure.function == "sum"
         limits = compute_limits(self._plan, self.table, operand if is_sum else Operand())
         threshold = guess_threshold(self._plan, limits, top_count) / self.grouping.time_group_count
         while True:
-            self.table = build_id_table([all_ids[limits >= threshold]], self.grouping.id_count)
+            kept_ids = full_table.ids[limits >= threshold]
+            is_worthwhile = 2 * len(kept_ids) < len(limits)  # Otherwise, avoid the risk of a second round.
+            self.table = build_id_table([kept_ids], self.grouping.id_count) if is_worthwhile else full_table
             self._first_pass = self._run_pass(self._plan, operand)
+            if not is_worthwhile:
+                return
             ranked = self._first_pass if is_sum else self.count_values(NO_FILTER, measure.column)
             ranked.listed = find_certain_groups(ranked.groups, VALID if is_sum else COUNT).nonzero()[0]
             lows = ranked.bound_aggregate(SUM_AGGREGATE if is_sum else COUNT_AGGREGATE, self.settings)[1]

@@ -16,6 +16,9 @@ from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, SUM_AGG
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.format.model import COUNT
 from draftmark.model.query.evaluation import Evaluation, Settings
+from draftmark.model.query.filter_plans import FilterPlan
+from draftmark.model.query.group_ids import build_id_table
+from draftmark.model.query.grouping import Grouping
 from draftmark.model.query.measures import bound_measure, round_to_integers
 from draftmark.model.query.point_expressions import (
     CERTAIN,
@@ -39,6 +42,7 @@ from draftmark.storage_types import StorageType
 _PSEUDO_POINT_COUNT = 3.0  # Unsampled points with a typical residual that each variance includes.
 _MIN_RESIDUAL_SHARE = 0.1  # Of a typical value, where the points have no residual and no condition can fail.
 _MIN_VALUE_COUNT = 10  # Fewer sampled values say too little about the size of the others.
+_MAX_SURVEYED_POINT_COUNT = 50_000
 _ROUNDING_SHARE = 1e-12
 _COUNT_ROWS = Measure("count")
 
@@ -89,7 +93,7 @@ class _SampledMeasure:
         )
         has_value[POSSIBLE] |= self._multiplicities > 0
         is_ambiguous, terms = is_counted[POSSIBLE] & ~is_counted[CERTAIN], values * is_counted[LIKELY]
-        value_size = self._measure_value_size(values, is_counted[POSSIBLE])
+        value_size = self._measure_value_size(values)
         is_selective = (
             bool(self._condition.operands)
             or any(self._has_nulls(name) for name in self._inputs)
@@ -135,14 +139,27 @@ class _SampledMeasure:
     def _has_nulls(self, name: str) -> bool:
         return bool(name and self._evaluation.index.summaries[name].null_count)
 
-    def _measure_value_size(self, values: np.ndarray, is_possible: np.ndarray) -> float:
+    def _measure_value_size(self, values: np.ndarray) -> float:
         if self._measure.function == "count":
             return 1.0
-        if np.count_nonzero(is_possible * self._points.variances) >= _MIN_VALUE_COUNT or not self._multiplicities.any():
+        if np.count_nonzero(values * self._points.variances) >= _MIN_VALUE_COUNT or not self._multiplicities.any():
             return _compute_typical_size(values, self._points.variances)
-        if self._points.sum_rows(is_possible) >= _MIN_VALUE_COUNT * self._multiplicities.max():
-            return float(np.abs(values).max())
-        raise build_exact_error(f"the models retain fewer than {_MIN_VALUE_COUNT} rows that match this expression")
+        return max(float(np.abs(values).max(initial=0)), self._find_largest_value())
+
+    def _find_largest_value(self) -> float:
+        """Return the measure's largest magnitude among the points of the whole table, whether or not they match."""
+        index, measure = self._evaluation.index, self._measure
+        if not measure.expression:
+            return max(map(abs, self._plan.find_value_range(measure.column or "")))
+        plan = FilterPlan(Grouping(index, (), [{}]), And(), [{}])
+        points, _ = plan.collect_points(build_id_table([np.zeros(1, np.int64)], 1), sorted(self._inputs))
+        indices = np.arange(0, len(points.groups), 1 + len(points.groups) // _MAX_SURVEYED_POINT_COUNT)
+        values = evaluate_points(index, measure.expression, points, indices, needs_values=True).values
+        if np.count_nonzero(values) < _MIN_VALUE_COUNT:
+            raise build_exact_error(
+                f"the models retain fewer than {_MIN_VALUE_COUNT} nonzero values of this expression"
+            )
+        return float(np.abs(values).max())
 
     def _bound_changes(self, values: np.ndarray, terms: np.ndarray, divisors: np.ndarray) -> np.ndarray:
         """Return how much each point changes its group's sum, or the residuals of its average, by being counted."""

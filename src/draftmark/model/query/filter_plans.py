@@ -8,7 +8,9 @@ import numpy as np
 
 from draftmark.model.cells.constants import ErrorConstants
 from draftmark.model.cells.groups import GROUP
+from draftmark.model.columns import NULL_VALUE
 from draftmark.model.dictionaries import NULL_CODE
+from draftmark.model.integer_values import bound_rounding
 from draftmark.model.query.conjunctions import Conjunction
 from draftmark.model.query.delta_plans import DeltaPlan
 from draftmark.model.query.delta_runs import DeltaRun
@@ -17,7 +19,7 @@ from draftmark.model.query.grouping import Grouping, check_group_count
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.points import Points, concatenate_points
 from draftmark.model.query.pools import SamplePool, WindowPool, pool_deltas
-from draftmark.model.query.regions import ALL_NUMBERS, Box, intersect_boxes
+from draftmark.model.query.regions import ALL_NUMBERS, Box, RangeSet, intersect_boxes
 from draftmark.model.query.table_index import IndexedModel
 from draftmark.model.query.window_plans import WindowPlan
 from draftmark.query_budget import charge_bytes, check_budget
@@ -95,9 +97,17 @@ class FilterPlan:
     def create_operand(self, name: str) -> Operand:
         (minimum, maximum), summary = self.find_value_range(name), self._index.summaries[name]
         units = (plan.model.mixture.structure.encoding.measure_units.get(name) for plan in self.windows)
+        if summary.type is not StorageType.DOUBLE:
+            minimum, maximum = minimum - bound_rounding(minimum), maximum + bound_rounding(maximum)
         unit = next(filter(None, units), max(maximum, -minimum) or 1.0)
         unit = max(unit, max(summary.maximum, -summary.minimum) / _MAX_UNIT_RATIO, 1e-290)
         return Operand(name, math.ldexp(0.5, math.frexp(unit)[1]), minimum, maximum)
+
+    def matches_null(self, name: str) -> bool:
+        """Return whether a matching row may be NULL in the column."""
+        return self._index.summaries[name].null_count > 0 and not all(
+            isinstance(values := box.get(name), RangeSet) and values.ranges[0][0] > NULL_VALUE for box in self.boxes
+        )
 
     def has_measure(self, name: str) -> bool:
         """Return whether every mixture has sums of the column, so that a pass over it also counts all rows."""
@@ -105,8 +115,7 @@ class FilterPlan:
 
     def sum_groups(self, table: IdTable, operand: Operand, constants: ErrorConstants) -> np.ndarray:
         """Return the GROUP of each id in `table` and time group, flattened."""
-        groups = np.zeros((len(table.ids) + 1, self._grouping.time_group_count), GROUP)
-        charge_bytes(groups.nbytes, "the groups")  # No page of them has been touched yet.
+        groups = self._allocate_groups(table)
         for window in self.mixtures:
             units = window.model.mixture.structure.encoding.measure_units
             if operand.column is None or operand.counts_values or operand.column in units:
@@ -127,6 +136,12 @@ class FilterPlan:
         multiplicities = [1 / plan.model.mixture.sample.rate for plan in self.windows if not plan.has_exact_bins(names)]
         multiplicities += [plan.run.max_contributions[0] for plan in self.deltas]
         return concatenate_points(parts, names), max(multiplicities, default=0.0)
+
+    def _allocate_groups(self, table: IdTable) -> np.ndarray:
+        """The last row collects the ids that `table` lacks."""
+        groups = np.zeros((len(table.ids) + 1, self._grouping.time_group_count), GROUP)
+        charge_bytes(groups.nbytes, "the groups")  # No page of them has been touched yet.
+        return groups
 
     def _exclude_null(self, name: str) -> Box:
         dictionary = self._index.dictionaries.get(name)

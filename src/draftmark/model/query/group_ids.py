@@ -25,7 +25,7 @@ class IdTable(NamedTuple):
     is_dense: bool  # Whether each id is its own slot.
 
     def find_indices(self, ids: np.ndarray) -> np.ndarray:
-        indices = np.empty(len(ids), np.int32)
+        indices = np.zeros(len(ids), np.int32)
         _fill_indices(*self, ids, indices)
         return indices
 

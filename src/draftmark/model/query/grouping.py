@@ -6,7 +6,6 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.integer_values import MAX_EXACT_INTEGER
 from draftmark.model.query.arrow_arrays import take_values
 from draftmark.model.query.axes import Axis, build_numeric_axis
 from draftmark.model.query.regions import ALL_VALUES, Box
@@ -74,8 +73,8 @@ class Grouping:
     def _build_axis(self, name: str, keys: list[GroupKey], boxes: Sequence[Box]) -> Axis:
         summary = self.index.summaries[name]
         is_integer = summary.type is StorageType.BIGINT
-        if is_integer and max(summary.maximum, -summary.minimum) >= MAX_EXACT_INTEGER:
-            raise build_exact_error(f'models do not group by column "{name}", which has values beyond 2^53')
+        if is_integer:
+            self.index.check_magnitude(name)
         axis = build_numeric_axis(keys, summary, [box.get(name, ALL_VALUES) for box in boxes])
         if is_integer and ColumnKey(name) in keys and axis.size >= _MIN_IDENTIFIER_VALUE_COUNT:
             self._check_resolution(name)

@@ -6,13 +6,11 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, SUM_AGGREGATE
-from draftmark.model.columns import NULL_VALUE
 from draftmark.model.format.model import COUNT, VALID
 from draftmark.model.jit import compile_hot_kernel
 from draftmark.model.query.arrow_arrays import build_validity, wrap_values
 from draftmark.model.query.evaluation import NO_FILTER, Evaluation, Pass
 from draftmark.model.query.point_measures import bound_point_measure
-from draftmark.model.query.regions import RangeSet
 from draftmark.query_budget import ByteScope, ModelForecast
 from draftmark.sql.aggregation import Interval, Measure
 from draftmark.storage_types import ARROW_TYPES, StorageType
@@ -36,10 +34,9 @@ def round_to_integers(result: np.ndarray) -> None:
 
 def _find_exact_value_counts(evaluation: Evaluation, measure: Measure) -> np.ndarray | None:
     """Return the exact COUNT of a nullable column, if the totals of whole keys have it."""
-    name = measure.column
-    if not (name and evaluation.index.summaries[name].null_count):
+    name, plan = measure.column, evaluation.get_plan(measure.filter)
+    if not (name and plan.matches_null(name)):
         return None
-    plan = evaluation.get_plan(measure.filter)
     if not (plan.mixtures and plan.has_measure(name) and all(window.matches_whole_keys for window in plan.windows)):
         return None
     sums = evaluation.sum_column(measure.filter, name)
@@ -61,20 +58,16 @@ def _bound_count(evaluation: Evaluation, measure: Measure) -> Interval:
     return Interval(*[wrap_values(values, pa.int64()) for values in result.astype(np.int64)])
 
 
-def _has_value_in_every_row(evaluation: Evaluation, measure: Measure) -> bool:
-    value_sets = (box.get(measure.column or "") for box in evaluation.get_plan(measure.filter).boxes)
-    return measure.filter == NO_FILTER and (
-        not evaluation.index.summaries[measure.column or ""].null_count
-        or all(isinstance(each, RangeSet) and each.ranges[0][0] > NULL_VALUE for each in value_sets)
-    )
-
-
 def _find_possible_nulls(evaluation: Evaluation, measure: Measure, counts: Pass, moment: int) -> np.ndarray | None:
     """Return the mask of the groups that may have rows, but too few values. `moment` of `counts` counts the values."""
     if measure.function == "stddev":
         known_counts = np.maximum(counts.get_moment("lows", moment), counts.get_moment("certain_counts", moment))
         return known_counts < 2
-    if evaluation.keys and _has_value_in_every_row(evaluation, measure):
+    if (
+        evaluation.keys
+        and measure.filter == NO_FILTER
+        and not evaluation.get_plan(NO_FILTER).matches_null(measure.column or "")
+    ):
         return None
     return ~counts.find_certain_groups(moment)
 

@@ -74,6 +74,8 @@ def bound_point_measure(evaluation: Evaluation, measure: Measure, counts: np.nda
     if index.summaries[name].type is StorageType.TEXT:
         raise build_exact_error(f'models do not give {measure.function.upper()} of text column "{name}"')
     index.check_precision(name)
+    if measure.function in ("avg", "percentile") and index.summaries[name].type is StorageType.BIGINT:
+        index.check_magnitude(name)
     fraction = {"min": 0.0, "max": 1.0, "percentile": measure.fraction}.get(measure.function)
     minima, maxima = _limit_values(evaluation, plan, name)
     if fraction in (0, 1) and not evaluation.keys and plan.boxes == [{}]:

@@ -7,7 +7,9 @@ import numpy as np
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
 from draftmark.model.query.group_ids import add_digit, find_index
-from draftmark.model.search import count_below, count_not_above
+from draftmark.model.query.search import count_below, count_not_above
+from draftmark.model.simd.lanes import prefetch
+from draftmark.model.simd.pointers import add_tuple
 from draftmark.model.weights import POSITIVE, evaluate_weight
 
 # Over a group's points: the Horvitz-Thompson sum of a weight, the estimate of its variance, that of its covariance with
@@ -124,25 +126,49 @@ def _find_span(source: PointSource, scan: Scan, segment: int) -> tuple[int, int]
 @compile_helper
 def add_weight(sums: np.ndarray, weight: float, row_count: float, variance: float, certain_count: float) -> None:
     """Add a point that stands for `row_count` rows, with that estimate's `variance`, to sums[field]."""
-    factors = row_count, variance * weight, variance, certain_count
-    for field in range(FIELD_COUNT):
-        sums[field] += weight * factors[field]
+    add_tuple(sums, 0, (weight * row_count, weight * variance * weight, weight * variance, weight * certain_count))
 
 
 @compile_helper
+def _sum_one_group(source: PointSource, block: _Block, count: int, summed: tuple, sums: np.ndarray) -> None:
+    """Add to sums[slot, field] from registers, since additions to one address would wait for each other."""
+    column, scale, kinds = summed
+    for slot, kind in enumerate(kinds):
+        values, sampled, squares, products, observed = source.values[column], 0.0, 0.0, 0.0, 0.0
+        for index in range(count):
+            multiplicity = np.float64(source.multiplicities[block.points[index]])
+            weight = evaluate_weight(kind, scale * values[block.points[index]]) if slot else 1.0
+            weight = weight if block.ids[index] >= 0 else 0.0
+            product = weight * multiplicity * (multiplicity - 1)
+            sampled, squares = sampled + weight * multiplicity, squares + weight * product
+            products, observed = products + product, observed + weight
+        add_tuple(sums[slot], 0, (sampled, squares, products, observed))
+
+
+@compile_hot_kernel
 def _sum_block(
     source: PointSource, block: _Block, count: int, table: tuple, summed: tuple, time_group: int, sums: np.ndarray
 ) -> None:
     (listed_ids, slots, is_dense), (column, scale, kinds) = table, summed
-    for index in range(count):
-        if block.ids[index] >= 0:
-            target = sums[np.uint64(find_index(listed_ids, slots, is_dense, block.ids[index])), np.uint64(time_group)]
-            multiplicity = np.float64(source.multiplicities[block.points[index]])
-            variance = multiplicity * (multiplicity - 1)
-            add_weight(target[0], 1.0, multiplicity, variance, 1.0)
-            for slot in range(1, len(kinds)):
-                weight = evaluate_weight(kinds[slot], scale * source.values[np.uint64(column), block.points[index]])
-                add_weight(target[np.uint64(slot)], weight, multiplicity, variance, 1.0)
+    if len(slots) == len(listed_ids) == 1:
+        _sum_one_group(source, block, count, summed, sums[0, time_group])
+        return
+    values, match_count, stride = source.values[column], 0, sums.shape[2] * FIELD_COUNT
+    for index in range(count):  # Replace each id with its offset into `sums`, and start loading both ends.
+        point, group_id = block.points[index], block.ids[index]
+        offset = (find_index(listed_ids, slots, is_dense, max(group_id, 0)) * sums.shape[1] + time_group) * stride
+        block.points[np.uint64(match_count)], block.ids[np.uint64(match_count)] = point, offset
+        match_count += group_id >= 0
+        prefetch(sums, offset)
+        prefetch(values, np.int64(point))
+    for index in range(match_count):
+        offset, multiplicity = block.ids[index], np.float64(source.multiplicities[block.points[index]])
+        variance = multiplicity * (multiplicity - 1)
+        add_tuple(sums, offset, (multiplicity, variance, variance, 1.0))
+        for slot in range(1, len(kinds)):
+            weight = evaluate_weight(kinds[np.uint64(slot)], scale * values[block.points[index]])
+            addends = weight * multiplicity, weight * variance * weight, weight * variance, weight
+            add_tuple(sums, offset + slot * FIELD_COUNT, addends)
 
 
 @compile_kernel

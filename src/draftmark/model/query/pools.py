@@ -16,6 +16,7 @@ from draftmark.model.query.operands import Operand
 from draftmark.model.query.point_kernel import KIND, Pool, add_key_sums, add_sample_estimates, add_totals
 from draftmark.model.query.point_scan import FIELD_COUNT, TOTAL
 from draftmark.model.query.window_plans import WindowPlan
+from draftmark.model.simd.lanes import allocate_aligned
 from draftmark.model.weights import NEGATIVE, ONE, POSITIVE, ZERO_WEIGHT, Weight
 from draftmark.query_budget import ByteScope, charge_bytes
 
@@ -33,7 +34,7 @@ _ZERO_KIND = _Kind(-1, True, 0.0, 0.0)
 
 
 def _allocate_sums(table: IdTable, time_group_count: int, slot_count: int) -> np.ndarray:
-    sums = np.zeros((len(table.ids) + 1, time_group_count, slot_count, FIELD_COUNT))
+    sums = allocate_aligned((len(table.ids) + 1, time_group_count, slot_count, FIELD_COUNT))
     charge_bytes(sums.nbytes, "the groups")  # No page of them has been touched yet.
     return sums
 

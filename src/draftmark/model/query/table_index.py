@@ -12,7 +12,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.base_model import Model
 from draftmark.model.columns import merge_summaries
 from draftmark.model.dictionaries import CodeMap, share_dictionary
-from draftmark.model.integer_values import ROUNDING_STEP, is_rounding_safe, merge_extents
+from draftmark.model.integer_values import MAX_EXACT_INTEGER, ROUNDING_STEP, is_rounding_safe, merge_extents
 from draftmark.model.point_model import PointModel
 from draftmark.model.query.delta_runs import DeltaRun, RunMember
 from draftmark.model.query.regions import Box, split_predicate
@@ -146,6 +146,11 @@ class TableIndex:
     def check_precision(self, name: str) -> None:
         if self.summaries[name].is_rounded:
             raise build_exact_error(f'models do not tell apart the values of column "{name}" beyond 2^53')
+
+    def check_magnitude(self, name: str) -> None:
+        summary = self.summaries[name]
+        if max(summary.maximum, -summary.minimum) >= MAX_EXACT_INTEGER:
+            raise build_exact_error(f'column "{name}" has values beyond 2^53, which models cannot group or interpolate')
 
     def split_predicate(self, predicate: Predicate) -> list[Box]:
         for condition in _iterate_conditions(predicate):

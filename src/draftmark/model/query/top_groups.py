@@ -8,7 +8,7 @@ from draftmark.model.query.operands import Operand
 from draftmark.model.query.window_plans import WindowPlan
 
 _LIMIT_MARGIN = 1 + 1e-6  # Covers the rounding of totals.
-_GUESS_MARGIN = 0.6  # A guess above the true threshold costs a second round.
+_GUESS_MARGIN = 0.4  # A guess above the true threshold costs a second round.
 
 
 def _limit_keys(plan: WindowPlan, operand: Operand) -> np.ndarray:

@@ -1,0 +1,110 @@
+"""The paths that only large or unusual queries take: samples in place of mixtures, indexes and prepared sums."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from draftmark.model.key_tables import KeyTable
+from draftmark.model.model_set import ModelSet
+from draftmark.model.query import delta_runs, filter_plans
+from draftmark.model.query.group_ids import build_id_table
+from tests.model.model_helpers import (
+    SCHEMA,
+    STATE_NAMES,
+    assert_groups_close,
+    compute_truth,
+    draw_zipf,
+    encode_text,
+    generate_rows,
+    list_groups,
+    list_misses,
+    sample_model,
+)
+from tests.model.test_coverage import build_state, draw_aggregations
+from tests.model.test_misleading_inputs import NUMBERS, ROW_COUNT, TIMES, ModelledTable, convert_times
+from tests.model.test_random_schemas import check_estimates
+
+
+@cache
+def build_wide_table(state):
+    random = np.random.default_rng(1)
+    keys = {name: draw_zipf(random, count, ROW_COUNT) for name, count in (("lane", 400), ("carrier", 30), ("kind", 4))}
+    numbers = {f"x{index}": random.gamma(3, 1 + keys["kind"] * (index % 2)) for index in range(18)}
+    return ModelledTable(state, keys | numbers | {"city": encode_text(draw_zipf(random, 2000, ROW_COUNT))}, *keys)
+
+
+@pytest.mark.parametrize("state", STATE_NAMES)
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        "SUM(x17) FROM events WHERE x16 > 2 GROUP BY city",
+        "AVG(x1) FROM events WHERE city LIKE '1%' GROUP BY lane, carrier, kind",
+        f"SUM(x1) FROM events WHERE {' AND '.join(f'x{index} > 1' for index in range(12))} GROUP BY lane",
+        "AVG(x3) FROM events WHERE carrier < 3 GROUP BY floor(x1 * 100)",
+        "SUM(carrier), AVG(kind), MAX(carrier) FROM events WHERE x0 > 1 GROUP BY lane",
+        "median(x1), STDDEV(x3), MIN(ts) FROM events WHERE x0 > 1 GROUP BY lane",
+    ],
+    ids=["many texts", "three group columns", "many filters", "many buckets", "summed group column", "distributions"],
+)
+def test_wide_table_is_answered(state, clauses):
+    table = build_wide_table(state)
+    aggregation = table.plan_query(f"SELECT COUNT(*), {clauses}")
+    truth = compute_truth(table.schema, table.rows, aggregation)
+    check_estimates(aggregation, table.model_set.estimate_groups(aggregation, 0.95), truth, has_only_hard_limits=False)
+    misses, cell_count = list_misses(table.model_set, table.rows, aggregation)
+    assert len(misses) < 0.05 * cell_count
+
+
+def test_samples_of_windows_cover_in_place_of_their_mixtures(monkeypatch):
+    monkeypatch.setattr(filter_plans, "_MAX_FILTER_COUNT", 0)
+    model_set, rows = build_state("mixed")
+    miss_shares = []
+    for aggregation in draw_aggregations(16, 40):
+        assert list_misses(model_set, rows, aggregation, widening=1e12)[0] == []
+        misses, cell_count = list_misses(model_set, rows, aggregation)
+        miss_shares.append(len(misses) / max(cell_count, 1))
+    assert np.mean(miss_shares) < 0.05
+
+
+def test_prepared_sums_of_keys_equal_those_of_a_scan(monkeypatch):
+    models = [sample_model(SCHEMA, generate_rows(tick, 5000), 0.1, tick) for tick in range(3)]
+    prepared = ModelSet(SCHEMA, models)
+    monkeypatch.setattr(delta_runs, "_MAX_KEY_SUM_COUNT", 0)
+    unprepared = ModelSet(SCHEMA, models)
+    for aggregation in draw_aggregations(17, 30):
+        assert_groups_close(*(list_groups(each.estimate_groups(aggregation, 0.95)) for each in (prepared, unprepared)))
+
+
+def test_next_view_sums_only_the_points_of_its_new_delta(monkeypatch):
+    models = [sample_model(SCHEMA, generate_rows(tick, 5000), 0.1, tick) for tick in range(3)]
+    ModelSet(SCHEMA, models[:2])
+    summed_values = []
+    monkeypatch.setattr(delta_runs, "_sum_by_key", lambda source, *_: summed_values.append(source.values))
+    ModelSet(SCHEMA, models)
+    assert summed_values and all(values is models[2].values for values in summed_values)
+
+
+def test_a_few_late_rows_in_deltas_widen_most_groups_little():
+    late_us = TIMES[0] - 10**9
+    columns = {"ts": convert_times(np.where(NUMBERS % 20_000 == 7, late_us, TIMES)), "site": NUMBERS % 499}
+    table = ModelledTable("deltas", columns, "site")
+    aggregation = table.plan_query(f"SELECT COUNT(*) FROM events WHERE ts < '{table.rows['ts'][0]}' GROUP BY site")
+    assert list_misses(table.model_set, table.rows, aggregation)[0] == []
+    assert np.median(table.model_set.estimate_groups(aggregation, 0.95).measures[0].high) < 20  # The rows of one point.
+
+
+@pytest.mark.parametrize("id_count", [1000, 2**60])
+def test_id_table_numbers_ids_in_order_of_appearance(id_count):
+    ids = np.random.default_rng(1).choice(np.random.default_rng(2).integers(1, id_count, 300), 900)
+    table = build_id_table(np.split(ids, 3), id_count)
+    assert table.ids.tolist() == list(dict.fromkeys(ids.tolist()))
+    assert np.array_equal(table.ids[table.find_indices(ids)], ids)
+    assert table.find_indices(np.zeros(1, np.int64)) == len(table.ids)
+
+
+def test_key_table_lists_only_the_keys_of_the_most_selective_column():
+    codes = {"lane": np.arange(10_000) // 100, "carrier": np.arange(10_000) % 100}
+    accepted_codes = {"lane": np.arange(50, dtype=np.int32), "carrier": np.array([70, 3, 500], np.int32)}
+    keys = KeyTable(codes, np.ones(10_000)).list_candidates(accepted_codes)
+    assert np.array_equal(keys, np.flatnonzero(np.isin(codes["carrier"], [3, 70])))
