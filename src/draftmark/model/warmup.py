@@ -39,11 +39,7 @@ def compile_kernels() -> None:
     chunks = [pa.table(arrays, names=list(column_types)).cast(schema.to_arrow())]
     deltas = [merge_deltas(schema, [build_delta(schema, chunks, sample_rate, 0)]) for sample_rate in (0.5, 1.0)]
     model_set = ModelSet(schema, [open_model(model) for model in (train_window(schema, [chunks]), *deltas)])
-    measures = (
-        Measure("sum", "x"),
-        Measure("count", None, RangeCondition("x", ((0.0, 1e-9),))),
-        Measure("percentile", "x"),
-    )
+    measures = Measure("sum", "x"), Measure("count", None, RangeCondition("x", ((0.0, 1e-9),)))
     filters = (
         RangeCondition("x", ((1.1, None),)),
         TextCondition("label", "in", ("1", "2")),
@@ -59,6 +55,8 @@ def compile_kernels() -> None:
         for predicate in predicates:
             model_set.estimate_groups(Aggregation(predicate, group_keys, measures, TopGroups(0, 1)), 0.95)
     _compile_code_types()
+    # The parallel compilation skips kernels, and so fails at this query, which needs their results.
+    model_set.estimate_groups(Aggregation(filters[0], (), (Measure("percentile", "x"),)), 0.95)
 
 
 def _compile_code_types() -> None:
