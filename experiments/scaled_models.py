@@ -61,4 +61,4 @@ def relabel_model(content, schema, factor, map_times):
         arrays["values"][time_index] = map_times(arrays["values"][time_index])
         return pack_arrays(header, arrays)
     mixture = _relabel_mixture(header.mixture, factor, map_times)
-    return pack_arrays(replace_fields(header, mixture=mixture, outliers=None), arrays)
+    return pack_arrays(replace_fields(header, mixture=mixture, outliers=None))

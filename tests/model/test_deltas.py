@@ -7,10 +7,11 @@ import pytest
 from draftmark.model.compact_delta import CompactDeltaBuilder, KeyReference
 from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
-from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition
+from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TextCondition
 from tests.model.model_helpers import (
     SCHEMA,
     compute_truth,
+    draw_zipf,
     encode_text,
     generate_rows,
     infer_table,
@@ -73,9 +74,19 @@ def test_compact_delta_that_is_coalesced_with_a_full_one_is_honest(names, predic
     assert len(misses) <= 0.05 * cell_count
 
 
-def test_deltas_list_thousands_of_texts_but_no_identifiers():
+def test_deltas_list_thousands_of_texts_but_only_sampled_identifiers():
     labels = np.random.default_rng(1).integers(0, 6000, 8000)
     schema, rows = infer_table({"label": encode_text(labels), "id": encode_text(np.arange(8000))})
     model = sample_model(schema, rows, 0.05)
-    assert model.summaries[0].text_counts.keys() == set(map(str, labels)) and model.summaries[1].text_counts is None
+    assert model.summaries[0].text_counts.keys() == set(map(str, labels))
+    assert len(model.summaries[1].text_counts) == len(model.multiplicities) + 1 and model.truncated_columns == {"id"}
     assert_exact_counts(schema, sample_model(schema, rows, 1.0), rows, "id")
+
+
+def test_frequent_value_is_filtered_in_a_column_with_too_many_to_list():
+    codes = draw_zipf(np.random.default_rng(1), 100_000, 200_000)
+    schema, rows = infer_table({"sku": encode_text(codes, codes == 3)})
+    model = sample_model(schema, rows, 0.05)
+    aggregation = Aggregation(TextCondition("sku", "in", ("9",)), (), (COUNT,))
+    ((_, low, high),) = list_groups(ModelSet(schema, [model]).estimate_groups(aggregation, 0.99))[()]
+    assert model.truncated_columns == {"sku"} and high / 4 < low <= np.count_nonzero(codes == 9) <= high

@@ -1,5 +1,7 @@
 """The messages and the stored sums of a window, against direct NumPy sums."""
 
+from itertools import chain
+
 import msgspec
 import numpy as np
 import pyarrow as pa
@@ -8,6 +10,7 @@ import pytest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model import batches
 from draftmark.model.format.model import ARRIVALS, COUNTS, PROFILE, SERIES, TOTALS, TOTALS_ROUNDING_SHARE
+from draftmark.model.model_set import ModelSet
 from draftmark.model.training import reports, summaries
 from draftmark.model.training.blocks import DENSITY_FAMILY
 from draftmark.model.training.packed_rows import find_leaves
@@ -16,8 +19,9 @@ from draftmark.model.training.row_encoding import encode_rows
 from draftmark.model.training.sizing import choose_limits
 from draftmark.model.training.window_training import ReportRequest, WindowMerger, answer_request, train_window
 from draftmark.model.window_model import open_window_model
-from draftmark.model.wire.wire_format import decompress_message
-from tests.model.model_helpers import SCHEMA, generate_rows, split_rows
+from draftmark.model.wire.wire_format import compress_message, decompress_message
+from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition
+from tests.model.model_helpers import SCHEMA, compute_truth, generate_rows, list_groups, split_rows
 
 ROWS = generate_rows(1, 120_000)
 LIMITS = choose_limits(SCHEMA, len(ROWS), 2e6, 1)
@@ -66,7 +70,7 @@ def test_tier_sums_match_numpy(plan):
         columns = np.flatnonzero(np.diff(family.slot_starts[0]) * tier["bucket_counts"][PROFILE])[:, None]
         coarse_slots, profile_slots = (
             encoding.bin_parents[level, columns, rows.top_bins[own, columns]] + family.slot_starts[level, columns]
-            for level in tier["bin_levels"][SERIES:]
+            for level in tier["bin_levels"][SERIES : PROFILE + 1]
         )
         assert_sums(sums.counts, (keys, buckets[COUNTS], coarse_slots), 1)
         assert_sums(sums.profile, (keys, profile_slots), weights[None, :, : sums.profile.shape[2]])
@@ -164,3 +168,35 @@ def test_damaged_messages_are_refused():
                 with pytest.raises(DraftmarkError) as error:
                     read_message(damaged)
                 assert error.value.code is ErrorCode.CORRUPT_DATA
+
+
+def test_counts_of_a_trillion_rows_are_exact():
+    factor, rows = 2**26, ROWS[:20_000]
+    limits = choose_limits(SCHEMA, factor * len(rows), 5e6, 1)
+    summary = summaries.summarize_rows(SCHEMA, msgspec.structs.replace(limits, sample_rate=1.0), [rows], 0)
+    summary.row_count *= factor
+    for counts in (*(item.counts for item in summary.categories.values()), summary.pairs["lane", "depot"][2]):
+        counts *= factor
+    merger = WindowMerger(SCHEMA, limits)
+    merger.add_summary(compress_message(summary))
+    merger.add_summary(answer_request(merger.request_summaries(), [rows[:5]], 1))
+    request = merger.request_reports()
+    plan = decompress_message(request, ReportRequest, is_writable=True)[0].plan
+    summer, blocks = sum_rows(plan, rows)
+    bin_sums = (sums for bins in summer.statistics for sums in (bins.counts, bins.sums, bins.squares))
+    for sums in chain(bin_sums, summer.get_exact_totals(), *blocks.values()):
+        sums *= factor
+    coded_blocks = list(encode_blocks(plan, summer.statistics[-1].counts, blocks.items(), 0))
+    report = Report(0, summer.column_summaries, summer.statistics, summer.get_exact_totals(), coded_blocks, b"")
+    merger.add_report(compress_message(report))
+    merger.add_report(answer_request(request, [rows[:5]], 1))
+    model_set = ModelSet(SCHEMA, [open_window_model(merger.build_model())])
+    by_lane = Aggregation(And(), (ColumnKey("lane"),), (Measure("count", None),))
+    extra_counts = compute_truth(SCHEMA, rows[:5], by_lane)
+    assert list_groups(model_set.estimate_groups(by_lane, 0.95)) == {
+        key: [(factor * count + extra_counts.get(key, [0])[0],) * 3]
+        for key, (count,) in compute_truth(SCHEMA, rows, by_lane).items()
+    }
+    filtered = Aggregation(RangeCondition("pieces", ((6, None),)), (), (Measure("sum", "weight"),))
+    estimate = list_groups(model_set.estimate_groups(filtered, 0.95))[()][0][0]
+    assert estimate == pytest.approx(factor * compute_truth(SCHEMA, rows, filtered)[()][0], rel=0.01)

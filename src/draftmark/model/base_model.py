@@ -6,10 +6,9 @@ import msgspec
 import pyarrow as pa
 
 from draftmark.model.columns import UNLISTED_TEXT, ColumnSummary, map_value_ranges
-from draftmark.model.container import Arrays
 from draftmark.model.dictionaries import CodeMap
 from draftmark.model.key_tables import KeyTable
-from draftmark.model.keys import load_key_set
+from draftmark.model.keys import KeySet
 from draftmark.model.weights import WeightSet
 from draftmark.schema import TableSchema
 
@@ -25,12 +24,12 @@ class Model:
 
     point_bytes = 0
 
-    def __init__(self, header: ModelHeader, arrays: Arrays, size_bytes: int) -> None:
+    def __init__(self, header: ModelHeader, keys: KeySet, size_bytes: int) -> None:
         self.schema = header.schema
         self.summaries = header.summaries
         self.row_count = header.row_count
         self.size_bytes = size_bytes
-        self.keys = load_key_set(header.schema, arrays)
+        self.keys = keys
         self.weights = WeightSet(header.summaries)
         self.code_maps: dict[str, CodeMap] = {}  # By category, from the latest model set.
 

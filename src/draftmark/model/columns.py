@@ -12,8 +12,11 @@ from draftmark.model.integer_values import Extent, merge_extents
 from draftmark.schema import Column, TableSchema
 from draftmark.storage_types import StorageType
 
-_MIN_TEXT_LIMIT, _MAX_TEXT_LENGTH = 254, 500_000  # More values than the first are listed only within this total length.
-MAX_TEXT_CARDINALITY = 8192
+_MIN_TEXT_LIMIT, _MAX_TEXT_LENGTH = (
+    254,
+    1_000_000,
+)  # More values than the first are listed only within this total length.
+MAX_TEXT_CARDINALITY = 65_536
 NULL_VALUE = -np.inf
 LOWEST_NUMBER = float(np.finfo(np.float64).min)
 UNLISTED_TEXT = "\0unlisted"  # In a truncated dictionary, it stands for all the rare values.
@@ -23,7 +26,8 @@ class ColumnSummary(msgspec.Struct, frozen=True):
     """Exact facts about one column. `minimum` exceeds `maximum` if it holds no number.
 
     `text_counts` lists a text column's values, most frequent first; a value's position is its code in the matrix.
-    It is None for numbers, for group columns and past MAX_TEXT_CARDINALITY.
+    If it has UNLISTED_TEXT, it still lists the value of every point, but its counts are lower bounds. It is None for
+    numbers, group columns and identifiers, past MAX_TEXT_CARDINALITY, and in windows.
 
     `extents` cover the values of a BIGINT or TIMESTAMP column, and have its exact extremes. The column `is_rounded` if
     reading it as float64 changes a value.
@@ -56,14 +60,16 @@ def get_summary(summaries: Sequence[ColumnSummary], index: int, column: Column, 
     )
 
 
-def merge_summaries(schema: TableSchema, parts: Sequence[tuple[Sequence[ColumnSummary], int]]) -> list[ColumnSummary]:
-    """Merge (summaries, row count) pairs."""
+def merge_summaries(
+    schema: TableSchema, parts: Sequence[tuple[Sequence[ColumnSummary], int]], lists_texts: bool = False
+) -> list[ColumnSummary]:
+    """Merge (summaries, row count) pairs. The result has `text_counts` only if it `lists_texts`."""
     merged = []
     for index, column in enumerate(schema.columns):
         members = [get_summary(summaries, index, column, row_count) for summaries, row_count in parts]
         text_counts = None
         is_listed = column.storage_type is StorageType.TEXT and column.name not in schema.group_columns
-        if is_listed and all(member.text_counts is not None for member in members):
+        if lists_texts and is_listed and all(member.text_counts is not None for member in members):
             counts: Counter[str] = Counter()
             for member in members:
                 counts.update(member.text_counts)

@@ -76,7 +76,7 @@ class CompactDeltaBuilder:
             columns.append(
                 _CompactKeys(values[len(known_values) :], row_counts, codes[model.point_keys[index] - start])
             )
-        points = {name: arrays[name] for name in ("grains", "values", "multiplicities")}
+        points = {name: arrays[name] for name in ("max_contributions", "values", "multiplicities")}
         return compress_message(_CompactHeader(header, digest, model.totals[:, 0], columns), points)
 
 

@@ -5,11 +5,21 @@ They take one round and no agreement between shards, so a tick never waits for t
 
 from collections.abc import Iterable, Sequence
 
+import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from draftmark.model.batches import READ_BLOCK_ROWS, Batch, Columns, gather_rows, iterate_batches, read_values
-from draftmark.model.columns import MAX_TEXT_CARDINALITY, NULL_VALUE, allocate_matrix, get_time_index, merge_summaries
+from draftmark.model.columns import (
+    NULL_VALUE,
+    UNLISTED_TEXT,
+    ColumnSummary,
+    allocate_matrix,
+    get_time_index,
+    limit_text_counts,
+    merge_summaries,
+)
 from draftmark.model.container import Arrays, pack_arrays
 from draftmark.model.jit import compile_kernel
 from draftmark.model.keys import KeySet, RowKeys, extract_keys, merge_key_sets, sum_by_key
@@ -17,10 +27,12 @@ from draftmark.model.point_model import PointHeader, PointModel
 from draftmark.model.weights import POSITIVE, WeightSet, evaluate_weight
 from draftmark.model.wire.wire_format import compress_message, decompress_message
 from draftmark.schema import TableSchema
+from draftmark.storage_types import StorageType
 
 MIN_SAMPLE_RATE = 0.02
 _MIN_POINT_COUNT = 8192
 _SUM_BLOCK_ROWS = 272
+_MAX_BATCH_TEXT_COUNT = 8192  # A sampled batch with more values lists only those of its points.
 _MAX_COMBINATION_COUNT = 500_000  # A merged delta lists all its combinations, or none.
 # Text that is distinct in this share of this many rows has far more values than the merged delta could list.
 _IDENTIFIER_SHARE, _MIN_IDENTIFIER_ROW_COUNT = 0.98, 1024
@@ -56,41 +68,63 @@ def _sum_weights(columns: Columns, weights: np.ndarray, row_keys: RowKeys, key_c
 
 
 @compile_kernel
-def _raise_sizes(columns: Columns, weights: np.ndarray, grains: np.ndarray, sizes: np.ndarray) -> None:
-    """Raise each row's size to the largest ratio of one of its sum weights to that weight's grain."""
+def _raise_sizes(columns: Columns, weights: np.ndarray, max_contributions: np.ndarray, sizes: np.ndarray) -> None:
+    """Raise each row's size to the largest ratio of one of its sum weights to that weight's limit."""
     buffer = np.empty(READ_BLOCK_ROWS)
     for start in range(0, columns.row_count, READ_BLOCK_ROWS):
         values, own_sizes = buffer[: columns.row_count - start], sizes[start:]
         for weight in range(len(weights)):
-            kind, grain = weights[weight, 1], grains[weight]
+            kind, limit = weights[weight, 1], max_contributions[weight]
             if kind >= POSITIVE:
                 read_values(columns, weights[weight, 0], start, values)
                 for row in range(len(values)):
-                    own_sizes[row] = max(own_sizes[row], evaluate_weight(kind, values[row]) / grain)
+                    own_sizes[row] = max(own_sizes[row], evaluate_weight(kind, values[row]) / limit)
+
+
+def _list_point_texts(summary: ColumnSummary, texts: pa.DictionaryArray, codes: np.ndarray) -> ColumnSummary:
+    """Return `summary` with the values of the points' `texts`, and write their `codes`."""
+    encoded = texts.dictionary_decode().dictionary_encode()
+    if len(encoded.dictionary) >= max(_IDENTIFIER_SHARE * len(texts), _MIN_IDENTIFIER_ROW_COUNT):
+        return summary
+    values = encoded.dictionary.to_pylist()
+    counts = np.bincount(encoded.indices.drop_null().to_numpy()).tolist()
+    if text_counts := limit_text_counts(dict(zip(values, counts, strict=True)) | {UNLISTED_TEXT: 0}):
+        indices = pc.index_in(encoded.dictionary, pa.array(list(text_counts))).take(encoded.indices)
+        codes[:] = indices.cast(pa.float64()).fill_null(NULL_VALUE).to_numpy()
+    return msgspec.structs.replace(summary, text_counts=text_counts)
 
 
 @np.errstate(over="ignore")  # Queries refuse the totals that can overflow.
 def _sample_batch(batch: Batch, sample_rate: float, random: np.random.Generator) -> tuple[PointHeader, Arrays]:
-    """Draw a Poisson sample in which outliers are likelier, so that no point's contribution exceeds its grain."""
+    """Draw a Poisson sample in which outliers are likelier, so that no point's contribution exceeds its limit."""
     can_detect_identifiers = sample_rate < 1 and batch.row_count >= _MIN_IDENTIFIER_ROW_COUNT
     max_text_count = int(batch.row_count * (_IDENTIFIER_SHARE if can_detect_identifiers else 1))
-    summaries = batch.summarize_columns(min(max_text_count, MAX_TEXT_CARDINALITY))
+    summaries = batch.summarize_columns(
+        min(max_text_count, _MAX_BATCH_TEXT_COUNT) if sample_rate < 1 else max_text_count
+    )
     weights, columns = WeightSet(summaries), batch.get_columns(summaries)
     keys, row_keys = extract_keys(batch)
     totals = _sum_weights(columns, weights.table, row_keys, keys.first_combination)
     outlier_ratio = max(3.0, len(weights) / 2)
-    grains = np.minimum(outlier_ratio * totals[:, 0] / batch.row_count, weights.maxima)
-    grains[weights.table[:, 1] < POSITIVE] = 1
+    max_contributions = np.minimum(outlier_ratio * totals[:, 0] / batch.row_count, weights.maxima)
+    max_contributions[weights.table[:, 1] < POSITIVE] = 1
     sizes = np.ones(batch.row_count)
-    _raise_sizes(columns, weights.table, grains, sizes)
+    _raise_sizes(columns, weights.table, max_contributions, sizes)
     sizes *= sample_rate
     selected = np.flatnonzero(random.random(batch.row_count) < sizes)
     values = allocate_matrix(batch.schema, len(selected))
     gather_rows(columns, np.arange(len(summaries)), selected, values)
+    for index, summary in enumerate(summaries):
+        if (
+            summary.type is StorageType.TEXT
+            and summary.text_counts is None
+            and summary.name not in batch.schema.group_columns
+        ):
+            summaries[index] = _list_point_texts(summary, batch.arrays[summary.name].take(selected), values[index])
     row_counts = sum_by_key(row_keys.tuple_keys, row_keys.tuple_row_counts, keys.key_count)
     arrays = {
         "totals": totals,
-        "grains": grains / sample_rate * (sample_rate < 1),
+        "max_contributions": max_contributions / sample_rate * (sample_rate < 1),
         "combination_counts": row_counts[keys.first_combination :],
         "values": values,
         "point_keys": row_keys.tuple_keys[1 : 1 + len(keys.dictionaries), row_keys.row_tuples[selected]],
@@ -101,10 +135,10 @@ def _sample_batch(batch: Batch, sample_rate: float, random: np.random.Generator)
 
 @np.errstate(over="ignore")
 def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[PointHeader, Arrays]:
-    summaries = merge_summaries(schema, [(model.summaries, model.row_count) for model in models])
+    summaries = merge_summaries(schema, [(model.summaries, model.row_count) for model in models], lists_texts=True)
     weights = WeightSet(summaries).weights
     keys, key_maps = merge_key_sets(schema, [model.keys for model in models])
-    totals, grains = np.zeros((len(weights), keys.first_combination)), np.zeros(len(weights))
+    totals, max_contributions = np.zeros((len(weights), keys.first_combination)), np.zeros(len(weights))
     row_counts = np.zeros(keys.key_count, np.int64)
     point_count = sum(len(model.multiplicities) for model in models)
     values, multiplicities = allocate_matrix(schema, point_count), np.empty(point_count, np.float32)
@@ -112,7 +146,7 @@ def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[Po
     stop = 0
     for model, key_map in zip(models, key_maps, strict=True):
         totals[:, key_map[: model.keys.first_combination]] += model.weights.select_rows(model.totals, weights)
-        grains = np.maximum(grains, model.weights.select_rows(model.grains, weights))
+        max_contributions = np.maximum(max_contributions, model.weights.select_rows(model.max_contributions, weights))
         row_counts[key_map[model.keys.first_combination :]] += model.combination_counts
         start, stop = stop, stop + len(model.multiplicities)
         point_keys[:, start:stop], multiplicities[start:stop] = key_map[model.point_keys], model.multiplicities
@@ -133,7 +167,7 @@ def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[Po
     arrays: Arrays = {
         "point_keys": point_keys.take(order, axis=1),
         "totals": totals,
-        "grains": grains,
+        "max_contributions": max_contributions,
         "combination_counts": row_counts[keys.first_combination :],
         "values": values.take(order, axis=1),
         "multiplicities": multiplicities[order],

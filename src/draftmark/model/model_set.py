@@ -20,7 +20,7 @@ from draftmark.sql.aggregation import Aggregation, GroupEstimates
 def open_model(buffer: Any) -> Model:
     header, arrays = unpack_arrays(buffer, WindowHeader | PointHeader)
     if isinstance(header, WindowHeader):
-        return WindowModel(header, arrays, len(buffer))
+        return WindowModel(header, len(buffer))
     return PointModel(header, arrays, len(buffer))
 
 

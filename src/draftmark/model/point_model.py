@@ -10,6 +10,7 @@ from draftmark.model.base_model import Model, ModelHeader
 from draftmark.model.columns import UNLISTED_TEXT
 from draftmark.model.container import Arrays, unpack_arrays
 from draftmark.model.key_tables import KeyTable
+from draftmark.model.keys import load_key_set
 from draftmark.storage_types import StorageType
 
 
@@ -19,15 +20,16 @@ class PointHeader(ModelHeader, tag="points"):
 
 class PointModel(Model):
     def __init__(self, header: PointHeader, arrays: Arrays, size_bytes: int) -> None:
-        super().__init__(header, arrays, size_bytes)
+        super().__init__(header, load_key_set(header.schema, arrays), size_bytes)
         self.totals = arrays["totals"]  # [weight, key]; combinations have only combination_counts
         self.combination_counts = arrays["combination_counts"]
-        self.grains = arrays["grains"]  # [weight]: the most that one point with a multiplicity above 1 contributes
+        # [weight]: the most that one point with a multiplicity above 1 contributes.
+        self.max_contributions = arrays["max_contributions"]
         self.values = arrays["values"]  # [column, point]
         self.point_keys = arrays["point_keys"]  # [family - 1, point]
         self.multiplicities = arrays["multiplicities"]  # [point]: the inverse of the inclusion probability
         self.point_bytes = self.values.nbytes + self.point_keys.nbytes + self.multiplicities.nbytes
-        self.is_exact = not self.grains.any()
+        self.is_exact = not self.max_contributions.any()
 
     @cached_property
     def dictionaries(self) -> dict[str, pa.Array]:

@@ -6,12 +6,13 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.base_model import Model, ModelHeader
-from draftmark.model.container import Arrays, unpack_arrays
+from draftmark.model.container import unpack_arrays
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import Model as Mixture
 from draftmark.model.format.model import count_bytes
 from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.key_tables import KeyTable
+from draftmark.model.keys import KeySet
 from draftmark.model.point_model import open_point_model
 
 
@@ -25,8 +26,9 @@ class WindowHeader(ModelHeader, tag="mixture"):
 class WindowModel(Model):
     """`keys` has the mixture's dictionaries of the group columns, and no combinations."""
 
-    def __init__(self, header: WindowHeader, arrays: Arrays, size_bytes: int) -> None:
-        super().__init__(header, arrays, size_bytes)
+    def __init__(self, header: WindowHeader, size_bytes: int) -> None:
+        dictionaries = [header.mixture.structure.encoding.dictionaries[name] for name in header.schema.group_columns]
+        super().__init__(header, KeySet(dictionaries, np.zeros((len(dictionaries), 0), np.int32)), size_bytes)
         self.mixture = header.mixture
         self.outliers = None if header.outliers is None else open_point_model(header.outliers)
         self.point_bytes = count_bytes([header.mixture.sample, header.outliers])
@@ -60,4 +62,4 @@ class WindowModel(Model):
 
 
 def open_window_model(buffer: bytes | memoryview) -> WindowModel:
-    return WindowModel(*unpack_arrays(buffer, WindowHeader), len(buffer))
+    return WindowModel(unpack_arrays(buffer, WindowHeader)[0], len(buffer))

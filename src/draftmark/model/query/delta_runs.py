@@ -80,7 +80,9 @@ class DeltaRun:
             parts = [(member.model.summaries, member.model.row_count) for member in members]
             self.summaries = merge_summaries(self.schema, parts)
             self.weights, self.value_ranges = WeightSet(self.summaries), map_value_ranges(self.summaries)
-        contributions = [each.model.weights.select_rows(each.model.grains, self.weights.weights) for each in members]
+        contributions = [
+            each.model.weights.select_rows(each.model.max_contributions, self.weights.weights) for each in members
+        ]
         self.max_contributions: list[float] = np.max(contributions, 0).tolist()  # [weight]: of one point.
         self.has_combinations = all(len(member.model.combination_counts) for member in members)
         self.has_key_totals = not any(np.isnan(member.model.totals[-1, -1]) for member in members)

@@ -8,7 +8,6 @@ from draftmark.model.columns import ColumnSummary, merge_summaries
 from draftmark.model.container import pack_arrays
 from draftmark.model.delta import merge_deltas
 from draftmark.model.format.bins import FineBins
-from draftmark.model.keys import KeySet
 from draftmark.model.point_model import PointModel, open_point_model
 from draftmark.model.training.assembly import KeyTotals, assemble_mixture
 from draftmark.model.training.blocks import BlockTotals
@@ -55,10 +54,8 @@ class ReportMerger:
         ]
         mixture = assemble_mixture(self._plan, self._sample, self._statistics, key_totals, self._totals.blocks)
         row_count = self._row_count + (outliers.row_count if outliers else 0)
-        dictionaries = [self._encoding.dictionaries[name] for name in self._schema.group_columns]
-        keys = KeySet(dictionaries, np.zeros((len(dictionaries), 0), np.int32))
         header = WindowHeader(self._schema, self._column_summaries, row_count, mixture, outlier_file)
-        return pack_arrays(header, keys.to_arrays())
+        return pack_arrays(header)
 
     def _count_key_rows(self, family: FamilyPlan, outliers: PointModel | None) -> np.ndarray:
         """Return the rows of each key within the mixture."""

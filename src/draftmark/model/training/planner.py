@@ -36,6 +36,7 @@ _MIN_TIER_SHARE, _EXACT_TOTALS_SHARE = 0.2, 0.25
 _MIN_EXACT_TOTALS_LIMIT_BYTES = 32_000_000
 _FINE_BIN_BYTES, _TIME_BIN_BYTES = 40, 100
 _MAX_OTHER_FAMILY_COUNT = 24
+_MAX_OTHER_ADDITION_COUNT = 100_000  # Per row. Each family adds every weight to a bin of every column.
 _TABLE_PRIORITY, _PAIR_PRIORITY, _OTHER_CATEGORIES_PRIORITY = 3.0, 0.2, 2.0
 
 
@@ -151,7 +152,7 @@ def _list_families(schema: TableSchema, summary: Summary, encoding: Encoding, ma
         name
         for name, values in summary.dictionaries.items()
         if 1 < len(values) <= MAX_OTHER_FAMILY_SIZE and name not in schema.group_columns
-    ][:_MAX_OTHER_FAMILY_COUNT]
+    ][: min(_MAX_OTHER_FAMILY_COUNT, _MAX_OTHER_ADDITION_COUNT // (len(encoding.columns) * encoding.weight_count))]
     priority = _OTHER_CATEGORIES_PRIORITY / max(len(others), 3)
     return families + [create_category_family(name, priority) for name in others]
 

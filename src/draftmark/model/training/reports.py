@@ -11,7 +11,6 @@ from draftmark.model.columns import ColumnSummary, merge_summaries
 from draftmark.model.delta import build_delta
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import count_bytes
-from draftmark.model.training.blocks import DENSITY_FAMILY as DENSITY_FAMILY
 from draftmark.model.training.blocks import Block, BlockId, BlockLayout, BlockTotals, add_to_block
 from draftmark.model.training.budget import count_grid_values
 from draftmark.model.training.outliers import remove_outliers

@@ -8,8 +8,8 @@ from draftmark.model.format.bins import FineBins, TimeGrid
 from draftmark.model.format.model import ARRIVALS, COUNTS, DRIFT_BUCKET_COUNTS, DRIFT_SCALE
 from draftmark.model.format.structure import Encoding, Structure
 from draftmark.model.simd.lanes import TINY, compile_kernel
+from draftmark.model.training.blocks import Block, BlockId
 from draftmark.model.training.plan import Plan
-from draftmark.model.training.reports import Block, BlockId
 from draftmark.model.training.row_encoding import EncodedRows
 from draftmark.model.training.tier_sums import TierSums
 

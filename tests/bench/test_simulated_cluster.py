@@ -1,0 +1,28 @@
+from draftmark.bench.simulated_cluster import group_shards, schedule_models
+from draftmark.controller.training_policy import JobKind, TrainingPolicy
+from draftmark.controller.view import Cut, ModelKind
+from draftmark.model.training.sizing import choose_limits, compute_budget_bytes
+from tests.model.model_helpers import SCHEMA
+
+
+def test_many_hosts_get_few_large_windows():
+    models = schedule_models(10**9, 500)
+    assert sum(model.rows.row_count for model in models) == 10**9
+    assert [model.rows.row_count for model in models if model.kind is not ModelKind.DELTA] == [7e8, 1e8, 1e8]
+
+
+def test_slow_table_on_many_hosts_is_trained_after_a_longer_delay():
+    def plan_jobs(age_s):
+        policy = TrainingPolicy(schedule_models(100_000, 500), Cut(age_s * 10**6), None, 8192, host_count=500)
+        return policy.plan_background([], {JobKind.FIRST_LEVEL})
+
+    assert not plan_jobs(124) and plan_jobs(125)
+
+
+def test_a_cover_of_the_replicas_trains_a_model_that_its_rows_can_afford():
+    groups = group_shards(SCHEMA, list(range(500)), 500, 10**8)
+    assert len(groups) < 220 and sorted(shard_id for group in groups for shard_id in group) == list(range(500))
+    max_bytes = compute_budget_bytes(SCHEMA, 10**8, is_settled=False)
+    few, many = (choose_limits(SCHEMA, 10**8, max_bytes, count, is_settled=False) for count in (8, len(groups)))
+    assert few.budget_bytes == max_bytes and many.budget_bytes < 10**8 * SCHEMA.raw_row_bytes / len(groups)
+    assert few.rounding_ratio < many.rounding_ratio and few.max_exact_total_bytes > many.max_exact_total_bytes
