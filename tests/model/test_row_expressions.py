@@ -94,6 +94,28 @@ def test_sum_of_an_input_narrows_the_interval_of_a_product(state):
     assert (high - low) / 2 < 0.005 * estimate
 
 
+def test_products_of_heavy_tails_cover_over_independent_tables():
+    misses, cell_count = [], 0
+    for seed in range(8):
+        random = np.random.default_rng(seed)
+        fares = random.lognormal(2.5, 0.6, ROW_COUNT) * (
+            1 + random.pareto(2.2, ROW_COUNT) * (random.random(ROW_COUNT) < 0.15)
+        )
+        columns = {
+            "site": random.integers(0, 12, ROW_COUNT),
+            "fare": fares,
+            "tip": fares * random.uniform(0, 0.3, ROW_COUNT),
+        }
+        table = ModelledTable("settled", columns, "site")
+        for grouping in ("", "GROUP BY site"):
+            aggregation = table.plan_query(
+                f"SELECT SUM(fare * fare), AVG(fare * (1 - tip / 100)) FROM events {grouping}"
+            )
+            own_misses, own_cell_count = list_misses(table.model_set, table.rows, aggregation)
+            misses, cell_count = misses + own_misses, cell_count + own_cell_count
+    assert len(misses) < 0.04 * cell_count
+
+
 @pytest.mark.parametrize(
     ("sql", "message"),
     [

@@ -4,7 +4,9 @@ The models answer the query without those conditions. The points give the ratio 
 counts or sums, which is the control variate.
 """
 
+from contextlib import suppress
 from functools import partial
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
@@ -30,6 +32,8 @@ from draftmark.model.query.point_expressions import (
     match_points,
 )
 from draftmark.model.query.point_measures import compute_noise_scale, index_listed_groups
+from draftmark.model.query.points import wrap_exact_values
+from draftmark.model.query.ratios import MIN_POINT_COUNT, Ratio, compute_typical_size
 from draftmark.model.query.table_index import TableIndex, build_exact_error
 from draftmark.query_budget import ByteScope, ModelForecast
 from draftmark.scan.predicates import collect_columns, list_conjuncts
@@ -39,9 +43,8 @@ from draftmark.sql.predicate_algebra import has_expressions
 from draftmark.sql.row_expressions import collect_expression_columns
 from draftmark.storage_types import StorageType
 
-_PSEUDO_POINT_COUNT = 3.0  # Unsampled points with a typical residual that each variance includes.
 _MIN_RESIDUAL_SHARE = 0.1  # Of a typical value, where the points have no residual and no condition can fail.
-_MIN_VALUE_COUNT = 10  # Fewer sampled values say too little about the size of the others.
+_EXTREME_POINT_COUNT = 16
 _MAX_SURVEYED_POINT_COUNT = 50_000
 _ROUNDING_SHARE = 1e-12
 _COUNT_ROWS = Measure("count")
@@ -58,12 +61,6 @@ def needs_points(predicate: Predicate, measure: Measure) -> bool:
 
 def uses_expressions(aggregation: Aggregation) -> bool:
     return has_expressions(aggregation.predicate) or any(needs_points(And(), each) for each in aggregation.measures)
-
-
-def _compute_typical_size(values: np.ndarray, variances: np.ndarray) -> float:
-    """Return the magnitude of the typical sampled point that the sum of squares comes from."""
-    squares = variances * values**2
-    return float((squares * np.abs(values)).sum() / (squares.sum() + 1e-300))
 
 
 class _SampledMeasure:
@@ -84,31 +81,29 @@ class _SampledMeasure:
         self._multiplicities = multiplicity * (self._counts.get_moment("highs", COUNT) > known_counts + 0.5)
 
     def estimate_groups(self) -> _Estimate:
-        points, (values, biases, is_counted) = self._points, self._evaluate_points()
-        has_value = np.array(
-            [
-                self._sum_by_group(each) > 0
-                for each in is_counted * [points.row_counts, points.certain_counts, points.row_counts]
-            ]
+        points, settings, (values, biases, is_counted) = (
+            self._points,
+            self._evaluation.settings,
+            self._evaluate_points(),
         )
-        has_value[POSSIBLE] |= self._multiplicities > 0
-        is_ambiguous, terms = is_counted[POSSIBLE] & ~is_counted[CERTAIN], values * is_counted[LIKELY]
-        value_size = self._measure_value_size(values)
-        is_selective = (
-            bool(self._condition.operands)
-            or any(self._has_nulls(name) for name in self._inputs)
-            or not is_counted.all()
-        )
-        if self._measure.function == "avg" and is_selective:
-            divisors, controls = is_counted[LIKELY].astype(np.float64), np.ones((3, 1))
+        terms, is_average = values * is_counted[LIKELY], self._measure.function == "avg"
+        is_selective = bool(self._condition.operands) or any(map(self._has_nulls, self._inputs)) or not is_counted.all()
+        if is_average and is_selective:
+            control, ratio = None, Ratio(points, terms, is_counted[LIKELY].astype(np.float64), self._multiplicities)
         else:
-            divisors, controls = self._choose_control(terms)
-        min_size = value_size * (1 if is_selective and self._measure.function != "avg" else _MIN_RESIDUAL_SHARE)
-        result = self._bound_ratio(
-            terms, divisors, controls, min_size, biases + is_ambiguous * self._bound_changes(values, terms, divisors)
-        )
+            control, ratio = self._choose_control(terms)
+        changes = values - ratio.by_group.take(points.groups) if is_average else values
+        biases = settings.widening * (biases + np.abs(changes) * (is_counted[POSSIBLE] & ~is_counted[CERTAIN]))
+        min_size = self._measure_value_size(values) * (1 if is_selective and not is_average else _MIN_RESIDUAL_SHARE)
+        max_size = self._find_extreme_residual(values, control, ratio.overall)
+        sample_size = self._evaluation.index.row_count / self._multiplicities.max(initial=1)
+        sizes = ratio.estimate_unsampled_sizes(min_size, max_size, sample_size)
+        result = ratio.bound_product(self._bound_control(control), sizes, biases, compute_noise_scale(settings))
+        counts = is_counted * [points.row_counts, points.certain_counts, points.row_counts]
+        has_value = np.array([self._sum_by_group(each) > 0 for each in counts])
+        has_value[POSSIBLE] |= self._multiplicities > 0
         if self._measure.function == "count":
-            result = result.clip(self._sum_by_group(points.certain_counts * is_counted[CERTAIN]), controls[2])
+            result = result.clip(self._sum_by_group(counts[CERTAIN]), self._counts.get_moment("highs", COUNT))
         else:
             magnitudes = self._sum_by_group(points.row_counts * np.abs(terms))
             rounding = _ROUNDING_SHARE * magnitudes * (magnitudes >= 2.0**53) * (self._measure.function == "sum")
@@ -142,8 +137,8 @@ class _SampledMeasure:
     def _measure_value_size(self, values: np.ndarray) -> float:
         if self._measure.function == "count":
             return 1.0
-        if np.count_nonzero(values * self._points.variances) >= _MIN_VALUE_COUNT or not self._multiplicities.any():
-            return _compute_typical_size(values, self._points.variances)
+        if np.count_nonzero(values * self._points.variances) >= MIN_POINT_COUNT or not self._multiplicities.any():
+            return compute_typical_size(values, self._points.variances)
         return max(float(np.abs(values).max(initial=0)), self._find_largest_value())
 
     def _find_largest_value(self) -> float:
@@ -155,74 +150,52 @@ class _SampledMeasure:
         points, _ = plan.collect_points(build_id_table([np.zeros(1, np.int64)], 1), sorted(self._inputs))
         indices = np.arange(0, len(points.groups), 1 + len(points.groups) // _MAX_SURVEYED_POINT_COUNT)
         values = evaluate_points(index, measure.expression, points, indices, needs_values=True).values
-        if np.count_nonzero(values) < _MIN_VALUE_COUNT:
-            raise build_exact_error(
-                f"the models retain fewer than {_MIN_VALUE_COUNT} nonzero values of this expression"
-            )
+        if np.count_nonzero(values) < MIN_POINT_COUNT:
+            raise build_exact_error(f"the models retain fewer than {MIN_POINT_COUNT} nonzero values of this expression")
         return float(np.abs(values).max())
 
-    def _bound_changes(self, values: np.ndarray, terms: np.ndarray, divisors: np.ndarray) -> np.ndarray:
-        """Return how much each point changes its group's sum, or the residuals of its average, by being counted."""
-        if self._measure.function != "avg":
-            return np.abs(values)
-        return np.abs(values - self._compute_ratios(terms, divisors).take(self._points.groups))
+    def _find_extreme_residual(self, values: np.ndarray, control: str | None, ratio: float) -> float:
+        """Return the largest residual of the largest points when one input, or each, moves to its known extreme."""
+        index, expression = self._evaluation.index, self._measure.expression
+        if self._measure.function == "count" or not (self._multiplicities.any() and len(values)):
+            return 0.0
+        names = [name for name in self._inputs if index.summaries[name].type is not StorageType.TEXT]
+        ranges = {name: self._plan.find_value_range(name, includes_exact_rows=False) for name in names}
+        if not expression:
+            return max(abs(value) for value in ranges[names[0]])
+        point_count, size = min(_EXTREME_POINT_COUNT, len(values)), 0.0
+        points = self._points.take(np.abs(values).argpartition(-point_count)[-point_count:])
+        for moved_names, end in product({tuple(names), *((name,) for name in names)}, range(2)):
+            columns = points.columns | {
+                name: wrap_exact_values(np.full(point_count, ranges[name][end])) for name in moved_names
+            }
+            with suppress(DraftmarkError):  # No row need have these values together.
+                terms = evaluate_points(
+                    index, expression, points._replace(columns=columns), np.arange(point_count), True
+                )
+                divisors = np.maximum(columns[control].means, 0) if control else 1
+                size = max(size, np.abs(terms.values - ratio * divisors).max())
+        return size
 
-    def _compute_ratios(self, terms: np.ndarray, divisors: np.ndarray) -> np.ndarray:
-        """A group without points gets the ratio of all groups."""
-        sums, totals = (self._sum_by_group(self._points.row_counts * each) for each in (terms, divisors))
-        return np.where(totals > 0, sums / totals, sums.sum() / (totals.sum() + 1e-300))
-
-    def _choose_control(self, terms: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        """Return the points' values of the count or input column that leaves the least variance, and its interval."""
-        evaluation, points, is_average = self._evaluation, self._points, self._measure.function == "avg"
-        candidates = {"": np.ones(len(terms))}
+    def _choose_control(self, terms: np.ndarray) -> tuple[str | None, Ratio]:
+        """Return the input column that leaves the least variance, or None for the count, and the ratio to it."""
+        points, index = self._points, self._evaluation.index
+        ratios: dict[str | None, Ratio] = {None: Ratio(points, terms, np.ones(len(terms)), self._multiplicities)}
         for name in sorted(self._inputs) if self._measure.function != "count" and self._multiplicities.any() else ():
-            summary = evaluation.index.summaries[name]
-            is_number = summary.type in (StorageType.BIGINT, StorageType.DOUBLE)
-            if is_number and summary.minimum >= 0 and self._plan.has_measure(name):
+            is_number = index.summaries[name].type in (StorageType.BIGINT, StorageType.DOUBLE)
+            if is_number and index.summaries[name].minimum >= 0 and self._plan.has_measure(name):
                 values = np.maximum(points.columns[name].means, 0)
                 if values.any() and not terms[values == 0].any():
-                    candidates[name] = values
+                    ratios[name] = Ratio(points, terms, values, self._multiplicities)
+        return min(ratios.items(), key=lambda item: item[1].sum_variances())
 
-        def compute_variance(name: str) -> float:
-            ratios = self._compute_ratios(terms, candidates[name])
-            return (points.variances * (terms - ratios.take(points.groups) * candidates[name]) ** 2).sum()
-
-        if name := min(candidates, key=compute_variance) if len(candidates) > 1 else "":
-            sums = evaluation.sum_column(self._measure.filter, name)
-            return candidates[name], sums.bound_aggregate(
-                AVG_AGGREGATE if is_average else SUM_AGGREGATE, evaluation.settings
-            )
-        return candidates[name], np.ones((3, 1)) if is_average else self._counts.bound_aggregate(
-            COUNT_AGGREGATE, evaluation.settings
-        )
-
-    def _bound_ratio(
-        self, terms: np.ndarray, divisors: np.ndarray, controls: np.ndarray, min_size: float, biases: np.ndarray
-    ) -> np.ndarray:
-        """Return the interval of `controls` times the ratio of the sums of `terms` and `divisors`."""
-        points, multiplicities, settings = self._points, self._multiplicities, self._evaluation.settings
-        ratios = self._compute_ratios(terms, divisors)
-        residuals = terms - ratios.take(points.groups) * divisors
-        # Within a group of few points the residuals are too small, so the deviations from the overall ratio count too.
-        overall_ratio = points.sum_rows(terms) / (points.sum_rows(divisors) + 1e-300)
-        size = max(_compute_typical_size(terms - overall_ratio * divisors, points.variances), min_size)
-        variances = (
-            self._sum_by_group(points.variances * (residuals**2 + biases**2))
-            + _PSEUDO_POINT_COUNT * (multiplicities * size) ** 2
-        )
-        mean_divisor = points.sum_rows(divisors) / (points.sum_rows(divisors > 0) + 1e-300) or 1.0
-        totals = np.maximum(self._sum_by_group(points.row_counts * divisors), multiplicities * mean_divisor) + 1e-300
-        is_sparse = totals < _MIN_VALUE_COUNT * multiplicities * mean_divisor
-        noise = (
-            np.where(is_sparse, controls[2], controls[0]) * compute_noise_scale(settings) * np.sqrt(variances) / totals
-        )
-        bias = controls[2] * settings.widening * self._sum_by_group(points.row_counts * biases) / totals
-        estimates = ratios * controls[0]
-        below, above = np.sort(ratios * controls[1:], 0) - estimates
-        return np.array(
-            [estimates, estimates - np.hypot(noise, below) - bias, estimates + np.hypot(noise, above) + bias]
-        )
+    def _bound_control(self, name: str | None) -> np.ndarray:
+        """Return [(estimate, low, high), group] of the models' aggregate that the ratio multiplies."""
+        settings, is_average = self._evaluation.settings, self._measure.function == "avg"
+        if name is None:
+            return np.ones((3, 1)) if is_average else self._counts.bound_aggregate(COUNT_AGGREGATE, settings)
+        sums = self._evaluation.sum_column(self._measure.filter, name)
+        return sums.bound_aggregate(AVG_AGGREGATE if is_average else SUM_AGGREGATE, settings)
 
 
 @np.errstate(all="ignore")  # A result that is not finite is refused.
@@ -248,9 +221,11 @@ def _convert_estimate(index: TableIndex, measure: Measure, estimate: _Estimate) 
         result = result.astype(np.int64)
     if measure.function == "count":
         return Interval(*map(pa.array, result))
-    is_null = ~has_value[POSSIBLE if measure.function == "sum" or has_value[LIKELY].any() else LIKELY]
-    low, high = (pa.array(values, mask=~has_value[POSSIBLE]) for values in result[1:])
-    return Interval(pa.array(result[0], mask=is_null), low, high, has_value[POSSIBLE] & ~has_value[CERTAIN])
+    may_be_null = has_value[POSSIBLE] & ~has_value[CERTAIN]
+    has_estimate = has_value[LIKELY] | (has_value[POSSIBLE] & (result[0] != 0))
+    has_bounds = has_value[POSSIBLE] & ~(may_be_null & has_estimate & (result[1] == result[2]))
+    low, high = (pa.array(values, mask=~has_bounds) for values in result[1:])
+    return Interval(pa.array(result[0], mask=~has_estimate), low, high, may_be_null)
 
 
 def estimate_with_expressions(index: TableIndex, aggregation: Aggregation, settings: Settings) -> GroupEstimates:

@@ -84,9 +84,10 @@ class FilterPlan:
     def list_exact_ids(self) -> list[np.ndarray]:
         return [ids for plan in self.exact_deltas for _, _, ids, _ in plan.matches]
 
-    def find_value_range(self, name: str) -> tuple[float, float]:
+    def find_value_range(self, name: str, includes_exact_rows: bool = True) -> tuple[float, float]:
         """Return limits on the matching values of a numeric or timestamp column, or (0, 0) if there are none."""
-        plans: list[WindowPlan | DeltaPlan] = [*self.windows, *self.deltas]
+        deltas = [plan for plan in self.deltas if includes_exact_rows or not plan.run.is_exact]
+        plans: list[WindowPlan | DeltaPlan] = [*self.windows, *deltas]
         ranges = [pair for plan in plans for pair in (plan.restriction.get_values(name) & ALL_NUMBERS).ranges]
         if not ranges:
             return 0.0, 0.0

@@ -1,0 +1,67 @@
+"""The design-based interval of each group's ratio of two sums over points, times an independent estimate."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from draftmark.model.query.points import Points
+
+MIN_POINT_COUNT = 10  # Fewer sampled values say too little about the size of the others.
+
+_PSEUDO_POINT_COUNT = 3.0  # Unsampled points that each variance includes.
+_TINY = 1e-300
+
+
+def compute_typical_size(values: np.ndarray, variances: np.ndarray) -> float:
+    """Return the magnitude of the typical sampled point that the sum of squares comes from."""
+    squares = variances * values**2
+    return float((squares * np.abs(values)).sum() / (squares.sum() + _TINY))
+
+
+@dataclass
+class Ratio:
+    points: Points
+    terms: np.ndarray  # [point]
+    divisors: np.ndarray  # [point], not negative.
+    multiplicities: np.ndarray  # [group]: the most rows that one point stands for; 0 if all rows are points.
+
+    def __post_init__(self) -> None:
+        sums, self._totals = (self._sum_by_group(self.points.row_counts * each) for each in (self.terms, self.divisors))
+        self.overall = sums.sum() / (self._totals.sum() + _TINY)
+        self.by_group = np.where(self._totals > 0, sums / self._totals, self.overall)
+        self._residuals = self.terms - self.by_group.take(self.points.groups) * self.divisors
+
+    def sum_variances(self) -> float:
+        return (self.points.variances * self._residuals**2).sum()
+
+    def estimate_unsampled_sizes(self, min_size: float, max_size: float, sample_size: float) -> np.ndarray:
+        """Return the residual of each group's unsampled points. `max_size` is that of the table's most extreme row.
+
+        In a power-law tail, the rows past the largest of all `sample_size` points have about the geometric mean of that
+        point and the extreme. A group with fewer points reaches less far into the tail.
+        """
+        size = max(compute_typical_size(self.terms - self.overall * self.divisors, self.points.variances), min_size)
+        point_counts = self._sum_by_group(self.points.variances > 0)
+        exponents = np.minimum(np.log(point_counts + 2) / np.log(sample_size + 2), 1) / 2
+        return size * max(max_size / (size + _TINY), 1) ** exponents
+
+    def bound_product(
+        self, controls: np.ndarray, unsampled_sizes: np.ndarray, biases: np.ndarray, noise_scale: float
+    ) -> np.ndarray:
+        """Return [(estimate, low, high), group] of the ratio times `controls`, which have that shape."""
+        points, multiplicities = self.points, self.multiplicities
+        variances = self._sum_by_group(points.variances * (self._residuals**2 + biases**2))
+        variances += _PSEUDO_POINT_COUNT * (multiplicities * unsampled_sizes) ** 2
+        point_totals = multiplicities * (
+            points.sum_rows(self.divisors) / (points.sum_rows(self.divisors > 0) + _TINY) or 1
+        )
+        totals = np.maximum(self._totals, point_totals) + _TINY
+        factors = np.where(totals < MIN_POINT_COUNT * point_totals, controls[2], controls[0]) / totals
+        noise = np.where(factors > 0, factors, 1) * noise_scale * np.sqrt(variances)
+        bias = controls[2] * self._sum_by_group(points.row_counts * biases) / totals
+        estimates = self.by_group * controls[0]
+        below, above = np.hypot(noise, np.sort(self.by_group * controls[1:], 0) - estimates) + bias
+        return np.array([estimates, estimates - below, estimates + above])
+
+    def _sum_by_group(self, addends: np.ndarray) -> np.ndarray:
+        return np.bincount(self.points.groups, addends, len(self.multiplicities)).astype(np.float64)
