@@ -49,7 +49,7 @@ def test_a_row_does_not_depend_on_its_batch(generator):
     assert generator.generate_rows(indices).to_pylist() == expected
 
 
-@pytest.mark.parametrize("name", ["freight", "payments", "wide", "shipments_2", "attack_cycles"])
+@pytest.mark.parametrize("name", ["freight", "payments", "wide", "shipments_2", "ad_bids", "attack_cycles"])
 def test_seed_determines_the_rows_and_time_continues_past_the_data_set(name):
     first, same, other = (create_generator(name, seed, 1000) for seed in (1, 1, 2))
     assert first.generate_batch(0, 100) == same.generate_batch(0, 100) != other.generate_batch(0, 100)

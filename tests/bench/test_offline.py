@@ -41,7 +41,9 @@ def test_truths_of_prefixes_count_only_their_rows(monkeypatch):
     assert [item["row_count"][0].as_py() for item in truths] == row_counts
 
 
-@pytest.mark.parametrize(("name", "statement_count"), [("shipments_2", 82), ("lineitem", 4), ("flights", 9)])
+@pytest.mark.parametrize(
+    ("name", "statement_count"), [("shipments_2", 82), ("ad_bids", 58), ("lineitem", 4), ("flights", 9)]
+)
 def test_duckdb_answers_to_own_statements_score_as_exact(name, statement_count):
     generator, queries = create_generator(name, 1, 20_000), read_own_statements(name, name)
     assert len(queries) == statement_count

@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from draftmark.bench.ad_bids import AdBidGenerator
 from draftmark.bench.attack_tables import ATTACK_TABLES
 from draftmark.bench.flights import create_flights_generator
 from draftmark.bench.freight import FreightGenerator, ManyToManyGenerator
@@ -27,6 +28,7 @@ GENERATORS: dict[str, Callable[[int, int], RowGenerator]] = {
     "wide": WideGenerator,
     "many_to_many": ManyToManyGenerator,
     **{name: partial(ShipmentGenerator, name, columns) for name, columns in SHIPMENT_GROUP_COLUMNS.items()},
+    "ad_bids": AdBidGenerator,
     "lineitem": create_lineitem_generator,
     "flights": create_flights_generator,
     **{name: partial(table.create_generator, name) for name, table in ATTACK_TABLES.items()},

@@ -15,6 +15,7 @@ from draftmark.bench.written_query import read_queries
 OWN_MIX = "own"
 _STATEMENT_FILES = {
     **dict.fromkeys(SHIPMENT_GROUP_COLUMNS, "shipments.sql"),
+    "ad_bids": "ad_bids.sql",
     "lineitem": "lineitem.sql",
     "flights": "flights.sql",
 }

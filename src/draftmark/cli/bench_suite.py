@@ -20,7 +20,7 @@ from draftmark.bench.target import Target
 from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY
 from draftmark.cli.bench_options import POSITIVE_INTEGER, Count, Report, output_report, pass_target
 
-_WIDE_TABLES = ("wide", *SHIPMENT_GROUP_COLUMNS)
+_WIDE_TABLES = ("wide", "ad_bids", *SHIPMENT_GROUP_COLUMNS)
 _WIDE_ROW_SHARE = 0.4
 _MAX_ATTACK_ROW_COUNT = 2_000_000
 
@@ -35,9 +35,7 @@ def _match_tables(context: click.Context, parameter: click.Parameter, patterns: 
 @click.command("suite")
 @click.option("--table", "tables", multiple=True, default=["*"], callback=_match_tables, help="A name or a glob.")
 @click.option("--rows", "row_count", type=Count(10_000), default="5e7")
-@click.option(
-    "--wide-rows", "wide_row_count", type=Count(10_000), help="Of wide and shipments. [default: 40% of --rows]"
-)
+@click.option("--wide-rows", "wide_row_count", type=Count(10_000), help="Of the wide tables. [default: 40% of --rows]")
 @click.option("--attack-rows", "attack_row_count", type=Count(10_000), help="[default: --rows, at most 2e6]")
 @click.option("--seed", "seeds", type=click.IntRange(0, 2**31), multiple=True, default=[1, 2, 3])
 @click.option(
