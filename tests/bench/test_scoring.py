@@ -52,6 +52,13 @@ def test_coverage_error_and_width():
     assert (cells["a"]["relative_error"], cells["a"]["half_width"]) == pytest.approx((0.01, 0.015))
 
 
+@pytest.mark.parametrize(("value_type", "is_covered"), [(pa.float32(), True), (pa.float64(), False)])
+def test_only_a_real_sum_may_differ_by_float32_rounding(value_type, is_covered):
+    truth = pa.table(TRUTH[:1].to_pydict() | {"sum_0": [100.000003], "negative_sum_0": [0.0]})
+    answer = pa.table({"key_0": ["a"], "value_0": pa.array([100], value_type)})
+    assert score_answer(0, build_query(SUM), 0.95, answer, truth)["is_covered"].to_pylist() == [is_covered]
+
+
 def test_a_missing_group_is_a_miss_even_if_its_sum_is_null():
     cells = score_intervals(SUM, {"a": (100, 90, 110)})
     for key in "bc":

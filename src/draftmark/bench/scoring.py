@@ -14,6 +14,7 @@ _LARGE_GROUP_ROW_COUNT = 10_000
 _GROSS_HALF_WIDTH_COUNT = 3
 # Float sums differ with the order of addition. The tolerance is relative to the sum of magnitudes.
 _ROUNDING_TOLERANCE = 1e-9
+_REAL_TOLERANCE = 2.0**-23  # SUM of a REAL column is rounded to float32, but is a double in DuckDB.
 
 Columns = dict[str, np.ndarray]
 
@@ -50,7 +51,8 @@ def score_answer(
     for aggregate, (_, low, _) in zip(query.aggregates, intervals, strict=True):
         is_proven |= (aggregate.function == "count") & (low > 0)
     groups["is_wrongly_marked"] = groups["is_marked"] & (groups["is_large_group"] | is_proven)
-    parts = [groups | _score_aggregate(query, *item, statistics, groups) for item in enumerate(intervals)]
+    tolerance = _REAL_TOLERANCE if answer and pa.float32() in answer.schema.types else _ROUNDING_TOLERANCE
+    parts = [groups | _score_aggregate(query, *item, statistics, groups, tolerance) for item in enumerate(intervals)]
     cells = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
     indices, cell_counts = _sample_strata(cells, max_stratum_size)
     cells = {name: values[indices] for name, values in cells.items()}
@@ -106,7 +108,9 @@ def _find_absent_groups(query: Query, keys: pa.ChunkedArray, truth: pa.Table, is
     return absent["key"]
 
 
-def _score_aggregate(query: Query, index: int, interval: np.ndarray, statistics: pa.Table, groups: Columns) -> Columns:
+def _score_aggregate(
+    query: Query, index: int, interval: np.ndarray, statistics: pa.Table, groups: Columns, relative_tolerance: float
+) -> Columns:
     function = query.aggregates[index].function
     expected, magnitude, row_counts = compute_true_values(query, index, statistics)
     estimate, low, high = interval
@@ -117,7 +121,7 @@ def _score_aggregate(query: Query, index: int, interval: np.ndarray, statistics:
     is_unanswered = is_absent | (is_null & ~is_undefined & ((magnitude > 0) | (function != "sum")))
     low = np.where(is_null, 0, np.where(np.isnan(low), -np.inf, low))
     high = np.where(is_null, 0, np.where(np.isnan(high), np.inf, high))
-    tolerance = _ROUNDING_TOLERANCE * magnitude
+    tolerance = relative_tolerance * magnitude
     error = np.where(is_unanswered, np.inf, np.abs(np.where(np.isnan(estimate), 0, estimate) - expected))
     error = np.where(error <= tolerance, 0, error)
     half_width = np.where(is_unanswered, np.inf, (high - low) / 2)
