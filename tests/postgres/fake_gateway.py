@@ -58,10 +58,10 @@ class FakeGateway:
     async def refresh_user(self, user):
         return user
 
-    async def list_tables(self):
+    async def list_tables(self, user):
         return [SHIPMENTS, TableSchema("Mixed Case", (Column("seen at", ColumnType.TIMESTAMP, True),), "2")]
 
-    async def describe_statement(self, sql, time_zone):
+    async def describe_statement(self, sql, time_zone, user):
         return self.answer.table.schema, self.answer.bound_indices
 
     async def execute_statement(self, request, user):

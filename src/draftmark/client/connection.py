@@ -28,7 +28,8 @@ DEFAULT_PARALLELISM = 4
 _ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 _QUERY_HEADERS = {"Accept": _ARROW_CONTENT_TYPE, "Content-Type": "application/json"}
 _DDL_PATTERN = re.compile(
-    r"(?:\s|--[^\n]*\n|/\*.*?\*/)*+(create|drop|alter|optimize|delete|truncate)\b", re.IGNORECASE | re.DOTALL
+    r"(?:\s|--[^\n]*\n|/\*.*?\*/)*+(create|drop|alter|optimize|delete|truncate|grant|revoke)\b",
+    re.IGNORECASE | re.DOTALL,
 )
 _RESPONSE_TIMEOUT_S = 15.0
 _INSERT_RESPONSE_TIMEOUT_S = 45.0

@@ -9,12 +9,12 @@ from typing import Annotated, Any, Literal, Protocol
 import msgspec
 import pyarrow as pa
 
+from draftmark.access import Grants, Privilege, Role
 from draftmark.schema import TableSchema
 
 MAX_TIMEOUT_MS = 7 * 86_400_000
 DEFAULT_MAX_ERROR = 0.02
 
-Role = Literal["reader", "writer", "admin"]
 AnswerStatus = Literal["complete", "stale", "partial"]
 ScramCredentials = tuple[bytes, bytes, bytes, int]
 
@@ -74,6 +74,7 @@ class User:
     answer_columns: bool = True
     user_id: bytes = b""
     password_salt: bytes = b""  # Identifies the password that it presented.
+    grants: Grants = frozenset()
 
 
 class Gateway(Protocol):
@@ -91,13 +92,15 @@ class Gateway(Protocol):
         """Return the user of a session with its current role, or raise UNAUTHENTICATED if it was dropped."""
         ...
 
-    async def list_tables(self) -> list[TableSchema]:
-        """Return the public definitions."""
+    async def list_tables(self, user: User) -> list[TableSchema]:
+        """Return the public definitions of the tables that `user` may see."""
         ...
 
-    async def get_table(self, name: str) -> TableSchema: ...
+    async def get_table(self, name: str, user: User, privilege: Privilege | None = None) -> TableSchema:
+        """Return the table if `user` has `privilege` on it, or with None any privilege."""
+        ...
 
-    async def describe_statement(self, sql: str, time_zone: str) -> tuple[pa.Schema, tuple[int, ...]]:
+    async def describe_statement(self, sql: str, time_zone: str, user: User) -> tuple[pa.Schema, tuple[int, ...]]:
         """Return the result schema and `bound_indices` of a statement without executing it."""
         ...
 

@@ -6,9 +6,9 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from draftmark.access import Role
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.api import Role
 from draftmark.gateway.catalog import LEASE_S, USERS_PREFIX, Catalog
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
 from draftmark.sql.statements import (
@@ -16,6 +16,7 @@ from draftmark.sql.statements import (
     AlterTable,
     AlterUser,
     CatalogStatement,
+    ChangeGrants,
     CreateTable,
     CreateUser,
     DropColumn,
@@ -47,6 +48,8 @@ _COMMANDS: dict[type, tuple[str, Role]] = {
 
 def describe_command(statement: CatalogStatement) -> tuple[str, Role]:
     """Return the command tag and the required role. Only an admin may discard data."""
+    if isinstance(statement, ChangeGrants):
+        return statement.command, "admin"
     command, role = _COMMANDS[type(statement)]
     return command, "admin" if isinstance(statement, SetTableOptions) and "retention" in statement.options else role
 
@@ -55,6 +58,8 @@ async def change_catalog(catalog: Catalog, statement: CatalogStatement, timeout_
     """Return once `statement` is in effect on every gateway."""
     if isinstance(statement, CreateTable | DropTable | AlterTable):
         await catalog.commit_change(partial(_plan_table_writes, catalog, statement), timeout_s)
+    elif isinstance(statement, ChangeGrants):
+        await catalog.commit_change(partial(_plan_grant_writes, catalog, statement), timeout_s)
     else:
         await catalog.commit_change(partial(_plan_user_writes, catalog, statement), timeout_s)
     if not isinstance(statement, CreateTable):
@@ -105,4 +110,25 @@ def _plan_user_writes(catalog: Catalog, statement: CreateUser | AlterUser | Drop
         user = replace(user, credentials=create_credentials(statement.password))
     if statement.answer_columns is not None:
         user = replace(user, answer_columns=statement.answer_columns)
-    return {key: encode_record(replace(user, role=statement.role or user.role))}
+    if statement.role not in (None, user.role):
+        user = replace(user, role=statement.role, grants=frozenset())
+    return {key: encode_record(user)}
+
+
+def _plan_grant_writes(catalog: Catalog, statement: ChangeGrants) -> dict[str, bytes]:
+    for name in statement.table_names:
+        if name not in catalog.tables:
+            raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{name}" does not exist')
+    changed = {(catalog.tables[name].table_id, each) for name in statement.table_names for each in statement.privileges}
+    table_ids = {schema.table_id for schema in catalog.tables.values()}
+    writes = {}
+    for name in statement.user_names:
+        if (user := catalog.users.get(name)) is None:
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f'user "{name}" does not exist')
+        if user.role != "restricted":
+            message = f'{statement.command} applies to the role restricted, and user "{name}" has the role {user.role}'
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+        grants = user.grants | changed if statement.command == "GRANT" else user.grants - changed
+        grants = frozenset(grant for grant in grants if grant[0] in table_ids)
+        writes[USERS_PREFIX + name] = encode_record(replace(user, grants=grants))
+    return writes

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -12,11 +12,12 @@ from typing import Any
 import pyarrow as pa
 from msgspec.structs import replace
 
+from draftmark.access import Privilege, Role
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor, ResultT
-from draftmark.gateway.admission import CapacityLimit, QueryAdmission
-from draftmark.gateway.api import InsertResult, QueryRequest, QueryResult, Role, ScramCredentials, User
+from draftmark.gateway.admission import CapacityLimit, QueryAdmission, Reservation
+from draftmark.gateway.api import InsertResult, QueryRequest, QueryResult, ScramCredentials, User
 from draftmark.gateway.auditor import Auditor
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog, describe_command
@@ -33,6 +34,7 @@ from draftmark.gateway.queries import (
     get_timeout_s,
     label_result,
 )
+from draftmark.gateway.query_log import QUERIES_SCHEMA, QueryLog
 from draftmark.gateway.refinement import Refiner
 from draftmark.gateway.scan_planner import ScanPlanner
 from draftmark.gateway.scanner import ShardScanner
@@ -40,7 +42,14 @@ from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import SharedReads
 from draftmark.gateway.sources import Engines
 from draftmark.gateway.statistics_cache import StatisticsCache
-from draftmark.gateway.users import require_role, update_user
+from draftmark.gateway.users import (
+    USERS_SCHEMA,
+    can_see_table,
+    describe_users,
+    require_privilege,
+    require_role,
+    update_user,
+)
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
 from draftmark.gateway.warmup import warm_up_models
 from draftmark.heap import trim_heap_periodically
@@ -58,6 +67,7 @@ from draftmark.sql.statements import (
     OptimizeTable,
     Select,
     SetTableOptions,
+    Show,
     Statement,
     TruncateTable,
 )
@@ -87,6 +97,7 @@ class GatewayService:
         self._admission = QueryAdmission(shared_reads.view)
         self._statement_limit = CapacityLimit(MAX_STATEMENT_COUNT, "statements in progress")
         self._health = HealthMonitor(context)
+        self._query_log = QueryLog(context)
         scanner = ShardScanner(context, self._shard_client)
         planner = ScanPlanner(scanner, self._writer, StatisticsCache(context, self._shard_client))
         refiner = Refiner(planner, self._admission, self.metrics)
@@ -115,6 +126,7 @@ class GatewayService:
                 auditor.run_audits,
                 self._health.run_samples,
                 self._health.members.run_checks,
+                self._query_log.run_flushes,
                 trim_heap_periodically,
             ):
                 stack.callback(group.create_task(run()).cancel)
@@ -138,19 +150,22 @@ class GatewayService:
     async def refresh_user(self, user: User) -> User:
         return update_user(user, await self._catalog.find_user_by_name(user.name, MIN_COORDINATOR_TIMEOUT_S))
 
-    async def list_tables(self) -> list[TableSchema]:
+    async def list_tables(self, user: User) -> list[TableSchema]:
         await self._catalog.refresh(_CATALOG_TIMEOUT_S)
-        return [schema.to_public() for schema in self._catalog.tables.values()]
+        user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)
+        return [schema.to_public() for schema in self._catalog.tables.values() if can_see_table(user, schema.table_id)]
 
-    async def get_table(self, name: str) -> TableSchema:
-        return await self._catalog.get_table(name, _CATALOG_TIMEOUT_S)
+    async def get_table(self, name: str, user: User, privilege: Privilege | None = None) -> TableSchema:
+        return (await self._get_tables([name], user, privilege, _CATALOG_TIMEOUT_S))[0]
 
-    async def describe_statement(self, sql: str, time_zone: str) -> tuple[pa.Schema, tuple[int, ...]]:
+    async def describe_statement(self, sql: str, time_zone: str, user: User) -> tuple[pa.Schema, tuple[int, ...]]:
         statement = await _parse_statement(sql)
         if isinstance(statement, Select):
             plan_query = partial(_plan_select, statement, QueryRequest(sql, time_zone=time_zone), datetime.now(UTC))
-            plan = await self._choose_main_table(statement, _CATALOG_TIMEOUT_S, plan_query)
+            plan = await self._choose_main_table(statement, user, _CATALOG_TIMEOUT_S, plan_query)
             return plan.result_schema, tuple(plan.bound_indices)
+        if isinstance(statement, Show):
+            return USERS_SCHEMA if statement.subject == "users" else QUERIES_SCHEMA, ()
         return EXPLAIN_SCHEMA if isinstance(statement, Explain) else pa.schema([]), ()
 
     async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult:
@@ -168,31 +183,49 @@ class GatewayService:
             if not isinstance(statement, Select | Explain):
                 backlog_entry.release()
                 return await self._execute_command(statement, request, user)
-            is_slow_allowed = request.mode == "exact" or request.min_watermark is not None
-            timeout_s = get_timeout_s(request, _CATALOG_TIMEOUT_S if is_slow_allowed else 0)
-            timeout_s = max(timeout_s, MIN_COORDINATOR_TIMEOUT_S)
-            await self._authorize_user(user, "reader", timeout_s)
-            select = statement.select if isinstance(statement, Explain) else statement
-            now = request.now or datetime.now(UTC)
+            outcome: QueryResult | str = "canceled"
+            try:
+                outcome = result = await self._answer_query(statement, request, user, arrival_time, backlog_entry)
+                return result
+            except Exception as error:
+                outcome = error.code if isinstance(error, DraftmarkError) else ErrorCode.INTERNAL
+                raise
+            finally:
+                self._query_log.record_query(user, request, time.monotonic() - arrival_time, outcome)
 
-            async def run_query(schemas: list[TableSchema]) -> QueryResult:
-                plan, (schema, *others) = await _plan_select(select, request, now, schemas), schemas or [NO_TABLE]
-                clock_value = now if plan.reads_clock else None
-                query = PlannedQuery(request, schema, plan, arrival_time, backlog_entry, clock_value, tuple(others))
-                try:
-                    if isinstance(statement, Explain):
-                        return await self._query_runner.explain_query(query)
-                    return await self._query_runner.run_query(query)
-                except DraftmarkError as error:
-                    raise schema.translate_error(error) from None
+    async def _answer_query(
+        self,
+        statement: Select | Explain,
+        request: QueryRequest,
+        user: User,
+        arrival_time: float,
+        backlog_entry: Reservation,
+    ) -> QueryResult:
+        is_slow_allowed = request.mode == "exact" or request.min_watermark is not None
+        timeout_s = get_timeout_s(request, _CATALOG_TIMEOUT_S if is_slow_allowed else 0)
+        timeout_s = max(timeout_s, MIN_COORDINATOR_TIMEOUT_S)
+        select = statement.select if isinstance(statement, Explain) else statement
+        now = request.now or datetime.now(UTC)
 
-            return await self._choose_main_table(select, timeout_s, run_query)
+        async def run_query(schemas: list[TableSchema]) -> QueryResult:
+            plan, (schema, *others) = await _plan_select(select, request, now, schemas), schemas or [NO_TABLE]
+            clock_value = now if plan.reads_clock else None
+            query = PlannedQuery(request, schema, plan, arrival_time, backlog_entry, clock_value, tuple(others))
+            try:
+                if isinstance(statement, Explain):
+                    return await self._query_runner.explain_query(query)
+                return await self._query_runner.run_query(query)
+            except DraftmarkError as error:
+                raise schema.translate_error(error) from None
+
+        return await self._choose_main_table(select, user, timeout_s, run_query)
 
     async def insert_rows(
         self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User
     ) -> InsertResult:
         with self._count_errors(), self.metrics.insert_seconds.time():
-            await self._authorize_user(user, "writer", _CATALOG_TIMEOUT_S)
+            user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)
+            require_privilege(user, "INSERT", schema.name, schema.table_id)
             schema = replace(schema, truncated_tick=self._catalog.get_current_schema(schema).truncated_tick)
             self._view_cache.latest_view.check_backlog(schema)
             first_tick, last_tick = await self._writer.write_batch(
@@ -266,16 +299,30 @@ class GatewayService:
             "coverage": self._engines.auditor.get_coverage(schema),
         }
 
-    async def _authorize_user(self, user: User, role: Role, timeout_s: float) -> None:
-        """Check the user's current role, since a connection can outlive ALTER USER and DROP USER."""
+    async def _authorize_user(self, user: User, role: Role, timeout_s: float) -> User:
+        """Check `role` and return the user's current rights, since a connection can outlive a change to them."""
         await self._catalog.ensure_lease(timeout_s)
-        require_role(update_user(user, self._catalog.users.get(user.name)), role)
+        user = update_user(user, self._catalog.users.get(user.name))
+        require_role(user, role)
+        return user
+
+    async def _get_tables(
+        self, names: Iterable[str], user: User, privilege: Privilege | None, timeout_s: float
+    ) -> list[TableSchema]:
+        """Every request that the role restricted may make resolves its table names here."""
+        user = await self._authorize_user(user, "restricted", timeout_s)
+        schemas = []
+        for name in names:
+            schema = self._catalog.tables.get(name)
+            require_privilege(user, privilege, name, schema.table_id if schema else "")
+            schemas.append(schema or await self._catalog.get_table(name, timeout_s))
+        return schemas
 
     async def _choose_main_table(
-        self, select: Select, timeout_s: float, run: Callable[[list[TableSchema]], Awaitable[ResultT]]
+        self, select: Select, user: User, timeout_s: float, run: Callable[[list[TableSchema]], Awaitable[ResultT]]
     ) -> ResultT:
         """Call `run` with the query's tables, the largest first. If it refuses, try each other table as the first."""
-        schemas = [await self._catalog.get_table(name, timeout_s) for name in select.query.table_names]
+        schemas = await self._get_tables(select.query.table_names, user, "SELECT", timeout_s)
         if len(schemas) <= 1:
             return await run(schemas)
         schemas.sort(key=self._view_cache.latest_view.count_rows, reverse=True)
@@ -293,7 +340,7 @@ class GatewayService:
 
     async def _execute_command(
         self,
-        statement: CatalogStatement | DeleteRows | TruncateTable | OptimizeTable,
+        statement: CatalogStatement | DeleteRows | TruncateTable | OptimizeTable | Show,
         request: QueryRequest,
         user: User,
     ) -> QueryResult:
@@ -309,7 +356,11 @@ class GatewayService:
             schemas = [await self._catalog.get_table(name, timeout_s) for name in names]
             plan = await _plan_select(select, replace(request, mode="exact"), request.now or datetime.now(UTC), schemas)
             return await self._deleter.delete_rows(schemas, plan, request, deadline)
-        if isinstance(statement, OptimizeTable):
+        rows = pa.table({})
+        if isinstance(statement, Show):
+            command = "SHOW"
+            rows = await self._list_subject(statement, await self._authorize_user(user, "restricted", timeout_s))
+        elif isinstance(statement, OptimizeTable):
             command = "OPTIMIZE"
             await self._authorize_user(user, "writer", timeout_s)
             schema = await self._catalog.get_table(statement.table_name, timeout_s)
@@ -322,7 +373,13 @@ class GatewayService:
                 with suppress(DraftmarkError):  # The statement is committed; this only lets the status show its effect.
                     await self._view_cache.acquire_current_view(_CATALOG_TIMEOUT_S)
         view = await self._view_cache.acquire_view(0, max(timeout_s, _CATALOG_TIMEOUT_S))
-        return label_result(pa.table({}), request, view, command)
+        return label_result(rows, request, view, command)
+
+    async def _list_subject(self, statement: Show, user: User) -> pa.Table:
+        if statement.subject == "queries":
+            return await self._query_log.list_queries(user)
+        records = self._catalog.users.values() if user.role == "admin" else [self._catalog.users[user.name]]
+        return await asyncio.to_thread(describe_users, records, self._catalog.tables.values())
 
     @contextmanager
     def _count_errors(self) -> Iterator[None]:

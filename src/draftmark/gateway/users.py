@@ -1,19 +1,22 @@
 """Users, their roles and their credentials. Only SCRAM-SHA-256 verifiers are stored, never passwords."""
 
 import hmac
+from collections.abc import Iterable
 from dataclasses import replace
-from typing import get_args
 
 import msgspec
+import pyarrow as pa
 from scramp import ScramException, ScramMechanism
 
+from draftmark.access import PRIVILEGES, ROLES, Grants, Privilege, Role
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.api import Role, ScramCredentials, User
+from draftmark.gateway.api import ScramCredentials, User
+from draftmark.schema import TableSchema
 
 ADMIN_USER_NAME = "draftmark"
 SCRAM_ITERATION_COUNT = 4096
+USERS_SCHEMA = pa.schema(dict.fromkeys(("user_name", "role", "grants"), pa.string()))
 
-_ROLES = get_args(Role)
 _MECHANISM = ScramMechanism("SCRAM-SHA-256")
 
 
@@ -23,13 +26,14 @@ class UserRecord(msgspec.Struct, frozen=True):
     credentials: ScramCredentials
     answer_columns: bool = True
     user_id: bytes = b""  # The random salt of the user's first password. The cluster token's user has none.
+    grants: Grants = frozenset()  # Empty unless `role` is restricted.
 
     def __post_init__(self) -> None:
         if not self.user_id and self.name != ADMIN_USER_NAME:
             msgspec.structs.force_setattr(self, "user_id", self.credentials[0])
 
     def to_user(self) -> User:
-        return User(self.name, self.role, self.answer_columns, self.user_id, self.credentials[0])
+        return User(self.name, self.role, self.answer_columns, self.user_id, self.credentials[0], self.grants)
 
     def verify_password(self, password: str) -> bool:
         """Compare `password` with the verifier. This takes about a millisecond, so callers cache successes."""
@@ -48,18 +52,45 @@ def create_credentials(password: str) -> ScramCredentials:
 
 
 def update_user(user: User, record: UserRecord | None) -> User:
-    """Return `user` with its current role. `record` is the one that now has its name.
+    """Return `user` with its current role and grants. `record` is the one that now has its name.
 
     As in PostgreSQL, a session survives a change of password. From then on, it can lose rights but gains none.
     """
     if record is None or record.user_id != user.user_id:
         raise DraftmarkError(ErrorCode.UNAUTHENTICATED, f'user "{user.name}" of this session no longer exists')
     has_current_password = record.credentials[0] == user.password_salt
-    role = record.role if has_current_password else min(record.role, user.role, key=_ROLES.index)
-    return user if role == user.role else replace(user, role=role)
+    role = record.role if has_current_password else min(record.role, user.role, key=ROLES.index)
+    grants = record.grants if has_current_password else record.grants & user.grants
+    return user if (role, grants) == (user.role, user.grants) else replace(user, role=role, grants=grants)
 
 
 def require_role(user: User | UserRecord, role: Role) -> None:
-    if _ROLES.index(user.role) < _ROLES.index(role):
+    if ROLES.index(user.role) < ROLES.index(role):
         message = f'permission denied: this needs the role {role}, and user "{user.name}" has the role {user.role}'
         raise DraftmarkError(ErrorCode.FORBIDDEN, message)
+
+
+def can_see_table(user: User, table_id: str) -> bool:
+    return user.role != "restricted" or any((table_id, privilege) in user.grants for privilege in PRIVILEGES)
+
+
+def require_privilege(user: User, privilege: Privilege | None, table_name: str, table_id: str) -> None:
+    """None accepts any privilege. The refusal is the same for a table that does not exist, whose `table_id` is ""."""
+    if user.role != "restricted":
+        if privilege == "INSERT":
+            require_role(user, "writer")
+    elif not ((table_id, privilege) in user.grants if privilege else can_see_table(user, table_id)):
+        names = privilege or " or ".join(PRIVILEGES)
+        message = f'permission denied: user "{user.name}" has no {names} privilege on a table "{table_name}"'
+        raise DraftmarkError(ErrorCode.FORBIDDEN, message)
+
+
+def describe_users(records: Iterable[UserRecord], tables: Iterable[TableSchema]) -> pa.Table:
+    """Return the result of SHOW USERS."""
+    names = {schema.table_id: schema.name for schema in tables}
+    rows = []
+    for record in records:
+        grants = sorted((names[table_id], privilege) for table_id, privilege in record.grants if table_id in names)
+        text = ", ".join(f"{privilege} ON {name}" for name, privilege in grants)
+        rows.append({"user_name": record.name, "role": record.role, "grants": text})
+    return pa.Table.from_pylist(rows, USERS_SCHEMA).sort_by("user_name")

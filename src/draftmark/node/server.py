@@ -15,6 +15,7 @@ from draftmark.coordinator.context import ProcessContext, open_context, register
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.model_service import register_model_service
+from draftmark.node.query_log_store import QueryLogStore
 from draftmark.node.replica_host import open_replica_host
 from draftmark.node.scan_service import register_scan_service
 from draftmark.node.write_service import register_write_service
@@ -34,6 +35,7 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
         async with open_context(config, coordinator) as context, open_replica_host(context, directory) as host:
             register_write_service(context, host)
             register_scan_service(context, host)
+            QueryLogStore().register_methods(context.rpc_server)
             distributor = register_model_service(context, host)
             handover = HandoverMonitor(context, lambda: host.is_disk_slow)
 

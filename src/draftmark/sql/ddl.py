@@ -1,9 +1,11 @@
 """Parsing and validation of table and user statements."""
 
-from typing import Literal
+from collections.abc import Callable
+from typing import TypeVar
 
 from sqlglot.tokens import Token, TokenType
 
+from draftmark.access import PRIVILEGES, ROLES, Privilege
 from draftmark.column_types import COLUMN_TYPES_BY_NAME, MAX_NUMERIC_PRECISION, ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import MAX_NAME_BYTES, Column, TableSchema
@@ -17,7 +19,9 @@ _TABLE_OPTIONS = ("time_column", "group_columns", "placement", "retention")
 _ALTERABLE_OPTIONS = ("group_columns", "retention")
 _TABLE_CONSTRAINTS = frozenset({"primary key", "foreign key", "unique", "check", "constraint", "like"})
 _STRING_TYPES = frozenset({TokenType.STRING, TokenType.BYTE_STRING, TokenType.HEREDOC_STRING})
-_ROLES: tuple[Literal["reader", "writer", "admin"], ...] = ("reader", "writer", "admin")
+_MAX_GRANTEE_COUNT = 100  # Their records change in one transaction of the coordinator.
+
+ItemT = TypeVar("ItemT")
 
 
 class TokenReader:
@@ -224,9 +228,9 @@ def _read_user_attributes(reader: TokenReader, user_name: str) -> statements.Alt
                 raise build_invalid_error("the password must not be empty")
         elif role is None and reader.accept_words("role"):
             role_name = reader.read_token("a role").text.lower()
-            role = next((known_role for known_role in _ROLES if known_role == role_name), None)
+            role = next((known_role for known_role in ROLES if known_role == role_name), None)
             if role is None:
-                raise build_invalid_error(f'ROLE must be reader, writer or admin, not "{role_name}"')
+                raise build_invalid_error(f'ROLE must be restricted, reader, writer or admin, not "{role_name}"')
         else:
             return statements.AlterUser(user_name, password, role)
 
@@ -278,6 +282,47 @@ def parse_truncate(tokens: list[Token]) -> statements.TruncateTable:
     statement = statements.TruncateTable(reader.read_table_name())
     reader.expect_end("TRUNCATE")
     return statement
+
+
+def _read_list(reader: TokenReader, read_item: Callable[[], ItemT]) -> tuple[ItemT, ...]:
+    items = [read_item()]
+    while reader.accept_words(","):
+        items.append(read_item())
+    return tuple(dict.fromkeys(items))
+
+
+def _read_privilege(reader: TokenReader) -> Privilege:
+    for privilege in PRIVILEGES:
+        if reader.accept_words(privilege.lower()):
+            return privilege
+    raise reader.build_syntax_error("SELECT, INSERT or ALL")
+
+
+def parse_grant(tokens: list[Token]) -> statements.ChangeGrants:
+    """Parse a statement that starts with GRANT or REVOKE."""
+    is_grant, reader = tokens[0].text.lower() == "grant", TokenReader(tokens[1:])
+    has_all = reader.accept_words("all", "privileges") or reader.accept_words("all")
+    privileges = PRIVILEGES if has_all else _read_list(reader, lambda: _read_privilege(reader))
+    reader.expect_word("on")
+    if reader.accept_words("all", "tables"):
+        raise build_unsupported_error("ON ALL TABLES", "list the tables, or use the role reader or writer")
+    reader.accept_words("table")
+    table_names = _read_list(reader, reader.read_table_name)
+    reader.expect_word("to" if is_grant else "from")
+    user_names = _read_list(reader, lambda: reader.read_name("a user name"))
+    check_limit("the number of users", len(user_names), _MAX_GRANTEE_COUNT)
+    statement = statements.ChangeGrants("GRANT" if is_grant else "REVOKE", privileges, table_names, user_names)
+    reader.expect_end(statement.command)
+    return statement
+
+
+def parse_show(tokens: list[Token]) -> statements.Show:
+    """Parse what follows SHOW."""
+    reader = TokenReader(tokens)
+    if not (is_users := reader.accept_words("users")) and not reader.accept_words("queries"):
+        raise build_unsupported_error("SHOW of anything but USERS or QUERIES")
+    reader.expect_end("SHOW")
+    return statements.Show("users" if is_users else "queries")
 
 
 def parse_definition(tokens: list[Token]) -> statements.Statement:

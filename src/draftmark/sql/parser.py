@@ -9,7 +9,7 @@ from sqlglot.errors import ParseError
 from sqlglot.tokens import Token, TokenType
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.sql.ddl import parse_definition, parse_truncate
+from draftmark.sql.ddl import parse_definition, parse_grant, parse_show, parse_truncate
 from draftmark.sql.expressions import build_unsupported_error
 from draftmark.sql.query_syntax import QueryConverter
 from draftmark.sql.simple_filters import find_simple_filter
@@ -23,8 +23,8 @@ __all__ = ["MAX_SQL_LENGTH", "parse_statement", "parse_uncached_statement"]
 _QUERY_START_TYPES = frozenset({TokenType.SELECT, TokenType.WITH, TokenType.L_PAREN})
 _OTHER_STATEMENTS = frozenset({
     "abort", "analyze", "begin", "call", "close", "comment", "commit", "deallocate", "declare", "describe", "discard",
-    "do", "end", "execute", "fetch", "grant", "listen", "lock", "merge", "notify", "prepare", "refresh", "reindex",
-    "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "table", "update", "vacuum", "values",
+    "do", "end", "execute", "fetch", "listen", "lock", "merge", "notify", "prepare", "refresh", "reindex",
+    "reset", "rollback", "savepoint", "set", "start", "table", "update", "vacuum", "values",
 })  # fmt: skip
 _CLAUSE_TYPES = frozenset({
     TokenType.USING, TokenType.RETURNING, TokenType.GROUP_BY, TokenType.HAVING, TokenType.ORDER_BY, TokenType.LIMIT,
@@ -76,7 +76,7 @@ def _parse_delete(tokens: list[Token], text: str) -> DeleteRows:
 
 
 def _unpack_command(tokens: list[Token]) -> tuple[list[Token], str]:
-    """Tokenize what follows EXPLAIN or OPTIMIZE, which sqlglot returns as a single string."""
+    """Tokenize what follows EXPLAIN, OPTIMIZE or SHOW, which sqlglot returns as a single string."""
     text = tokens[1].text if len(tokens) > 1 else ""
     return tokenize_statement(text), text
 
@@ -128,6 +128,10 @@ def parse_uncached_statement(text: str) -> Statement:
         return _parse_delete(tokens, text)
     if keyword == "truncate":
         return parse_truncate(tokens)
+    if keyword in ("grant", "revoke"):
+        return parse_grant(tokens)
+    if keyword == "show":
+        return parse_show(_unpack_command(tokens)[0])
     if keyword in ("insert", "copy"):
         raise build_unsupported_error(keyword.upper(), "use POST /v1/tables/{table}/rows or `draftmark load`")
     if keyword in _OTHER_STATEMENTS:

@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from draftmark.access import Privilege, Role
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.syntax import Query
 
@@ -84,7 +85,7 @@ class OptimizeTable(msgspec.Struct, frozen=True):
 class CreateUser(msgspec.Struct, frozen=True):
     user_name: str
     password: str
-    role: Literal["reader", "writer", "admin"] = "reader"
+    role: Role = "reader"
 
 
 class AlterUser(msgspec.Struct, frozen=True):
@@ -92,7 +93,7 @@ class AlterUser(msgspec.Struct, frozen=True):
 
     user_name: str
     password: str | None = None
-    role: Literal["reader", "writer", "admin"] | None = None
+    role: Role | None = None
     answer_columns: bool | None = None
 
 
@@ -101,6 +102,17 @@ class DropUser(msgspec.Struct, frozen=True):
     if_exists: bool = False
 
 
+class ChangeGrants(msgspec.Struct, frozen=True):
+    command: Literal["GRANT", "REVOKE"]
+    privileges: tuple[Privilege, ...]
+    table_names: tuple[str, ...]
+    user_names: tuple[str, ...]
+
+
+class Show(msgspec.Struct, frozen=True):
+    subject: Literal["users", "queries"]
+
+
 AlterTable = AddColumn | DropColumn | RenameColumn | RenameTable | SetTableOptions
-CatalogStatement = CreateTable | DropTable | AlterTable | CreateUser | AlterUser | DropUser
-Statement = Select | Explain | CatalogStatement | DeleteRows | TruncateTable | OptimizeTable
+CatalogStatement = CreateTable | DropTable | AlterTable | CreateUser | AlterUser | DropUser | ChangeGrants
+Statement = Select | Explain | Show | CatalogStatement | DeleteRows | TruncateTable | OptimizeTable

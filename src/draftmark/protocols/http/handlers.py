@@ -47,7 +47,6 @@ class Handlers:
         return await self._result_sender.send_result(request, result, request[USER_KEY].name)
 
     async def insert_rows(self, request: web.Request) -> web.Response:
-        require_role(request[USER_KEY], "writer")
         idempotency_key = request.headers.get("Idempotency-Key")
         if idempotency_key is not None and not (
             0 < len(idempotency_key) <= MAX_IDEMPOTENCY_KEY_LENGTH and idempotency_key.isprintable()
@@ -55,7 +54,7 @@ class Handlers:
             message = f"Idempotency-Key must have 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} printable characters"
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
         _check_body_size(request.content_length or 0, MAX_BODY_BYTES)
-        schema = await self._gateway.get_table(request.match_info["table"])
+        schema = await self._gateway.get_table(request.match_info["table"], request[USER_KEY], "INSERT")
         if request.query.get("table_id", schema.table_id) != schema.table_id:
             message = f'table "{schema.name}" was dropped and created again: its id differs from table_id'
             raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, message)
@@ -81,15 +80,18 @@ class Handlers:
         return create_json_response(msgspec.structs.asdict(result) | notices)
 
     async def list_tables(self, request: web.Request) -> web.Response:
-        return create_json_response({"tables": await self._gateway.list_tables()})
+        return create_json_response({"tables": await self._gateway.list_tables(request[USER_KEY])})
 
     async def get_table(self, request: web.Request) -> web.Response:
-        return create_json_response((await self._gateway.get_table(request.match_info["table"])).to_public())
+        schema = await self._gateway.get_table(request.match_info["table"], request[USER_KEY])
+        return create_json_response(schema.to_public())
 
     async def get_status(self, request: web.Request) -> web.Response:
+        require_role(request[USER_KEY], "reader")
         return create_json_response(await self._gateway.get_status())
 
     async def get_metrics(self, request: web.Request) -> web.Response:
+        require_role(request[USER_KEY], "reader")
         await self._gateway.update_metrics()
         return web.Response(body=generate_latest(self._registry), headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 

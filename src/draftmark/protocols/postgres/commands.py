@@ -4,6 +4,7 @@ import re
 from dataclasses import dataclass
 
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
+from draftmark.protocols.postgres.statements import Statement
 from draftmark.schema import MAX_NAME_BYTES
 
 
@@ -42,7 +43,7 @@ class ResetAll:
 
 
 Command = SetValues | Show | ControlTransaction | ControlSavepoint | Deallocate | ResetAll
-COMMAND_KEYWORDS = frozenset({"set", "show", "reset", "deallocate", "discard", "close", "unlisten"}).union(
+_COMMAND_KEYWORDS = frozenset({"set", "show", "reset", "deallocate", "discard", "close", "unlisten"}).union(
     {"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release"}
 )
 
@@ -60,11 +61,18 @@ _ALIASES = {
     "names": "client_encoding",
     "schema": "search_path",
 }
+_GATEWAY_SHOW = re.compile(r"\s*show\s+(users|queries)(?![\w.])", re.IGNORECASE)
 _QUOTED_OR_SPACE = re.compile(r"""('[^']*'|"[^"]*")|\s+""")
 
 
+def is_session_command(statement: Statement) -> bool:
+    if statement.keyword == "show":
+        return _GATEWAY_SHOW.match(statement.fragments[0]) is None
+    return statement.keyword in _COMMAND_KEYWORDS
+
+
 def parse_command(sql: str) -> Command:
-    """Parse a statement that starts with one of COMMAND_KEYWORDS."""
+    """Parse a statement for which `is_session_command` holds."""
     text = _QUOTED_OR_SPACE.sub(lambda match: match[1] or " ", sql) if len(sql) <= _MAX_COMMAND_LENGTH else ""
 
     def match_text(pattern: str) -> re.Match[str] | None:

@@ -73,7 +73,7 @@ class Executor:
         """Return the parameter types and the result columns."""
         placeholders = list(map(format_placeholder, oids))
         if "NULL" in placeholders:
-            tables = await self._gateway.list_tables()
+            tables = await self._gateway.list_tables(self._backend.user)
             oids, placeholders = await asyncio.to_thread(describe_parameters, statement, tables, oids)
         if await self._is_catalog_query(statement):
             literals = ["NULL"] * len(oids)
@@ -81,7 +81,9 @@ class Executor:
                 await self._query_catalog(statement.bind_parameters(_add_casts(literals, oids)), True)
             ).columns
         sql = statement.bind_parameters(placeholders)
-        schema, bound_indices = await self._gateway.describe_statement(sql, self._settings.request.time_zone)
+        schema, bound_indices = await self._gateway.describe_statement(
+            sql, self._settings.request.time_zone, self._backend.user
+        )
         if statement.keyword in QUERY_KEYWORDS:
             return oids, describe_answer(schema, bound_indices, self._settings.has_answer_columns)
         return oids, [describe_field(field) for field in schema]
@@ -105,7 +107,7 @@ class Executor:
         is_activity_needed = "pg_stat_activity" in sql.lower() or "_backend" in sql.lower()
         backends = self._registry.list_backends(backend.user) if is_activity_needed else []
         variables = {
-            "relations": describe_tables(await self._gateway.list_tables()),
+            "relations": describe_tables(await self._gateway.list_tables(self._backend.user)),
             "settings": [{"name": name, "setting": value} for name, value in self._settings.values.items()],
             "session": {
                 "pid": backend.process_id,

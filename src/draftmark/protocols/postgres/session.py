@@ -30,7 +30,7 @@ MAX_PREPARED_BYTES = 16 << 20
 MAX_PORTAL_COUNT = 16
 
 _CHUNK_CELL_COUNT = 32_768  # A few milliseconds of encoding, after which other sessions get a turn.
-_DDL_KEYWORDS = ("create", "drop", "alter", "delete", "truncate")
+_DDL_KEYWORDS = ("create", "drop", "alter", "delete", "truncate", "grant", "revoke")
 _ROW_KEYWORDS = (*QUERY_KEYWORDS, "show", "explain")
 
 logger = logging.getLogger(__name__)
@@ -199,9 +199,9 @@ class Session:
         statement = prepared.statement
         self._transaction.check_statement(statement)
         columns: Sequence[ResultColumn] = ()
-        if statement is not None and statement.keyword == "show":
+        if statement is not None and statement.keyword == "show" and commands.is_session_command(statement):
             columns = self._run_command(statement.bind_parameters([])).columns
-        elif statement is not None and statement.keyword not in {*commands.COMMAND_KEYWORDS, "copy"}:
+        elif statement is not None and statement.keyword != "copy" and not commands.is_session_command(statement):
             prepared.parameter_oids, columns = await self._executor.describe_statement(
                 statement, prepared.parameter_oids
             )
@@ -280,7 +280,7 @@ class Session:
 
     async def _run_statement(self, statement: Statement, portal: _Portal) -> Result:
         keyword = statement.keyword
-        if keyword in commands.COMMAND_KEYWORDS:
+        if commands.is_session_command(statement):
             return self._run_command(statement.bind_parameters(portal.literals))
         result = await self._executor.execute_statement(statement, portal.literals, portal.prepared.parameter_oids)
         self._transaction.has_ddl |= self._transaction.is_in_block and keyword in _DDL_KEYWORDS
