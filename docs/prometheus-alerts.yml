@@ -51,6 +51,13 @@ groups:
         expr: sum by (code) (rate(draftmark_errors_total{code=~"overloaded|unavailable|internal"}[5m])) > 1
         for: 5m
         annotations: {summary: "Gateways refuse requests with {{ $labels.code }}."}
+      - alert: DraftmarkStreamBehind
+        expr: max by (table, topic) (draftmark_stream_lag_record_count > 60 * deriv(draftmark_stream_end_offset[5m]))
+        for: 10m
+        annotations: {summary: "Table {{ $labels.table }} is over a minute behind topic {{ $labels.topic }}."}
+      - alert: DraftmarkDeadLetters
+        expr: max by (table, topic) (delta(draftmark_stream_dead_letter_count[10m])) > 0
+        annotations: {summary: "Topic {{ $labels.topic }} has records that table {{ $labels.table }} refuses."}
       - alert: DraftmarkClassWidened
         expr: max by (table, query_class) (draftmark_audit_widening) > 1
         annotations: {summary: "Intervals of {{ $labels.query_class }} on {{ $labels.table }} under-covered."}

@@ -75,6 +75,7 @@ def test_restricted_user_reaches_no_other_table(cluster, session, other_session,
     assert [table["name"] for table in user_session.get("/v1/tables").json()["tables"]] == [granted]
     for path in (f"/v1/tables/{hidden}", "/v1/status", "/metrics"):
         assert_error(user_session.get(path), 403, "forbidden")
+    assert_error(user_session.post(f"/v1/tables/{hidden}/streams/topic:0", content="null"), 403, "forbidden")
     assert_error(user_session.post_rows(hidden, "absent\n1\n"), 403, "forbidden")
 
 

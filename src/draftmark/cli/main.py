@@ -11,6 +11,7 @@ from draftmark.errors import DraftmarkError
 COMMANDS = {
     "bench": "draftmark.cli.bench:bench",
     "cluster": "draftmark.cli.cluster:cluster",
+    "consume": "draftmark.cli.consume:consume",
     "demo": "draftmark.cli.demo:demo",
     "gateway": "draftmark.cli.serve:gateway",
     "load": "draftmark.cli.load:load",

@@ -21,6 +21,7 @@ from draftmark.gateway.api import InsertResult
 from draftmark.ingest.decoding.columnar import drop_pandas_index, is_nested_type
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.sequence import convert_blocks
+from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
 
 DEFAULT_PARALLELISM = 4
@@ -143,6 +144,21 @@ class Client:
 
     def get_table(self, table_name: str) -> TableSchema:
         return msgspec.json.decode(self._get_resource(f"/v1/tables/{quote(table_name, safe='')}"), type=TableSchema)
+
+    def refresh_table(self, schema: TableSchema) -> TableSchema:
+        """Return the current definition, unless another table has taken the name."""
+        return msgspec.json.decode(self._call_table("GET", schema, ""), type=TableSchema)
+
+    def exchange_position(self, schema: TableSchema, name: str, change: PositionChange | None = None) -> StreamPosition:
+        """Apply `change` if the stream `name` is at `change.expected`, and return its position."""
+        body = self._call_table("POST", schema, f"/streams/{quote(name, safe='')}", msgspec.json.encode(change))
+        return msgspec.json.decode(body, type=StreamPosition)
+
+    def _call_table(self, method: str, schema: TableSchema, suffix: str, body: bytes | None = None) -> bytes:
+        path = f"/v1/tables/{quote(schema.name, safe='')}{suffix}?table_id={quote(schema.table_id)}"
+        return self._transport.send_request(
+            method, path, body, response_timeout_s=_RESPONSE_TIMEOUT_S, retry_timeout_s=self._insert_retry_s
+        )
 
     def get_status(self) -> dict[str, Any]:
         return msgspec.json.decode(self._get_resource("/v1/status"))

@@ -10,6 +10,7 @@ import msgspec
 import pyarrow as pa
 
 from draftmark.access import Grants, Privilege, Role
+from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
 
 MAX_TIMEOUT_MS = 7 * 86_400_000
@@ -110,6 +111,10 @@ class Gateway(Protocol):
         self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User
     ) -> InsertResult:
         """Store `rows`, which are validated and have the type `schema.to_public().to_arrow()`."""
+        ...
+
+    async def exchange_position(self, schema: TableSchema, name: str, change: PositionChange | None) -> StreamPosition:
+        """Apply `change` if the stream is at `change.expected`, and return the stream's position."""
         ...
 
     async def get_status(self) -> dict[str, Any]: ...

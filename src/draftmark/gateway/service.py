@@ -42,6 +42,7 @@ from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import SharedReads
 from draftmark.gateway.sources import Engines
 from draftmark.gateway.statistics_cache import StatisticsCache
+from draftmark.gateway.stream_positions import StreamPositions
 from draftmark.gateway.users import (
     USERS_SCHEMA,
     can_see_table,
@@ -53,6 +54,7 @@ from draftmark.gateway.users import (
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
 from draftmark.gateway.warmup import warm_up_models
 from draftmark.heap import trim_heap_periodically
+from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.ingest.writer import BatchWriter
 from draftmark.query_budget import QueryBudget
 from draftmark.replication.client import ShardClient
@@ -98,6 +100,8 @@ class GatewayService:
         self._statement_limit = CapacityLimit(MAX_STATEMENT_COUNT, "statements in progress")
         self._health = HealthMonitor(context)
         self._query_log = QueryLog(context)
+        self._streams = StreamPositions(context)
+        self.metrics.registry.register(self._streams)
         scanner = ShardScanner(context, self._shard_client)
         planner = ScanPlanner(scanner, self._writer, StatisticsCache(context, self._shard_client))
         refiner = Refiner(planner, self._admission, self.metrics)
@@ -235,6 +239,9 @@ class GatewayService:
         self.metrics.inserted_rows.inc(rows.num_rows)
         return InsertResult(rows.num_rows, format_watermark(first_tick), format_watermark(last_tick))
 
+    async def exchange_position(self, schema: TableSchema, name: str, change: PositionChange | None) -> StreamPosition:
+        return await self._streams.exchange_position(schema.table_id, name, change)
+
     async def get_status(self) -> dict[str, Any]:
         """Report the newest servable view. Without a coordinator quorum, report the last one, as not ready."""
         return await self._build_status(0.0)
@@ -279,6 +286,8 @@ class GatewayService:
 
     async def update_metrics(self) -> None:
         self.metrics.status = await self._build_status(_METRICS_AGE_S_PER_NODE * len(self._context.topology.nodes))
+        if self._catalog.has_lease():
+            await self._streams.update_metrics()
 
     def check_readiness(self) -> dict[str, Any]:
         if reason := self._find_unready_reason():

@@ -2,18 +2,22 @@
 
 import asyncio
 from collections.abc import Callable
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
-from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, Counter, generate_latest
 
+from draftmark.access import Privilege
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit, Reservation, create_request_limit
 from draftmark.gateway.api import Gateway, QueryRequest, User
 from draftmark.gateway.users import require_role
 from draftmark.ingest.decoding import MAX_BODY_BYTES, BodyDecoder
+from draftmark.ingest.streams import PositionChange
 from draftmark.ingest.upload_queue import UploadQueue
 from draftmark.protocols.http.result_sender import ResultSender
+from draftmark.schema import TableSchema
 
 MAX_QUERY_BODY_BYTES = 2 << 20
 MAX_IN_FLIGHT_INGEST_BYTES = 1 << 30
@@ -24,12 +28,16 @@ USER_KEY = web.RequestKey("user", User)
 _MIN_BATCH_CHARGE_BYTES = 256 << 10  # Bounds the number of small batches in flight.
 
 _query_decoder = msgspec.json.Decoder(QueryRequest)
+_change_decoder = msgspec.json.Decoder(PositionChange | None)
+
+BodyT = TypeVar("BodyT")
 
 
 class Handlers:
     def __init__(self, gateway: Gateway, registry: CollectorRegistry) -> None:
         self._gateway = gateway
         self._registry = registry
+        self._rejections = Counter("draftmark_rejected_inserts", "Failed inserts", ["code"], registry=registry)
         self._ingest_bytes = CapacityLimit(MAX_IN_FLIGHT_INGEST_BYTES, "bytes of batches in flight")
         self._query_bytes = create_request_limit()
         self._upload_queue = UploadQueue()
@@ -47,6 +55,13 @@ class Handlers:
         return await self._result_sender.send_result(request, result, request[USER_KEY].name)
 
     async def insert_rows(self, request: web.Request) -> web.Response:
+        try:
+            return await self._store_batch(request)
+        except DraftmarkError as error:
+            self._rejections.labels(error.code).inc()
+            raise
+
+    async def _store_batch(self, request: web.Request) -> web.Response:
         idempotency_key = request.headers.get("Idempotency-Key")
         if idempotency_key is not None and not (
             0 < len(idempotency_key) <= MAX_IDEMPOTENCY_KEY_LENGTH and idempotency_key.isprintable()
@@ -54,10 +69,7 @@ class Handlers:
             message = f"Idempotency-Key must have 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} printable characters"
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
         _check_body_size(request.content_length or 0, MAX_BODY_BYTES)
-        schema = await self._gateway.get_table(request.match_info["table"], request[USER_KEY], "INSERT")
-        if request.query.get("table_id", schema.table_id) != schema.table_id:
-            message = f'table "{schema.name}" was dropped and created again: its id differs from table_id'
-            raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, message)
+        schema = await self._get_schema(request, "INSERT")
         size_bytes = max(request.content_length or 0, _MIN_BATCH_CHARGE_BYTES)
         async with self._upload_queue.admit_upload(size_bytes) as grow_charge:
             with self._ingest_bytes.reserve(size_bytes) as reservation:
@@ -83,8 +95,19 @@ class Handlers:
         return create_json_response({"tables": await self._gateway.list_tables(request[USER_KEY])})
 
     async def get_table(self, request: web.Request) -> web.Response:
-        schema = await self._gateway.get_table(request.match_info["table"], request[USER_KEY])
-        return create_json_response(schema.to_public())
+        return create_json_response((await self._get_schema(request, None)).to_public())
+
+    async def exchange_position(self, request: web.Request) -> web.Response:
+        schema = await self._get_schema(request, "INSERT")
+        change = _decode_body(_change_decoder, await _read_body(request, MAX_UNCOUNTED_REQUEST_BYTES))
+        return create_json_response(await self._gateway.exchange_position(schema, request.match_info["name"], change))
+
+    async def _get_schema(self, request: web.Request, privilege: Privilege | None) -> TableSchema:
+        schema = await self._gateway.get_table(request.match_info["table"], request[USER_KEY], privilege)
+        if request.query.get("table_id", schema.table_id) != schema.table_id:
+            message = f'table "{schema.name}" was dropped and created again: its id differs from table_id'
+            raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, message)
+        return schema
 
     async def get_status(self, request: web.Request) -> web.Response:
         require_role(request[USER_KEY], "reader")
@@ -112,8 +135,12 @@ async def _read_query(request: web.Request, reservation: Reservation) -> QueryRe
         _check_body_size(size_bytes or 0, MAX_QUERY_BODY_BYTES)
         reservation.grow_to(size_bytes or 0)
         chunks = await _read_body(request, MAX_QUERY_BODY_BYTES, reservation.grow_to)
+    return _decode_body(_query_decoder, chunks)
+
+
+def _decode_body(decoder: msgspec.json.Decoder[BodyT], chunks: list[bytes]) -> BodyT:
     try:
-        return _query_decoder.decode(b"".join(chunks))
+        return decoder.decode(b"".join(chunks))
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"invalid request body: {error}") from None
 

@@ -1,0 +1,1 @@
+"""Streams a Kafka topic into a table, each record once."""

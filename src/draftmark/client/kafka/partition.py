@@ -1,0 +1,139 @@
+"""Stores the records of one partition: reserves a batch's offsets, then inserts it under a key made of them."""
+
+import bisect
+from dataclasses import dataclass
+from typing import Any
+
+import xxhash
+from confluent_kafka import KafkaError, Producer
+from msgspec.structs import replace
+
+from draftmark.client.connection import Client
+from draftmark.client.kafka.decoding import RecordDecoder
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
+from draftmark.ingest.streams import PositionChange, StreamPosition
+from draftmark.schema import TableSchema
+
+_MAX_QUEUED_DEAD_LETTER_COUNT = 1000
+
+
+class PositionConflictError(Exception):
+    """Another consumer has changed the partition's position."""
+
+
+@dataclass(frozen=True)
+class DeadLetterTopic:
+    producer: Producer
+    name: str
+
+    def send_records(self, records: list[tuple[Any, str]]) -> None:
+        """Return once the brokers have acknowledged each record, with its cause."""
+        results: list[KafkaError | None] = []
+        for record, cause in records:
+            origin = {"topic": record.topic(), "partition": record.partition(), "offset": record.offset()}
+            added = [(f"draftmark.{name}", str(value)) for name, value in (origin | {"cause": cause}).items()]
+            self.producer.produce(
+                self.name,
+                record.value(),
+                record.key(),
+                headers=[*(record.headers() or ()), *added],
+                on_delivery=lambda error, _: results.append(error),
+            )
+            if len(self.producer) >= _MAX_QUEUED_DEAD_LETTER_COUNT:
+                self.producer.flush()
+        self.producer.flush()
+        for error in filter(None, results):
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"topic {self.name} refused a dead letter: {error.str()}")
+
+
+class Partition:
+    def __init__(
+        self,
+        client: Client,
+        schema: TableSchema,
+        stream_name: str,
+        decoder: RecordDecoder,
+        dead_letters: DeadLetterTopic | None,
+    ) -> None:
+        self.schema = schema
+        self.records: list[Any] = []  # Fetched and not yet stored.
+        self.position = client.exchange_position(schema, stream_name)
+        self._client = client
+        self._stream_name = stream_name
+        self._decoder = decoder
+        self._dead_letters = dead_letters
+        self._is_batch_stored = self.position.start_offset == self.position.end_offset
+
+    def store_records(self, high_offset: int) -> None:
+        """Store `records`, unless the reserved batch is still being fetched. `high_offset` is the partition's end."""
+        position = self.position
+        for record in self._take_records(position.start_offset):
+            self._verify_record(record)
+        if not self._is_batch_stored:
+            if not self.records or self.records[-1].offset() < position.end_offset - 1:
+                return
+            if records := self._take_records(position.end_offset):
+                self._verify_record(records[-1])
+            self._store_batch(records, None)
+        if self.records:
+            records, self.records = self.records, []
+            self._store_batch(records, high_offset)
+        else:
+            self.release_batch()
+
+    def release_batch(self) -> None:
+        """Record that the reserved batch is stored, so that no consumer needs its records again."""
+        if self._is_batch_stored and self.position.start_offset < self.position.end_offset:
+            self._change_position(replace(self.position, start_offset=self.position.end_offset))
+
+    def skip_records(self, end_offset: int) -> None:
+        if self.position.start_offset < end_offset:
+            self._change_position(StreamPosition(end_offset, end_offset, 0, 0, self.position.dead_letter_count))
+            self._is_batch_stored = True
+
+    def _take_records(self, end_offset: int) -> list[Any]:
+        count = bisect.bisect_left(self.records, end_offset, key=lambda record: record.offset())
+        taken = self.records[:count]
+        del self.records[:count]
+        return taken
+
+    def _verify_record(self, record: Any) -> None:
+        position = self.position
+        if record.offset() == position.end_offset - 1 and position.timestamp_ms not in (0, record.timestamp()[1]):
+            message = f"offset {record.offset()} has another record than before; a re-created topic needs a --stream-id"
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+
+    def _store_batch(self, records: list[Any], high_offset: int | None) -> None:
+        """`high_offset` is None if `records` are already reserved."""
+        tables, causes = self._decoder.decode_values(self.schema, [record.value() or b"" for record in records])
+        if causes and self._dead_letters is None:
+            index, cause = min(causes.items())
+            if index and high_offset is not None:
+                self._store_batch(records[:index], high_offset)
+                self.release_batch()
+            message = f"offset {records[index].offset()}: {cause}; pass --dead-letter-topic to continue"
+            raise DraftmarkError(ErrorCode.INVALID_ROW, message)
+        if high_offset is not None:
+            end_offset = records[-1].offset() + 1
+            self._change_position(
+                StreamPosition(
+                    start_offset=records[0].offset(),
+                    end_offset=end_offset,
+                    timestamp_ms=max(records[-1].timestamp()[1], 0),
+                    lag_record_count=max(high_offset - end_offset, 0),
+                    dead_letter_count=self.position.dead_letter_count + len(causes),
+                )
+            )
+        name_hash = xxhash.xxh3_128_hexdigest(self._stream_name.encode())
+        key = f"{PERMANENT_KEY_PREFIX}{name_hash}:{self.position.start_offset}"
+        list(self._client.insert_parts(self.schema, tables, key, parallelism=1))
+        if self._dead_letters and causes:
+            self._dead_letters.send_records([(records[index], cause) for index, cause in causes.items()])
+        self._is_batch_stored = True
+
+    def _change_position(self, position: StreamPosition) -> None:
+        change = PositionChange(self.position, position)
+        if self._client.exchange_position(self.schema, self._stream_name, change) != position:
+            raise PositionConflictError
+        self.position = position

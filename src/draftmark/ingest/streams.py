@@ -1,0 +1,24 @@
+"""What consumers and gateways agree on about streams. docs/streaming.md describes the protocol."""
+
+from typing import Annotated
+
+import msgspec
+
+STREAM_NAME_PATTERN = r"[\w.-]{1,249}:[\w.:-]{1,100}"  # The topic, and what identifies the partition.
+
+_Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+
+
+class StreamPosition(msgspec.Struct, frozen=True):
+    """The records before `start_offset` are stored. Those up to `end_offset` are reserved as one batch."""
+
+    start_offset: _Count = 0
+    end_offset: _Count = 0  # Exclusive.
+    timestamp_ms: _Count = 0  # Of the record before `end_offset`, or 0 if unknown.
+    lag_record_count: _Count = 0  # After `end_offset`, when the batch was reserved.
+    dead_letter_count: _Count = 0  # Before `end_offset`.
+
+
+class PositionChange(msgspec.Struct, frozen=True):
+    expected: StreamPosition
+    position: StreamPosition

@@ -1,0 +1,228 @@
+"""`draftmark consume`, against librdkafka's mock cluster on loopback."""
+
+import asyncio
+import io
+import json
+import signal
+import subprocess
+import sys
+import threading
+import uuid
+from datetime import UTC, datetime
+from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import fastavro
+import pytest
+from confluent_kafka import OFFSET_BEGINNING, Consumer, Message, Producer, TopicPartition
+
+from draftmark.client import connect
+from draftmark.client.kafka.avro import AvroConverter
+from draftmark.client.kafka.decoding import RecordDecoder
+from draftmark.client.kafka.partition import Partition, PositionConflictError
+from draftmark.errors import DraftmarkError
+from draftmark.ingest.decoding.notation import Notation
+from draftmark.sql.parser import parse_statement
+from tests.gateway.session import Session, assert_error
+from tests.waiting import wait_until
+
+DECODER = RecordDecoder(Notation(decimal="point"))
+
+
+@pytest.fixture
+def client(cluster):
+    with connect(cluster.gateways[0].http_url, cluster.token) as client:
+        yield client
+
+
+@pytest.fixture
+def table(client):
+    """The name of an empty table, and of its topic."""
+    name = f"t_{uuid.uuid4().hex[:12]}"
+    client.query(f"CREATE TABLE {name} (id BIGINT)")
+    return name
+
+
+@pytest.fixture
+def producer():
+    return Producer({"test.mock.num.brokers": 1})
+
+
+@pytest.fixture
+def brokers(producer):
+    return ",".join(f"{broker.host}:{broker.port}" for broker in producer.list_topics(timeout=30).brokers.values())
+
+
+@pytest.fixture
+def start_consumer(cluster, brokers, table, tmp_path):
+    processes = []
+    (config := tmp_path / "kafka.properties").write_text(
+        "# Quick\nsession.timeout.ms = 3000\nheartbeat.interval.ms=300"
+    )
+
+    def start_consumer(*options):
+        command = [sys.executable, "-m", "draftmark", "consume", "--directory", cluster.directory, "--brokers", brokers]
+        command += ["--kafka-config", config, "--topic", table, *options, table]
+        processes.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        return processes[-1]
+
+    yield start_consumer
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+def read_ids(client, table):
+    rows = client.query(f"SELECT id, COUNT(*) AS n FROM {table} GROUP BY id ORDER BY id", mode="exact").table
+    return [row["id"] for row in rows.to_pylist() for _ in range(row["n"])]
+
+
+def open_partition(client, table):
+    return Partition(client, client.get_table(table), "topic:0", DECODER, None)
+
+
+def store_offsets(partition, offsets, timestamp_ms=1):
+    partition.records += [Message(offset=n, value=b'{"id": %d}' % n, timestamp=(1, timestamp_ms)) for n in offsets]
+    partition.store_records(0)
+
+
+def test_each_record_is_stored_once_through_a_pause_a_rebalance_and_a_kill(client, table, producer, start_consumer):
+    ids = []
+
+    def produce_until_progress():
+        produced_count = len(ids)
+
+        def has_progressed():
+            for _ in range(20):
+                producer.produce(table, b'{"id": %d}' % len(ids), partition=len(ids) % 4)
+                ids.append(len(ids))
+            producer.flush()
+            return len(read_ids(client, table)) > produced_count
+
+        asyncio.run(wait_until(has_progressed, 120))
+
+    producer.list_topics(table, 30)
+    first = start_consumer()
+    produce_until_progress()
+    first.send_signal(signal.SIGSTOP)
+    second = start_consumer()
+    produce_until_progress()
+    first.send_signal(signal.SIGCONT)
+    second.kill()
+    produce_until_progress()
+    asyncio.run(wait_until(lambda: len(read_ids(client, table)) >= len(ids), 120))
+    first.terminate()
+    assert first.wait(60) == 0
+    assert read_ids(client, table) == ids
+
+
+def test_bad_record_stops_the_consumer_or_becomes_a_dead_letter(
+    cluster, client, table, producer, brokers, start_consumer
+):
+    for value in (b'{"id": 0}', b'{"id": "one"}', b'{"id": 2}'):
+        producer.produce(table, value, partition=1)
+    producer.flush()
+    stopped = start_consumer()
+    assert f'partition 1 of {table}: offset 1: the value, column "id"' in stopped.communicate(timeout=120)[1]
+    assert (stopped.returncode, read_ids(client, table)) == (1, [0])
+    producer.list_topics("bad", 30)
+    start_consumer("--dead-letter-topic", "bad", "--group", "another")
+    reader = Consumer({"bootstrap.servers": brokers, "group.id": "reader"})
+    reader.assign([TopicPartition("bad", index, OFFSET_BEGINNING) for index in range(4)])
+    record = reader.poll(120)
+    reader.close()
+    assert (record.value(), dict(record.headers())["draftmark.offset"]) == (b'{"id": "one"}', b"1")
+    assert read_ids(client, table) == [0, 2]
+    with Session(cluster.gateways[1].http_url, cluster.token) as session:
+        assert_error(session.post_rows(table, "id\none\n"), 400, "invalid_row")
+        metrics = session.get("/metrics").text
+    for name, value in {"dead_letter_count": 1, "end_offset": 3, "lag_record_count": 0}.items():
+        assert f'draftmark_stream_{name}{{table="{table}",topic="{table}"}} {value}.0' in metrics
+    assert 'draftmark_rejected_inserts_total{code="invalid_row"}' in metrics
+
+
+@pytest.mark.parametrize("is_inserted", [False, True])
+def test_successor_completes_a_reserved_batch_and_its_owner_repeats_nothing(client, table, monkeypatch, is_inserted):
+    def pause_around_insert(*arguments, **options):
+        monkeypatch.undo()
+        if is_inserted:
+            list(client.insert_parts(*arguments, **options))
+        successor = open_partition(client, table)
+        store_offsets(successor, [0, 1])
+        store_offsets(successor, [3, 4, 5])
+        return client.insert_parts(*arguments, **options)
+
+    paused = open_partition(client, table)
+    monkeypatch.setattr(client, "insert_parts", pause_around_insert)
+    store_offsets(paused, [0, 1, 3])
+    with pytest.raises(PositionConflictError):
+        store_offsets(paused, [4])
+    assert read_ids(client, table) == [0, 1, 3, 4, 5]
+
+
+def test_recreated_topic_is_refused_and_skipping_only_moves_forward(client, table):
+    partition = open_partition(client, table)
+    store_offsets(partition, [0, 1])
+    partition.release_batch()
+    with pytest.raises(DraftmarkError, match="--stream-id"):
+        store_offsets(open_partition(client, table), [1, 2], timestamp_ms=2)
+    partition.skip_records(4)
+    partition.skip_records(1)
+    store_offsets(partition, [3, 4])
+    assert read_ids(client, table) == [0, 1, 4]
+
+
+def test_each_value_is_one_row_or_bad():
+    schema = parse_statement("CREATE TABLE t (id BIGINT, name TEXT)").schema
+    bad = [
+        b"",
+        b'{"id":8}{"id":9}',
+        b'{"id":8}\n{"id":9}',
+        b'[{"id":8}]',
+        b"null",
+        b'{"name":"a\nb"}',
+        b'{"x":1}',
+        b"\xff",
+    ]
+    tables, causes = DECODER.decode_values(schema, [b'{"id": 1}', *bad, b' {\r\n "ID": "2"\n}\n'] * 5)
+    assert [value for rows in tables for value in rows["id"].to_pylist()] == [1, 2] * 5
+    assert list(causes) == [index for index in range(50) if index % 10 not in (0, 9)]
+    assert list(DECODER.decode_values(schema, [bad[1], bad[0]])[1]) == [0, 1]
+
+
+def test_avro_values_with_a_schema_file_and_with_a_registry():
+    schema = parse_statement("CREATE TABLE t (at TIMESTAMPTZ, price NUMERIC(8, 2), name TEXT)").schema
+    types = {
+        "at": {"type": "long", "logicalType": "timestamp-micros"},
+        "price": {"type": "bytes", "logicalType": "decimal", "precision": 8, "scale": 2},
+        "name": ["null", "string"],
+    }
+    avro_schema = {"type": "record", "name": "r", "fields": [{"name": key, "type": types[key]} for key in types]}
+    record = {"at": datetime(2027, 1, 2, 3, 4, 5, 6, UTC), "price": Decimal("1.50"), "name": "Zürich"}
+    fastavro.schemaless_writer(stream := io.BytesIO(), avro_schema, record)
+    value = stream.getvalue()
+    text = '{"at": "2027-01-02T03:04:05.000006Z", "price": 1.5, "name": "Zürich"}'
+    (expected,), _ = DECODER.decode_values(schema, [text.encode()])
+
+    def decode_values(converter, values):
+        tables, causes = RecordDecoder(DECODER.notation, converter.convert_value).decode_values(schema, values)
+        return tables, list(causes)
+
+    class Registry(BaseHTTPRequestHandler):
+        def do_GET(self):
+            is_known = self.path == "/schemas/ids/7"
+            self.send_response(200 if is_known else 404)
+            self.end_headers()
+            body = {"schema": json.dumps(avro_schema)} if is_known else {"error_code": 40403}
+            self.wfile.write(json.dumps(body).encode())
+
+    converter = AvroConverter(json.dumps(avro_schema), "")
+    assert decode_values(converter, [value, value[:-3], value + b"x"]) == ([expected], [1, 2])
+    values = [(7).to_bytes(5) + value, (8).to_bytes(5) + value, b"{}"]
+    with HTTPServer(("127.0.0.1", 0), Registry) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        assert decode_values(AvroConverter(None, url), values) == ([expected], [1, 2])
+        server.shutdown()
+    with pytest.raises(DraftmarkError, match="registry gave no answer"):
+        decode_values(AvroConverter(None, url), values)
