@@ -4,6 +4,7 @@ import codecs
 import os
 import time
 from contextlib import ExitStack
+from functools import partial
 from typing import Any
 
 import click
@@ -33,7 +34,8 @@ from draftmark.ingest.keys import FINGERPRINT_SEPARATOR, PERMANENT_KEY_PREFIX
 from draftmark.schema import Column, TableSchema
 
 _VISIBILITY_TIMEOUT_S = 300
-_COUNT_TIMEOUT_MS = 30_000
+_QUERY_TIMEOUT_MS = 30_000
+_LOCAL_NICENESS = 19
 
 
 def _parse_column_type(text: str) -> Column:
@@ -55,6 +57,7 @@ def _parse_column_type(text: str) -> Column:
 @click.command()
 @pass_client
 @click.option("--create", is_flag=True, help="Infer and create the table if it does not exist.")
+@click.option("--local", is_flag=True, help="Store the rows in this server's shards, at low priority.")
 @click.option(
     "--column-type",
     "declared_columns",
@@ -81,6 +84,7 @@ def _parse_column_type(text: str) -> Column:
 def load(
     client: Client,
     create: bool,
+    local: bool,
     declared_columns: tuple[Column, ...],
     excluded_names: tuple[str, ...],
     no_partitions: bool,
@@ -102,6 +106,9 @@ def load(
         raise click.BadParameter(str(error), param_hint="--encoding") from None
     if declared_columns and not create:
         raise click.UsageError("--column-type needs --create")
+    if local:
+        os.nice(_LOCAL_NICENESS)
+        client.is_local_load = True
     started_s = time.monotonic()
     with ExitStack() as stack:
         files = open_files(paths, notation, not no_partitions, stack)
@@ -110,7 +117,13 @@ def load(
         schema = _find_table(client, table_name, create) or infer_schema(table_name.lower(), files, inference)
         validated_files = validate_files(files, schema, progress)
         if not schema.table_id:
-            schema = _create_table(client, schema)
+            try:
+                schema = _create_table(client, schema)
+            except DraftmarkError as error:
+                if error.code is not ErrorCode.ALREADY_EXISTS:
+                    raise
+                schema = client.get_table(schema.name)  # A concurrent load has created it.
+                validated_files = validate_files(files, schema, progress)
         row_count = _store_files(client, schema, validated_files, load_id, parallelism, progress)
         progress.update(progress.task_ids[-1], description="Waiting until the rows are visible")
         watermark = _wait_until_visible(client, schema)
@@ -136,10 +149,12 @@ def _find_table(client: Client, table_name: str, may_be_absent: bool) -> TableSc
     try:
         return client.get_table(table_name)
     except DraftmarkError as error:
-        if error.code is not ErrorCode.UNKNOWN_TABLE:
+        if error.code not in (ErrorCode.UNKNOWN_TABLE, ErrorCode.FORBIDDEN):
             raise
         if table_name != table_name.lower():
             return _find_table(client, table_name.lower(), may_be_absent)
+        if error.code is ErrorCode.FORBIDDEN:
+            raise
         if not may_be_absent:
             raise DraftmarkError(error.code, f"{error}; pass --create to infer it from the files") from None
         return None
@@ -149,17 +164,18 @@ def _quote_identifier(name: str) -> str:
     return '"' + name.replace('"', '""') + '"'
 
 
-def _format_create_table(schema: TableSchema) -> str:
+def _format_create_table(schema: TableSchema, is_local: bool) -> str:
     columns = ",\n".join(f"  {_quote_identifier(column.name)} {column.type_name}" for column in schema.columns)
     # Inferred column names hold only letters, digits and underscores.
     options = {"time_column": schema.time_column, "group_columns": ",".join(schema.group_columns)}
+    options["placement"] = "arrival" if is_local else None
     clause = ", ".join(f"{name} = '{value}'" for name, value in options.items() if value)
     return f"CREATE TABLE {_quote_identifier(schema.name)} (\n{columns}\n)" + (f" WITH ({clause})" if clause else "")
 
 
 def _create_table(client: Client, schema: TableSchema) -> TableSchema:
     """Return the definition with its table id."""
-    statement = _format_create_table(schema)
+    statement = _format_create_table(schema, client.is_local_load)
     client.query(statement)
     click.echo(statement)
     created = client.get_table(schema.name)
@@ -177,7 +193,7 @@ def _store_files(
     client: Client, schema: TableSchema, files: list[ValidatedFile], load_id: str, parallelism: int, progress: Progress
 ) -> int:
     """Return the number of rows that were not visible before. A repeated part gets the watermark of the original."""
-    answer = _count_rows(client, schema)
+    answer = _read_watermark(client, schema)
     earlier_watermark = min(item or "" for item in (answer.watermark, *answer.lagging_shards.values()))
     task = progress.add_task("Loading", total=sum(file.row_count for file in files))
     new_row_count = 0
@@ -199,9 +215,16 @@ def _store_files(
     return new_row_count
 
 
-def _count_rows(client: Client, schema: TableSchema) -> Answer:
-    sql = f"SELECT COUNT(*) FROM {_quote_identifier(schema.name)}"
-    return client.query(sql, mode="model", timeout_ms=_COUNT_TIMEOUT_MS)
+def _read_watermark(client: Client, schema: TableSchema) -> Answer:
+    """A local load names no table, so that the gateways of all servers need not load its models."""
+    run_query = partial(client.query, mode="model", timeout_ms=_QUERY_TIMEOUT_MS)
+    if not client.is_local_load:
+        try:
+            return run_query(f"SELECT COUNT(*) FROM {_quote_identifier(schema.name)}")
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.FORBIDDEN:  # The user may have only INSERT.
+                raise
+    return run_query("SELECT 1")
 
 
 def _wait_until_visible(client: Client, schema: TableSchema) -> str:
@@ -209,7 +232,7 @@ def _wait_until_visible(client: Client, schema: TableSchema) -> str:
     deadline_s = time.monotonic() + _VISIBILITY_TIMEOUT_S
     while True:
         try:
-            answer = _count_rows(client, schema)
+            answer = _read_watermark(client, schema)
             if answer.status != "partial":
                 return answer.watermark
             cause = f"the shards {', '.join(answer.lagging_shards)} are lagging"

@@ -7,7 +7,7 @@ import uuid
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from typing import Any, Self
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import msgspec
 import pyarrow as pa
@@ -55,6 +55,7 @@ class Client:
     """Thread-safe. No answer has a watermark before that of an earlier answer or insert, unless `as_of` asks for it."""
 
     def __init__(self, transport: Transport, insert_retry_s: float, query_retry_s: float) -> None:
+        self.is_local_load = False  # Whether inserts are those of `draftmark load --local`.
         self._transport = transport
         self._insert_retry_s = insert_retry_s
         self._query_retry_s = query_retry_s
@@ -169,10 +170,11 @@ class Client:
         )
 
     def _send_rows(self, table_name: str, table_id: str, rows: pa.Table, idempotency_key: str) -> InsertResult:
+        options = ({"table_id": table_id} if table_id else {}) | ({"local": "true"} if self.is_local_load else {})
         try:
             body = self._transport.send_request(
                 "POST",
-                f"/v1/tables/{quote(table_name, safe='')}/rows" + (f"?table_id={quote(table_id)}" if table_id else ""),
+                f"/v1/tables/{quote(table_name, safe='')}/rows" + (f"?{urlencode(options)}" if options else ""),
                 encode_stream(rows).to_pybytes(),
                 {"Content-Type": _ARROW_CONTENT_TYPE, "Idempotency-Key": idempotency_key},
                 response_timeout_s=_INSERT_RESPONSE_TIMEOUT_S,

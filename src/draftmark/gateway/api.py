@@ -108,7 +108,7 @@ class Gateway(Protocol):
     async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult: ...
 
     async def insert_rows(
-        self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User
+        self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User, is_local: bool = False
     ) -> InsertResult:
         """Store `rows`, which are validated and have the type `schema.to_public().to_arrow()`."""
         ...

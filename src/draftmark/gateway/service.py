@@ -225,8 +225,10 @@ class GatewayService:
         return await self._choose_main_table(select, user, timeout_s, run_query)
 
     async def insert_rows(
-        self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User
+        self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User, is_local: bool = False
     ) -> InsertResult:
+        if is_local:
+            await self._writer.admit_local_batch(schema)
         with self._count_errors(), self.metrics.insert_seconds.time():
             user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)
             require_privilege(user, "INSERT", schema.name, schema.table_id)

@@ -10,6 +10,9 @@ MAX_BATCH_COUNT = 8192
 MAX_VISIBILITY_LAG_S = 25.0
 # Without new ticks the controller is down, and refusing writes would not help it.
 MAX_TICK_AGE_S = 10.0
+# Local loads wait at these lower limits, which leaves the rest to live ingest.
+MAX_BULK_BUFFERED_BYTES = MAX_BUFFERED_BYTES // 4
+MAX_BULK_VISIBILITY_LAG_S = 10.0
 _MAX_TRACKED_TICK_COUNT = 1024
 
 
@@ -27,16 +30,23 @@ class IngestAdmission:
         ):
             message = f"the gateway is already writing {self.batch_count} batches of {self._buffered_bytes} bytes"
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
+        if (lag_s := self._measure_lag_s(published_tick, now_s)) > MAX_VISIBILITY_LAG_S:
+            message = f"models are {lag_s:.0f} s behind ingest; the limit is {MAX_VISIBILITY_LAG_S:.0f} s"
+            raise DraftmarkError(ErrorCode.OVERLOADED, message)
+        self.batch_count += 1
+        self._buffered_bytes += size_bytes
+
+    def has_spare_capacity(self, published_tick: int, now_s: float) -> bool:
+        lag_s = self._measure_lag_s(published_tick, now_s)
+        return self._buffered_bytes <= MAX_BULK_BUFFERED_BYTES and lag_s <= MAX_BULK_VISIBILITY_LAG_S
+
+    def _measure_lag_s(self, published_tick: int, now_s: float) -> float:
         while self._acknowledged and self._acknowledged[0][0] <= published_tick:
             self._acknowledged.popleft()
         # While ticks advance, one batch is admitted every MAX_TICK_AGE_S, which detects when they stop.
         if len(self._acknowledged) > 1 and now_s - self._acknowledged[-1][1] < MAX_TICK_AGE_S:
-            lag_s = now_s - self._acknowledged[0][1]
-            if lag_s > MAX_VISIBILITY_LAG_S:
-                message = f"models are {lag_s:.0f} s behind ingest; the limit is {MAX_VISIBILITY_LAG_S:.0f} s"
-                raise DraftmarkError(ErrorCode.OVERLOADED, message)
-        self.batch_count += 1
-        self._buffered_bytes += size_bytes
+            return now_s - self._acknowledged[0][1]
+        return 0.0
 
     def release_batch(self, size_bytes: int) -> None:
         self.batch_count -= 1

@@ -38,6 +38,13 @@ class ShardDirectory:
         self._refresh_lists()
         return self._writable_shard_ids
 
+    def require_local_shard(self) -> None:
+        self._refresh_lists()
+        if not self._local_shard_ids:
+            has_node = any(node.host_id == self._host_id for node in self._topology.nodes.values())
+            message = f"no node with the gateway's --host-id, {self._host_id}, holds a writable shard"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE if has_node else ErrorCode.INVALID_REQUEST, message)
+
     def select_local_shard(self, size_bytes: int) -> int:
         """Rotate over the writable shards whose primary, or else another replica, is on this host, or else all."""
         self._refresh_lists()
@@ -45,7 +52,8 @@ class ShardDirectory:
             self._turn_number += 1
             self._turn_bytes, self._turn_start_s = 0, time.monotonic()
         self._turn_bytes += size_bytes
-        return self._local_shard_ids[self._turn_number % len(self._local_shard_ids)]
+        shard_ids = self._local_shard_ids or self._writable_shard_ids
+        return shard_ids[self._turn_number % len(shard_ids)]
 
     def _invalidate_lists(self) -> None:
         self._expiry_s = 0.0
@@ -61,9 +69,7 @@ class ShardDirectory:
         local_nodes = {node.node_id for node in self._topology.nodes.values() if node.host_id == self._host_id}
         self._writable_shard_ids = writable
         self._shard_sets = (tuple(sorted(shards)), tuple(sorted(shards.keys() - set(writable))))
-        self._local_shard_ids = (
-            [shard_id for shard_id in writable if shard_id in epochs and epochs[shard_id].primary in local_nodes]
-            or [shard_id for shard_id in writable if local_nodes.intersection(shards[shard_id].replicas)]
-            or writable
-        )
+        self._local_shard_ids = [
+            shard_id for shard_id in writable if shard_id in epochs and epochs[shard_id].primary in local_nodes
+        ] or [shard_id for shard_id in writable if local_nodes.intersection(shards[shard_id].replicas)]
         self._expiry_s = time.monotonic() + REFRESH_INTERVAL_S

@@ -44,6 +44,8 @@ from draftmark.storage_types import ARROW_TYPES
 CHUNK_BYTES = 8 << 20
 MAX_INLINE_BYTES = 2 << 20  # A smaller batch is hashed on the event loop, which is cheaper than a thread switch.
 LEASE_RETRY_S = 0.1
+MAX_LOCAL_WAIT_S = 15.0
+_CAPACITY_POLL_S = 0.1
 _BATCH_ID_BYTES = 12
 
 
@@ -77,6 +79,18 @@ class BatchWriter:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._dispatcher.close()
+
+    async def admit_local_batch(self, schema: TableSchema) -> None:
+        """Check that a batch would be stored on this host, and wait until live ingest leaves capacity for it."""
+        if schema.placement != "arrival":
+            message = f"a local load needs placement = 'arrival', and table \"{schema.name}\" has '{schema.placement}'"
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+        deadline_s = time.monotonic() + MAX_LOCAL_WAIT_S
+        while not self._admission.has_spare_capacity(self._get_published_tick(), time.monotonic()):
+            if time.monotonic() > deadline_s:
+                raise DraftmarkError(ErrorCode.OVERLOADED, "the cluster has no spare capacity for a local load")
+            await asyncio.sleep(_CAPACITY_POLL_S)
+        self._shards.require_local_shard()
 
     async def write_batch(self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None) -> tuple[int, int]:
         """Store validated `rows` durably and return the first and last of their ticks.

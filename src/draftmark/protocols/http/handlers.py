@@ -1,6 +1,7 @@
 """The HTTP endpoints."""
 
 import asyncio
+import ipaddress
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -70,6 +71,8 @@ class Handlers:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
         _check_body_size(request.content_length or 0, MAX_BODY_BYTES)
         schema = await self._get_schema(request, "INSERT")
+        if is_local := request.query.get("local") == "true":
+            _require_local_peer(request)
         size_bytes = max(request.content_length or 0, _MIN_BATCH_CHARGE_BYTES)
         async with self._upload_queue.admit_upload(size_bytes) as grow_charge:
             with self._ingest_bytes.reserve(size_bytes) as reservation:
@@ -87,7 +90,7 @@ class Handlers:
                 )
                 chunks.clear()
                 record_size(rows.get_total_buffer_size())
-                result = await self._gateway.insert_rows(schema, rows, idempotency_key, request[USER_KEY])
+                result = await self._gateway.insert_rows(schema, rows, idempotency_key, request[USER_KEY], is_local)
         notices = {"skipped": sorted(omissions)} if omissions else {}
         return create_json_response(msgspec.structs.asdict(result) | notices)
 
@@ -165,6 +168,13 @@ async def _read_body(
     except (web.RequestPayloadError, ConnectionError) as error:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"the request body is incomplete: {error}") from None
     return chunks
+
+
+def _require_local_peer(request: web.Request) -> None:
+    peer, own_address = request.remote, request.get_extra_info("sockname", [None])[0]
+    if peer and peer != own_address and not ipaddress.ip_address(peer).is_loopback:
+        message = f"a local load needs a gateway on its own server, but {peer} connected to {own_address}"
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
 
 
 def _check_body_size(size_bytes: int, max_bytes: int) -> None:

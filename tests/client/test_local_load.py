@@ -1,0 +1,65 @@
+"""`draftmark load --local`."""
+
+import os
+import uuid
+from types import SimpleNamespace
+
+import pytest
+from click.testing import CliRunner
+
+from draftmark.cli import load
+from draftmark.cli.main import main
+from draftmark.client import connect
+from draftmark.coordinator.records import EpochRecord, NodeRecord, ShardRecord
+from draftmark.coordinator.topology import Topology
+from draftmark.errors import DraftmarkError
+from draftmark.ingest import admission
+from draftmark.ingest.shard_directory import MAX_TURN_BYTES, ShardDirectory
+from draftmark.protocols.http.handlers import _require_local_peer
+
+
+def test_local_load_creates_an_arrival_table_and_stores_each_file_once(cluster, monkeypatch):
+    monkeypatch.setattr(os, "nice", (increments := []).append)
+    name, url = f"t_{uuid.uuid4().hex[:12]}", cluster.gateways[0].http_url
+
+    def load_text(text, *arguments, token=cluster.token):
+        arguments = ["load", "--url", url, *arguments, "-"]
+        return CliRunner().invoke(main, arguments, text, {"DRAFTMARK_TOKEN": token}, catch_exceptions=False).output
+
+    with connect(url, cluster.token) as client:
+        assert "placement = 'arrival'" in load_text("lane,x\na,1\nb,2\n", "--local", "--create", name)
+        assert increments == [19]
+        client.query(f"CREATE USER {name} PASSWORD 'phrase' ROLE restricted")
+        client.query(f"GRANT INSERT ON {name} TO {name}")
+        assert "Loaded 0 rows" in load_text("lane,x\na,1\nb,2\n", name.upper(), token=f"{name}:phrase")
+        client.query(f"CREATE TABLE {name}_keyed (lane TEXT) WITH (group_columns = 'lane')")
+        assert "needs placement = 'arrival'" in load_text("lane\na\n", "--local", f"{name}_keyed")
+        monkeypatch.setattr(load, "_find_table", lambda *_: None)  # Another server creates the table meanwhile.
+        assert "Loaded 1 rows" in load_text("lane,x\nc,4\n", "--local", "--create", name)
+        assert client.query(f"SELECT COUNT(*) FROM {name}", timeout_ms=60_000).rows[0][0] == 3
+
+
+def test_local_load_needs_the_gateway_and_a_shard_on_its_server():
+    topology = Topology(None)
+    topology.nodes |= {name: NodeRecord(name, name, "") for name in "abc"}
+    for shard_id, replicas in enumerate(("abc", "bca")):
+        topology.shards[shard_id] = ShardRecord(shard_id, tuple(replicas))
+        topology.epochs[shard_id] = EpochRecord(shard_id, primary=replicas[0])
+    directory = ShardDirectory(topology, "b", set)
+    directory.require_local_shard()
+    assert {directory.select_local_shard(MAX_TURN_BYTES) for _ in range(4)} == {1}
+    with pytest.raises(DraftmarkError, match="--host-id, d,"):
+        ShardDirectory(topology, "d", set).require_local_shard()
+    with pytest.raises(DraftmarkError, match="on its own server"):
+        _require_local_peer(SimpleNamespace(remote="192.0.2.1", get_extra_info=lambda *_: ("192.0.2.2", 8080)))
+
+
+def test_local_load_waits_while_live_ingest_is_still_admitted():
+    gate = admission.IngestAdmission()
+    for second in range(12):
+        gate.record_acknowledgement(second + 1, second)
+    assert not gate.has_spare_capacity(published_tick=0, now_s=12)
+    gate.admit_batch(admission.MAX_BULK_BUFFERED_BYTES, published_tick=0, now_s=12)
+    assert gate.has_spare_capacity(published_tick=5, now_s=12)
+    gate.admit_batch(1, published_tick=5, now_s=12)
+    assert not gate.has_spare_capacity(published_tick=5, now_s=12)
