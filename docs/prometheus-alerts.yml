@@ -24,6 +24,14 @@ groups:
         expr: max by (subject) (draftmark_problem{kind="slow_disk"})
         for: 1m
         annotations: {summary: "The disk of {{ $labels.subject }} is slow."}
+      - alert: DraftmarkDiskAlmostFull
+        expr: min by (node_id) (draftmark_node_disk_free_bytes / draftmark_node_disk_total_bytes) < 0.15
+        for: 5m
+        annotations: {summary: "The disk of {{ $labels.node_id }} is over 85% full. A node stops when it is full."}
+      - alert: DraftmarkDiskFilling
+        expr: min by (node_id) (predict_linear(draftmark_node_disk_free_bytes[6h], 2 * 86400)) < 0
+        for: 1h
+        annotations: {summary: "The disk of {{ $labels.node_id }} will be full within two days."}
       - alert: DraftmarkTrainingStuck
         expr: max by (subject) (draftmark_problem{kind=~"training_(stuck|behind|rebuilding)"})
         for: 5m

@@ -40,6 +40,7 @@ class NodeConfig(ProcessConfig):
     data_directory: Path
     port: int = 0
     advertise_host: str = "127.0.0.1"
+    zone: str = ""
     relay_address: str | None = None  # Of this host's topology relay; see `coordinator.relay`.
 
 

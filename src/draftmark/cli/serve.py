@@ -44,6 +44,7 @@ def _add_server_options(command: Command) -> Command:
 @click.option("--first-index", type=click.IntRange(0), default=0, help="Node ids are HOST_ID-INDEX, from this index.")
 @click.option("--port", type=_PORT, default=7400, show_default=True, help="Node INDEX listens on this port + INDEX.")
 @click.option("--advertise-host", help="Name that peers connect to. Defaults to --listen-host or the host name.")
+@click.option("--zone", callback=_validate_id, help="Rack or availability zone. By default each host is its own.")
 @_add_server_options
 def node(
     config: ProcessConfig,
@@ -52,6 +53,7 @@ def node(
     first_index: int,
     port: int,
     advertise_host: str | None,
+    zone: str | None,
     log_directory: Path | None,
     **options: Any,
 ) -> None:
@@ -59,6 +61,7 @@ def node(
     fields = _build_common_fields(config, port + first_index + count - 1, **options)
     is_wildcard = fields["listen_host"] in ("0.0.0.0", "::")
     fields["advertise_host"] = advertise_host or (socket.gethostname() if is_wildcard else fields["listen_host"])
+    fields["zone"] = zone or ""
     node_ids = {index: f"{fields['host_id']}-{index}" for index in range(first_index, first_index + count)}
     configs = [
         NodeConfig(**fields, node_id=node_id, data_directory=data_directory / node_id, port=port + index)

@@ -17,16 +17,21 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, ShardRecord, decode_record, encode_record, get_shard_key
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
+from draftmark.replication.survey import Survey, survey_nodes
+from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
 _INTERVAL_S = 0.25
+_MIN_SURVEY_INTERVAL_S = 5.0
+_SURVEY_INTERVAL_S_PER_NODE = 0.05
 _MAX_SHARDS_PER_TRANSACTION = 100
 _JOIN_QUIET_ROUND_COUNT = 8  # Nodes that join together are placed together.
 
 
 async def run_membership(context: ProcessContext, term: Term, liveness: LivenessMonitor) -> None:
-    await _Membership(context, term, liveness).run()
+    membership = _Membership(context, term, liveness)
+    await gather_or_cancel([membership.run(), membership.run_surveys()])
 
 
 def is_move_in_progress(topology: Topology, shard: ShardRecord) -> bool:
@@ -41,7 +46,14 @@ class _Membership:
         self._term = term
         self._liveness = liveness
         self._has_changes = True
+        self._survey: Survey | None = None  # Until a plan has used it.
         self._topology.add_listener(self._record_change)
+
+    async def run_surveys(self) -> None:
+        while True:
+            await asyncio.sleep(max(_MIN_SURVEY_INTERVAL_S, _SURVEY_INTERVAL_S_PER_NODE * len(self._topology.nodes)))
+            self._survey = await survey_nodes(self._context)
+            self._record_change()
 
     async def run(self) -> None:
         available: set[str] = set()
@@ -124,11 +136,23 @@ class _Membership:
             else:
                 active_move_count += 1
         move_count = max(0, topology.settings.max_concurrent_replica_moves - active_move_count)
+        survey, self._survey = self._survey, None
+
+        def plan_swaps() -> list[int]:
+            """Use at most half of the concurrent moves, so that a repair need not wait for a swap."""
+            if survey is None or shards.keys() - (shard_bytes := survey.get_shard_bytes()).keys():
+                return []
+            settings = topology.settings
+            free_bytes = {key: report.disk_free_bytes for key, report in survey.reports.items() if report}
+            swaps = planner.plan_swaps(idle_ids, shard_bytes, free_bytes, settings.min_rebalance_bytes)
+            max_move_count = min(settings.max_concurrent_replica_moves // 2, _MAX_SHARDS_PER_TRANSACTION)
+            return list(itertools.chain(*itertools.islice(swaps, max(0, max_move_count - active_move_count) // 2)))
 
         def plan_changes() -> list[int]:
             moves = itertools.chain(planner.plan_repairs(stalled_ids + idle_ids), planner.plan_rebalancing(idle_ids))
             shard_ids = list(itertools.islice(moves, min(move_count, _MAX_SHARDS_PER_TRANSACTION)))
-            return shard_ids or list(itertools.islice(planner.plan_primaries(idle_ids), _MAX_SHARDS_PER_TRANSACTION))
+            primaries = itertools.islice(planner.plan_primaries(idle_ids), _MAX_SHARDS_PER_TRANSACTION)
+            return shard_ids or list(primaries) or plan_swaps()
 
         changed_ids = await asyncio.to_thread(plan_changes)
         if not changed_ids:

@@ -1,11 +1,17 @@
 """Decides which nodes hold the replicas of each shard. No I/O, and deterministic."""
 
+import heapq
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping
 
 from draftmark.coordinator.records import NodeRecord
 
 REPLICA_COUNT = 3
+# Two nodes swap replicas if their bytes differ by the first fraction of the mean, and the swap evens out the second.
+MIN_GAP_FRACTION = 0.2
+MIN_GAIN_FRACTION = 0.05
+_PARTNER_COUNT = 4  # The emptiest nodes that a node tries to swap with, of its zone and of the cluster.
 
 Replicas = tuple[str, ...]
 
@@ -26,12 +32,13 @@ class ReplicaPlanner:
     ) -> None:
         self.replicas = dict(replicas)
         self._hosts: dict[str, str] = defaultdict(str, {node_id: node.host_id for node_id, node in nodes.items()})
+        self._zones: dict[str, str] = defaultdict(str, {key: node.zone or node.host_id for key, node in nodes.items()})
         self._available = dict.fromkeys(sorted(available_node_ids))
         self._evicted = set(evicted_node_ids)
         self._moved_shard_ids: set[int] = set()
         self._replica_counts = Counter(node_id for members in replicas.values() for node_id in members)
         self._primary_counts = Counter(members[0] for members in replicas.values())
-        self._available_host_count = self._count_hosts(tuple(self._available))
+        self._available_spread = self._measure_spread(tuple(self._available))
 
     def add_shards(self, shard_ids: Collection[int]) -> None:
         """Place new shards: all primaries first, so that followers balance the rest. Requires an available node."""
@@ -57,27 +64,79 @@ class ReplicaPlanner:
                 yield shard_id
 
     def plan_rebalancing(self, shard_ids: Collection[int]) -> Iterator[int]:
-        """Move one replica per shard to a further host or a less loaded node, yielding each changed shard id."""
-        min_count = min((self._replica_counts[node_id] for node_id in self._available), default=0)
-        for shard_id in shard_ids:
+        """Move one replica per shard to a further zone or host, or a node with fewer. Yield the changed shard ids."""
+        by_count = sorted(self._available, key=self._replica_counts.__getitem__, reverse=True)
+        min_counts = {self._zones[node_id]: self._replica_counts[node_id] for node_id in by_count}
+        emptiest_zones = heapq.nsmallest(REPLICA_COUNT, min_counts, min_counts.__getitem__)
+        for shard_id in filter(self._is_movable, shard_ids):
             members = self.replicas[shard_id]
-            if shard_id in self._moved_shard_ids or any(node_id not in self._available for node_id in members):
-                continue
-            host_count = self._count_hosts(members)
-            can_spread = host_count < min(len(members), self._available_host_count)
+            spread = self._measure_spread(members)
+            can_spread = spread < tuple(min(len(members), count) for count in self._available_spread)
             for removed in sorted(members, key=self._replica_counts.__getitem__, reverse=True):
+                kept = [node_id for node_id in members if node_id != removed]
+                kept_zones = {self._zones[node_id] for node_id in kept}
+                excluded_zones = () if self._zones[removed] in kept_zones else kept_zones
+                min_count = next(min_counts[zone] for zone in emptiest_zones if zone not in excluded_zones)
                 if not can_spread and self._replica_counts[removed] < min_count + 2:
-                    break
-                added = self._choose_node(members, [node_id for node_id in members if node_id != removed])
+                    continue
+                added = self._choose_node(members, kept)
                 if added is None:
                     break
                 moved = _replace_node(members, removed, added)
                 load_gain = self._replica_counts[removed] - self._replica_counts[added] - 1
-                # Every move strictly improves (hosts per shard, sum of squared loads), so rebalancing terminates.
-                if (self._count_hosts(moved) - host_count, load_gain) > (0, 0):
+                # Every move strictly improves (zones, hosts, sum of squared loads), so rebalancing terminates.
+                if (self._measure_spread(moved), load_gain) > (spread, 0):
                     self._set_replicas(shard_id, moved)
                     yield shard_id
                     break
+
+    def plan_swaps(
+        self, shard_ids: Collection[int], shard_bytes: Mapping[int, int], free_bytes: Mapping[str, int], min_bytes: int
+    ) -> Iterator[tuple[int, int]]:
+        """Swap a large follower of a full node with a small one of an empty node, yielding the pairs of shard ids.
+
+        A swap keeps the replica counts, the primaries and the spread, so the other plans never undo it. It lowers the
+        sum of the nodes' squared bytes, so swapping terminates.
+        """
+        node_bytes: Counter[str] = Counter()
+        for shard_id, members in self.replicas.items():
+            node_bytes.update(dict.fromkeys(members, shard_bytes[shard_id]))
+        followers: defaultdict[str, list[int]] = defaultdict(list)
+        for shard_id in filter(self._is_movable, shard_ids):
+            for node_id in self.replicas[shard_id][1:]:
+                followers[node_id].append(shard_id)
+        mean_bytes = node_bytes.total() / len(self._available)
+        min_gain_bytes = max(min_bytes, MIN_GAIN_FRACTION * mean_bytes)
+        ascending = sorted(followers, key=node_bytes.__getitem__)
+        by_zone: defaultdict[str, list[str]] = defaultdict(list)
+        for node_id in ascending:
+            by_zone[self._zones[node_id]].append(node_id)
+
+        def list_swaps(full: str, empty: str) -> Iterator[tuple[int, int, int, str]]:
+            gap_bytes = node_bytes[full] - node_bytes[empty]
+            if gap_bytes >= MIN_GAP_FRACTION * mean_bytes:
+                for large, small in itertools.product(followers[full], followers[empty]):
+                    moved_bytes = shard_bytes[large] - shard_bytes[small]
+                    if (
+                        (gain_bytes := min(moved_bytes, gap_bytes - moved_bytes)) >= min_gain_bytes
+                        and 2 * shard_bytes[large] <= free_bytes.get(empty, 0)
+                        and 2 * shard_bytes[small] <= free_bytes.get(full, 0)
+                        and self._can_move(large, full, empty)
+                        and self._can_move(small, empty, full)
+                    ):
+                        yield gain_bytes, large, small, empty
+
+        while ascending:
+            full = ascending.pop()
+            partners = {*by_zone[self._zones[full]][:_PARTNER_COUNT], *ascending[:_PARTNER_COUNT]}
+            if best := max((swap for empty in partners for swap in list_swaps(full, empty)), default=None):
+                _, large, small, empty = best
+                ascending.remove(empty)
+                by_zone[self._zones[empty]].remove(empty)
+                self._set_replicas(large, _replace_node(self.replicas[large], full, empty))
+                self._set_replicas(small, _replace_node(self.replicas[small], empty, full))
+                self._moved_shard_ids |= {large, small}
+                yield large, small
 
     def plan_primaries(self, shard_ids: Collection[int]) -> Iterator[int]:
         """Reorder replicas so that preferred primaries are spread evenly, yielding each changed shard id."""
@@ -89,18 +148,34 @@ class ReplicaPlanner:
                 yield shard_id
 
     def _choose_node(self, members: Collection[str], kept_members: Collection[str]) -> str | None:
-        """Return the least loaded node outside `members`, preferring a host without any of `kept_members`."""
+        """Return the least loaded node outside `members`, preferring a zone and a host without `kept_members`."""
+        kept_zones = {self._zones[node_id] for node_id in kept_members}
         host_counts = Counter(self._hosts[node_id] for node_id in kept_members)
         # Ties go to the nodes that follow the first member in a ring, which keeps the last placements balanced too.
         first_member = next(iter(members))
         return min(
             (node_id for node_id in self._available if node_id not in members),
-            key=lambda key: (host_counts.get(self._hosts[key], 0), self._replica_counts[key], key < first_member),
+            key=lambda key: (
+                self._zones[key] in kept_zones,
+                host_counts.get(self._hosts[key], 0),
+                self._replica_counts[key],
+                key < first_member,
+            ),
             default=None,
         )
 
-    def _count_hosts(self, members: Replicas) -> int:
-        return len({self._hosts[node_id] for node_id in members})
+    def _is_movable(self, shard_id: int) -> bool:
+        return shard_id not in self._moved_shard_ids and all(key in self._available for key in self.replicas[shard_id])
+
+    def _can_move(self, shard_id: int, removed: str, added: str) -> bool:
+        members = self.replicas[shard_id]
+        if shard_id in self._moved_shard_ids or added in members:
+            return False
+        return self._measure_spread(_replace_node(members, removed, added)) >= self._measure_spread(members)
+
+    def _measure_spread(self, members: Replicas) -> tuple[int, int]:
+        """Return the numbers of zones and hosts."""
+        return len({self._zones[node_id] for node_id in members}), len({self._hosts[node_id] for node_id in members})
 
     def _set_replicas(self, shard_id: int, members: Replicas) -> None:
         previous = self.replicas.get(shard_id, ())

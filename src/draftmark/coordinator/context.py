@@ -103,7 +103,8 @@ async def register_node(context: ProcessContext) -> None:
     key = get_node_key(config.node_id)
     while True:
         existing = topology.nodes.get(config.node_id)
-        record = NodeRecord(config.node_id, config.host_id, context.address, bool(existing and existing.is_draining))
+        is_draining = bool(existing and existing.is_draining)
+        record = NodeRecord(config.node_id, config.host_id, context.address, is_draining, config.zone)
         if record == existing:
             break
         try:

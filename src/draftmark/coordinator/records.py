@@ -32,6 +32,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     controller_timeout_s: Duration = 3.0  # The controller is replaced after this long without a heartbeat.
     replica_replacement_delay_s: Duration = 300.0  # The replicas of a node unreachable for this long are replaced.
     max_concurrent_replica_moves: PositiveInt = 16
+    min_rebalance_bytes: PositiveInt = 8_000_000  # Replicas are not swapped to even out less than this.
     audit_cores_per_shard: float = 0.005  # The budget of audits, as docs/refinement.md describes; 0 disables them.
     model_budget_bytes: PositiveInt = 32_000_000_000  # The models of all tables, which each gateway host maps.
     # Above it, the models of a table omit group columns. 0 derives it from the memory of the hosts.
@@ -43,6 +44,7 @@ class NodeRecord(msgspec.Struct, frozen=True):
     host_id: str
     address: str
     is_draining: bool = False
+    zone: str = ""  # Empty if the host is a zone of its own.
 
 
 class ShardRecord(msgspec.Struct, frozen=True):

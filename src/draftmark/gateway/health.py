@@ -81,6 +81,16 @@ class HealthMonitor:
             "nodes": self._describe_nodes(self._survey),
             "problems": msgspec.to_builtins(self._survey.list_problems(self.members.health) + other_problems),
             "sent_bytes": dict(self._sent_bytes),
+            "storage": {key: self._describe_storage(report) for key, report in self._survey.reports.items() if report},
+        }
+
+    def _describe_storage(self, report: NodeReport) -> dict[str, Any]:
+        node = self._context.topology.nodes.get(report.node_id)
+        return {
+            "zone": node.zone if node else "",
+            "stored_bytes": sum(status.stored_bytes for status in report.replicas),
+            "disk_free_bytes": report.disk_free_bytes,
+            "disk_total_bytes": report.disk_total_bytes,
         }
 
     def _describe_nodes(self, survey: Survey) -> list[dict[str, str]]:

@@ -21,6 +21,11 @@ _CLUSTER_GAUGES = {
     "model_bytes": "Size of one copy of the models of all tables",
     "model_budget_bytes": "The limit within which training keeps model_bytes",
 }
+_NODE_GAUGES = {
+    "stored_bytes": "Size of the node's replicas",
+    "disk_free_bytes": "Free space on the file system of the node's data directory",
+    "disk_total_bytes": "Size of the file system of the node's data directory",
+}
 _TABLE_GAUGES = {
     "row_count": "Visible rows",
     "raw_bytes": "Uncompressed size of one copy of the rows",
@@ -78,6 +83,11 @@ class GatewayMetrics(Collector):
             if name in self.status:
                 value = self.status[name]
                 yield GaugeMetricFamily(f"draftmark_{name}", description, float("inf") if value is None else value)
+        for name, description in _NODE_GAUGES.items():
+            family = GaugeMetricFamily(f"draftmark_node_{name}", description, labels=["node_id", "zone"])
+            for node_id, storage in self.status.get("storage", {}).items():
+                family.add_metric([node_id, storage["zone"]], storage[name])
+            yield family
         tables = self.status.get("tables", {})
         for name, description in _TABLE_GAUGES.items():
             family = GaugeMetricFamily(f"draftmark_table_{name}", description, labels=["table"])

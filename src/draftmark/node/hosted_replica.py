@@ -146,6 +146,7 @@ class HostedReplica:
             last_index=state.log.last_index,
             durable_index=state.log.durable_index,
             commit_index=state.commit_index,
+            stored_bytes=self.store.stored_bytes,
         )
 
     async def stop(self) -> None:

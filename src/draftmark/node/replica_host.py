@@ -123,6 +123,7 @@ class ReplicaHost:
 
     async def _build_report(self, _: Empty) -> NodeReport:
         context = self._node.context
+        usage = shutil.disk_usage(context.node_config.data_directory)
         return NodeReport(
             node_id=self._node_id,
             incarnation=self._incarnation,
@@ -132,6 +133,8 @@ class ReplicaHost:
             unreachable_members=self._members.health.unreachable_members,
             inspection=self._members.inspection,
             exchanged_bytes=context.rpc_server.exchanged_bytes,
+            disk_free_bytes=usage.free,
+            disk_total_bytes=usage.total,
         )
 
     async def _prepare_snapshot_source(self, shard_id: int) -> tuple[ShardStore, ReplicaState]:

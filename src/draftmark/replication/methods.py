@@ -25,6 +25,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     last_index: int
     durable_index: int
     commit_index: int
+    stored_bytes: int
 
 
 class NodeReport(msgspec.Struct, frozen=True):
@@ -36,6 +37,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     unreachable_members: tuple[str, ...]  # Of the coordinator.
     inspection: Inspection  # Of the coordinator. Empty unless this node is the controller.
     exchanged_bytes: dict[str, int]  # By purpose.
+    disk_free_bytes: int  # Of the file system, which other nodes may share.
+    disk_total_bytes: int
 
 
 class SnapshotRequest(msgspec.Struct, frozen=True):
@@ -70,7 +73,7 @@ class Chunk(msgspec.Struct, frozen=True):
 DELIVER_MESSAGE = Method("replication.deliver_message.v2", Envelope, Empty, "replication")
 # Messages of one method stay in order. With a method of their own, entries do not delay heartbeats.
 DELIVER_ENTRIES = Method("replication.deliver_entries.v1", Envelope, Empty, "replication")
-REPORT_NODE = Method("replication.report_node.v2", Empty, NodeReport)
+REPORT_NODE = Method("replication.report_node.v3", Empty, NodeReport)
 OPEN_SNAPSHOT = Method("replication.open_snapshot.v1", SnapshotRequest, SnapshotManifest, "replication")
 READ_CHUNK = Method("replication.read_chunk.v1", ChunkRequest, Chunk, "replication")
 CLOSE_SNAPSHOT = Method("replication.close_snapshot.v1", SnapshotRequest, Empty, "replication")

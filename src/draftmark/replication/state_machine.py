@@ -24,6 +24,11 @@ class StateMachine(Protocol):
         ...
 
     @property
+    def stored_bytes(self) -> int:
+        """The size of the checkpoint and of the entries after it."""
+        ...
+
+    @property
     def unflushed_bytes(self) -> int:
         """The memory that a checkpoint would release."""
         ...

@@ -43,6 +43,10 @@ class Survey:
             for status in (report.replicas if report else ())
         }
 
+    def get_shard_bytes(self) -> dict[int, int]:
+        """Return the size of each shard whose primary answered. Other replicas may be incomplete or obsolete."""
+        return {each.shard_id: each.stored_bytes for each in self.get_replica_statuses().values() if each.is_primary}
+
     def list_under_replicated_shards(self, topology: Topology) -> list[int]:
         """Return the shards with a replica that is down or not caught up."""
         statuses = self.get_replica_statuses()

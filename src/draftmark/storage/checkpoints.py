@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 
 import msgspec
@@ -53,6 +53,10 @@ class Checkpoint:
     schemas: dict[str, TableSchema] = field(default_factory=dict)
     segments: dict[str, list[Segment]] = field(default_factory=dict)
     archives: list[BatchArchive] = field(default_factory=list)
+
+    @cached_property
+    def size_bytes(self) -> int:
+        return sum(file.info.size_bytes for file in self.list_files())
 
     def list_files(self) -> list[DataFile]:
         """Return all files; each table's segments are oldest first."""

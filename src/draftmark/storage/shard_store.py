@@ -92,6 +92,10 @@ class ShardStore:
         return self._state.closed_tick
 
     @property
+    def stored_bytes(self) -> int:
+        return self._checkpoint.size_bytes + self.unflushed_bytes
+
+    @property
     def is_purging(self) -> bool:
         return any(map(self._state.list_purgeable_tombstones, self._state.tombstones))
 
