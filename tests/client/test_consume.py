@@ -3,6 +3,7 @@
 import asyncio
 import io
 import json
+import re
 import signal
 import subprocess
 import sys
@@ -18,6 +19,7 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, Message, Producer, Topic
 
 from draftmark.client import connect
 from draftmark.client.kafka.avro import AvroConverter
+from draftmark.client.kafka.consumer import format_name_prefix
 from draftmark.client.kafka.decoding import RecordDecoder
 from draftmark.client.kafka.partition import Partition, PositionConflictError
 from draftmark.errors import DraftmarkError
@@ -170,6 +172,17 @@ def test_recreated_topic_is_refused_and_skipping_only_moves_forward(client, tabl
     partition.skip_records(1)
     store_offsets(partition, [3, 4])
     assert read_ids(client, table) == [0, 1, 4]
+
+
+def test_records_that_retention_deleted_are_skipped_only_on_request(client, table, producer, start_consumer):
+    for index in range(12):  # The mock cluster retains 5 MB.
+        producer.produce(table, b'{"id": %d}' % index + b" " * 900_000, partition=0)
+    producer.flush()
+    name_prefix = format_name_prefix(table, producer.list_topics(table, 30).cluster_id, "")
+    Partition(client, client.get_table(table), f"{name_prefix}:0", DECODER, None).skip_records(1)
+    offset = re.search(r"but not 1; --skip-to 0 (\d+)", start_consumer().communicate(timeout=120)[1])[1]
+    start_consumer("--skip-to", "0", offset, "--group", "another")
+    asyncio.run(wait_until(lambda: read_ids(client, table) == list(range(int(offset), 12)), 120))
 
 
 def test_each_value_is_one_row_or_bad():

@@ -139,13 +139,13 @@ class _Membership:
         survey, self._survey = self._survey, None
 
         def plan_swaps() -> list[int]:
-            """Use at most half of the concurrent moves, so that a repair need not wait for a swap."""
+            """Use half of the concurrent moves, or two, so that a repair need not wait for a swap."""
             if survey is None or shards.keys() - (shard_bytes := survey.get_shard_bytes()).keys():
                 return []
             settings = topology.settings
             free_bytes = {key: report.disk_free_bytes for key, report in survey.reports.items() if report}
             swaps = planner.plan_swaps(idle_ids, shard_bytes, free_bytes, settings.min_rebalance_bytes)
-            max_move_count = min(settings.max_concurrent_replica_moves // 2, _MAX_SHARDS_PER_TRANSACTION)
+            max_move_count = min(max(2, settings.max_concurrent_replica_moves // 2), _MAX_SHARDS_PER_TRANSACTION)
             return list(itertools.chain(*itertools.islice(swaps, max(0, max_move_count - active_move_count) // 2)))
 
         def plan_changes() -> list[int]:

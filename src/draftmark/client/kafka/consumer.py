@@ -46,6 +46,11 @@ class Subscription:
     min_offsets: dict[int, int]  # By partition. Earlier records are skipped.
 
 
+def format_name_prefix(topic: str, cluster_id: str | None, stream_id: str) -> str:
+    """Return what the stream names of a topic's partitions have in common. It is part of the stored format."""
+    return f"{topic}:{xxhash.xxh3_64_hexdigest(f'{cluster_id}/{stream_id}'.encode())}"
+
+
 class TopicConsumer:
     def __init__(self, client: Client, schema: TableSchema, subscription: Subscription, decoder: RecordDecoder) -> None:
         self._client = client
@@ -87,8 +92,7 @@ class TopicConsumer:
         metadata = self._consumer.list_topics(self._topic, _BROKER_TIMEOUT_S)
         if error := metadata.topics[self._topic].error:
             raise KafkaException(error)
-        source = f"{metadata.cluster_id}/{self._subscription.stream_id}"
-        return f"{self._topic}:{xxhash.xxh3_64_hexdigest(source.encode())}"
+        return format_name_prefix(self._topic, metadata.cluster_id, self._subscription.stream_id)
 
     def _drop_partitions(self, new_assignment: list[int]) -> None:
         self._partitions, self._new_assignment = {}, new_assignment
