@@ -202,6 +202,8 @@ def test_foreground_nodes_join_are_restarted_and_die_with_their_supervisor(direc
         tmp_path / "b",
         "--host-id",
         "b",
+        "--zone",
+        "rack-2",
         "--count",
         "2",
         "--port",
@@ -216,6 +218,8 @@ def test_foreground_nodes_join_are_restarted_and_die_with_their_supervisor(direc
             wait_for_status(directory, lambda status: status["is_healthy"])
             remote_status = json.loads(run_command("cluster", "status", *options, "--json"))
             assert {node["node_id"] for node in remote_status["nodes"]} == {"node-0", "b-0", "b-1"}
+            with connect(directory) as client:
+                assert client.get_status()["storage"]["b-1"]["zone"] == "rack-2"
             assert_rows_are_intact(directory)
         finally:
             supervisor.kill()
