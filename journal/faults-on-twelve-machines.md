@@ -26,6 +26,12 @@ here last until the next fault and include the recovery.
 Log lines and a primary's reads of old entries for a follower left the event loop. Neither was seen to stall it. Batch archive
 lookups (about 3.5 KB each) and the entries in a fence reply are still read on it.
 
+## Run 2: the first of those fixes, seed 1402
+
+It ran the change of 33c207f before a rebase. 158M rows and 20,630 queries broke no rule through thirteen cuts and the controller's slow
+disk. Every estimate was `complete`, the longest write took 3.1 s, and rows were visible within 4.1 s. The slowest scan grew with
+the tables, from 0.1 to 4.0 s, also under faults that do not touch a scan's path.
+
 ## Oversized queries
 
 Commit d0ddb1b, three nodes and one gateway under `RLIMIT_DATA` of 3 GB each, on a 32-core host at a load of 20 to 32. The tables
