@@ -1,3 +1,4 @@
+import tracemalloc
 from decimal import Decimal
 
 import numpy as np
@@ -34,6 +35,17 @@ def test_absent_group_counts_as_zero_except_for_averages():
     exact = create_estimates(["b", "a"], [7, 6])
     assert count_covered_cells(served, exact, ["count"]) == (4, 2)
     assert count_covered_cells(served, exact, ["avg"]) == (2, 1)
+
+
+def test_audit_creates_no_objects_for_unsampled_groups():
+    served = create_estimates(["7", None, "9"], [7, 5, 5], [6, 4, 4], [8, 6, 6])
+    exact = create_estimates([None if key == 5 else str(key) for key in range(200_000)], range(200_000))
+    tracemalloc.start()
+    try:
+        assert count_covered_cells(served, exact, ["count"]) == (3, 2)
+        assert tracemalloc.get_traced_memory()[1] < 4 << 20
+    finally:
+        tracemalloc.stop()
 
 
 @pytest.mark.parametrize(("miss_rate", "min_alarm_count", "max_alarm_count"), [(0.05, 0, 2), (0.3, 200, 20_000)])

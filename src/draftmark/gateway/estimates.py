@@ -49,6 +49,9 @@ def count_covered_cells(served: GroupEstimates, exact: GroupEstimates, functions
 
     `functions` names each measure. Over no rows COUNT and SUM count as 0, and the other aggregates have no value.
     """
+    for index, served_key in enumerate(served.keys):  # `exact` may have a million groups, and `served` has few.
+        served_key, exact_key = _unify_types([served_key, exact.keys[index]])
+        exact = take_groups(exact, np.flatnonzero(pc.is_in(exact_key, served_key).to_numpy(zero_copy_only=False)))
     exact_indices = {key: index for index, key in enumerate(_list_keys(exact))}
     indices = [exact_indices.get(key, exact.group_count) for key in _list_keys(served)]
     cell_count = covered_count = 0
