@@ -32,6 +32,20 @@ It ran the change of 33c207f before a rebase. 158M rows and 20,630 queries broke
 disk. Every estimate was `complete`, the longest write took 3.1 s, and rows were visible within 4.1 s. The slowest scan grew with
 the tables, from 0.1 to 4.0 s, also under faults that do not touch a scan's path.
 
+## Run 3: commit 871454f, seed 1401
+
+It repeated the slow disks, the cut inside etcd, the pause and the power loss of run 1 at the same times. etcd's leader moved 4 s after
+its disk slowed. No gateway lost its readiness, the query p99 was 140 ms in place of 596 ms, and only two exact queries took over 2.5 s.
+The two fixes were not measured separately.
+
+A pause of the controller, which was new in this run, delayed rows by 9.3 s, and one exact query passed the client's 8 s timeout. The
+takeover took 3 s. The successor then gave a large delta, which is not hedged, to the paused node, since its first round of pings had not
+ended. It now suspects a predecessor whose heartbeat timed out.
+
+An exact query without `as_of` that starts just after a primary is paused took 3.4 s, against about 1 s otherwise. That misses the
+goal of 2 s more. It needs a new tick, and so an election. A timeout near 1.5 s was not tried: it would need a run at 1,000 nodes to show
+that it deposes no healthy primary.
+
 ## Oversized queries
 
 Commit d0ddb1b, three nodes and one gateway under `RLIMIT_DATA` of 3 GB each, on a 32-core host at a load of 20 to 32. The tables

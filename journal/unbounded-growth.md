@@ -26,5 +26,17 @@ text keys a batch, two model queries a batch and a retention of 30 s. Anonymous 
 | The same | 8,300 | 215 | 235 | 245 | 364 |
 
 A trim takes 2 to 7 ms. The growth rule was dropped because a trim during a peak raises its threshold for good. Every trimmed
-run is flat and then steps up once, after 270 to 300 s at either rate. The step is larger at the higher rate. Its cause is not
-known, nor whether it repeats: no run was longer than 7 minutes, and none reproduced the original growth.
+run is flat and then steps up once, after 270 to 300 s at either rate. The step is larger at the higher rate. None of them
+reproduced the original growth.
+
+A run of 30 minutes at 5,000 keys/s (commit 0b7b10d; this process also began about 210 MiB higher) levels off:
+
+| Minutes | 0 | 2 to 10 | 10 to 20 | 20 to 25 | 25 to 30 |
+|---|---|---|---|---|---|
+| Anonymous memory, sampled every 30 s, MiB | 386 | 547 to 618 | 568 to 643 | 561 to 675 | 562 to 630 |
+
+A second run of 8 minutes sampled the allocators twice a second. The least heap in use stayed at 105 to 109 MiB in every minute, and
+the heap's extent stopped growing at about 435 MiB. Python blocks grew by 40 a query, which `tracemalloc` traced to the parser and the
+planner, whose caches are bounded. In the fifth and sixth minutes they jumped briefly by about 400,000, or three for each retained key.
+That fits the step: the auditor's budget accrues with time, and an audit of a whole table converted every exact group to Python objects
+to look up 32 of them. It now filters them in Arrow first.

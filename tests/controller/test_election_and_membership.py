@@ -147,6 +147,7 @@ async def test_cut_off_controller_is_replaced_and_fenced(fleet):
     assert await old_term.commit_transaction({}, {"key": b"old"})
     fleet.contexts[old_node_id].coordinator.is_cut_off = True
     await wait_until(lambda: len(fleet.terms) == 2)
+    assert [term.silent_node_id for term in fleet.terms.values()] == ["", old_node_id]
     fleet.contexts[old_node_id].coordinator.is_cut_off = False
     assert await old_term.commit_transaction({}, {"key": b"deposed"}) is None
     await wait_until(lambda: old_node_id not in fleet.terms)

@@ -36,6 +36,7 @@ _STANDBY_ROUND_COUNT = 100  # In which each node gets one ping, well before its 
 class Term:
     coordinator: Coordinator
     revision: int
+    silent_node_id: str = ""  # The previous controller, if its heartbeat timed out.
 
     async def commit_transaction(self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
         """Like `Coordinator.commit_transaction`, but also returns None once another term has begun."""
@@ -138,7 +139,8 @@ async def _win_election(context: ProcessContext, is_healthy: Callable[[], bool])
                     {HEARTBEAT_KEY: revision}, {CONTROLLER_KEY: record, HEARTBEAT_KEY: node_id.encode()}
                 )
                 if term_revision is not None:
-                    return Term(context.coordinator, term_revision)
+                    silent_node_id = heartbeat.value.decode() if heartbeat and not is_vacant else ""
+                    return Term(context.coordinator, term_revision, silent_node_id)
         except DraftmarkError as error:
             logger.debug("election poll failed: %s", error)
             observed_revision = -1

@@ -40,6 +40,8 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
             handover = HandoverMonitor(context, lambda: host.is_disk_slow)
 
             async def run_controller(term: Term) -> None:
+                if term.silent_node_id:  # The first round of pings ends too late for the first tick.
+                    distributor.suspects.add(term.silent_node_id)
                 liveness = LivenessMonitor(context, distributor.suspects)
                 await gather_or_cancel(
                     [
