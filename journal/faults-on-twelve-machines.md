@@ -40,7 +40,9 @@ The two fixes were not measured separately.
 
 A pause of the controller, which was new in this run, delayed rows by 9.3 s, and one exact query passed the client's 8 s timeout. The
 takeover took 3 s. The successor then gave a large delta, which is not hedged, to the paused node, since its first round of pings had not
-ended. It now suspects a predecessor whose heartbeat timed out.
+ended. It now suspects a predecessor whose heartbeat timed out. A fourth run (871454f with that change and the auditor's, seed 1401) paused
+each node in turn, on smaller tables. Two pauses hit the controller, and rows were visible after 4.3 and 3.7 s. Two samples are weak
+evidence, since the old code did not always choose the paused node.
 
 An exact query without `as_of` that starts just after a primary is paused took 3.4 s, against about 1 s otherwise. That misses the
 goal of 2 s more. It needs a new tick, and so an election. A timeout near 1.5 s was not tried: it would need a run at 1,000 nodes to show

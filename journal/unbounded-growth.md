@@ -39,4 +39,5 @@ A second run of 8 minutes sampled the allocators twice a second. The least heap 
 the heap's extent stopped growing at about 435 MiB. Python blocks grew by 40 a query, which `tracemalloc` traced to the parser and the
 planner, whose caches are bounded. In the fifth and sixth minutes they jumped briefly by about 400,000, or three for each retained key.
 That fits the step: the auditor's budget accrues with time, and an audit of a whole table converted every exact group to Python objects
-to look up 32 of them. It now filters them in Arrow first.
+to look up 32 of them. It now filters them in Arrow first. A rerun had no jump of that size in its first five minutes, but about the
+same resident memory (up to 475 against 497 MiB), so the cause of the step is probable and not proven.
