@@ -24,6 +24,14 @@ groups:
         expr: max by (subject) (draftmark_problem{kind="slow_disk"})
         for: 1m
         annotations: {summary: "The disk of {{ $labels.subject }} is slow."}
+      - alert: DraftmarkDiskAlmostFull
+        expr: min by (node_id) (draftmark_node_disk_free_bytes / draftmark_node_disk_total_bytes) < 0.15
+        for: 5m
+        annotations: {summary: "The disk of {{ $labels.node_id }} is over 85% full. A node stops when it is full."}
+      - alert: DraftmarkDiskFilling
+        expr: min by (node_id) (predict_linear(draftmark_node_disk_free_bytes[6h], 2 * 86400)) < 0
+        for: 1h
+        annotations: {summary: "The disk of {{ $labels.node_id }} will be full within two days."}
       - alert: DraftmarkTrainingStuck
         expr: max by (subject) (draftmark_problem{kind=~"training_(stuck|behind|rebuilding)"})
         for: 5m
@@ -51,6 +59,13 @@ groups:
         expr: sum by (code) (rate(draftmark_errors_total{code=~"overloaded|unavailable|internal"}[5m])) > 1
         for: 5m
         annotations: {summary: "Gateways refuse requests with {{ $labels.code }}."}
+      - alert: DraftmarkStreamBehind
+        expr: max by (table, topic) (draftmark_stream_lag_record_count > 60 * deriv(draftmark_stream_end_offset[5m]))
+        for: 10m
+        annotations: {summary: "Table {{ $labels.table }} is over a minute behind topic {{ $labels.topic }}."}
+      - alert: DraftmarkDeadLetters
+        expr: max by (table, topic) (delta(draftmark_stream_dead_letter_count[10m])) > 0
+        annotations: {summary: "Topic {{ $labels.topic }} has records that table {{ $labels.table }} refuses."}
       - alert: DraftmarkClassWidened
         expr: max by (table, query_class) (draftmark_audit_widening) > 1
         annotations: {summary: "Intervals of {{ $labels.query_class }} on {{ $labels.table }} under-covered."}

@@ -7,7 +7,7 @@ import uuid
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from typing import Any, Self
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import msgspec
 import pyarrow as pa
@@ -21,6 +21,7 @@ from draftmark.gateway.api import InsertResult
 from draftmark.ingest.decoding.columnar import drop_pandas_index, is_nested_type
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.sequence import convert_blocks
+from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
 
 DEFAULT_PARALLELISM = 4
@@ -28,7 +29,8 @@ DEFAULT_PARALLELISM = 4
 _ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 _QUERY_HEADERS = {"Accept": _ARROW_CONTENT_TYPE, "Content-Type": "application/json"}
 _DDL_PATTERN = re.compile(
-    r"(?:\s|--[^\n]*\n|/\*.*?\*/)*+(create|drop|alter|optimize|delete|truncate)\b", re.IGNORECASE | re.DOTALL
+    r"(?:\s|--[^\n]*\n|/\*.*?\*/)*+(create|drop|alter|optimize|delete|truncate|grant|revoke)\b",
+    re.IGNORECASE | re.DOTALL,
 )
 _RESPONSE_TIMEOUT_S = 15.0
 _INSERT_RESPONSE_TIMEOUT_S = 45.0
@@ -53,6 +55,7 @@ class Client:
     """Thread-safe. No answer has a watermark before that of an earlier answer or insert, unless `as_of` asks for it."""
 
     def __init__(self, transport: Transport, insert_retry_s: float, query_retry_s: float) -> None:
+        self.is_local_load = False  # Whether inserts are those of `draftmark load --local`.
         self._transport = transport
         self._insert_retry_s = insert_retry_s
         self._query_retry_s = query_retry_s
@@ -143,6 +146,21 @@ class Client:
     def get_table(self, table_name: str) -> TableSchema:
         return msgspec.json.decode(self._get_resource(f"/v1/tables/{quote(table_name, safe='')}"), type=TableSchema)
 
+    def refresh_table(self, schema: TableSchema) -> TableSchema:
+        """Return the current definition, unless another table has taken the name."""
+        return msgspec.json.decode(self._call_table("GET", schema, ""), type=TableSchema)
+
+    def exchange_position(self, schema: TableSchema, name: str, change: PositionChange | None = None) -> StreamPosition:
+        """Apply `change` if the stream `name` is at `change.expected`, and return its position."""
+        body = self._call_table("POST", schema, f"/streams/{quote(name, safe='')}", msgspec.json.encode(change))
+        return msgspec.json.decode(body, type=StreamPosition)
+
+    def _call_table(self, method: str, schema: TableSchema, suffix: str, body: bytes | None = None) -> bytes:
+        path = f"/v1/tables/{quote(schema.name, safe='')}{suffix}?table_id={quote(schema.table_id)}"
+        return self._transport.send_request(
+            method, path, body, response_timeout_s=_RESPONSE_TIMEOUT_S, retry_timeout_s=self._insert_retry_s
+        )
+
     def get_status(self) -> dict[str, Any]:
         return msgspec.json.decode(self._get_resource("/v1/status"))
 
@@ -152,10 +170,11 @@ class Client:
         )
 
     def _send_rows(self, table_name: str, table_id: str, rows: pa.Table, idempotency_key: str) -> InsertResult:
+        options = ({"table_id": table_id} if table_id else {}) | ({"local": "true"} if self.is_local_load else {})
         try:
             body = self._transport.send_request(
                 "POST",
-                f"/v1/tables/{quote(table_name, safe='')}/rows" + (f"?table_id={quote(table_id)}" if table_id else ""),
+                f"/v1/tables/{quote(table_name, safe='')}/rows" + (f"?{urlencode(options)}" if options else ""),
                 encode_stream(rows).to_pybytes(),
                 {"Content-Type": _ARROW_CONTENT_TYPE, "Idempotency-Key": idempotency_key},
                 response_timeout_s=_INSERT_RESPONSE_TIMEOUT_S,
