@@ -94,6 +94,15 @@ def test_a_few_late_rows_in_deltas_widen_most_groups_little():
     assert np.median(table.model_set.estimate_groups(aggregation, 0.95).measures[0].high) < 20  # The rows of one point.
 
 
+def test_points_answer_filters_on_text_that_deltas_list_in_part():
+    table = ModelledTable("deltas", {"sku": encode_text(draw_zipf(np.random.default_rng(1), 100_000, ROW_COUNT))})
+    assert all(model.truncated_columns for model in table.model_set.models)
+    for condition in ("sku LIKE '56%'", "sku IN ('31', '99999')", "sku >= '5'"):
+        aggregation = table.plan_query(f"SELECT COUNT(*) FROM events WHERE {condition}")
+        assert list_misses(table.model_set, table.rows, aggregation, widening=1.5)[0] == []
+    table.assert_refusal("SELECT COUNT(*) FROM events WHERE sku LIKE 'x%'", "too many distinct values")
+
+
 @pytest.mark.parametrize("id_count", [1000, 2**60])
 def test_id_table_numbers_ids_in_order_of_appearance(id_count):
     ids = np.random.default_rng(1).choice(np.random.default_rng(2).integers(1, id_count, 300), 900)

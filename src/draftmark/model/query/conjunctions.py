@@ -100,9 +100,10 @@ class Restriction(Generic[_Model]):
         for name, shared_codes in conjunction.accepted_codes.items():
             if code_map := self.code_maps.get(name):
                 codes = code_map.find_indices(shared_codes)
-                if not len(codes := codes[codes >= 0]):
+                has_unlisted_rows = isinstance(self.model, DeltaRun) and name in self.model.truncated_columns
+                if not (len(codes := codes[codes >= 0]) or has_unlisted_rows):
                     return False
-                if len(codes) < len(code_map.codes):
+                if len(codes) < len(code_map.codes) or has_unlisted_rows:
                     self.codes[name] = codes
             elif not conjunction.masks[name][NULL_CODE]:
                 return False

@@ -84,6 +84,7 @@ class DeltaRun:
             each.model.weights.select_rows(each.model.max_contributions, self.weights.weights) for each in members
         ]
         self.max_contributions: list[float] = np.max(contributions, 0).tolist()  # [weight]: of one point.
+        self.truncated_columns = frozenset().union(*(member.model.truncated_columns for member in members))
         self.has_combinations = all(len(member.model.combination_counts) for member in members)
         self.has_key_totals = not any(np.isnan(member.model.totals[-1, -1]) for member in members)
         known = self._find_key_sums() if sums_keys else None

@@ -187,6 +187,10 @@ class WindowPool(SamplePool):
         super().__init__([plan], [plan.key_ids], plan.key_table.attributes, is_whole=False)
         self._plan = plan
 
+    def add_estimates(self, table: IdTable, operand: Operand, groups: np.ndarray) -> None:
+        super().add_estimates(table, operand, groups)
+        self._plan.sample.add_bin_biases(table, operand, groups)
+
     def _describe_kinds(self, operand: Operand) -> list[_Kind]:
         multiplicity, slots = 1 / self._plan.model.mixture.sample.rate, count()
         return [

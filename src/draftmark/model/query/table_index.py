@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -17,6 +18,7 @@ from draftmark.model.point_model import PointModel
 from draftmark.model.query.delta_runs import DeltaRun, RunMember
 from draftmark.model.query.regions import Box, split_predicate
 from draftmark.model.window_model import WindowModel
+from draftmark.scan.predicates import match_values
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And, Measure, Or, Predicate, RangeCondition, TextCondition
 from draftmark.storage_types import StorageType
@@ -129,11 +131,18 @@ class TableIndex:
             conditions = [each for each in _iterate_conditions(predicate) if each.column == name]
             if name not in grouped_columns:
                 models = [model for model in models if not all(_is_listed(each, model) for each in conditions)]
+                if models and self._can_estimate_from_points(conditions):
+                    models = [model for model in models if not model.summaries[self.column_indices[name]].text_counts]
             if models and self._has_time_overlap(predicate, models):
                 raise build_exact_error(
                     f'text column "{name}" has too many distinct values in or near the queried time range and is not '
                     "a group column, so models list only its frequent values"
                 )
+
+    def _can_estimate_from_points(self, conditions: Sequence[RangeCondition | TextCondition]) -> bool:
+        """A delta with `text_counts` lists its points' values, but no box may be dropped for lack of a listed value."""
+        mask = match_values(conditions[0], self.dictionaries[conditions[0].column])
+        return len(conditions) == 1 and 0 < np.count_nonzero(mask) < len(mask)
 
     def _has_time_overlap(self, predicate: Predicate, models: Sequence[Model]) -> bool:
         if (name := self.schema.time_column) is None:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from draftmark.model.cells.groups import COUNT_AGGREGATE, SUM_AGGREGATE
 from draftmark.model.cells.sampled_rows import select_sampled_rows
 from draftmark.model.cells.time_groups import TimeSegments
 from draftmark.model.columns import NULL_VALUE
@@ -18,6 +19,7 @@ from draftmark.model.query.point_scan import sum_values
 from draftmark.model.query.points import Points, PointValues, spread_fractions, wrap_exact_values
 from draftmark.model.window_model import WindowModel
 
+_CUT_BIN_BIAS = 0.3  # The standard deviation, per row in a cut bin.
 _ALMOST_CERTAIN = np.float32(0.999)
 
 
@@ -84,6 +86,18 @@ class WindowSample:
         """Add to sums[index in `table`, time group, index in `kinds`, field]."""
         values, sums = self.read_values(operand.column).means / operand.unit, sums.reshape(-1, *sums.shape[2:])
         sum_values(self._find_groups(table), values, 1 / self._sample.rate, self.selected.weights, kinds, sums)
+
+    def add_bin_biases(self, table: IdTable, operand: Operand, groups: np.ndarray) -> None:
+        """Add the error of dividing the bins that a filter or a group's edge cuts, which no sample size reduces."""
+        is_cut, biases = self.selected.weights < 1, groups.reshape(-1)["biases"]
+        indices, values = self._find_groups(table)[is_cut], self.read_values(operand.column).means[is_cut]
+        row_bias = _CUT_BIN_BIAS / self._sample.rate
+        np.add.at(biases[:, COUNT_AGGREGATE], indices, row_bias)
+        np.add.at(
+            biases[:, SUM_AGGREGATE],
+            indices,
+            np.where(values == NULL_VALUE, 0, np.abs(values)) * (row_bias / operand.unit),
+        )
 
     def collect_points(self, table: IdTable, names: Sequence[str]) -> Points:
         groups, weights, multiplicity = self._find_groups(table), self.selected.weights, 1 / self._sample.rate
