@@ -219,7 +219,7 @@ class AdBidGenerator(RepeatingGenerator):
         latencies = (12 + 5 * exchanges) * random.draw_lognormal(0.3) * random.draw_uniform() ** -0.45
         latencies = np.minimum(latencies, 5000).astype(np.int64)
         losses = np.array([latencies > 120, bids < floors, bids <= rival_bids])
-        is_won = ~losses.any(axis=0)
+        is_won = losses.sum(axis=0) == 0
         is_first_price = (exchanges >= 4) | ((exchanges == 0) & (hours >= _FIRST_PRICE_HOUR))
         paid_cents = np.where(is_first_price, bids, np.maximum(floors, rival_bids + 1))
         fee_rates = np.array([0.08, 0.12, 0.15, 0.2])[np.searchsorted([5, 40, 150], columns["advertiser"])]
