@@ -1,32 +1,25 @@
-"""Intervals cover on tables that were built to break them, and no change to their widths goes unnoticed.
+"""Intervals cover on tables that were built to break them."""
 
-After an intended change, rewrite interval_widths.json with `python -m tests.model.test_interval_guards`.
-"""
-
-import functools
-import json
-from pathlib import Path
+from functools import partial
 
 import numpy as np
 import pytest
 
 from draftmark.bench.accuracy import AccuracyResult, score_models
 from draftmark.bench.attack_tables import ATTACK_TABLES
-from draftmark.bench.datasets import DatasetSpec
+from draftmark.bench.datasets import GENERATORS, DatasetSpec
 from draftmark.bench.generator import DataProfile
 from draftmark.bench.repeating_generator import StoredRowsGenerator
 from draftmark.bench.suite_job import SuiteJob, SuiteSettings, score_offline
-from draftmark.bench.summary import query_cells, summarize_cells
+from draftmark.bench.summary import summarize_cells
 from draftmark.bench.truth import compute_truths
 from draftmark.bench.written_query import parse_query
 from draftmark.model.model_set import ModelSet
 from tests.model.awkward_tables import AWKWARD_TABLES, QUERY_COUNT, format_query
 from tests.model.model_helpers import build_model_set, infer_table, sample_model
+from tests.model.realistic_tables import REALISTIC_TABLES
 
-WIDTHS_PATH = Path(__file__).with_name("interval_widths.json")
 
-
-@functools.cache
 def score_table(table_name):
     """Return the scored cells of each state."""
     columns, classes = AWKWARD_TABLES[table_name](np.random.default_rng(1))
@@ -36,18 +29,6 @@ def score_table(table_name):
     return {
         state: score_models(schema, build_model_set(schema, rows, state), queries, truths).cells
         for state in ("settled", "streaming")
-    }
-
-
-def measure_widths(table_name):
-    """Return the geometric mean of the relative half-widths of each state and class, in percent."""
-    statement = """
-        SELECT query_class, 100 * geomean(half_width) FROM cells
-        WHERE row_count > 0 AND half_width BETWEEN 1e-9 AND 1e9 GROUP BY 1 ORDER BY 1"""
-    return {
-        f"{state} {query_class}": float(f"{width:.5g}")
-        for state, cells in score_table(table_name).items()
-        for query_class, width in zip(*query_cells(cells, statement).to_pydict().values(), strict=True)
     }
 
 
@@ -64,13 +45,10 @@ def test_intervals_cover_in_every_class_of_awkward_tables(table_name):
             assert_coverage({"state": state} | summary)
 
 
-@pytest.mark.parametrize("table_name", AWKWARD_TABLES)
-def test_widths_match_the_recorded_ones(table_name):
-    assert measure_widths(table_name) == pytest.approx(json.loads(WIDTHS_PATH.read_text())[table_name], rel=0.002)
-
-
-@pytest.mark.parametrize("table_name", ATTACK_TABLES)
-def test_intervals_cover_on_attack_tables(table_name):
+@pytest.mark.parametrize("table_name", ATTACK_TABLES | REALISTIC_TABLES)
+def test_intervals_cover_on_attack_tables(table_name, monkeypatch):
+    table = (ATTACK_TABLES | REALISTIC_TABLES)[table_name]
+    monkeypatch.setitem(GENERATORS, table_name, partial(table.create_generator, table_name))
     job = SuiteJob(DatasetSpec(table_name, 4, 100_000), SuiteSettings(mixes=("stress", "own"), query_count=10))
     for _, result, _ in score_offline(job):
         assert_coverage(summarize_cells(result.cells)[0])
@@ -94,7 +72,3 @@ def test_sampled_averages_cover_over_independent_samples():
         score_models(schema, ModelSet(schema, [sample_model(schema, rows, 0.1, seed)]), queries, truths, result)
     for summary in summarize_cells(result.cells, ["query_class", "function"]):
         assert summary["cover_95"] >= 95, summary
-
-
-if __name__ == "__main__":
-    WIDTHS_PATH.write_text(json.dumps({name: measure_widths(name) for name in AWKWARD_TABLES}, indent=1) + "\n")

@@ -27,6 +27,7 @@ from draftmark.model.format.model import COUNT, COUNTS, MOMENT_COUNT, SERIES, SQ
 from draftmark.model.simd.lanes import Record, compile_inline, compile_kernel
 
 _MIN_TWO_TREE_ROW_COUNT = 300
+_MIN_VARIANCE_RATIO = 0.3
 _MIN_ENTRY_COUNT = 64
 _ROWS_PER_ENTRY = 12
 
@@ -112,7 +113,7 @@ def _calibrate_keys(
     for tree in range(max_tree_count):
         patterns = work.table_patterns[tree]
         for time_group in range(len(patterns) - 1, -1, -1):
-            _convert_to_patterns(patterns[time_group], patterns[-1], time_group == len(patterns) - 1, min_variance)
+            _convert_to_patterns(patterns[time_group], patterns[-1], time_group == len(patterns) - 1, min_variance, 0.0)
     _measure_dependence_changes(time_slice.means, work)
     for position, key in enumerate(keys):
         while key >= tiers[tier_index].first_key + tiers[tier_index].key_count:
@@ -129,7 +130,10 @@ def _calibrate_keys(
             )
             for index in range(size):
                 work.row_variances[index] = compute_mean_and_variance(work.key_patterns[tree, 1 << index >> 1])[1]
-            _convert_to_patterns(work.key_patterns[tree], work.table_patterns[tree, -1], np.bool_(False), min_variance)
+            min_ratio = _MIN_VARIANCE_RATIO * work.row_variances[0] / table_variance
+            _convert_to_patterns(
+                work.key_patterns[tree], work.table_patterns[tree, -1], np.bool_(False), min_variance, min_ratio
+            )
         for time_group in range(groups.shape[1]):
             arrivals = sum_arrivals(request, tier_index, key, time_group, time_slice)
             if arrivals.max_count == 0:
@@ -180,11 +184,13 @@ def _create_cell(row_count: float, limits: tuple[float, float], rates: np.ndarra
 
 
 @compile_inline
-def _convert_to_patterns(table: np.ndarray, fallbacks: np.ndarray, is_root: bool, min_variance: float) -> None:
+def _convert_to_patterns(
+    table: np.ndarray, fallbacks: np.ndarray, is_root: bool, min_variance: float, min_ratio: float
+) -> None:
     """Convert subsets to patterns in place. Each gets a positive share, so that raking can reach any marginals.
 
     A pattern whose values are mostly rounding error takes them from the patterns `fallbacks`, or if `is_root`, from
-    all rows.
+    all rows. Its variance is at least `min_ratio` times the fallback's, since a key's weights can be negative.
     """
     overall = compute_mean_and_variance(table[0])
     sum_supersets(table, -1)
@@ -195,6 +201,7 @@ def _convert_to_patterns(table: np.ndarray, fallbacks: np.ndarray, is_root: bool
             mean, variance = overall
         elif not is_root and moments[VALID] < 1e-5:
             mean, variance = compute_mean_and_variance(fallbacks[pattern])
+        variance = max(variance, min_ratio * compute_mean_and_variance(fallbacks[pattern])[1])
         valid_count = max(moments[VALID], 1e-7)
         set_moments(moments, max(moments[COUNT], valid_count), valid_count, mean, variance + min_variance)
 

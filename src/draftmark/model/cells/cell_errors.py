@@ -22,6 +22,7 @@ VARIANCE, SQUARED_BIAS = range(2)
 
 _FLOAT16_ERROR = 2e-4
 _MIN_DEPENDENCE = 0.15
+_UNSUMMED_DEPENDENCE = 0.03  # Between the measure and the filters, in a key whose marginals have only counts.
 
 
 class FittedCell(NamedTuple):
@@ -133,13 +134,15 @@ def _add_mixture_errors(
     gap, mean = abs(fit.rates[COUNT] - product), fit.rates[SUM] / (fit.rates[VALID] + TINY)
     dependence = gap / (gap + np.sqrt(fit.residuals[COUNT] * fit.rates[COUNT]) + TINY) + _MIN_DEPENDENCE
     time_variances = _find_two_largest(request.marginals.time_variances[0], columns[1:])
-    relative_bias = constants.misfit**2 * fit.misfit + (constants.mixture_drift * cell.dependence_change) ** 2
+    relative_bias = (constants.mixture_drift * cell.dependence_change) ** 2
     relative_bias += constants.interaction**2 * max(fit.interaction - 2 * cluster_size / cell.row_count, 0)
     relative_bias += constants.joint_drift**2 * time_variances[0] * time_variances[1]
     gaps = fit.disagreements
     for aggregate, disagreement in enumerate((gaps[COUNT], gaps[SUM], gaps[SUM] - mean * gaps[VALID])):
         if len(columns) > 2 or (aggregate and not cell.has_sums):
             residual = fit.residuals[aggregate]
+            if aggregate and not cell.has_sums:
+                squared_biases[aggregate] += (constants.key_dependence * _UNSUMMED_DEPENDENCE) ** 2 * residual
             shift = residual * fit.shifts[aggregate] + fit.corrections[aggregate]
             squared_biases[aggregate] += (constants.shift * dependence) ** 2 * shift + relative_bias * residual
             squared_biases[aggregate] += (constants.disagreement * disagreement) ** 2

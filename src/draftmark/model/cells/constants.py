@@ -12,7 +12,7 @@ class ErrorConstants(NamedTuple):
     # Cut time buckets
     time_bin: float = 1.6
     arrival_variation: float = 1.5
-    time_variation: float = 1.2
+    time_variation: float = 1.5
     series_variation: float = 0.4
     edge_values: float = 1.5
     table_trend: float = 0.6
@@ -33,12 +33,10 @@ class ErrorConstants(NamedTuple):
     key_dependence: float = 1.5
     key_excess: float = 0.5
     rare_burst: float = 1.0
-    small_key_bias: float = 0.2
     shift: float = 0.3
     interaction: float = 0.33
     joint_drift: float = 0.02
     mixture_drift: float = 0.4
-    misfit: float = 0.5
     disagreement: float = 0.65
     min_bias: float = 0.002
     # The sample

@@ -178,7 +178,7 @@ def _compute_pass_rate(request: Request, rates: KeyRates, group: int, work: _Wor
     share = follow_share(rates.share, work.table_rates[group])
     residual = share * (1 - share) + _MIN_RESIDUAL
     dependence = constants.key_dependence**2 * work.dependences[group] * residual
-    squared_bias = constants.small_key_bias**2 * dependence + (constants.table_trend * (share - rates.share)) ** 2
+    squared_bias = (constants.table_trend * (share - rates.share)) ** 2
     return PassRate(share, constants.noise**2 * cluster_size * residual, dependence, squared_bias)
 
 

@@ -1,0 +1,302 @@
+"""For each term of the error model, a function that adds its cause to a table and returns queries that meet it."""
+
+import numpy as np
+
+from tests.model.awkward_tables import convert_hours, format_hours, format_query
+
+ROW_COUNT = 300_000
+SCENARIOS = {}
+SAMPLE_TERMS = ("evidence", "mixture_check", "untested")
+TIME_TERMS = ("time_variation", "series_variation", "edge_values", "table_trend", "trend", "anomaly", "spike")
+BIN_TERMS = ("fine_bin", "fine_dependence", "key_bin", "bin_mean", "bin_slope", "drift", "bin_drift")
+MIXTURE_TERMS = ("shift", "interaction", "joint_drift", "mixture_drift", "disagreement", "min_bias")
+
+
+class ScenarioTable:
+    """A day of rows with independent columns: 20 accounts, `x` and `y` in [0, 1), and a positive `value`."""
+
+    def __init__(self, random):
+        self.random, self.budget_bytes, self.backups = random, 1_000_000, set()
+        self.hours, self.accounts = np.sort(random.uniform(0, 24, ROW_COUNT)), random.integers(0, 20, ROW_COUNT)
+        self.x, self.y, self.noise = random.random((3, ROW_COUNT))
+        self.values, self.other_columns = 1 + random.random(ROW_COUNT), {}
+
+    @property
+    def columns(self):
+        columns = {"ts": convert_hours(self.hours), "account": self.accounts, "x": self.x, "y": self.y}
+        return columns | {"value": self.values} | self.other_columns
+
+    def format_queries(self, template, key="account", hour_count=0, query_count=0):
+        """`template` is a condition, in which {0}, {1} and {2} stand for random numbers in [0.1, 0.9)."""
+        statements = []
+        for _ in range(query_count or (8 if key else 40)):
+            time_range = format_hours(self.random.uniform(0, 24 - hour_count), hour_count) if hour_count else "TRUE"
+            condition = template.format(*self.random.uniform(0.1, 0.9, 3).round(4))
+            statements.append(format_query("value", time_range, condition, key=key))
+        return statements
+
+    def format_periods(self, condition, hour_count, key="account"):
+        """Return a query for each aligned period, which cuts no time bucket of a large key."""
+        ranges = [format_hours(first, hour_count) for first in range(0, 24, hour_count)]
+        return [format_query("value", time_range, condition, key=key) for time_range in ranges]
+
+    def draw_effects(self, *labels):
+        """Return for each row a number in [0, 1) that depends only on its `labels`, rounded down."""
+        indices = tuple(values.astype(int) for values in labels)
+        return self.random.random([values.max() + 1 for values in indices])[indices]
+
+
+def register_scenario(*backups):
+    """`backups` are other terms that cover a part of the same error. The scenario runs without them."""
+
+    def register_function(function):
+        def create_scenario(table):
+            table.backups = set(backups) - {term}
+            return function(table)
+
+        term = function.__name__.removeprefix("cause_")
+        SCENARIOS[term] = create_scenario
+
+    return register_function
+
+
+@register_scenario(*MIXTURE_TERMS, *BIN_TERMS)
+def cause_noise(table):
+    return table.format_queries("x < {0} AND y < {1}")
+
+
+@register_scenario()
+def cause_rounding(table):
+    ranges = [format_hours(first, count) for first in (0, 6, 12) for count in (6, 12)]
+    return [format_query("value", time_range, key="account") for time_range in ranges]
+
+
+@register_scenario("evidence")
+def cause_time_bin(table):
+    table.hours = np.floor(table.hours * 120) / 120 + table.noise / 1200
+    return table.format_queries("TRUE", None, 0.3)
+
+
+@register_scenario("evidence")
+def cause_arrival_variation(table):
+    table.hours = np.floor(table.hours * 2) / 2 + (table.accounts + table.noise) / 40
+    return table.format_queries("TRUE", hour_count=2.2)
+
+
+@register_scenario("evidence", *TIME_TERMS)
+def cause_time_variation(table):
+    table.values += 1.5 * table.draw_effects(table.accounts, 4 * table.hours)
+    return table.format_queries("TRUE", hour_count=2.2)
+
+
+@register_scenario("evidence", *TIME_TERMS, *BIN_TERMS)
+def cause_series_variation(table):
+    table.x = (table.x < 0.5) * 1.0
+    table.values += 1 + (table.x + 1) / 2 * np.sin(table.hours / 2 + table.accounts)
+    return [format_query("value", "x = 1", format_hours(first, 3), key="account") for first in range(0, 24, 3)]
+
+
+@register_scenario("evidence", "key_excess", *TIME_TERMS)
+def cause_edge_values(table):
+    table.hours = np.floor(table.hours * 2) / 2 + (table.accounts + table.noise) / 40
+    table.values = np.sin(table.hours / 2) + table.x - 0.5
+    return table.format_queries("TRUE", hour_count=12.7)
+
+
+@register_scenario("evidence", *TIME_TERMS)
+def cause_table_trend(table):
+    table.accounts = (200 * table.noise).astype(np.int64)
+    table.values += (table.hours // 1 == 7) * (0.5 + table.accounts / 200)
+    return [format_query("value", format_hours(7, 1), key="account")]
+
+
+@register_scenario("evidence", "key_excess", *TIME_TERMS)
+def cause_trend(table):
+    table.values += (table.accounts < 2) * (2 * table.accounts - 1) * (table.hours - 12) / 5
+    table.budget_bytes = 150_000
+    return table.format_queries("account < 2", hour_count=2, query_count=20)
+
+
+@register_scenario("evidence", "key_excess", *TIME_TERMS)
+def cause_anomaly(table):
+    table.values += 1.5 * (abs(table.hours - table.accounts - 1.15) < 0.1) * (table.accounts < 8)
+    return [format_query("value", f"account = {key}", format_hours(key + 1.05, 0.2)) for key in range(8)]
+
+
+@register_scenario("evidence")
+def cause_lag(table):
+    table.other_columns["done"] = convert_hours(table.hours + 2 * table.noise + 0.8 * table.accounts / 100)
+    ranges = [format_hours(0, count).replace("ts", "done") for count in (3, 4, 5, 6)]
+    return [format_query("value", time_range, key="account") for time_range in ranges]
+
+
+@register_scenario(*SAMPLE_TERMS)
+def cause_fine_bin(table):
+    table.other_columns["code"] = codes = (20_000 * table.noise).astype(np.int64) ** 2
+    return [format_query("value", f"code = {code}") for code in codes[:30]]
+
+
+@register_scenario(*SAMPLE_TERMS, "bin_mean", "bin_slope")
+def cause_fine_dependence(table):
+    table.other_columns["code"] = codes = (300 * table.noise).astype(np.int64)
+    table.values = table.draw_effects(codes)
+    return [format_query("value", f"code = {code}") for code in codes[:30]]
+
+
+@register_scenario(*SAMPLE_TERMS)
+def cause_key_bin(table):
+    table.x = table.draw_effects(table.accounts, 300 * table.noise).round(2)
+    table.budget_bytes = 400_000
+    return table.format_queries("x < {0}")
+
+
+@register_scenario(*SAMPLE_TERMS, "bin_slope", "fine_dependence", "fine_bin")
+def cause_bin_mean(table):
+    table.values = (table.accounts % 2 * 2 - 1) * np.sin(12 * table.x) + table.noise - 0.5
+    table.budget_bytes = 400_000
+    return table.format_queries("x > {0} AND x < {0} + 0.03")
+
+
+@register_scenario(*SAMPLE_TERMS, "bin_mean", "fine_dependence", "fine_bin")
+def cause_bin_slope(table):
+    table.x = np.floor(table.x * 300) / 300
+    table.values = np.sin(20 * table.x)
+    return table.format_queries("x > {0} AND x < {0} + 0.01", None)
+
+
+@register_scenario(*SAMPLE_TERMS, *BIN_TERMS)
+def cause_drift(table):
+    table.accounts //= 5
+    table.x = table.random.normal(0.5 + 0.075 * (table.hours // 6 - 1.5), 0.15)
+    table.budget_bytes = 300_000
+    return table.format_periods("x > 0.61 AND x < 0.64", 6) + table.format_periods("x > 0.3 AND x < 0.33", 6)
+
+
+@register_scenario(*SAMPLE_TERMS)
+def cause_bin_drift(table):
+    table.x = np.floor(table.x * 32) + 0.5 * (table.noise < np.where(table.hours < 12, 0.1, 0.9))
+    table.budget_bytes = 400_000
+    return [sql for index in range(5, 25) for sql in table.format_periods(f"x = {index}", 12, None)]
+
+
+@register_scenario(*SAMPLE_TERMS, *TIME_TERMS)
+def cause_moved_rows(table):
+    table.hours = np.floor(table.hours * 120) / 120 + table.noise / 1200
+    table.values += 0.35 * table.draw_effects(table.hours * 120).round()
+    return table.format_queries("TRUE", None, 0.01)
+
+
+@register_scenario(*SAMPLE_TERMS)
+def cause_key_dependence(table):
+    table.accounts = (1000 * table.noise).astype(np.int64)
+    table.x = (table.x + table.draw_effects(table.accounts)) / 2
+    return table.format_queries("x < 0.5", query_count=1)
+
+
+@register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS, *BIN_TERMS)
+def cause_shift(table):
+    is_shifted = (table.accounts + table.hours // 12) % 2
+    table.x = 1.0 * (table.x < 0.2 + 0.6 * is_shifted)
+    table.y = np.where(table.noise < 0.5 + 0.2 * is_shifted, table.x, table.y.round())
+    return table.format_periods("x = 1 AND y = 1", 12)
+
+
+@register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS)
+def cause_interaction(table):
+    table.x, table.y = table.x.round(), table.y.round()
+    signs = (table.accounts + table.hours // 12) % 2 * 2 - 1
+    table.values += signs * (table.x + table.y - 1 + 0.12 * (table.x - 0.5) * (table.y - 0.5))
+    table.budget_bytes = 600_000
+    return table.format_periods("x = 1 AND y = 1", 12)
+
+
+@register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS, "noise")
+def cause_joint_drift(table):
+    table.accounts //= 5
+    table.x, table.y = table.hours // 2 % 2, table.hours // 1 % 2
+    table.y = np.where(table.noise < 0.03 * ((table.accounts + table.hours // 12) % 2), table.x, table.y)
+    return table.format_periods("x = 1 AND y = 1", 12)
+
+
+@register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS)
+def cause_mixture_drift(table):
+    table.x, signs = table.x.round(), table.accounts % 2 * 2 - 1
+    changes = np.sign(table.hours - 12) * (0.3 + 0.018 * signs)
+    table.y = np.where(table.noise < 0.5 + changes, table.x, table.y.round())
+    table.accounts %= 4
+    return table.format_periods("x = 1 AND y = 1", 12)
+
+
+@register_scenario(*SAMPLE_TERMS)
+def cause_disagreement(table):
+    table.y, table.other_columns["z"] = (table.x + table.y / 3) % 1, table.noise
+    table.values += 3.5 * np.sin(6 * table.x) * np.sin(6 * table.noise)
+    return table.format_queries("x < {0} AND z < {1}", None)
+
+
+@register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS)
+def cause_min_bias(table):
+    table.accounts //= 10
+    table.x, table.y = 1.0 * (table.x < 0.9), 1.0 * (table.y < 0.9)
+    table.y = np.where((table.noise < 0.05) & (table.hours // 12 == table.accounts), table.x, table.y)
+    return table.format_periods("x = 1 AND y = 1", 12)
+
+
+@register_scenario("evidence")
+def cause_mixture_check(table):
+    table.other_columns["z"] = (table.x * 7 + table.y * 5) % 1
+    return table.format_queries("x > {0} AND x < {0} + 0.07 AND y > {1} AND y < {1} + 0.1 AND z < 0.5", query_count=20)
+
+
+@register_scenario("evidence", "mixture_check", "fine_bin", "fine_dependence")
+def cause_untested(table):
+    table.x, table.y = np.floor(table.x * 50), np.floor(table.y * 50)
+    table.values = table.draw_effects(table.x, table.y) + 3 * table.noise
+    return [format_query("value", f"x = {index} AND y = {7 * index % 50}") for index in range(40)]
+
+
+@register_scenario()
+def cause_evidence(table):
+    table.accounts //= 5
+    table.x, table.y = table.x.round(), (table.x.round() + table.accounts + table.hours // 12) % 2
+    table.budget_bytes = 300_000
+    return [
+        format_query("value", f"x = {x} AND y = 1", format_hours(first, 12), key="account")
+        for first in (0, 12)
+        for x in (0, 1)
+    ]
+
+
+@register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS)
+def cause_small_group(table):
+    table.x = table.x.round()
+    table.y = np.where(table.noise < 0.18 * ((table.accounts + table.hours // 1) % 2), table.x, table.y.round())
+    table.budget_bytes = 3_000_000
+    return table.format_periods("x = 1 AND y = 1", 1)
+
+
+@register_scenario("small_group", "evidence", *TIME_TERMS, "key_excess")
+def cause_skew(table):
+    table.values = table.random.lognormal(0, 0.1, ROW_COUNT) * (1 + 100 * (table.noise < 0.01))
+    return table.format_queries("TRUE", hour_count=0.015, query_count=30)
+
+
+@register_scenario("evidence", "key_excess", *TIME_TERMS)
+def cause_spike(table):
+    table.accounts, table.budget_bytes = (60 * table.noise).astype(np.int64), 1_000_000
+    table.values += 20 * (abs(table.hours - 7.4) < 0.1) * (table.accounts < 12) * (table.accounts % 2 * 2 - 1)
+    return [format_query("value", format_hours(7.3, 0.2), key="account")]
+
+
+@register_scenario(*SAMPLE_TERMS)
+def cause_key_excess(table):
+    table.accounts = (1000 * table.noise).astype(np.int64)
+    table.values += 30 * (table.hours // 1 == 7) * (table.accounts < 10)
+    return [format_query("value", format_hours(7, 1), "account < 150", key="account")]
+
+
+@register_scenario(*SAMPLE_TERMS)
+def cause_rare_burst(table):
+    table.accounts = (1000 * table.noise).astype(np.int64)
+    table.x = 1.0 * (table.x < 0.01 + 0.6 * (table.hours // 4 == table.accounts // 10))
+    return table.format_periods("account < 60 AND x = 1", 4)
