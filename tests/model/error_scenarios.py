@@ -300,3 +300,17 @@ def cause_rare_burst(table):
     table.accounts = (1000 * table.noise).astype(np.int64)
     table.x = 1.0 * (table.x < 0.01 + 0.6 * (table.hours // 4 == table.accounts // 10))
     return table.format_periods("account < 60 AND x = 1", 4)
+
+
+@register_scenario("evidence", "key_excess", *TIME_TERMS)
+def cause_large_row(table):
+    table.values = np.where(table.noise < 0.002, table.values, 0)
+    table.values[np.arange(20) * 1000] = 100
+    return [format_query("value", format_hours(0.5, 20), key="account")]
+
+
+@register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS, "bin_slope")
+def cause_unsummed(table):
+    table.accounts, table.budget_bytes, table.x = (40 * table.noise).astype(np.int64), int(100_000 * table.S), table.x.round()
+    table.values += (table.accounts % 2 - 0.5) * (table.x - 0.5) / 15
+    return table.format_queries("x = 1", query_count=1)

@@ -15,14 +15,14 @@ from draftmark.model.cells.groups import (
 from draftmark.model.cells.marginals import EDGE
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_slices import TimeSlice
-from draftmark.model.format.model import COUNT, COUNTS, SQUARE, SUM, VALID
+from draftmark.model.format.model import COUNT, COUNTS, SQUARE, SUM, TOTALS, VALID
 from draftmark.model.simd.lanes import TINY, Record, compile_inline
 
 VARIANCE, SQUARED_BIAS = range(2)
 
 _FLOAT16_ERROR = 2e-4
 _MIN_DEPENDENCE = 0.15
-_UNSUMMED_DEPENDENCE = 0.03  # Between the measure and the filters, in a key whose marginals have only counts.
+_MIN_KEY_DEPENDENCE = 0.1
 
 
 class FittedCell(NamedTuple):
@@ -53,6 +53,8 @@ def compute_errors(
         errors[SQUARED_BIAS, aggregate] = (constants.rounding * _FLOAT16_ERROR) ** 2 * magnitude
     count_edge, measure_edge = _add_bin_errors(request, cell, fit, table, overall, time_slice, errors[SQUARED_BIAS])
     _add_mixture_errors(request, cell, fit, table, largest, errors[SQUARED_BIAS])
+    if not cell.has_sums:
+        _add_unsummed_errors(request, fit, table, time_slice, errors[SQUARED_BIAS])
     for aggregate in range(AGGREGATE_COUNT):
         # The variation of the measure is clustered only if the measure is.
         residual, row_variance = fit.residuals[aggregate], (aggregate > 0) * squares[AVG_AGGREGATE]
@@ -124,6 +126,19 @@ def _add_bin_errors(
 
 
 @compile_inline
+def _add_unsummed_errors(
+    request: Request, fit: Record, table: np.ndarray, time_slice: TimeSlice, squared_biases: np.ndarray
+) -> None:
+    """Add the biases, per row, of dividing the total of a key whose marginals have only counts."""
+    share, total = table[-1, SUM] / (table[0, SUM] + TINY), time_slice.means[TOTALS, 0, SUM]
+    # The regression divides the mixture's error in the total by variance. It may as well be proportional to the sums.
+    gap = fit.rates[SUM] - share * total if 0 <= share <= 1 else 0.0
+    for aggregate in range(1, AGGREGATE_COUNT):
+        square = (request.dependence + _MIN_KEY_DEPENDENCE) ** 2 * fit.residuals[aggregate] + (2 * gap) ** 2
+        squared_biases[aggregate] += request.constants.unsummed**2 * square
+
+
+@compile_inline
 def _add_mixture_errors(
     request: Request, cell: FittedCell, fit: Record, table: np.ndarray, cluster_size: float, squared_biases: np.ndarray
 ) -> None:
@@ -141,8 +156,6 @@ def _add_mixture_errors(
     for aggregate, disagreement in enumerate((gaps[COUNT], gaps[SUM], gaps[SUM] - mean * gaps[VALID])):
         if len(columns) > 2 or (aggregate and not cell.has_sums):
             residual = fit.residuals[aggregate]
-            if aggregate and not cell.has_sums:
-                squared_biases[aggregate] += (constants.key_dependence * _UNSUMMED_DEPENDENCE) ** 2 * residual
             shift = residual * fit.shifts[aggregate] + fit.corrections[aggregate]
             squared_biases[aggregate] += (constants.shift * dependence) ** 2 * shift + relative_bias * residual
             squared_biases[aggregate] += (constants.disagreement * disagreement) ** 2

@@ -33,6 +33,7 @@ class ErrorConstants(NamedTuple):
     key_dependence: float = 1.5
     key_excess: float = 0.5
     rare_burst: float = 1.0
+    unsummed: float = 0.35
     shift: float = 0.3
     interaction: float = 0.33
     joint_drift: float = 0.02
@@ -45,6 +46,7 @@ class ErrorConstants(NamedTuple):
     evidence: float = 1.0  # 1 or 0.
     # Groups and intervals
     small_group: float = 0.35
+    large_row: float = 0.4
     skew: float = 1.0
 
 

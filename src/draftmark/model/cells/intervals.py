@@ -20,6 +20,7 @@ _MAX_ROUNDING_COUNT = 1 << 22  # Longer chains of additions do not round in one 
 _MIN_UNCANCELLED_SHARE = 1e-3  # A sum of doubles that keeps this share of its magnitudes is as precise as a scan's.
 _MIN_DEVIATION_SHARE = 1e-9  # Of the range between the hard limits, so that only an exact answer has no width.
 _SMALL_GROUP_COUNT = 2500
+_FEW_ROWS_COUNT = 80  # Of effective rows: the squared sum, divided by the sum of squares.
 _TAIL_EXPONENT = 0.6
 # The claim that a group has rows must hold for every group, not at a rate.
 _PRESENCE_DEVIATION_COUNT, _MIN_PRESENCE_COUNT, _MAX_MISSED_SAMPLE_SIZE = 6, 1000, 5
@@ -118,6 +119,16 @@ def _limit_aggregate(aggregate: int, group: Record, limits: tuple[float, float, 
     return min(max(low, minimum), maximum), max(min(high, maximum), minimum), rounding / min_count
 
 
+@compile_inline
+def _bound_large_row(aggregate: int, group: Record, limits: tuple[float, float, float]) -> float:
+    """Return the largest contribution of one row, if the group's sum rests on few rows."""
+    if aggregate == COUNT_AGGREGATE:
+        return 0.0
+    total, largest = group.sums[SUM], max(-limits[0], limits[1])
+    ratio = total**2 / (_FEW_ROWS_COUNT * abs(group.sums[SQUARE]) + TINY)
+    return min(abs(total), largest) / (1 + ratio**2) / (group.sums[VALID] + TINY if aggregate == AVG_AGGREGATE else 1)
+
+
 @compile_kernel
 def _bound_groups(
     aggregate: int,
@@ -136,9 +147,8 @@ def _bound_groups(
         )
         center = min(max(estimates[index], low), high)
         margin = 1 + constants.small_group * _SMALL_GROUP_COUNT**2 / (_SMALL_GROUP_COUNT**2 + valid_count**2)
-        radius = (
-            quantile * (margin * np.sqrt(variances[index]) + _MIN_DEVIATION_SHARE * (high - low)) + rounding + 1e-300
-        )
+        variance = variances[index] + (constants.large_row * _bound_large_row(aggregate, groups[index], limits)) ** 2
+        radius = quantile * (margin * np.sqrt(variance) + _MIN_DEVIATION_SHARE * (high - low)) + rounding + 1e-300
         # An estimate near the smallest possible value errs further upward than downward, and the reverse.
         below, above = center, np.inf
         if aggregate == AVG_AGGREGATE:

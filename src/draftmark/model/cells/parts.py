@@ -20,6 +20,7 @@ from draftmark.model.simd.lanes import TINY, compile_kernel
 
 _CALIBRATION_LIMITS = (48, 2500)  # See scale_keys.
 _MAX_TARGETED_KEY_COUNTS = (8, 128)  # If they are most of the family, and if not.
+_PERSISTENCE = 0.7  # See Request. It is divided among the keys of a group, whose errors are independent.
 _MIN_UNSAMPLED_TIME_SHARE = 0.1
 _MIN_CHECKED_EDGE = 0.03  # With one filter, the table's profile answers for all but this share of the passing rows.
 _MEASURE_IMPORTANCE = 0.2  # In the choice of trees, relative to a filter.
@@ -131,15 +132,15 @@ class _Part:
         family = self._family
         is_selection = 2 * len(keys) < len(family.marginals.row_counts)
         is_targeted = groups.shape[1] == 1 and len(keys) <= _MAX_TARGETED_KEY_COUNTS[is_selection]
-        request = self._create_request(sample_weight, is_targeted)
-        dependence = math.hypot(*family.dependence[self._columns])
+        persistence = _PERSISTENCE * np.count_nonzero(np.bincount(key_groups)) / len(keys)
+        request = self._create_request(sample_weight, float(persistence), is_targeted)
         outer_values = self._split_values[0].take(_OUTER_VALUES, 1)
-        mixtures = KeyMixtures(family.component_weights[self._trees[0]], outer_values, dependence)
+        mixtures = KeyMixtures(family.component_weights[self._trees[0]], outer_values)
         pass_counts = scale_keys(request, keys, mixtures, _CALIBRATION_LIMITS, key_groups, groups)
         if len(large := (pass_counts >= 0).nonzero()[0]):
             self._calibrate_keys(request, family, keys[large], pass_counts[large], key_groups[large], groups)
 
-    def _create_request(self, sample_weight: float, is_targeted: bool) -> Request:
+    def _create_request(self, sample_weight: float, persistence: float, is_targeted: bool) -> Request:
         model, time_groups, constants, filters = self._model, self._time_groups, self._constants, self._prepared.filters
         table, marginals = model.families[0].marginals, self._family.marginals
         key_columns = [model.structure.encoding.column_indices[name] for name in self._family.key_codes]
@@ -157,6 +158,8 @@ class _Part:
             model.rounding_ratio,
             sample_weight,
             _get_scale(model, self._measure),
+            min(math.hypot(*self._family.dependence[self._columns]), 1.0),
+            persistence,
             is_targeted,
         )
         passing = abs(values[-MOMENT_COUNT]), _compute_variance(values[-MOMENT_COUNT:])

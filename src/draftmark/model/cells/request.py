@@ -34,4 +34,6 @@ class Request(NamedTuple):
     rounding_ratio: float
     sample_weight: float  # The rows that one sampled row stands for, or 0 if the sample is not used.
     scale: float  # The model's unit of the measure, divided by that of the groups.
+    dependence: float  # The root of the share of the query's columns' variance that the keys explain.
+    persistence: float  # The share of a key's own variance that counts as bias, since other models repeat it.
     is_targeted: bool  # Whether it has so few cells that it may be aimed at an anomaly.

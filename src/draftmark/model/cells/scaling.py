@@ -28,7 +28,6 @@ _RARE_SHARE = 0.03
 class KeyMixtures(NamedTuple):
     weights: ComponentWeights
     split_values: np.ndarray  # As in Integral, with only the empty and the full subset of the filters.
-    dependence: float  # The root of the share of the query's columns' variance that the keys explain.
 
 
 class _Workspace(NamedTuple):
@@ -71,7 +70,7 @@ def _follow_table(request: Request, mixtures: KeyMixtures, work: _Workspace) -> 
     """Write the last three fields of `work`. Each filter's change in time is taken as independent of the others'."""
     groups, overall_share = request.time_groups, min(abs(mixtures.split_values[0, MOMENT_COUNT]) + 1e-9, 1)
     for group in range(len(groups.sums)):
-        share, dependence, entry = overall_share, mixtures.dependence**2, groups.starts[0, group]
+        share, dependence, entry = overall_share, request.dependence**2, groups.starts[0, group]
         if entry < groups.starts[0, group + 1] and groups.shares[entry] < WHOLE_SHARE:
             max_share, means = 1.0, request.trends.rates[entry, MEAN_SERIES]
             work.mean_changes[group] = means[0] - means[1] if request.filters.weights[SUM] else 0.0
@@ -140,7 +139,7 @@ def _compute_key_rates(
     passing, (mean, variance) = values[MOMENT_COUNT:], compute_mean_and_variance(values)
     valid_share = min(abs(values[VALID]) + TINY, 1)
     if len(request.filters.columns) == 1:
-        return KeyRates(1.0, np.inf, 0.0, valid_share, 1.0, mean, variance, mean, variance, mixtures.dependence)
+        return KeyRates(1.0, np.inf, 0.0, valid_share, 1.0, mean, variance, mean, variance)
     share, min_share, max_passing, max_failing = min(abs(passing[COUNT]), 1), 1.0, np.inf, 0.0
     for index in range(1, len(request.filters.columns) * has_profile):
         clear_overall(overall)
@@ -164,7 +163,6 @@ def _compute_key_rates(
         variance,
         passing_mean,
         passing_variance,
-        mixtures.dependence,
     )
 
 
@@ -179,6 +177,8 @@ def _compute_pass_rate(request: Request, rates: KeyRates, group: int, work: _Wor
     residual = share * (1 - share) + _MIN_RESIDUAL
     dependence = constants.key_dependence**2 * work.dependences[group] * residual
     squared_bias = (constants.table_trend * (share - rates.share)) ** 2
+    squared_bias += request.persistence * dependence
+    dependence *= 1 - request.persistence
     return PassRate(share, constants.noise**2 * cluster_size * residual, dependence, squared_bias)
 
 

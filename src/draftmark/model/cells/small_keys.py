@@ -32,7 +32,6 @@ class KeyRates(NamedTuple):
     variance: float
     passing_mean: float
     passing_variance: float
-    dependence: float  # As in KeyMixtures.
 
 
 class PassRate(NamedTuple):
@@ -50,7 +49,7 @@ def compute_excess_variance(request: Request, rates: KeyRates, totals: Totals, s
     square = (totals.total - totals.valid_count * rates.mean) ** 2
     if not request.is_targeted:
         square -= (
-            _EXCESS_CHI_SQUARE * rates.variance * totals.valid_count * (1 + rates.dependence**2 * totals.valid_count)
+            _EXCESS_CHI_SQUARE * rates.variance * totals.valid_count * (1 + request.dependence**2 * totals.valid_count)
         )
     return (request.constants.key_excess * (1 - share)) ** 2 * max(square, 0)
 

@@ -10,7 +10,7 @@ from draftmark.model.format.structure import Structure
 _ALLOWANCE_EXPONENT = 0.7  # A key's bytes grow with this power of its row count.
 _FULL_ALLOWANCE_ROW_COUNT = 30_000  # Few cells of a smaller key can be certified, so its allowance tapers off.
 _ENTRY_SHARE, _ARRIVALS_SHARE, _TOTALS_SHARE = 0.15, 0.04, 0.15
-_COUNTS_SHARE, _SERIES_SHARE, _PROFILE_SHARE = 0.23, 0.55, 0.08
+_COUNTS_SHARE, _SERIES_SHARE, _PROFILE_SHARE = 0.22, 0.52, 0.14
 _MIN_BUCKET_ROW_COUNT = 700  # Finer time buckets cost a query more than they gain.
 _MIN_SERIES_BUCKET_COUNTS = np.array([1, 8, 28, 70, 160])  # For each level of coarse bins.
 _MIN_TABLE_PROFILE_LEVEL = 4  # All keys divide their cut bins by the table's profile.

@@ -7,7 +7,7 @@ from draftmark.schema import TableSchema
 KEY_BYTES = 8  # The codes and the row count of a listed key.
 MAX_WINDOW_BYTES = 450_000_000  # It bounds the memory of the merger and of each host, whatever the row count.
 
-_SETTLED_SHARE, _BACKGROUND_SHARE = 0.039, 0.023  # Of the raw bytes.
+_SETTLED_SHARE, _BACKGROUND_SHARE = 0.0385, 0.023  # Of the raw bytes.
 _FULL_SHARE_ROW_COUNT = 100_000_000  # A larger window's bytes grow with the next power of its rows.
 _LARGE_WINDOW_EXPONENT = 0.4
 _SMALL_WINDOW_SHARE, _SMALL_WINDOW_BYTES, _MIN_WINDOW_BYTES = 0.25, 4_000_000, 256_000
