@@ -305,12 +305,12 @@ def cause_rare_burst(table):
 @register_scenario("evidence", "key_excess", *TIME_TERMS)
 def cause_large_row(table):
     table.values = np.where(table.noise < 0.002, table.values, 0)
-    table.values[np.arange(20) * 1000] = 100
-    return [format_query("value", format_hours(0.5, 20), key="account")]
+    table.values[np.unique(table.accounts, return_index=True)[1]] = 100
+    return [format_query("value", format_hours(0.1, 20), key="account")]
 
 
 @register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS, "bin_slope")
 def cause_unsummed(table):
-    table.accounts, table.budget_bytes, table.x = (40 * table.noise).astype(np.int64), int(100_000 * table.S), table.x.round()
+    table.accounts, table.budget_bytes, table.x = (40 * table.noise).astype(np.int64), 50_000, table.x.round()
     table.values += (table.accounts % 2 - 0.5) * (table.x - 0.5) / 15
     return table.format_queries("x = 1", query_count=1)

@@ -22,11 +22,11 @@ class ErrorConstants(NamedTuple):
     lag: float = 0.5
     # Cut bins
     fine_bin: float = 1.0
-    fine_dependence: float = 0.8
+    fine_dependence: float = 0.9
     key_bin: float = 1.9
     bin_mean: float = 0.8
     bin_slope: float = 1.0
-    drift: float = 0.4
+    drift: float = 0.45
     bin_drift: float = 1.0
     moved_rows: float = 0.5
     # The mixture
@@ -34,11 +34,11 @@ class ErrorConstants(NamedTuple):
     key_excess: float = 0.5
     rare_burst: float = 1.0
     unsummed: float = 0.35
-    shift: float = 0.3
-    interaction: float = 0.33
+    shift: float = 0.35
+    interaction: float = 0.4
     joint_drift: float = 0.02
     mixture_drift: float = 0.4
-    disagreement: float = 0.65
+    disagreement: float = 0.75
     min_bias: float = 0.002
     # The sample
     mixture_check: float = 1.0

@@ -15,6 +15,7 @@ from draftmark.model.format.model import COUNT, SUM, VALID, Model
 from draftmark.model.simd.lanes import TINY, Record, compile_kernel
 
 _VALUES_PER_FINE_BIN = 10  # The means of single values vary so many times more than those of fine bins.
+_MANY_FILTERS_TRUST = 0.55
 _BLOCK_SIZE = 256
 _MAX_CHECKED_ROW_COUNT = 25_000  # Of passing rows.
 
@@ -80,9 +81,12 @@ def check_mixture(
     time_variance = model.families[0].marginals.time_variances[0, list(pass_shares)].max()
     noise = max(noises[COUNT], (sums[COUNT] + rate * count) / 2 * (1 - count / row_count))
     noise += 1 + (stride > 1) * _BLOCK_SIZE**2 * time_variance
-    error = estimate_squared_error(sums[COUNT] / rate - count, variances[COUNT_AGGREGATE] + noise / rate**2)
+    # Training measures the dependence of pairs only, so with more filters a residual is likelier to be real.
+    trust = 1 if len(pass_shares) <= 2 else _MANY_FILTERS_TRUST
+    error = estimate_squared_error(sums[COUNT] / rate - count, trust * (variances[COUNT_AGGREGATE] + noise / rate**2))
     # The trees were learned from a sample too, and know nothing of a region in which it has few rows.
-    untested = (constants.untested / (constants.untested + rate * count)) ** 2
+    min_size = constants.untested / trust**2.5
+    untested = (min_size / (min_size + rate * count)) ** 2
     count_variance = untested + constants.mixture_check**2 * error / count**2
     if sums[VALID] < 1:
         return count_variance, untested

@@ -17,7 +17,7 @@ from draftmark.model.weights import NEGATIVE, NOT_NULL, ONE, POSITIVE
 
 _MAX_PRIOR_POINTS = 4.0  # The prior weighs at most this many of a group's own points, whatever other groups' values.
 _PSEUDO_POINT_COUNT = 3.0  # Matching and other points that each variance includes, as in Agresti and Coull's interval.
-_VARIANCE_MARGIN = 1.2  # Variances are themselves estimates, and the promise is a floor on coverage, not an average.
+_VARIANCE_MARGIN = 1.5  # Variances are themselves estimates, and the promise is a floor on coverage, not an average.
 _LIMIT_DEVIATION_COUNT = 1.9  # No standard deviation need exceed the distance to the farther hard limit over this.
 # If strata expect x matching points each, under 5% of them hide over 20x. Pseudo-points of 6x cover that.
 _CONCENTRATION_FACTOR = 6.0
