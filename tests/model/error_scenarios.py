@@ -242,7 +242,7 @@ def cause_min_bias(table):
     return table.format_periods("x = 1 AND y = 1", 12)
 
 
-@register_scenario("evidence")
+@register_scenario(*SAMPLE_TERMS)
 def cause_mixture_check(table):
     table.other_columns["z"] = (table.x * 7 + table.y * 5) % 1
     return table.format_queries("x > {0} AND x < {0} + 0.07 AND y > {1} AND y < {1} + 0.1 AND z < 0.5", query_count=20)
@@ -304,9 +304,10 @@ def cause_rare_burst(table):
 
 @register_scenario("evidence", "key_excess", *TIME_TERMS)
 def cause_large_row(table):
-    table.values = np.where(table.noise < 0.002, table.values, 0)
-    table.values[np.unique(table.accounts, return_index=True)[1]] = 100
-    return [format_query("value", format_hours(0.1, 20), key="account")]
+    table.accounts, table.budget_bytes = (1000 * table.x).astype(np.int64), 300_000
+    table.values = np.where(table.noise < 0.05, table.values, 0)
+    table.values[np.unique(table.accounts, return_index=True)[1][:20]] = 25
+    return [format_query("value", "account < 20", format_hours(3, 21), key="account")]
 
 
 @register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS, "bin_slope")

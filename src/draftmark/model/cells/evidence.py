@@ -20,7 +20,9 @@ _LIKELY_VARIANCE_SHARE = 0.35  # The error model bounds awkward cases, so a typi
 
 
 # What the sample says about one group. `size` is the expected number of sampled rows.
-_EVIDENCE = np.dtype([(name, "f8") for name in ("residual", "sample_variance", "observed_variance", "size")])
+_EVIDENCE = np.dtype(
+    [(name, "f8") for name in ("residual", "sample_variance", "observed_variance", "size", "independent_count")]
+)
 
 
 @compile_kernel
@@ -69,7 +71,7 @@ def combine_evidence(aggregate: int, groups: np.ndarray, estimates: np.ndarray, 
 @compile_inline
 def _compare_sample(aggregate: int, group: Record, estimate: float, evidence: Record) -> float:
     """Write `evidence`. Return a further variance of an average whose count the sample contradicts."""
-    sums, sampled = group.sums, group.sampled
+    sums, sampled, evidence.independent_count = group.sums, group.sampled, group.independent_count
     count = max(sums[COUNT] - group.independent_count, 1e-9 * sums[COUNT]) + TINY
     weight, inverse = max(group.sample_variance / count, 1), 1 / (sums[COUNT] + TINY)
     sampled_count = max(sampled[COUNT] - group.independent_count, 0)
@@ -110,8 +112,9 @@ def _update_group(
         # The more precise the model is, the likelier it is that an outlier is the sample's.
         threshold = _OUTLIER_CHI_SQUARE + 2 * np.log1p(sample_variance / variance)
         is_outlier = residual**2 > threshold * (variance + sample_variance)
-    if not is_outlier and evidence.size < _MIN_TESTED_SAMPLE_SIZE:
-        return 0.0, variance + loading**2 * common_variance
+    # The sample says nothing about the errors of independent estimates, so it must not reduce their variance.
+    if not is_outlier and (evidence.size < _MIN_TESTED_SAMPLE_SIZE or evidence.independent_count):
+        return loading * common_error, variance + loading**2 * common_variance
     variance += is_outlier * residual**2
     likely_variance = variance - (1 - _LIKELY_VARIANCE_SHARE) * own_variance
     gain = 1 / (1 + sample_variance / likely_variance)

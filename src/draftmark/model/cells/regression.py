@@ -150,6 +150,8 @@ def _regress_answers(
             feature_variance += square * (
                 cut_rows + time_slice.cut_variances[grid, index, moment] / (row_variance + TINY)
             )
+            if column and not (index or aggregate):  # Only the mixture says how the finer totals change the count.
+                feature_variance += square * (row_count * (values[grid] - values[COUNTS])) ** 2
             if index:
                 ridge = _RIDGE * subset[_PRODUCT_MOMENTS[moment, moment]] * inverse_variance
                 shift = min(((values[grid] - values[MIXTURE]) / (1 + ridge)) ** 2, 2)
