@@ -1,5 +1,7 @@
 # Sending models to gateways
 
+The codec described here was written for leaves, and was removed with them; see [mixture-training.md](mixture-training.md).
+
 ## Problem
 
 A gateway host receives every row's model once per level: as a delta, then in windows of about 20M, 130M, 850M rows and

@@ -6,9 +6,9 @@ from tests.model.model_helpers import SCHEMA
 
 
 def test_many_hosts_get_few_large_windows():
-    models = schedule_models(10**9, 500)
-    assert sum(model.rows.row_count for model in models) == 10**9
-    assert [model.rows.row_count for model in models if model.kind is not ModelKind.DELTA] == [7e8, 1e8, 1e8]
+    models = schedule_models(1_100_000_000, 500)
+    assert sum(model.rows.row_count for model in models) == 1_100_000_000
+    assert [model.rows.row_count for model in models if model.kind is not ModelKind.DELTA] == [896e6, 128e6]
 
 
 def test_slow_table_on_many_hosts_is_trained_after_a_longer_delay():

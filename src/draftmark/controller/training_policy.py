@@ -11,7 +11,7 @@ from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, joi
 
 FIRST_LEVEL_INTERVAL_US = 10_000_000
 # Every host's messages have a fixed size per window, so on many hosts the first level waits for rows, up to a limit.
-FIRST_LEVEL_ROWS_PER_HOST = 200_000
+FIRST_LEVEL_ROWS_PER_HOST = 250_000
 MAX_FIRST_LEVEL_US_PER_HOST = 250_000
 IDLE_INTERVAL_US = 30_000_000
 # Settling joins models up to this size. A larger window is always trained as a settled one, so it is left as it is.

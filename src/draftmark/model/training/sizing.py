@@ -13,8 +13,8 @@ _LARGE_WINDOW_EXPONENT = 0.4
 _SMALL_WINDOW_SHARE, _SMALL_WINDOW_BYTES, _MIN_WINDOW_BYTES = 0.25, 4_000_000, 256_000
 
 # A report takes about 4% of the model's bytes, whatever its rows. So a model is limited to a ratio of one host's raw
-# bytes: at most 1 for a background window, and less for a small one, which is soon merged.
-_SETTLED_HOST_RATIO = 2.0
+# bytes: less for a background window, and less again for a small one, which is soon merged.
+_SETTLED_HOST_RATIO, _BACKGROUND_HOST_RATIO = 2.0, 0.75
 _FULL_RATIO_HOST_BYTES, _HOST_RATIO_EXPONENT = 250_000_000, 0.4
 _BIN_BUDGET_HOST_RATIO = 0.08
 _MIN_LIMITED_BYTES = 10_000_000
@@ -58,7 +58,8 @@ def choose_limits(
 ) -> WindowLimits:
     """`host_count` hosts send a summary and a report each."""
     has_few_hosts, host_bytes = host_count <= MAX_PRECISE_HOST_COUNT, row_count * schema.raw_row_bytes / host_count
-    ratio = _SETTLED_HOST_RATIO if is_settled else min(host_bytes / _FULL_RATIO_HOST_BYTES, 1) ** _HOST_RATIO_EXPONENT
+    size_factor = min(host_bytes / _FULL_RATIO_HOST_BYTES, 1) ** _HOST_RATIO_EXPONENT
+    ratio = _SETTLED_HOST_RATIO if is_settled else _BACKGROUND_HOST_RATIO * size_factor
     budget_bytes = min(max_bytes, max(ratio * host_bytes, _MIN_LIMITED_BYTES))
     sample_size = min(
         budget_bytes / _BUDGET_BYTES_PER_SAMPLED_ROW,
