@@ -24,7 +24,7 @@ queries without `as_of`. It now judges the first and prints the second. Its inte
 here last until the next fault and include the recovery.
 
 Log lines and a primary's reads of old entries for a follower left the event loop. Neither was seen to stall it. Batch archive
-lookups (about 3.5 KB each) and the entries in a fence reply are still read on it.
+lookups (about 3.5 KB each) and the entries in a fence reply left it later; see [early-failover.md](early-failover.md).
 
 ## Run 2: the first of those fixes, seed 1402
 

@@ -17,6 +17,7 @@ from draftmark.coordinator.context import PING_NODE, open_context, register_node
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import ClusterSettings, EpochRecord, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway import silence_monitor
 from draftmark.storage.model_transfer import SuspectNodes
 from draftmark.tasks import gather_or_cancel
 from tests.waiting import wait_until
@@ -152,6 +153,46 @@ async def test_cut_off_controller_is_replaced_and_fenced(fleet):
     assert await old_term.commit_transaction({}, {"key": b"deposed"}) is None
     await wait_until(lambda: old_node_id not in fleet.terms)
     assert (await fleet.coordinator.read_entry("key")).value == b"old"
+
+
+@run_with_fleet(controller_timeout_s=60)
+async def test_silence_report_shortens_the_controller_timeout(fleet):
+    await fleet.add_nodes(3)
+    await wait_until(lambda: fleet.terms)
+    (node_id,) = fleet.terms
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("draftmark.controller.election._EARLY_TIMEOUT_SHARE", 0.005)
+        async with asyncio.timeout(30):
+            while len(fleet.terms) == 1:
+                for context in fleet.contexts.values():
+                    await context.silent_nodes.record_report((node_id,))
+                await asyncio.sleep(0.05)
+    assert [term.silent_node_id for term in fleet.terms.values()] == ["", node_id]
+
+
+@run_with_fleet(controller_timeout_s=60)
+async def test_only_a_silent_minority_is_reported_and_only_while_a_query_waits(fleet):
+    await fleet.add_nodes(3)
+    await wait_until(lambda: len(fleet.topology.nodes) == 3)
+    context, reported_ids, outdated_tick = fleet.contexts["node-0"], set(), None
+    fleet.contexts["node-1"].silent_nodes.add_listener(reported_ids.add)
+
+    async def ignore_ping(_):
+        await asyncio.Future()
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(silence_monitor, "CHECK_INTERVAL_S", 0.02)
+        patch.setattr(silence_monitor, "_PING_TIMEOUT_S", 0.5)
+        fleet.callback(asyncio.create_task(silence_monitor.SilenceMonitor(context, lambda: outdated_tick).run()).cancel)
+        fleet.contexts["node-2"].rpc_server.register(PING_NODE, ignore_ping)
+        await asyncio.sleep(0.4)
+        outdated_tick = 1
+        context.rpc_server.register(PING_NODE, ignore_ping)
+        await asyncio.sleep(0.4)
+        assert not reported_ids
+        await register_node(context)
+        await wait_until(lambda: reported_ids)
+    assert reported_ids == {"node-2"}
 
 
 @run_with_fleet(controller_timeout_s=1.0)

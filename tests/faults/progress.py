@@ -66,8 +66,10 @@ def check_progress(history: History, ledgers: dict[str, TableLedger], verdict: V
             yield f"{name}: {cost.incomplete_model_count} model answers were not complete: {dict(cost.statuses)}"
         if fault.is_degradation and cost.max_visibility_s > VISIBILITY_TIMEOUT_S:
             yield f"{name}: a batch was visible after {cost.max_visibility_s:.1f} s, expected {VISIBILITY_TIMEOUT_S} s"
-        if fault.is_degradation and np.isinf(cost.max_scan_s):
+        if fault.is_degradation and np.isinf(cost.max_exact_s):
             yield f"{name}: an exact scan failed or timed out"
+        elif fault.is_degradation and np.isnan(cost.max_exact_s):
+            yield f"{name}: no exact scan ran"
         if cost.max_write_s > FAILOVER_TIMEOUT_S:
             yield f"{name}: a batch took {cost.max_write_s:.1f} s, expected at most {FAILOVER_TIMEOUT_S} s"
 

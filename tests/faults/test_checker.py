@@ -260,6 +260,14 @@ def test_refusing_everything_fails() -> None:
             ],
             "an exact scan failed",
         ),
+        (
+            [
+                Query(statement=Statement("totals", TABLE), options={"mode": "exact"}, **create_exchange(9, {}, 0)),
+                Fault("cut-link", 7, 25, is_tolerated=True, is_degradation=True),
+            ],
+            "an exact scan failed",
+        ),
+        ([Fault("cut-link", 7, 25, is_tolerated=True, is_degradation=True)], "no exact scan ran"),
         ([Fault("kill-all", 26, 28, is_tolerated=False)], "no new batch was visible"),
     ],
 )

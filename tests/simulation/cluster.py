@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from draftmark.coordinator.records import EpochRecord
+from draftmark.gateway.silence_monitor import CHECK_INTERVAL_S
 from draftmark.replication.membership import can_replace_record
 from draftmark.replication.messages import Message
 from tests.simulation.history import History, check
@@ -54,6 +55,12 @@ class Cluster:
     def isolate_node(self, node_id: str, can_send: bool = False, can_receive: bool = False) -> None:
         self.blocked_links |= {(node_id, peer) for peer in NODE_IDS if not can_send}
         self.blocked_links |= {(peer, node_id) for peer in NODE_IDS if not can_receive}
+
+    def report_silence(self, node_id: str, delay_s: float, duration_s: float) -> None:
+        """Send the reports of a gateway, whether or not `node_id` is silent."""
+        for index in range(int(duration_s / CHECK_INTERVAL_S) + 1):
+            for node in self.nodes.values():
+                self.scheduler.call_later(delay_s + index * CHECK_INTERVAL_S, node.receive_silence_report, node_id)
 
     def transmit(self, sender: str, recipient: str, message: Message) -> None:
         conditions, link = self.conditions, (sender, recipient)

@@ -65,7 +65,10 @@ class FaultInjector:
             self._backups[node.node_id] = node.disk.copy()
         fault = self._random.choice(self._faults)
         self._cluster.history.event_counts[fault.__name__.strip("_")] += 1
-        fault(self._choose_node(), self._random.choice(self._durations_s) * self._random.uniform(0.5, 1.5))
+        node, duration_s = self._choose_node(), self._random.choice(self._durations_s) * self._random.uniform(0.5, 1.5)
+        fault(node, duration_s)
+        if self._random.random() < 0.3:
+            self._cluster.report_silence(node.node_id, 0.0, min(duration_s, 3.0))
 
     def _choose_node(self) -> Node:
         record = self._cluster.record

@@ -41,6 +41,7 @@ class Node:
         self.replica = None
         self._unsynced_writes: list[tuple[Position, Entry]] = []
         self._disk_monitor = DiskMonitor()
+        self._are_entries_loaded = False
         self._running_tasks: set[str] = set()
         self._proposals: dict[int, Callable[[Result], None]] = {}
         self._known_primary: Primary | None = None
@@ -78,6 +79,10 @@ class Node:
         if self.replica is not None:
             self._run_event(self._process_number, self.replica.handle_message, (sender, message))
 
+    def receive_silence_report(self, node_id: str) -> None:
+        if self.replica is not None:
+            self._schedule(0.001, self.replica.handle_silence_report, node_id)
+
     def show_topology(self, record: EpochRecord, target: tuple[str, ...], delay_s: float) -> None:
         def run() -> None:
             if self._target_version <= version:
@@ -108,7 +113,15 @@ class Node:
             self._start_task("snapshot", self._random.uniform(0.01, 1.5), self._begin_installation, *arguments)
 
     def prepare_entries(self, indices: range) -> range:
-        return indices
+        if self._are_entries_loaded or indices.start > self.replica.state.applied_index:
+            return indices
+        self._start_task("load", self._draw_sync_duration_s(), self._finish_loading)
+        return range(0)
+
+    def _finish_loading(self) -> None:
+        self._are_entries_loaded = True
+        self.replica.handle_loaded_entries()
+        self._are_entries_loaded = False
 
     def mark_intact(self) -> None:
         def finish_marking() -> None:

@@ -4,6 +4,7 @@ from itertools import permutations
 
 import pytest
 
+from draftmark.gateway.silence_monitor import CHECK_INTERVAL_S, SILENT_CHECK_COUNT
 from draftmark.replication import settings
 from tests.simulation.scenario import Scenario
 
@@ -45,6 +46,46 @@ def test_follower_cut_off_from_the_primary_alone_does_not_depose_it():
     scenario.blocked_links |= {("a", "b"), ("b", "a")}
     scenario.scheduler.run_for(20)
     scenario.heal_and_verify()
+    assert scenario.record.epoch == epoch
+
+
+@pytest.mark.parametrize("phase_index", range(8))
+@pytest.mark.parametrize("lagging_node_id", "bc")
+def test_silence_report_shortens_the_failover(phase_index, lagging_node_id):
+    scenario = Scenario(seed=phase_index)
+    scenario.scheduler.run_for(settings.HEARTBEAT_INTERVAL_S * phase_index / 8)
+    scenario.drop_appends(lagging_node_id)
+    assert scenario.write_piece()
+    scenario.scheduler.run_for(0.01)
+    scenario.drop_appends()
+    epoch = scenario.record.epoch
+    scenario.nodes["a"].paused_until_s = scenario.scheduler.now_s + 20
+    scenario.report_silence("a", (SILENT_CHECK_COUNT + 2) * CHECK_INTERVAL_S, 2)
+    assert scenario.measure_write_outage_s() <= 1.5
+    scenario.scheduler.run_for(5)
+    assert scenario.record.epoch == epoch + 1
+    scenario.heal_and_verify()
+
+
+@pytest.mark.parametrize("blocked_links", [set(), {("a", "b"), ("b", "a")}])
+@pytest.mark.parametrize("seed", range(3))
+def test_false_silence_report_causes_no_election(blocked_links, seed):
+    scenario = Scenario(seed=seed)
+    epoch = scenario.record.epoch
+    scenario.blocked_links |= blocked_links
+    scenario.report_silence("a", 0, 30)
+    scenario.scheduler.run_for(30)
+    scenario.heal_and_verify()
+    assert scenario.record.epoch == epoch
+
+
+def test_silence_report_expires():
+    scenario = Scenario()
+    epoch = scenario.record.epoch
+    scenario.report_silence("a", 0, 1)
+    scenario.scheduler.run_for(3)
+    scenario.nodes["a"].paused_until_s = scenario.scheduler.now_s + 1.3
+    scenario.scheduler.run_for(5)
     assert scenario.record.epoch == epoch
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest.mock import Mock
 
 import pytest
 
@@ -19,6 +20,7 @@ from draftmark.storage.commands import (
     Routing,
     TooManyBatches,
     decode_entry,
+    decode_results,
     encode_entry,
 )
 from draftmark.storage.manifest import MANIFEST_NAME, read_manifest
@@ -124,6 +126,21 @@ def test_malformed_entries_raise_only_draftmark_errors():
                 decode_entry(entry[:offset] + bytes([byte]) + entry[offset + 1 :])
             except DraftmarkError as error:
                 assert "log entry" in error.message
+
+
+def test_prepared_entry_reads_no_archive_when_it_is_applied(tmp_path, monkeypatch):
+    store, key = ShardStore(tmp_path, 0, START_TICK), bytes(16)
+    apply_command(store, OpenBatch(key, DIGEST, ROUTING))
+    apply_command(store, FinishBatch(key, ROUTING.batch_id, 1, 2))
+    asyncio.run(store.checkpoint())
+    payload = memoryview(encode_entry([OpenBatch(key, DIGEST, ROUTING), OpenBatch(DIGEST, DIGEST, ROUTING)]))
+    monkeypatch.setattr("os.preadv", Mock(side_effect=BlockingIOError))
+    read_records = store.prepare_entry(payload)
+    read_records()
+    monkeypatch.delattr("os.pread")
+    assert store.prepare_entry(payload) is None
+    results = decode_results(store.apply(store.applied_index + 1, payload))
+    assert list(map(type, results)) == [BatchFinished, BatchOpened]
 
 
 def test_permanent_records_outlive_the_expiring_ones_of_their_archives(tmp_path, monkeypatch):

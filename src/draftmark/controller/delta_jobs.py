@@ -8,6 +8,7 @@ import zlib
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
+from typing import Any
 
 import msgspec
 
@@ -15,7 +16,7 @@ from draftmark.controller.model_messages import BuildModelRequest, TrainingQueue
 from draftmark.controller.remote_tasks import build_remote_model
 from draftmark.controller.view import ModelKind, ModelRecord, RowRange, TableView
 from draftmark.coordinator.context import ProcessContext
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
 from draftmark.storage.hedging import run_hedged
 from draftmark.storage.model_transfer import SuspectNodes, order_holders
@@ -136,10 +137,20 @@ class DeltaScheduler:
                 await asyncio.sleep(_RETRY_DELAY_S)
 
     async def _build_delta(self, request: BuildModelRequest, node_id: str) -> ModelRecord:
+        build = asyncio.create_task(build_remote_model(self._context, node_id, request))
+        tasks: list[asyncio.Task[Any]] = [
+            build,
+            asyncio.create_task(self._context.silent_nodes.wait_for_report(node_id)),
+        ]
         try:
-            return await build_remote_model(self._context, node_id, request)
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            if not build.done():
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, "a gateway has reported the node as silent")
+            return build.result()
         except DraftmarkError as error:
             logger.warning("%s built no delta of table %s: %s", node_id, request.schema.name, error)
             if error.retryable:
                 self._suspects.add(node_id)
             raise
+        finally:
+            await cancel_tasks(tasks)

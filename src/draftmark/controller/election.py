@@ -9,6 +9,7 @@ import heapq
 import itertools
 import logging
 import random
+import time
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -25,6 +26,7 @@ logger = logging.getLogger(__name__)
 HEARTBEAT_KEY = "controller_heartbeat"
 CANDIDATE_COUNT = 5
 _POLLS_PER_TIMEOUT = 6
+_EARLY_TIMEOUT_SHARE = 1 / 3  # Two heartbeats. It applies while a gateway reports the controller as silent.
 _NODES_PER_TIMEOUT = 500  # The controller calls every shard at once, so its event loop lags more in a larger cluster.
 _STANDBY_POLLS_PER_S = 25  # Over all nodes that are not candidates.
 MAX_COLD_NODE_COUNT = 32  # A new controller connects to this many nodes in a fraction of a second.
@@ -120,7 +122,13 @@ async def _win_election(context: ProcessContext, is_healthy: Callable[[], bool])
     observed_revision, unchanged_s = -1, 0.0
     while True:
         timeout_s = topology.settings.controller_timeout_s * max(1, len(topology.nodes) / _NODES_PER_TIMEOUT)
+        watched_id = ""
         if node_id in select_candidates(topology):
+            controller_id = topology.controller.node_id if topology.controller else ""
+            if controller_id in context.silent_nodes:
+                timeout_s *= _EARLY_TIMEOUT_SHARE
+            else:
+                watched_id = controller_id
             interval_s = timeout_s / _POLLS_PER_TIMEOUT
         else:
             interval_s = random.uniform(1, 2) * max(timeout_s, len(topology.nodes) / _STANDBY_POLLS_PER_S)
@@ -144,8 +152,17 @@ async def _win_election(context: ProcessContext, is_healthy: Callable[[], bool])
         except DraftmarkError as error:
             logger.debug("election poll failed: %s", error)
             observed_revision = -1
-        await asyncio.sleep(interval_s)
-        unchanged_s += interval_s
+        unchanged_s += await _sleep_until_report(context, watched_id, interval_s)
+
+
+async def _sleep_until_report(context: ProcessContext, node_id: str, timeout_s: float) -> float:
+    """Return the time slept, which is at most `timeout_s`."""
+    started_at_s = time.monotonic()
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await context.silent_nodes.wait_for_report(node_id)
+        return min(time.monotonic() - started_at_s, timeout_s)
+    return timeout_s
 
 
 async def _send_heartbeats(context: ProcessContext, term: Term) -> None:

@@ -5,7 +5,7 @@ import logging
 import random
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from draftmark.config import CoordinatorConfig, GatewayConfig, NodeConfig, ProcessConfig
@@ -14,6 +14,7 @@ from draftmark.coordinator.embedded import EmbeddedCoordinator
 from draftmark.coordinator.etcd import EtcdCoordinator
 from draftmark.coordinator.records import NodeRecord, encode_record, get_node_key
 from draftmark.coordinator.relay import watch_relay
+from draftmark.coordinator.silent_nodes import REPORT_SILENT_NODES, SilentNodes
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer, format_address
@@ -32,6 +33,7 @@ class ProcessContext:
     rpc_client: RpcClient
     rpc_server: RpcServer
     address: str = ""  # Where `rpc_server` listens; empty on a gateway.
+    silent_nodes: SilentNodes = field(default_factory=SilentNodes)
 
     @property
     def process_name(self) -> str:
@@ -119,6 +121,7 @@ async def register_node(context: ProcessContext) -> None:
         return config.node_id
 
     context.rpc_server.register(PING_NODE, answer_ping)
+    context.rpc_server.register(REPORT_SILENT_NODES, context.silent_nodes.record_report)
 
 
 async def ping_node(rpc_client: RpcClient, node: NodeRecord, timeout_s: float) -> bool:

@@ -22,6 +22,7 @@ from draftmark.gateway.floor_reader import FloorReader
 from draftmark.gateway.model_cache import ModelCache
 from draftmark.gateway.served_view import LoadedManifest, ServedView
 from draftmark.gateway.shared_read import SharedRead
+from draftmark.gateway.silence_monitor import SilenceMonitor
 from draftmark.gateway.watermark import ClockReading, FreshnessTracker
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
@@ -77,6 +78,7 @@ class ViewCache:
         while self._loaded is None:
             await self._view_changed.wait()
         self._tasks += [asyncio.create_task(loop) for loop in (self._link.run(), self._delete_unused_files())]
+        self._tasks.append(asyncio.create_task(SilenceMonitor(self._context, self._get_outdated_tick).run()))
         with contextlib.suppress(DraftmarkError):
             tick = await self.read_acknowledged_tick()
             with self._register_demand(_Demand(tick)):
@@ -220,6 +222,9 @@ class ViewCache:
             yield
         finally:
             self._demands.remove(demand)
+
+    def _get_outdated_tick(self) -> int | None:
+        return self._tick if any(demand.tick > self._tick for demand in self._demands) else None
 
     def _create_report(self) -> GatewayReport:
         manifests = self._list_manifests()

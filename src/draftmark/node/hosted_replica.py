@@ -79,7 +79,7 @@ class HostedReplica:
         self._is_stopped = False
         self._known_primary: Primary | None = None
         self._proposals: dict[int, asyncio.Future[bytes]] = {}
-        self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._tasks: dict[str, asyncio.Task[object]] = {}
         self._store_lock = asyncio.Lock()
         self._marker_lock = threading.Lock()
         self._generation = record.generation
@@ -236,19 +236,23 @@ class HostedReplica:
         self._checkpoint_if_due()
 
     def _prepare_next_entry(self) -> bool:
-        """Return whether an entry can be applied now. If it has left memory, start reading it in a thread."""
+        """Return whether an entry can be applied now. If that needs the disk, start the read in a thread."""
         state = self.state
         if state.applied_index == state.commit_index or self.store.unflushed_bytes >= MAX_UNFLUSHED_BYTES:
             return False
-        if self._get_wal_record(state.applied_index + 1).payload is None:
+        if (payload := self._get_wal_record(state.applied_index + 1).payload) is None:
             self._start_task("load", lambda: self._load_entries(state.log.select_append_indices(state.applied_index)))
+            return False
+        if "load" in self._tasks:
+            return False
+        if payload and (read_records := self.store.prepare_entry(payload)):
+            self._start_task("load", lambda: run_disk_io(read_records))
             return False
         return True
 
     async def _send_evicted_entries(self, indices: range) -> None:
         await self._load_entries(indices)
-        if (primary := self.replica.primary) is not None:
-            self.dispatch(primary.send_entries)
+        self.dispatch(self.replica.handle_loaded_entries)
         for record in self._list_wal_records(indices):
             if record.is_evicted:
                 record.evict()
@@ -339,10 +343,10 @@ class HostedReplica:
             await asyncio.sleep(_SNAPSHOT_RETRY_DELAY_S)
         await run_disk_io(self.directory.delete_staging)
 
-    def _start_task(self, name: str, run: Callable[[], Coroutine[Any, Any, None]]) -> None:
+    def _start_task(self, name: str, run: Callable[[], Coroutine[Any, Any, object]]) -> None:
         """Start `run` unless a task of that name is running."""
 
-        def finish_task(task: asyncio.Task[None]) -> None:
+        def finish_task(task: asyncio.Task[object]) -> None:
             del self._tasks[name]
             if not task.cancelled() and (error := task.exception()) is not None:
                 self._handle_failure(error)

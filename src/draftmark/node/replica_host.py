@@ -112,6 +112,7 @@ class ReplicaHost:
         server.register(methods.OPEN_SNAPSHOT, self._snapshots.open_snapshot)
         server.register(methods.READ_CHUNK, self._snapshots.read_chunk)
         server.register(methods.CLOSE_SNAPSHOT, self._snapshots.close_snapshot)
+        self._node.context.silent_nodes.add_listener(self._handle_silence_report)
         self._topology.add_listener(self._handle_topology_change)
         self._handle_topology_change()
 
@@ -120,6 +121,10 @@ class ReplicaHost:
         if hosted is not None and envelope.generation == hosted.state.record.generation:
             hosted.dispatch(hosted.replica.handle_message, envelope.sender, envelope.message)
         return Empty()
+
+    def _handle_silence_report(self, node_id: str) -> None:
+        for hosted in self._replicas.values():
+            hosted.dispatch(hosted.replica.handle_silence_report, node_id)
 
     async def _build_report(self, _: Empty) -> NodeReport:
         context = self._node.context

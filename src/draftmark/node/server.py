@@ -37,6 +37,7 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
             register_scan_service(context, host)
             QueryLogStore().register_methods(context.rpc_server)
             distributor = register_model_service(context, host)
+            context.silent_nodes.add_listener(distributor.suspects.add)
             handover = HandoverMonitor(context, lambda: host.is_disk_slow)
 
             async def run_controller(term: Term) -> None:

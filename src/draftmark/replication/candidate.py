@@ -46,5 +46,6 @@ def build_fence_reply(state: ReplicaState, candidate_last: Position) -> FenceRep
     log = state.log
     suffix = None
     if candidate_last < log.last and log.contains(candidate_last):
-        suffix = log.build_append(state.epoch, log.select_append_indices(candidate_last.log_index))
+        indices = state.environment.prepare_entries(log.select_append_indices(candidate_last.log_index))
+        suffix = log.build_append(state.epoch, indices) if indices else None
     return FenceReply(state.epoch, log.last, state.is_trusted, state.is_intact, suffix)

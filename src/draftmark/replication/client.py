@@ -161,7 +161,8 @@ class ShardClient:
         return sorted(node_ids, key=self._is_suspected)
 
     def _is_suspected(self, node_id: str) -> bool:
-        return self._suspected_until_s.get(node_id, 0.0) > time.monotonic() or self._has_detour(node_id)
+        has_failed = self._suspected_until_s.get(node_id, 0.0) > time.monotonic()
+        return has_failed or node_id in self._context.silent_nodes or self._has_detour(node_id)
 
     def _has_detour(self, node_id: str) -> bool:
         node = self._topology.nodes.get(node_id)

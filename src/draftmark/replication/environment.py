@@ -27,7 +27,7 @@ class Environment(Protocol):
         ...
 
     def prepare_entries(self, indices: range) -> range:
-        """Return the prefix of `indices` that is in memory. If empty, load them and call `Primary.send_entries`."""
+        """Return the prefix of `indices` in memory. If empty, load them and call `Replica.handle_loaded_entries`."""
         ...
 
     def write_epoch_record(self, record: EpochRecord) -> None:

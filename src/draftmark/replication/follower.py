@@ -1,6 +1,9 @@
 """The follower role: copy the primary's log, and poll for an election when the primary is lost."""
 
+import math
+
 from draftmark.replication import settings
+from draftmark.replication.candidate import build_fence_reply
 from draftmark.replication.messages import Acknowledgement, Append, Heartbeat, Poll, PollReply, Position, Rejection
 from draftmark.replication.quorum import compute_write_quorum, has_recovery_quorum
 from draftmark.replication.state import ReplicaState
@@ -13,9 +16,11 @@ class Follower:
         self._state = state
         self.primary_id: str | None = None
         self._heard_at_s = state.now_s - silence_s
+        self._reported_at_s = -math.inf
         self._received_index = 0
         self._primary_commit_index = 0
         self._catch_up_index: int | None = None
+        self._fence: tuple[str, Position] | None = None  # The candidate and its last position.
         self._poll_replies: dict[str, PollReply] = {}
 
     @property
@@ -25,7 +30,15 @@ class Follower:
 
     @property
     def has_lost_primary(self) -> bool:
-        return self._state.now_s - self._heard_at_s >= settings.RESPONSE_TIMEOUT_S
+        return self._state.now_s - self._heard_at_s >= settings.RESPONSE_TIMEOUT_S or self._is_report_confirmed
+
+    @property
+    def _is_report_confirmed(self) -> bool:
+        return self._heard_at_s <= self._state.now_s - settings.EARLY_ELECTION_TIMEOUT_S < self._reported_at_s
+
+    def handle_silence_report(self) -> None:
+        self._reported_at_s = self._state.now_s
+        self.poll_if_due()
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         state = self._state
@@ -55,6 +68,14 @@ class Follower:
         self.advance_commit_index(self._primary_commit_index)
         if not append.entries or end_index <= state.log.durable_index:  # Otherwise the fsync triggers the reply.
             self.send_acknowledgement()
+
+    def handle_fence(self, sender: str, candidate_last: Position) -> None:
+        self._fence = (sender, candidate_last)
+        self._state.environment.send_message(sender, build_fence_reply(self._state, candidate_last))
+
+    def handle_loaded_entries(self) -> None:
+        if self._fence is not None and self.primary_id is None:
+            self.handle_fence(*self._fence)
 
     def advance_commit_index(self, primary_commit_index: int) -> None:
         self._primary_commit_index = max(self._primary_commit_index, primary_commit_index)
@@ -88,7 +109,8 @@ class Follower:
             return
         rank = [*(node for node in state.target if node != self.primary_id), state.node_id].index(state.node_id)
         stagger_s = settings.ELECTION_STAGGER_S if state.record.members else settings.FIRST_ELECTION_STAGGER_S
-        if state.now_s - self._heard_at_s < settings.ELECTION_TIMEOUT_S + rank * stagger_s:
+        has_timed_out = state.now_s - self._heard_at_s >= settings.ELECTION_TIMEOUT_S + rank * stagger_s
+        if not has_timed_out and not self._is_report_confirmed:
             return
         self._poll_replies[state.node_id] = build_poll_reply(state)
         for peer in state.electorate:

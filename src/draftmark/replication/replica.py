@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from draftmark.coordinator.records import EpochRecord
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication import messages, settings
-from draftmark.replication.candidate import Candidate, build_fence_reply
+from draftmark.replication.candidate import Candidate
 from draftmark.replication.follower import Follower, build_poll_reply
 from draftmark.replication.messages import Message, Position
 from draftmark.replication.primary import Primary
@@ -91,10 +91,22 @@ class Replica:
         elif isinstance(self.role, Follower):
             self.role.send_acknowledgement()
 
+    def handle_loaded_entries(self) -> None:
+        """The entries that `Environment.prepare_entries` lacked are in memory during this call."""
+        if isinstance(self.role, Primary):
+            self.role.send_entries()
+        elif isinstance(self.role, Follower):
+            self.role.handle_loaded_entries()
+
     def handle_intact_mark(self) -> None:
         self.state.is_intact = True
         if isinstance(self.role, Follower):
             self.role.send_acknowledgement()
+
+    def handle_silence_report(self, node_id: str) -> None:
+        """A query waits for a tick, and `node_id` does not answer its gateway."""
+        if isinstance(self.role, Follower) and node_id == self.state.record.primary:
+            self.role.handle_silence_report()
 
     def observe_target(self, target: tuple[str, ...]) -> None:
         self.state.target = target
@@ -167,7 +179,7 @@ class Replica:
             case messages.Commit():
                 follower.advance_commit_index(message.commit_index)
             case messages.Fence():
-                self.state.environment.send_message(sender, build_fence_reply(self.state, message.last))
+                follower.handle_fence(sender, message.last)
             case messages.SnapshotOffer():
                 self.state.environment.fetch_snapshot(sender)
             case messages.TakeOver():

@@ -8,6 +8,8 @@ TIMER_INTERVAL_S = 7 / 16  # Exact in binary, so that sums of it compare exactly
 HEARTBEAT_INTERVAL_S = 2 * TIMER_INTERVAL_S  # A busy or under-replicated shard has a heartbeat at every timer event.
 RESPONSE_TIMEOUT_S = 4 * TIMER_INTERVAL_S  # A peer that is silent for longer is unresponsive.
 ELECTION_TIMEOUT_S = 6 * TIMER_INTERVAL_S
+# Replaces both timeouts, for as long, after a gateway has reported the primary as silent.
+EARLY_ELECTION_TIMEOUT_S = HEARTBEAT_INTERVAL_S + TIMER_INTERVAL_S
 ELECTION_STAGGER_S = TIMER_INTERVAL_S  # Per rank in the target replica list, so that the preferred one polls first.
 FIRST_ELECTION_STAGGER_S = 1.5  # The same for a new shard, whose replicas open at different times.
 MAX_LAG_S = 1.5  # A replica that takes longer to fsync an entry is not caught up.

@@ -1,5 +1,6 @@
 """The interface between a shard's replicated log and the state that is built from it."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
 
@@ -41,6 +42,10 @@ class StateMachine(Protocol):
     @property
     def damage(self) -> DraftmarkError | None:
         """Set once a damaged file is found. The replica is then rebuilt from another one."""
+        ...
+
+    def prepare_entry(self, payload: memoryview) -> Callable[[], object] | None:
+        """Return None if `apply` would not wait for the disk now, and otherwise a function to run in a thread first."""
         ...
 
     def apply(self, index: int, payload: memoryview) -> bytes:

@@ -33,13 +33,31 @@ class BatchArchive:
         self.file = file
         self.info = info
         self._buckets = np.frombuffer(file.read_footer(), "<u8").reshape(-1, 2)
+        self._prefetched: dict[bytes, bytes] = {}  # The bucket of each batch key of one log entry.
 
-    def find_record(self, batch_key: bytes, age_us: int) -> FinishedRecord | None:
-        """Return the latest record of `batch_key`, which has several if it was used again after TRUNCATE."""
+    def prefetch_buckets(self, batch_keys: Sequence[bytes], may_block: bool) -> bool:
+        """Return whether `find_record` now needs no read for `batch_keys`."""
+        read_range = self.file.read_range if may_block else self.file.read_cached_range
+        prefetched = {}
+        for key in batch_keys:
+            data = self._prefetched[key] if key in self._prefetched else read_range(*self._locate_bucket(key))
+            if data is None:
+                return False
+            prefetched[key] = data
+        self._prefetched = prefetched
+        return True
+
+    def _locate_bucket(self, batch_key: bytes) -> tuple[int, int, int]:
+        """Return its (offset, size_bytes, checksum)."""
         bucket = int.from_bytes(batch_key[:4], "big") * len(self._buckets) >> 32
         start = int(self._buckets[bucket - 1, 0]) if bucket else 0
         stop, checksum = self._buckets[bucket].tolist()
-        data = self.file.read_range(start, stop - start, checksum)
+        return start, stop - start, checksum
+
+    def find_record(self, batch_key: bytes, age_us: int) -> FinishedRecord | None:
+        """Return the latest record of `batch_key`, which has several if it was used again after TRUNCATE."""
+        if (data := self._prefetched.get(batch_key)) is None:
+            data = self.file.read_range(*self._locate_bucket(batch_key))
         if batch_key not in data:
             return None
         records = [FinishedRecord(*fields) for key, *fields in _RECORD.iter_unpack(data) if key == batch_key]

@@ -5,7 +5,7 @@ import os
 import secrets
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -84,6 +84,15 @@ class DataFile:
     def read_range(self, offset: int, size_bytes: int, checksum: int) -> bytes:
         (data,) = self.read_ranges([(offset, size_bytes, checksum)])
         return data
+
+    def read_cached_range(self, offset: int, size_bytes: int, checksum: int) -> bytes | None:
+        """Like `read_range`, but return None unless the page cache has all of the bytes."""
+        buffer = bytearray(size_bytes)
+        with self._open_file() as descriptor, suppress(OSError):
+            if os.preadv(descriptor, [buffer], offset, getattr(os, "RWF_NOWAIT", 0)) == size_bytes:
+                self._verify_bytes(data := bytes(buffer), offset, checksum)
+                return data
+        return None
 
     def read_footer(self) -> bytes:
         info = self.info

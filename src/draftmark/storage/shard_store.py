@@ -24,7 +24,16 @@ from draftmark.storage.checkpoints import (
     split_blocks,
     write_checkpoint,
 )
-from draftmark.storage.commands import AddTombstone, AppendRows, CloseTick, DropRows, decode_entry, encode_results
+from draftmark.storage.commands import (
+    AddTombstone,
+    AppendRows,
+    CloseTick,
+    Command,
+    DropRows,
+    OpenBatch,
+    decode_entry,
+    encode_results,
+)
 from draftmark.storage.data_files import create_file_name
 from draftmark.storage.files import delete_file, run_disk_io
 from draftmark.storage.manifest import encode_manifest
@@ -81,6 +90,7 @@ class ShardStore:
         self._checkpoint = checkpoint
         self._state = checkpoint.state.copy_state()
         self._buffers: dict[str, _TableBuffer] = {}
+        self._prepared_entry: tuple[memoryview, list[Command]] | None = None
         self._scrubber = Scrubber(checkpoint.state.age_us)
 
     @property
@@ -103,10 +113,22 @@ class ShardStore:
         """Return the tick through which the table's rows are dropped; 0 if none are, MAX_TICK if the table is."""
         return self._state.dropped_ticks.get(table_id, 0)
 
+    def prepare_entry(self, payload: memoryview) -> Callable[[], object] | None:
+        commands, archives = decode_entry(payload), self._checkpoint.archives
+        self._prepared_entry = (payload, commands)
+        batch_keys = [command.batch_key for command in commands if isinstance(command, OpenBatch)]
+
+        def prefetch_buckets(may_block: bool = True) -> bool:
+            with self._detect_damage():
+                return all(archive.prefetch_buckets(batch_keys, may_block) for archive in archives)
+
+        return None if not batch_keys or prefetch_buckets(may_block=False) else prefetch_buckets
+
     def apply(self, index: int, payload: bytes | memoryview) -> bytes:
         """Apply one entry, keeping views of `payload`. Raise CORRUPT_DATA if its result depends on a damaged file."""
         results, block_bytes = [], 0
-        for command in decode_entry(payload):
+        prepared, self._prepared_entry = self._prepared_entry, None
+        for command in prepared[1] if prepared and prepared[0] is payload else decode_entry(payload):
             result, block = self._state.apply_command(command, self._find_archived_record)
             results.append(result)
             if block is not None and isinstance(command, AppendRows):

@@ -1,0 +1,44 @@
+# Early failover for waiting queries
+
+## Problem
+
+A paused replica should add at most 2 s to an exact query. Without `as_of`, it added 3.1 s on twelve machines. The query needs a
+published tick, and three timeouts can delay one: a shard's election, the controller's, and the hedge of a delta's merger.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Shorter timeouts for everyone | Not built. An idle shard has a heartbeat every 0.875 s, so one late heartbeat would depose it. |
+| Scan the followers' logs without a tick | Not built. The answer would have no watermark that names its rows. |
+| The controller reports a primary that does not close a tick | Not built. It misses the controller's own pause, and finds a paused merger and a paused primary one after the other. |
+| The waiting gateway reports a silent node to all others | Chosen. One detector shortens all three timeouts, and sends nothing while ticks are quick. |
+
+A report alone deposes nobody. Both followers must also miss the primary's heartbeat, or a candidate the controller's, so a
+gateway's cut link moves no role. It can restart one delta. The gateway reports only while most nodes answer within one check,
+which an overloaded cluster or gateway does not do.
+
+Early polls are not staggered: the preferred follower may lack the last entry, and the other one would then start 0.44 s later.
+The compare-and-swap picks one of the two. In the simulator, writes resume within 1.5 s in one new epoch, at eight phases of the heartbeat.
+
+Reports stop above 64 nodes. That bound is a guess, not a measurement. At 500 nodes a tick takes over a second, so each waiting gateway
+would send 4,000 pings a second, and a wrong change of controller costs seconds ([scale.md](scale.md)).
+
+## Measurements
+
+`tests.faults run --mean-row-count 500` with four `pause-node` and four `pause-controller` scenarios, on a 32-core host at a load of
+26 to 36, broke no rule. The slowest exact query took 1.5 s, against 0.1 s without a fault.
+
+## Reads on the event loop
+
+A fence reply now loads evicted entries in a thread, as a primary does, and is sent again once they are in memory. The simulator
+delays such loads too.
+
+A batch archive's bucket is read with `RWF_NOWAIT`, and in a thread only if the page cache lacks it. A thread for every lookup was
+not built: each batch needs one read per archive, and each read would wait up to 0.5 ms for the GIL on a busy node. Opening the
+file is still on the loop.
+
+## The checker's rule for failed scans
+
+The rule that no exact scan fails through a cut link or a slow disk looked only at queries with `as_of`, and passed if none ran.
+It now covers every exact query, and fails without one.

@@ -1,0 +1,35 @@
+"""The nodes that a gateway has just reported as silent. A report shortens timeouts; it never affects safety."""
+
+import time
+from collections.abc import Callable
+
+from draftmark.rpc import Empty, Method
+from draftmark.tasks import Signal
+
+REPORT_SILENT_NODES = Method("report_silent_nodes", tuple[str, ...], Empty)
+REPORT_LIFETIME_S = 1.0
+
+
+class SilentNodes:
+    def __init__(self) -> None:
+        self._expiry_times_s: dict[str, float] = {}
+        self._listeners: list[Callable[[str], None]] = []
+        self._reported = Signal()
+
+    def __contains__(self, node_id: str) -> bool:
+        return self._expiry_times_s.get(node_id, 0.0) > time.monotonic()
+
+    def add_listener(self, listener: Callable[[str], None]) -> None:
+        self._listeners.append(listener)
+
+    async def record_report(self, node_ids: tuple[str, ...]) -> Empty:
+        for node_id in node_ids:
+            self._expiry_times_s[node_id] = time.monotonic() + REPORT_LIFETIME_S
+            for listener in self._listeners:
+                listener(node_id)
+        self._reported.notify()
+        return Empty()
+
+    async def wait_for_report(self, node_id: str) -> None:
+        while node_id not in self:
+            await self._reported.wait()
