@@ -1,9 +1,9 @@
 """A gateway's CPU time per uncached request, inside and outside `estimate_groups`, through each interface.
 
 draftmark cluster up --directory cluster && draftmark bench ingest --directory cluster --rows 3e6
-python -m experiments.request_cost cluster [WORKLOAD...]
+python -m experiments.request_cost cluster CLIENT_COUNT [WORKLOAD...]
 
-The gateway runs in this process, and a child process sends one query at a time.
+The gateway runs in this process, and each client is a child process that sends one query at a time.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ import multiprocessing
 import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
+from functools import cache
 
 import httpx
 import psycopg
@@ -19,7 +20,8 @@ import uvloop
 
 import draftmark
 from draftmark.bench.datasets import create_generator
-from draftmark.bench.query_mix import generate_queries
+from draftmark.bench.query_builder import QueryBuilder
+from draftmark.bench.query_mix import draw_queries
 from draftmark.cluster.directory import ClusterDirectory
 from draftmark.cluster.processes import allocate_ports, are_ports_free
 from draftmark.cluster.runtime import preload_modules
@@ -30,9 +32,14 @@ GENERATOR = create_generator("freight", 1, 3_000_000)
 INTERFACES = ("Arrow", "JSON", "PostgreSQL")
 
 
+@cache
+def create_builder():
+    return QueryBuilder(GENERATOR, 1)
+
+
 def list_queries(workload, seed):
     if workload in ("standard", "ad_hoc"):
-        return [query.sql for query in generate_queries(GENERATOR, workload, 600, seed)]
+        return [query.sql for query in draw_queries(create_builder(), workload, 600)]
     lanes = GENERATOR.generate_batch(0, 1_000_000)["lane"].unique().to_pylist()[:5000]
     select = f"COUNT(*), AVG(cost_usd) FROM {GENERATOR.schema.name} WHERE weight_kg > ?"
     sql, query_count = {
@@ -66,7 +73,7 @@ def send_queries(config, interface, queries):
         return (time.perf_counter() - start_s) / len(queries)
 
 
-async def measure_workloads(config, workloads, pool):
+async def measure_workloads(config, workloads, pool, client_count):
     estimate_groups, estimate_times_s = ModelSet.estimate_groups, []
 
     def time_estimate(*arguments):
@@ -85,7 +92,9 @@ async def measure_workloads(config, workloads, pool):
             queries = list_queries(workload, seed)
             estimate_times_s.clear()
             start_s = time.process_time()
-            latency_s = await asyncio.wrap_future(pool.submit(send_queries, config, interface, queries))
+            parts = [queries[first::client_count] for first in range(client_count)]
+            futures = [asyncio.wrap_future(pool.submit(send_queries, config, interface, part)) for part in parts]
+            latency_s = sum(await asyncio.gather(*futures)) / client_count
             inside_s = sum(estimate_times_s) / len(queries)
             outside_s = (time.process_time() - start_s) / len(queries) - inside_s
             if seed:
@@ -96,13 +105,13 @@ async def measure_workloads(config, workloads, pool):
                 )
 
 
-def main(path, *workloads):
+def main(path, client_count, *workloads):
     directory, (http_port, postgres_port) = ClusterDirectory(path), allocate_ports(2)
     config = directory.get_gateway_config(directory.read_layout(), "gateway-0")
     config = dataclasses.replace(config, gateway_id="measured", http_port=http_port, postgres_port=postgres_port)
     preload_modules([config])
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
-        uvloop.run(measure_workloads(config, workloads or ("standard", "ad_hoc"), pool))
+    with ProcessPoolExecutor(int(client_count), multiprocessing.get_context("spawn")) as pool:
+        uvloop.run(measure_workloads(config, workloads or ("standard", "ad_hoc"), pool, int(client_count)))
 
 
 if __name__ == "__main__":

@@ -2,9 +2,11 @@
 
 import pyarrow as pa
 
+WRITE_OPTIONS = pa.ipc.IpcWriteOptions(use_threads=False)  # Without options, each stream reads the environment.
+
 
 def encode_stream(rows: pa.Table | pa.RecordBatch) -> pa.Buffer:
     sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, rows.schema) as writer:
+    with pa.ipc.new_stream(sink, rows.schema, options=WRITE_OPTIONS) as writer:
         writer.write(rows)
     return sink.getvalue()

@@ -92,7 +92,7 @@ def test_busy_gateway_returns_the_result_or_error_of_an_idle_one(open_gateways):
     async def run():
         async with open_gateways() as (busy, idle):
             assert await busy.offloader.execute_statement(QUERY, USER) == RESULT
-            idle.outcome = DraftmarkError(ErrorCode.UNAVAILABLE, "no majority")
+            idle.outcome = DraftmarkError(ErrorCode.NEEDS_EXACT, "use mode exact")
             with pytest.raises(DraftmarkError) as error:
                 await busy.offloader.execute_statement(QUERY, USER)
             assert error.value.args == idle.outcome.args
@@ -133,6 +133,16 @@ def test_query_runs_again_in_its_own_process(open_gateways, monkeypatch, fault):
             elif fault == "silence":
                 monkeypatch.setattr(offloading, "MAX_SILENCE_S", -1.0)
             assert await query is RESULT
+
+    asyncio.run(run())
+
+
+def test_failing_process_gets_no_further_queries(open_gateways):
+    async def run():
+        async with open_gateways() as (busy, idle):
+            idle.outcome = DraftmarkError(ErrorCode.UNAVAILABLE, "no majority")
+            assert [await busy.offloader.execute_statement(QUERY, USER) for _ in range(3)] == [RESULT] * 3
+            assert (len(busy.calls), len(idle.calls)) == (3, 1)
 
     asyncio.run(run())
 

@@ -19,7 +19,7 @@ from prometheus_client import CollectorRegistry, Counter
 
 from draftmark.arrow_streams import encode_stream
 from draftmark.config import MAX_GATEWAY_COUNT, GatewayConfig
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest, QueryResult, User
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer
 from draftmark.rpc.connection import ErrorBody
@@ -37,6 +37,8 @@ _MAX_OFFLOADED_COUNT = 512
 _MAX_SQL_LENGTH = 16 << 10
 _MAX_TIMEOUT_MS = 1000
 _CALL_TIMEOUT_S = 90.0  # Above every timeout of an offloaded query.
+_PROCESS_ERROR_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.INTERNAL)  # The query may succeed in another process.
+_SUSPICION_S = 10.0
 _LOOPBACK_HOST = "127.0.0.1"
 
 
@@ -82,6 +84,7 @@ class QueryOffloader:
         self._counter = Counter("draftmark_offloaded_queries", "Queries sent to another gateway", registry=registry)
         self._client = RpcClient(config.secret)
         self._sibling_indices: list[int] = []
+        self._suspected_until_s: dict[int, float] = {}
         self._accepted_tasks: dict[int, asyncio.Task[object] | None] = {}
         self._running_count = 0
         self._offloaded_count = 0
@@ -105,13 +108,21 @@ class QueryOffloader:
     async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult:
         if not _may_offload(request):
             return await self._execute_locally(request, user)
-        if (index := self._choose_sibling()) is not None:
-            outcome = await self._offload_query(index, _Query(random.getrandbits(63), request, user))
-            if outcome.error is not None:
-                raise DraftmarkError(outcome.error.code, outcome.error.message)
-            if outcome.encoded_result is not None:
-                return _result_decoder.decode(outcome.encoded_result)
-        return await self._run_query(request, user)
+        if (index := self._choose_sibling()) is None:
+            return await self._run_query(request, user)
+        outcome = await self._offload_query(index, _Query(random.getrandbits(63), request, user))
+        if outcome.encoded_result is not None:
+            return _result_decoder.decode(outcome.encoded_result)
+        if outcome.error is not None and outcome.error.code not in _PROCESS_ERROR_CODES:
+            raise DraftmarkError(outcome.error.code, outcome.error.message)
+        result = await self._run_query(request, user)
+        if outcome.error is not None:  # A process that fails quickly has a low load, and would attract every query.
+            self._suspected_until_s[index] = time.monotonic() + _SUSPICION_S
+            self._remove_sibling(index)
+        return result
+
+    def _remove_sibling(self, index: int) -> None:
+        self._sibling_indices = [other for other in self._sibling_indices if other != index]
 
     def _choose_sibling(self) -> int | None:
         loads = self._table.loads
@@ -130,7 +141,7 @@ class QueryOffloader:
         try:
             return await self._client.call(address, _RUN_QUERY, query, _CALL_TIMEOUT_S)
         except DraftmarkError:
-            self._sibling_indices = [other for other in self._sibling_indices if other != index]
+            self._remove_sibling(index)
             return _Outcome()
         except asyncio.CancelledError:
             self._client.send(address, _CANCEL_QUERY, query.query_id)
@@ -184,19 +195,19 @@ class QueryOffloader:
             self._thread_core_count += (core_count - self._thread_core_count) * min(elapsed_s / _LOAD_WINDOW_S, 1)
             self._publish_load()
             self._table.sample_times_s[self._index] = sample_time_s
-            self._update_siblings(sample_time_s - MAX_SILENCE_S)
+            self._update_siblings(sample_time_s)
             await asyncio.sleep(_SAMPLE_INTERVAL_S)
 
-    def _update_siblings(self, min_sample_time_s: float) -> None:
+    def _update_siblings(self, now_s: float) -> None:
         """Closing the connection to a silent process makes its queries run in this one."""
         table, self._sibling_indices = self._table, []
         host_hash = table.host_hashes[self._index]
         for index, other_hash in enumerate(table.host_hashes):
             if other_hash == host_hash and index != self._index:
-                if table.sample_times_s[index] >= min_sample_time_s:
-                    self._sibling_indices.append(index)
-                else:
+                if now_s - table.sample_times_s[index] > MAX_SILENCE_S:
                     self._client.close_connection(self._get_address(index), "the gateway is silent")
+                elif now_s > self._suspected_until_s.get(index, 0.0):
+                    self._sibling_indices.append(index)
 
 
 def _may_offload(request: QueryRequest) -> bool:

@@ -1,10 +1,11 @@
 """The kernels that the JSON and PostgreSQL encoders share. See journal/request-cost.md.
 
 A column is first converted to a kind and an int64 for each cell. A float of ordinary magnitude gets the shortest
-digits that parse back to it, as in PostgreSQL. A protocol encodes the cells of kind ENCODED by other means.
+digits that parse back to it, as in PostgreSQL. A protocol encodes the remaining cells itself.
 """
 
-from typing import Any
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -13,10 +14,11 @@ from numba.cpython.unsafe import numbers as bit_counts
 from draftmark.kernel_cache import create_kernel_decorator
 from draftmark.sql.arrays import convert_to_numpy, get_null_mask
 
-ENCODED, NULL, BOOLEAN, _INTEGER, _FLOAT = 0, 1, 2, 3, 16  # The kind of a float is _FLOAT plus its decimal exponent.
-MAX_NUMBER_BYTES = 26
-SLACK_BYTES = 32  # Whole words are written past the end of a cell.
+# The kinds of cells. That of a float is _FLOAT plus its decimal exponent.
+ENCODED, TEXT, NULL, BOOLEAN, _INTEGER, _FLOAT = 0, 1, 2, 3, 4, 16
 
+_MAX_NUMBER_BYTES = 26
+_SLACK_BYTES = 32  # Whole words are read and written past the end of a cell.
 _MIN_EXPONENT, _MAX_EXPONENT = -4, 15
 _DECADES = np.array([float(f"1e{exponent}") for exponent in range(_MIN_EXPONENT, _MAX_EXPONENT)])
 _SCALES = np.array([float(10 ** (14 - exponent)) for exponent in range(_MIN_EXPONENT, _MAX_EXPONENT)])  # All exact.
@@ -35,7 +37,47 @@ def view_words(buffer: np.ndarray) -> np.ndarray:
     return np.ndarray(len(buffer) - 7, np.uint64, buffer, strides=(1,))
 
 
-def convert_cells(column: pa.Array, kinds: np.ndarray, values: np.ndarray) -> pa.Array | None:
+def pad_to_words(data: bytearray) -> np.ndarray:
+    data += bytes(_SLACK_BYTES)
+    return view_words(np.frombuffer(data, np.uint8))
+
+
+class Cells(NamedTuple):
+    """By column and row. The value of an ENCODED or TEXT cell is `start << 32 | length` in `data_words`."""
+
+    kinds: np.ndarray
+    values: np.ndarray
+    data_words: np.ndarray
+
+    def allocate_output(self, cell_overhead_bytes: int, row_overhead_bytes: int) -> np.ndarray:
+        column_count, row_count = self.kinds.shape
+        row_bytes = row_overhead_bytes + column_count * (cell_overhead_bytes + _MAX_NUMBER_BYTES)
+        return np.empty(len(self.data_words) + row_count * row_bytes + _SLACK_BYTES, np.uint8)
+
+
+def convert_columns(columns: Sequence[pa.Array], encode_cells: Callable[[int, pa.Array], pa.Array]) -> Cells:
+    """`encode_cells` gets a column's index and remaining cells. They are TEXT if it returns strings, else ENCODED."""
+    values = np.empty((len(columns), len(columns[0])), np.int64)
+    kinds, data = np.empty(values.shape, np.uint8), bytearray()
+    for index, column in enumerate(columns):
+        if (remaining := _convert_cells(column, kinds[index], values[index])) is not None:
+            encoded = encode_cells(index, remaining)
+            offsets, content = view_binary_array(encoded)
+            kind = TEXT if pa.types.is_string(encoded.type) else ENCODED
+            _locate_cells(offsets, len(data) - int(offsets[0]), kind, kinds[index], values[index])
+            data += content
+    return Cells(kinds, values, pad_to_words(data))
+
+
+def view_binary_array(values: pa.Array) -> tuple[np.ndarray, memoryview]:
+    """Return the offsets of a binary or string array, and the bytes from the first offset to the last."""
+    _, offset_buffer, data = values.buffers()
+    offsets = np.frombuffer(offset_buffer, np.int32, len(values) + 1, 4 * values.offset)
+    offsets.flags.writeable = False
+    return offsets, memoryview(data or b"")[offsets[0] : offsets[-1]]
+
+
+def _convert_cells(column: pa.Array, kinds: np.ndarray, values: np.ndarray) -> pa.Array | None:
     """Fill `kinds` and `values`. Return the cells of kind ENCODED, if there are any."""
     if (convert_numbers := _CONVERTERS.get(column.type.id)) is not None:
         numbers = convert_to_numpy(column)
@@ -96,6 +138,26 @@ def _convert_floats(floats: np.ndarray, values: np.ndarray, kinds: np.ndarray) -
 
 
 _CONVERTERS = {pa.int64().id: _convert_integers, pa.float64().id: _convert_floats}
+
+
+@compile_kernel
+def _locate_cells(offsets: np.ndarray, shift: int, kind: int, kinds: np.ndarray, values: np.ndarray) -> int:
+    """Give each ENCODED cell `kind` and its value, and return their count."""
+    index = 0
+    for row in range(len(kinds)):
+        if kinds[row] == ENCODED:
+            kinds[row], values[row] = kind, (offsets[index] + shift) << 32 | (offsets[index + 1] - offsets[index])
+            index += 1
+    return index
+
+
+@compile_kernel
+def copy_cell(data_words: np.ndarray, value: int, words: np.ndarray, position: int) -> int:
+    """Write an ENCODED or TEXT cell at `position`, and return its end."""
+    start, size_bytes = value >> 32, value & 0xFFFFFFFF
+    for offset in range(0, size_bytes, 8):
+        words[np.uint64(position + offset)] = data_words[np.uint64(start + offset)]
+    return position + size_bytes
 
 
 @compile_kernel

@@ -1,26 +1,20 @@
-"""Writes the rows of a table as JSON arrays, losslessly, and for a large table mostly without the GIL.
-
-Kernels format integers and floats of ordinary magnitude. The other cells are encoded beforehand, one per line,
-and a kernel copies those lines into place.
-"""
+"""Writes the rows of a table as JSON arrays, losslessly, and for a large table mostly without the GIL."""
 
 from datetime import UTC
-from itertools import accumulate
 from typing import Any
 
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from draftmark.protocols.cells import (
     BOOLEAN,
-    ENCODED,
-    MAX_NUMBER_BYTES,
     NULL,
-    SLACK_BYTES,
+    TEXT,
     compile_kernel,
-    convert_cells,
+    convert_columns,
+    copy_cell,
+    view_binary_array,
     view_words,
     write_number,
 )
@@ -28,8 +22,7 @@ from draftmark.protocols.cells import (
 _MIN_KERNEL_CELL_COUNT = 2000
 _CHUNK_CELL_COUNT = 65_536  # Bounds how long one call of msgspec holds the GIL.
 _NULL_WORD, _FALSE_WORD, _TRUE_WORD = np.frombuffer(b"null    false   true    ", "<u8")
-_COMMA, _OPEN, _CLOSE, _NEWLINE = b",[]\n"
-_QUOTE, _QUOTE_AND_NEWLINE, _EMPTY = pa.array(['"', '"\n', ""])
+_COMMA, _OPEN, _CLOSE, _QUOTE = b',[]"'
 
 _encoder = msgspec.json.Encoder(decimal_format="number")
 
@@ -58,59 +51,39 @@ def _list_values(column: pa.Array | pa.ChunkedArray) -> list[Any]:
     return [value and value.replace(tzinfo=UTC) for value in values] if getattr(column.type, "tz", None) else values
 
 
-def _encode_lines(column: pa.Array) -> bytes | memoryview:
-    """Return one JSON value per line. Times and plain text avoid a Python object per value, which needs the GIL."""
+def _encode_cells(_: int, column: pa.Array) -> pa.Array:
+    """Return strings that only lack their quotes, or binary JSON values. A Python object per value needs the GIL."""
     if column.type == pa.string():
-        codes = np.frombuffer(_get_value_bytes(column), np.uint8)
+        codes = np.frombuffer(view_binary_array(column)[1], np.uint8)
         if not ((codes < ord(" ")) | (codes == ord('"')) | (codes == ord("\\"))).any():
-            return _get_value_bytes(pc.binary_join_element_wise(_QUOTE, column, _QUOTE_AND_NEWLINE, _EMPTY))
-    if pa.types.is_decimal(column.type):
-        return _get_value_bytes(pc.binary_join_element_wise(column.cast(pa.string()), "\n", _EMPTY))
-    if pa.types.is_temporal(column.type):
-        distinct = column.dictionary_encode()
-        lines = _encoder.encode_lines(_list_values(distinct.dictionary)).splitlines(keepends=True)
-        return _get_value_bytes(pa.array(lines, pa.binary()).take(distinct.indices))
-    return _encoder.encode_lines(_list_values(column))
-
-
-def _get_value_bytes(values: pa.Array) -> memoryview:
-    _, offsets, data = values.buffers()
-    bounds = np.frombuffer(offsets, np.int32)
-    return memoryview(data or b"")[bounds[values.offset] : bounds[values.offset + len(values)]]
+            return column
+    if pa.types.is_decimal(column.type) or pa.types.is_integer(column.type):
+        return column.cast(pa.string()).view(pa.binary())
+    distinct = column.dictionary_encode()
+    lines = _encoder.encode_lines(_list_values(distinct.dictionary)).splitlines()
+    return pa.array(lines, pa.binary()).take(distinct.indices)
 
 
 def _encode_batch(batch: pa.RecordBatch) -> memoryview:
     """Return the rows, each followed by a comma."""
-    values = np.empty((batch.num_columns, batch.num_rows), np.int64)
-    kinds = np.empty(values.shape, np.uint8)
-    lines: list[bytes | memoryview] = []
-    for index, column in enumerate(batch.columns):
-        remaining = convert_cells(column, kinds[index], values[index])
-        lines.append(b"" if remaining is None else _encode_lines(remaining))
-    line_cursors = np.array([0, *accumulate(map(len, lines))])
-    output = np.empty(line_cursors[-1] + values.size * MAX_NUMBER_BYTES + 2 * batch.num_rows + SLACK_BYTES, np.uint8)
-    line_bytes = np.frombuffer(b"".join(lines), np.uint8)
-    size_bytes = _write_rows(kinds, values, line_bytes, line_cursors, output, view_words(output))
-    return output.data[:size_bytes]
+    cells = convert_columns(batch.columns, _encode_cells)
+    output = cells.allocate_output(1, 2)
+    return output.data[: _write_rows(*cells, output, view_words(output))]
 
 
 @compile_kernel
-def _write_rows(
-    kinds: np.ndarray, values: np.ndarray, lines: np.ndarray, cursors: np.ndarray, output: Any, words: Any
-) -> int:
+def _write_rows(kinds: np.ndarray, values: np.ndarray, data_words: np.ndarray, output: Any, words: Any) -> int:
     position = 0
     for row in range(kinds.shape[1]):
         output[position] = _OPEN
         position += 1
         for column in range(kinds.shape[0]):
             kind, bits = kinds[column, row], values[column, row]
-            if kind == ENCODED:
-                cursor = cursors[column]
-                while lines[cursor] != _NEWLINE:
-                    output[position] = lines[cursor]
-                    position += 1
-                    cursor += 1
-                cursors[column] = cursor + 1
+            if kind <= TEXT:
+                output[position] = _QUOTE
+                position = copy_cell(data_words, bits, words, position + (kind == TEXT))
+                output[position] = _QUOTE
+                position += kind == TEXT
             elif kind == NULL:
                 words[position] = _NULL_WORD
                 position += 4

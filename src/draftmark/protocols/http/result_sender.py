@@ -47,7 +47,7 @@ class ResultSender:
                     await _write_piece(request, response, piece, holder)
                 return response
             if content_type not in bodies:
-                bodies[content_type] = [piece async for piece in self._encode_in_thread(encode_result(result))]
+                bodies[content_type] = await asyncio.wrap_future(self._executor.submit(list, encode_result(result)))
             response.content_length = body_bytes = sum(map(len, bodies[content_type]))
             holder.reserve_bytes(body_bytes)
             for piece in bodies[content_type]:

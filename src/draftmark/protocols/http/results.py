@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
-from draftmark.arrow_streams import encode_stream
+from draftmark.arrow_streams import WRITE_OPTIONS, encode_stream
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.http.json_rows import encode_rows
 from draftmark.sql.plan import find_may_be_empty_index
@@ -15,7 +15,6 @@ from draftmark.table_sizes import measure_table, slice_table
 
 _JSON_SLICE_BYTES = 512 << 10
 _ARROW_SLICE_BYTES = 2 << 20
-_ARROW_OPTIONS = pa.ipc.IpcWriteOptions(use_threads=False)
 
 
 def encode_json(result: QueryResult) -> Iterator[bytes | memoryview]:
@@ -35,7 +34,7 @@ def encode_arrow(result: QueryResult) -> Iterator[bytes | memoryview]:
         yield memoryview(encode_stream(table))
         return
     sink = io.BytesIO()
-    with pa.ipc.new_stream(sink, table.schema, options=_ARROW_OPTIONS) as writer:
+    with pa.ipc.new_stream(sink, table.schema, options=WRITE_OPTIONS) as writer:
         for rows in slice_table(table, _ARROW_SLICE_BYTES):
             writer.write_table(rows)
             yield sink.getvalue()

@@ -11,12 +11,12 @@ import pyarrow.compute as pc
 from draftmark.column_types import TYPE_DESCRIPTIONS
 from draftmark.protocols.cells import (
     BOOLEAN,
-    ENCODED,
-    MAX_NUMBER_BYTES,
     NULL,
-    SLACK_BYTES,
+    TEXT,
     compile_kernel,
-    convert_cells,
+    convert_columns,
+    copy_cell,
+    pad_to_words,
     view_words,
     write_number,
 )
@@ -60,25 +60,17 @@ class RowEncoder:
     def encode_table(self, table: pa.Table) -> bytes:
         if table.num_rows < _MIN_VECTORIZED_ROW_COUNT:
             return self.encode_rows(zip(*(column.to_pylist() for column in table.columns), strict=True))
-        values = np.empty((table.num_columns, table.num_rows), np.int64)
-        kinds = np.empty(values.shape, np.uint8)
-        data = bytearray(self._suffix)
-        for index, (chunks, (oid, is_binary)) in enumerate(zip(table.columns, self._encodings, strict=True)):
-            column = chunks.chunk(0) if chunks.num_chunks == 1 else chunks.combine_chunks()
-            if is_binary:
-                column = self._encode_column(column, oid, True)
-            if (remaining := convert_cells(column, kinds[index], values[index])) is not None:
-                encoded = remaining if is_binary else self._encode_column(remaining, oid, False)
-                _, offset_buffer, content = encoded.buffers()
-                offsets = np.frombuffer(offset_buffer, np.int32, len(encoded) + 1, 4 * encoded.offset).astype(np.int64)
-                _locate_cells(offsets, len(data) - offsets[0], kinds[index], values[index])
-                data += memoryview(content or b"")[offsets[0] : offsets[-1]]
-        row_bytes = _HEADER_BYTES + (4 + MAX_NUMBER_BYTES) * table.num_columns + len(self._suffix)
-        output = np.empty(len(data) + row_bytes * table.num_rows + SLACK_BYTES, np.uint8)
-        data += bytes(SLACK_BYTES)
-        data_words = view_words(np.frombuffer(data, np.uint8))
+        columns = [
+            self._encode_column(column, oid, True) if is_binary else column
+            for column, (oid, is_binary) in zip(
+                table.combine_chunks().to_batches()[0].columns, self._encodings, strict=True
+            )
+        ]
+        cells = convert_columns(columns, lambda index, values: self._encode_column(values, *self._encodings[index]))
+        output = cells.allocate_output(4, _HEADER_BYTES + len(self._suffix))
         header = int.from_bytes(self.message_type + bytes(4) + self._column_count, "little")
-        size_bytes = _write_rows(kinds, values, header, data_words, len(self._suffix), output, view_words(output))
+        suffix_words = pad_to_words(bytearray(self._suffix))
+        size_bytes = _write_rows(*cells, header, suffix_words, len(self._suffix), output, view_words(output))
         return output[:size_bytes].tobytes()
 
     def encode_chunk(self, rows: pa.Table | Sequence[Sequence[Any]]) -> bytes:
@@ -89,7 +81,7 @@ class RowEncoder:
         return b"".join([encode_field(value, oid, is_binary, self._time_zone) for value, (oid, is_binary) in pairs])
 
     def _encode_column(self, values: pa.Array, oid: int, is_binary: bool) -> pa.Array:
-        if values.type == pa.string():
+        if values.type == pa.string() or (is_binary and values.type == pa.binary()):
             return values
         if is_binary and oid in NUMBER_FORMATS:
             encoded = _wrap_as_binary(values.fill_null(0).to_numpy().astype(NUMBER_FORMATS[oid]))
@@ -117,29 +109,17 @@ def compile_row_kernels() -> None:
 
 
 @compile_kernel
-def _locate_cells(offsets: np.ndarray, shift: int, kinds: np.ndarray, values: np.ndarray) -> int:
-    """Set the value of each ENCODED cell to `start << 32 | length`, and return their count."""
-    index = 0
-    for row in range(len(kinds)):
-        if kinds[row] == ENCODED:
-            values[row] = (offsets[index] + shift) << 32 | (offsets[index + 1] - offsets[index])
-            index += 1
-    return index
-
-
-@compile_kernel
 def _write_rows(
-    kinds: np.ndarray, values: np.ndarray, header: int, data: Any, suffix_bytes: int, output: Any, words: Any
+    kinds: Any, values: Any, data: Any, header: int, suffix: Any, suffix_bytes: int, output: Any, words: Any
 ) -> int:
-    """`data` holds the suffix of every row, and then the ENCODED cells."""
     position = 0
     for row in range(kinds.shape[1]):
         row_start, words[position] = position, header
         position += _HEADER_BYTES
         for column in range(kinds.shape[0]):
             kind, value, start = kinds[column, row], values[column, row], position + 4
-            if kind == ENCODED:
-                position = _copy_bytes(data, value >> 32, value & 0xFFFFFFFF, words, start)
+            if kind <= TEXT:
+                position = copy_cell(data, value, words, start)
             elif kind == NULL:
                 position = start
             elif kind == BOOLEAN:
@@ -147,16 +127,9 @@ def _write_rows(
             else:
                 position = write_number(kind, value, False, output, words, start)
             _write_int32(-1 if kind == NULL else position - start, output, start - 4)
-        position = _copy_bytes(data, 0, suffix_bytes, words, position)
+        position = copy_cell(suffix, suffix_bytes, words, position)
         _write_int32(position - row_start - 1, output, row_start + 1)
     return position
-
-
-@compile_kernel
-def _copy_bytes(source_words: np.ndarray, start: int, size_bytes: int, words: np.ndarray, position: int) -> int:
-    for offset in range(0, size_bytes, 8):
-        words[np.uint64(position + offset)] = source_words[np.uint64(start + offset)]
-    return position + size_bytes
 
 
 @compile_kernel
