@@ -2,7 +2,6 @@
 
 import random
 import ssl
-import threading
 import time
 from collections.abc import Collection, Mapping, Sequence
 
@@ -14,11 +13,10 @@ _CONNECT_TIMEOUT_S = 3.0
 _FIRST_CONTACT_TIMEOUT_S = 10.0
 _INITIAL_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
-_SUSPICION_S = 60.0  # For this long after its failure, a gateway gets requests only if the others fail too.
 
 
 class Transport:
-    """Thread-safe. Requests go to one gateway until it fails, then to the next. Concurrent ones use the next too."""
+    """Thread-safe. Requests go to one gateway until it fails, then to the next."""
 
     def __init__(self, urls: Sequence[str], token: str, ca_file: str | None) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
@@ -27,9 +25,6 @@ class Transport:
             raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "the token contains a character that no token has")
         self._urls = [url.rstrip("/") for url in urls]
         self._url_index = 0
-        self._lock = threading.Lock()
-        self._request_counts = [0] * len(urls)  # In flight.
-        self._suspected_until_s = [0.0] * len(urls)
         self._has_reached_gateway = False
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token.strip()}"},
@@ -59,9 +54,8 @@ class Transport:
         started_s = time.monotonic()
         backoff_s = _INITIAL_BACKOFF_S
         attempt_count = 0
-        url_index = None
         while True:
-            url_index = self._reserve_gateway(url_index)
+            url_index = self._url_index
             url = self._urls[url_index]
             timeout = httpx.Timeout(response_timeout_s, connect=_CONNECT_TIMEOUT_S)
             try:
@@ -81,9 +75,7 @@ class Transport:
                 error = _decode_error(response)
                 if error.code not in retried_codes:
                     raise error
-            finally:
-                with self._lock:
-                    self._request_counts[url_index] -= 1
+            self._url_index = (url_index + 1) % len(self._urls)
             attempt_count += 1
             if attempt_count % len(self._urls) == 0:
                 # A URL that has never answered is probably wrong, and the user should learn that soon.
@@ -94,20 +86,6 @@ class Transport:
                     raise error
                 time.sleep(backoff_s * random.uniform(0.5, 1.5))
                 backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
-
-    def _reserve_gateway(self, failed_index: int | None) -> int:
-        """Return the index after `failed_index`, or else that of the working gateway with the fewest requests."""
-        now_s, url_count = time.monotonic(), len(self._urls)
-        with self._lock:
-            if failed_index is None:
-                indices = [(self._url_index + offset) % url_count for offset in range(1, url_count)]
-                indices = [self._url_index, *(index for index in indices if self._suspected_until_s[index] < now_s)]
-                url_index = min(indices, key=self._request_counts.__getitem__)
-            else:
-                self._suspected_until_s[failed_index] = now_s + _SUSPICION_S
-                url_index = self._url_index = (failed_index + 1) % url_count
-            self._request_counts[url_index] += 1
-        return url_index
 
 
 def _decode_error(response: httpx.Response) -> DraftmarkError:
