@@ -47,7 +47,8 @@ class ResultSender:
                     await _write_piece(request, response, piece, holder)
                 return response
             if content_type not in bodies:
-                bodies[content_type] = await asyncio.wrap_future(self._executor.submit(list, encode_result(result)))
+                encoding = self._executor.submit(lambda: list(encode_result(result)))
+                bodies[content_type] = await asyncio.wrap_future(encoding)
             response.content_length = body_bytes = sum(map(len, bodies[content_type]))
             holder.reserve_bytes(body_bytes)
             for piece in bodies[content_type]:
