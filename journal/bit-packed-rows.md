@@ -78,6 +78,36 @@ A checkpoint stays at four times its roofline: 85 ns go to gathering from 9 MB c
 fifth of everything to the kernel, mostly for page faults. The scan's profile is flat: decoding 17%, filtering 11%,
 reading and verifying 12%, numbering groups 12%.
 
+## On an idle host
+
+32 AMD EPYC cores. `experiments/node_cpu.py`, three alternating runs: 32 nodes, 2M rows/s under `key` for 45 s, which is too
+short for merges of models. The second column includes every other change since 0.2.0.
+
+| | Version 0.2.0 | Bit-packed rows (2f0136f) |
+|---|---|---|
+| Node cores | 9.1, 9.3, 9.5 | 7.8, 7.9, 8.0 |
+| ... without the training threads | 6.2, 6.3, 6.5 | 5.3, 5.3, 5.6 |
+| Gateway cores | 0.89, 0.94, 0.93 | 0.96, 0.99, 0.97 |
+| Loopback bytes a row, clients and training included | 262, 264, 262 | 211, 211, 212 |
+| Exact queries right after the ingest, median ms | 601, 560, 600 | 561, 594, 676 |
+
+The goal of 6 cores is **missed**. Those exact queries gained nothing, probably because ticks stay up to 1 s apart for some
+seconds after such an ingest. In a node of a smaller cluster, the event loop had 46% of the CPU, checkpoints 17%, the log 11%
+and deltas 9%. So the bottleneck is the interpreted cost of each message, and fewer messages would delay acknowledgements.
+
+`experiments.exact_scans`: three nodes and a gateway on five cores, and then ClickHouse on the same cores. The five runs shared
+the host. payments and wide were not used for tuning.
+
+| Table | Median, ms | ClickHouse | Median CPU, ms | ClickHouse |
+|---|---|---|---|---|
+| `shipments_2`, 30M rows, 78 of its statements, three seeds | 74, 72, 94 | 45, 41, 44 | 192, 183, 210 | 164, 150, 155 |
+| `payments`, 30M rows, 60 of the standard mix | 55 | 24 | 117 | 79 |
+| `wide`, 20M rows, 60 of the standard mix | 46 | 22 | 90 | 68 |
+
+Matching ClickHouse is **missed**, by 1.6 to 2.3 times at the median, and by 2.1 to 2.7 in the mean. The median CPU time is 1.2 to
+1.5 times ClickHouse's. The rest is parallelism: the scans of shipments kept 2.5 cores busy, and ClickHouse 4.2. Uneven shards, the
+GIL between a node's two scans and the gateway's merge were not separated.
+
 ## Wrong guesses
 
 - **"Run-length encoding is needed for the sorted key."** Deltas of zero bits with exceptions are the same thing, and one
