@@ -16,6 +16,7 @@ from draftmark.bench.accuracy import fetch_truth
 from draftmark.bench.datasets import GENERATORS, DatasetSpec
 from draftmark.bench.ingest import IngestPlan, create_table
 from draftmark.bench.load import LoadPlan
+from draftmark.bench.query_mix import QUERY_MIXES
 from draftmark.bench.report import print_report
 from draftmark.bench.target import Target
 from experiments.scale import samples, totals, workload
@@ -72,6 +73,7 @@ def main(context: click.Context, generator: str, seed: int, rows: float, placeme
 @click.option("--rate", type=float, required=True, help="Rows per second of all hosts together.")
 @click.option("--processes", default=2)
 @click.option("--connections", default=16, help="Of each process.")
+@click.option("--batch-rows", default=65_536)
 @click.pass_obj
 def ingest_rows(
     settings: Settings,
@@ -82,6 +84,7 @@ def ingest_rows(
     rate: float,
     processes: int,
     connections: int,
+    batch_rows: int,
 ) -> None:
     """Create the table and insert a range of rows."""
     target = settings.create_target(urls)
@@ -89,6 +92,7 @@ def ingest_rows(
     plan = IngestPlan(
         settings.dataset,
         range(int(first_row), int(end_row)),
+        batch_row_count=batch_rows,
         rows_per_s=rate,
         process_count=processes * settings.host_count,
         connection_count=connections,
@@ -122,12 +126,14 @@ def send_queries(
 @_urls_option
 @click.option("--exact-urls", required=True, help="The gateways for exact queries.")
 @click.option("--duration-s", type=float, required=True)
-@click.option("--threads", default=1)
+@click.option("--threads", "thread_count", default=1)
+@click.option("--mix", type=click.Choice(list(QUERY_MIXES)), default="standard")
+@click.option("--mode", type=click.Choice(["auto", "model"]), default="auto")
 @click.pass_obj
-def score_answers(settings: Settings, urls: str, exact_urls: str, duration_s: float, threads: int) -> None:
-    """Score answers of the standard mix against exact answers at their watermarks. Run it on one host."""
+def score_answers(settings: Settings, urls: str, exact_urls: str, **options: Any) -> None:
+    """Score answers against exact answers at their watermarks. Run it on one host."""
     targets = settings.create_target(urls), settings.create_target(exact_urls)
-    cells = workload.score_answers(*targets, settings.dataset, duration_s, threads)
+    cells = workload.score_answers(*targets, settings.dataset, **options)
     settings.write_records("cells", cells)
 
 

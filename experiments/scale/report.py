@@ -11,6 +11,8 @@ from experiments.scale.history import History
 from experiments.scale.promises import check_promises
 
 _GATEWAY_ROLE = "gateway"
+# (Grouping column, minimum row count of a cell).
+_ACCURACY_SECTIONS = (("mix", 1), ("mix", 10_000), ("mix", 100_000), ("size_band", 0), ("query_class", 1))
 # A refused, partial or stale answer counts as an infinite latency.
 _TIMED_QUERIES = """
     SELECT *, IF(status = 'complete', latency_s, 'inf') AS result_s FROM queries
@@ -26,9 +28,10 @@ _ROLES = """
     SELECT role, count(*) AS hosts, sum(core_count)::INT AS cores, sum(process_count)::INT AS processes,
         sum(server_cpu_s / span_s) AS server_cores, sum(busy_cpu_s / span_s) AS busy_cores,
         max(busy_cpu_s / span_s) AS max_host_cores, sum(sent_bytes / span_s) / 1e6 AS sent_mb_per_s,
-        sum(received_bytes / span_s) / 1e6 AS received_mb_per_s, max(memory_bytes) / 1e9 AS max_memory_gb
+        sum(received_bytes / span_s) / 1e6 AS received_mb_per_s, max(memory_bytes) / 1e9 AS max_memory_gb,
+        max(peak_rss_bytes) / 1e9 AS peak_rss_gb
     FROM (
-        SELECT role, max(time_s) - min(time_s) AS span_s, max(COLUMNS('_count|memory')),
+        SELECT role, max(time_s) - min(time_s) AS span_s, max(COLUMNS('_count|memory|rss')),
             max(COLUMNS('cpu|sent|received')) - min(COLUMNS('cpu|sent|received')) AS "\\0"
         FROM hosts WHERE time_s BETWEEN $start_s AND $end_s GROUP BY role, host HAVING span_s > 0)
     GROUP BY role ORDER BY role"""
@@ -38,7 +41,12 @@ _MODELS = """
         100 * max(model_bytes / nullif(raw_bytes, 0)) AS max_model_percent,
         100 * (max(model_wire_bytes) - min(model_wire_bytes)) / nullif(max(raw_bytes) - min(raw_bytes), 0)
             AS fetched_percent,
-        max(under_replicated_shard_count) AS max_under_replicated, count(DISTINCT controller) AS controllers
+        max(under_replicated_shard_count) AS max_under_replicated, count(DISTINCT controller) AS controllers,
+        string_agg(DISTINCT training_state) AS training_states
+    FROM status WHERE time_s BETWEEN $start_s AND $end_s"""
+_TRAFFIC = """
+    SELECT (max(raw_bytes) - min(raw_bytes)) / 1e9 AS raw_gb, max(time_s) - min(time_s) AS span_s,
+        (max(COLUMNS('sent_(.*)')) - min(COLUMNS('sent_(.*)'))) / 1e9 AS "\\1_gb"
     FROM status WHERE time_s BETWEEN $start_s AND $end_s"""
 _BALANCE = """
     SELECT run, count(*) AS nodes, sum(disk_bytes) / 1e9 AS disk_gb,
@@ -63,9 +71,9 @@ def build_report(history: History, extra_phases: list[Phase]) -> dict[str, Rows]
         report["balance"] = history.read_table(_BALANCE).to_pylist()
     if "cells" in history.kinds:
         cells = history.read_table("FROM cells")
-        for columns, min_row_count in ((["size_band"], 1), (["query_class"], 1), (["query_class"], 100_000)):
-            rows = summarize_cells(cells, ["run", *columns], min_row_count)
-            report[f"accuracy by {columns[0]}, {min_row_count:,}+ rows"] = [
+        for column, min_row_count in _ACCURACY_SECTIONS:
+            rows = summarize_cells(cells, ["run", column], min_row_count)
+            report[f"accuracy by {column}, {min_row_count:,}+ rows"] = [
                 {name: value for name, value in row.items() if value is not None} for row in rows
             ]
     if "probes" in history.kinds:
@@ -103,6 +111,7 @@ def _summarize_phase(history: History, bounds: dict[str, float]) -> dict[str, Ro
         sections["hosts"] = history.read_table(_ROLES, **bounds).to_pylist()
     if "status" in history.kinds:
         sections["models"] = [history.read_row(_MODELS, **bounds)]
+        sections["sent_bytes"] = [history.read_row(_TRAFFIC, **bounds)]
     if "batches" in history.kinds and len(batches := history.read_table(_BATCHES, **bounds)):
         row: dict[str, Any] = {"rows_per_s": pc.sum(batches["row_count"]).as_py() / duration_s}
         for name in ("acknowledgement", "visibility"):

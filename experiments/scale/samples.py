@@ -1,6 +1,7 @@
 """Resource counters of a host and its server processes, and the status of a host's gateways."""
 
 import contextlib
+import re
 from pathlib import Path
 
 import psutil
@@ -13,10 +14,11 @@ from experiments.scale.workload import Records
 
 def read_host_sample(role: str, server: psutil.Process, interface: str) -> Records:
     """`server_cpu_s` covers `server` and its descendants; `busy_cpu_s` covers the whole host."""
-    server_cpu_s = 0.0
+    server_cpu_s, peak_rss_bytes = 0.0, 0
     for process in [server, *server.children(recursive=True)]:
-        with contextlib.suppress(psutil.NoSuchProcess):
+        with contextlib.suppress(psutil.NoSuchProcess, OSError):
             server_cpu_s += sum(process.cpu_times()[:4])  # Its own time and that of its exited children.
+            peak_rss_bytes = max(peak_rss_bytes, _read_peak_rss_bytes(process.pid))
     host_times, network = psutil.cpu_times(), psutil.net_io_counters(pernic=True)[interface]
     memory = psutil.virtual_memory()
     return [
@@ -28,9 +30,16 @@ def read_host_sample(role: str, server: psutil.Process, interface: str) -> Recor
             "sent_bytes": network.bytes_sent,
             "received_bytes": network.bytes_recv,
             "memory_bytes": memory.total - memory.available,
+            "peak_rss_bytes": peak_rss_bytes,
             "process_count": max(1, len(server.children()) - (role == "node")),  # Nodes come with a relay.
         }
     ]
+
+
+def _read_peak_rss_bytes(pid: int) -> int:
+    """Return the largest resident set size since the process started, or 0 for a zombie process."""
+    match = re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())
+    return 1024 * int(match[1]) if match else 0
 
 
 def read_node_sample(server: psutil.Process, data_directory: Path) -> Records:
@@ -70,7 +79,9 @@ def read_status_sample(target: Target, table_name: str) -> Records:
         {name: status[name] for name in ("node_count", "under_replicated_shard_count", "controller")}
         | {
             name: table.get(name, 0)
-            for name in ("row_count", "raw_bytes", "model_bytes", "window_count", "delta_count")
+            for name in ("row_count", "raw_bytes", "model_bytes", "point_bytes", "window_count", "delta_count")
         }
+        | {"training_state": table.get("training_state", "ok")}
+        | {f"sent_{purpose}": size_bytes for purpose, size_bytes in status["sent_bytes"].items()}
         | {"model_wire_bytes": sum(status["view_cache"]["model_wire_bytes_fetched"] for status in statuses)}
     ]

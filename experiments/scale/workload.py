@@ -143,9 +143,15 @@ def run_queries(target: Target, plan: LoadPlan, rows_per_s: float) -> Records:
 
 
 def score_answers(
-    target: Target, exact_target: Target, dataset: DatasetSpec, duration_s: float, thread_count: int
+    target: Target,
+    exact_target: Target,
+    dataset: DatasetSpec,
+    duration_s: float,
+    thread_count: int,
+    mix: str,
+    mode: str,
 ) -> pa.Table:
-    """Score `auto` answers against `exact` at their watermarks, for `duration_s`. Failures are printed."""
+    """Score answers against `exact` at their watermarks, for `duration_s`. Failures are printed."""
     deadline_s = time.monotonic() + duration_s
 
     def score_query(index: int, query: Query) -> pa.Table | None:
@@ -153,7 +159,7 @@ def score_answers(
             return None
         try:
             with connect(target.urls[index % len(target.urls)], target.token, ca_file=target.ca_file) as client:
-                answer = client.query(query.sql)
+                answer = client.query(query.sql, mode=mode)
             if answer.status == "partial":
                 print(f"query {index} has a partial answer")
                 return None
@@ -169,7 +175,7 @@ def score_answers(
     with ThreadPoolExecutor(thread_count) as pool, exact_target.connect_client() as status_client:
         while time.monotonic() < deadline_s:
             row_count = fetch_table_sizes(status_client, generator.schema.name)["row_count"]
-            queries = draw_queries(QueryBuilder(generator, dataset.seed + len(results), row_count), "standard", 100)
+            queries = draw_queries(QueryBuilder(generator, dataset.seed + len(results), row_count), mix, 100)
             results += pool.map(score_query, itertools.count(len(results)), queries)
     return pa.concat_tables(cells for cells in results if cells)
 
