@@ -14,10 +14,23 @@ from draftmark.model.model_set import ModelSet
 from draftmark.model.training import reports, summaries
 from draftmark.model.training.blocks import DENSITY_FAMILY
 from draftmark.model.training.packed_rows import find_leaves
-from draftmark.model.training.reports import Report, RowSummer, decode_blocks, encode_blocks
+from draftmark.model.training.reports import (
+    Report,
+    RowSummer,
+    combine_reports,
+    decode_blocks,
+    encode_blocks,
+    report_rows,
+)
 from draftmark.model.training.row_encoding import encode_rows
 from draftmark.model.training.sizing import choose_limits
-from draftmark.model.training.window_training import ReportRequest, WindowMerger, answer_request, train_window
+from draftmark.model.training.window_training import (
+    ReportRequest,
+    WindowMerger,
+    answer_request,
+    combine_answers,
+    train_window,
+)
 from draftmark.model.window_model import open_window_model
 from draftmark.model.wire.wire_format import compress_message, decompress_message
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition
@@ -115,13 +128,29 @@ def test_sums_ignore_batch_sizes_offsets_and_values_under_nulls(plan, monkeypatc
                 np.testing.assert_allclose(actual, expected, rtol=1e-4, atol=1e-3)
 
 
-def test_stored_deviations_give_the_variance_of_rounding():
+def test_combined_report_has_the_exact_counts_and_totals_of_all_rows(plan):
+    parts = [report_rows(SCHEMA, plan, [rows], seed) for seed, rows in enumerate([ROWS[:1], ROWS[1:900], ROWS[900:]])]
+    report, (summer, expected_blocks) = combine_reports(SCHEMA, plan, parts, 9), sum_rows(plan, ROWS)
+    np.testing.assert_array_equal(report.statistics[-1].counts, summer.statistics[-1].counts)
+    np.testing.assert_allclose(np.hstack(report.exact_totals), np.hstack(summer.get_exact_totals()))
+    blocks = dict(decode_blocks(plan, report))
+    list(encode_blocks(plan, summer.statistics[-1].counts, expected_blocks.items(), 0))  # Fills in the implied counts.
+    for block_id, expected in expected_blocks.items():
+        is_density = block_id[0] == DENSITY_FAMILY
+        for name in ("time_counts", "histograms") if is_density else ("arrivals", "counts", "histogram", "node_counts"):
+            np.testing.assert_array_equal(getattr(blocks[block_id], name), getattr(expected, name))
+
+
+@pytest.mark.parametrize(("is_combined", "rounding_ratio"), [(False, 0.1), (True, 0.1125)])
+def test_stored_deviations_give_the_variance_of_rounding(is_combined, rounding_ratio):
     shards = split_rows(ROWS, 5)
     limits = msgspec.structs.replace(LIMITS, rounding_ratio=0.1, max_exact_total_bytes=0)
     merger, request = start_merger(shards, limits)
-    for seed, shard in enumerate(shards):
-        merger.add_report(answer_request(request, [shard], seed))
+    answers = [answer_request(request, [shard], seed) for seed, shard in enumerate(shards)]
+    for answer in [combine_answers(request, answers[:4], 9), answers[4]] if is_combined else answers:
+        merger.add_report(answer)
     model = open_window_model(merger.build_model())
+    assert model.mixture.rounding_ratio == pytest.approx(rounding_ratio)
     encoding, family = model.mixture.structure.encoding, model.mixture.families[1]
     assert model.outliers is None and not family.exact_totals.size
     rows, weight = encode_rows(encoding, ROWS.to_batches()[0]), encoding.measure_weights["weight"][2]
@@ -132,7 +161,9 @@ def test_stored_deviations_give_the_variance_of_rounding():
         sums.append(marginals.totals[tier["offsets"][TOTALS] :][: np.prod(shape)].reshape(shape)[weight].sum(1))
     deviations = marginals.rounding_deviations.view(np.float16)[:, weight]
     scores = (
-        (np.concatenate(sums) - true_sums) / deviations / np.sqrt(0.1 * TOTALS_ROUNDING_SHARE * marginals.row_counts)
+        (np.concatenate(sums) - true_sums)
+        / deviations
+        / np.sqrt(rounding_ratio * TOTALS_ROUNDING_SHARE * marginals.row_counts)
     )
     assert len(scores) > 250 and abs(scores.mean()) < 0.2 and 0.85 < scores.std() < 1.15
 

@@ -1,8 +1,9 @@
 import asyncio
+import itertools
 
 import pytest
 
-from draftmark.controller import training, training_policy
+from draftmark.controller import remote_tasks, training, training_policy
 from draftmark.controller.model_messages import RowSource
 from draftmark.controller.replica_placement import ReplicaPlanner
 from draftmark.controller.training_policy import JobKind
@@ -12,7 +13,7 @@ from draftmark.model.compact_delta import CompactDeltaBuilder
 from draftmark.model.delta import choose_sample_rate
 from draftmark.model.training.window_training import ReportRequest, SummaryRequest
 from draftmark.model.wire.wire_format import decompress_message
-from draftmark.node import model_builder, piece_collector, shard_trainer
+from draftmark.node import model_builder, piece_collector
 from draftmark.node.shard_groups import group_sources
 from draftmark.sql.aggregation import Aggregation, And, Measure
 from tests.views.harness import TIMEOUT_S, InProcessCluster
@@ -55,23 +56,23 @@ def get_round(request):
 @pytest.mark.parametrize("failing_round", [None, SummaryRequest, ReportRequest])
 def test_each_host_trains_one_piece_and_a_failed_group_is_retrained_by_shard(tmp_path, monkeypatch, failing_round):
     monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 10**12)
-    monkeypatch.setattr(shard_trainer, "_OUTPUT_CHUNK_BYTES", 1000)
+    monkeypatch.setattr(remote_tasks, "_RESULT_CHUNK_BYTES", 1000)
     requests, failures = [], []
-    run_task, write_output = piece_collector.run_remote_task, shard_trainer.ShardTrainer._write_output
+    run_task, write_output = piece_collector.run_remote_task, remote_tasks.write_task_output
 
     async def record_task(client, address, method, request, *arguments):
         requests.append(request)
         return await run_task(client, address, method, request, *arguments)
 
-    async def fail_after_first_chunk(trainer, request, content):
-        await write_output(trainer, request, content)
-        is_group = len(getattr(request, "sources", ())) > 1
-        if is_group and not failures and failing_round is get_round(request):
+    async def fail_after_first_chunk(client, address, task_id, content):
+        await write_output(client, address, task_id, content)
+        request = next(request for request in requests if request.task_id == task_id)
+        if len(request.sources) > 1 and not failures and failing_round is get_round(request):
             failures.append(request)
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "injected failure")
 
     monkeypatch.setattr(piece_collector, "run_remote_task", record_task)
-    monkeypatch.setattr(shard_trainer.ShardTrainer, "_write_output", fail_after_first_chunk)
+    monkeypatch.setattr(remote_tasks, "write_task_output", fail_after_first_chunk)
 
     async def scenario():
         async with InProcessCluster(tmp_path, node_count=6, nodes_per_host=2) as cluster:
@@ -89,6 +90,32 @@ def test_each_host_trains_one_piece_and_a_failed_group_is_retrained_by_shard(tmp
     for failure in failures:
         retried = [each.sources[0].rows for each in requests if len(each.sources) == 1]
         assert all(source.rows in retried for source in failure.sources)
+
+
+@pytest.mark.parametrize("failure_count", [0, 1])
+def test_other_nodes_combine_reports_and_the_merger_replaces_a_failed_one(tmp_path, monkeypatch, failure_count):
+    monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 10**12)
+    monkeypatch.setattr(piece_collector, "MAX_DIRECT_REPORT_COUNT", 2)
+    call_counter, combine_answers = itertools.count(), model_builder.combine_answers
+
+    def combine_or_fail(*arguments):
+        if next(call_counter) < failure_count:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "injected failure")
+        return combine_answers(*arguments)
+
+    monkeypatch.setattr(model_builder, "combine_answers", combine_or_fail)
+
+    async def scenario():
+        async with InProcessCluster(tmp_path, node_count=8, nodes_per_host=1) as cluster:
+            schema = await cluster.create_table()
+            await cluster.insert_rows(schema, 60_000)
+            await cluster.views.optimize_table(schema, TIMEOUT_S)
+            view = await cluster.acquire_view()
+            assert view.get_table_statistics(schema).window_count == 1
+            assert count_values(view, schema) == 60_000
+
+    asyncio.run(scenario())
+    assert next(call_counter) == 2
 
 
 def test_bulk_optimize_starts_after_its_deltas_are_trained(tmp_path, monkeypatch):

@@ -97,6 +97,16 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
         ]
 
 
+class CombineReportsRequest(msgspec.Struct, frozen=True):
+    """The task's output is the sum of the reports of `groups`; nothing if they have no rows."""
+
+    task_id: str
+    output_address: str
+    job: BuildModelRequest
+    groups: list[tuple[RowSource, ...]]
+    message: bytes  # The request of the merger for a report.
+
+
 class TaskHeartbeat(msgspec.Struct, frozen=True):
     task_id: str
     is_cancelled: bool = False
@@ -125,6 +135,7 @@ COUNT_ROWS = Method("count_rows_v2", CountRowsRequest, list[int])
 BUILD_DELTA = Method("build_delta_v2", DeltaRequest, bytes, "training")  # The response is empty if there are no rows.
 SEND_ROWS = Method("send_rows", SendRowsRequest, Empty, "training")
 TRAIN_PIECE = Method("train_piece_v2", TrainPieceRequest, Empty, "training")
+COMBINE_REPORTS = Method("combine_reports", CombineReportsRequest, Empty, "training")
 BUILD_MODEL = Method("build_model_v3", BuildModelRequest, ModelRecord, "training")
 RENEW_TASK = Method("renew_task", TaskHeartbeat, Empty)
 WRITE_TASK_OUTPUT = Method("write_task_output", TaskOutput, Empty, "training")

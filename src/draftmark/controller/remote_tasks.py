@@ -32,6 +32,7 @@ _MAX_HEARTBEAT_TIMEOUT_S = 60.0
 _ROWS_PER_HEARTBEAT_TIMEOUT_S = 100_000_000
 _MAX_MISSED_HEARTBEAT_COUNT = 30
 _MAX_DURATION_S = 30 * 86_400.0
+_RESULT_CHUNK_BYTES = 8 << 20
 
 
 async def run_remote_task(
@@ -92,6 +93,12 @@ class TaskRegistry:
 async def write_task_output(client: RpcClient, address: str, task_id: str, content: bytes) -> None:
     """Return once the task's caller, at `address`, has accepted `content`. The heartbeats bound the wait."""
     await client.call(address, WRITE_TASK_OUTPUT, TaskOutput(task_id, content), _MAX_DURATION_S)
+
+
+async def write_task_result(client: RpcClient, address: str, task_id: str, content: bytes) -> None:
+    """Write `content` in chunks, which the task's caller joins."""
+    for start in range(0, len(content), _RESULT_CHUNK_BYTES):
+        await write_task_output(client, address, task_id, content[start : start + _RESULT_CHUNK_BYTES])
 
 
 class OutputReceiver:

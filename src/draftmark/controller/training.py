@@ -35,6 +35,7 @@ _MAX_JOB_COUNTS = {
     JobKind.OPTIMIZE: 2,
     JobKind.MERGE: 6,
 }
+_HOSTS_PER_FIRST_LEVEL_JOB = 6
 # Jobs that keep every row take milliseconds, and each of many small tables needs one every few ticks.
 _MAX_SMALL_JOB_COUNT = 512
 _MAX_PARALLEL_SMALL_JOB_COUNT = 8
@@ -152,9 +153,8 @@ class Trainer:
         node_counts = Counter(running.node_id for running in self._list_jobs())
         for job, schema in sorted(planned, key=lambda entry: entry[0].priority):
             state, pool = self._tables[schema.table_id], self._get_pool(job)
-            # A table's first job of a kind has extra slots, so that no other table's long jobs can keep it waiting.
             is_first = all(running.job.kind is not job.kind for running in state.jobs)
-            if pool_counts[pool] < (_MAX_SMALL_JOB_COUNT if pool is None else _MAX_JOB_COUNTS[pool] * (1 + is_first)):
+            if pool_counts[pool] < self._count_slots(pool, is_first):
                 node_id = self._choose_node(job.kind, node_counts)
                 pool_counts[pool] += 1
                 node_counts[node_id] += 1
@@ -162,6 +162,13 @@ class Trainer:
                 max_bytes = budget.compute_max_bytes(schema, job.rows, job.output_kind) if is_trained else None
                 task = asyncio.create_task(self._run_job(job, max_bytes, schema, node_id, manifest.shard_ids))
                 state.jobs.append(_RunningJob(job, node_id, task))
+
+    def _count_slots(self, pool: JobKind | None, is_first_job: bool) -> int:
+        if pool is None:
+            return _MAX_SMALL_JOB_COUNT
+        scaled_count = self._host_count // _HOSTS_PER_FIRST_LEVEL_JOB if pool is JobKind.FIRST_LEVEL else 0
+        # A table's first job of a kind has extra slots, so that no other table's long jobs can keep it waiting.
+        return max(_MAX_JOB_COUNTS[pool], scaled_count) * (1 + is_first_job)
 
     def _get_pool(self, job: TrainingJob) -> JobKind | None:
         """Return the kind whose slots the job uses; None for a small job."""

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import gc
+import secrets
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -11,8 +12,15 @@ from typing import Any, TypeVar
 from draftmark.controller.deltas import LAG_TIMEOUT_S
 from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.key_limit import sketch_keys
-from draftmark.controller.model_messages import BUILD_DELTA, BuildModelRequest, DeltaRequest, ShardRows, TrainingQueue
-from draftmark.controller.remote_tasks import OutputReceiver
+from draftmark.controller.model_messages import (
+    BUILD_DELTA,
+    BuildModelRequest,
+    CombineReportsRequest,
+    DeltaRequest,
+    ShardRows,
+    TrainingQueue,
+)
+from draftmark.controller.remote_tasks import OutputReceiver, write_task_result
 from draftmark.controller.view import ModelKind, ModelRecord
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -22,17 +30,17 @@ from draftmark.model.compact_delta import MAX_CACHED_REFERENCE_COUNT, KeyReferen
 from draftmark.model.delta import choose_sample_rate, merge_deltas
 from draftmark.model.model_set import open_model
 from draftmark.model.training.sizing import choose_limits
-from draftmark.model.training.window_training import WindowMerger
+from draftmark.model.training.window_training import WindowMerger, combine_answers
 from draftmark.node.piece_collector import PieceCollector
 from draftmark.node.shard_trainer import count_training_slots, create_delta_executors, create_training_executor
 from draftmark.replication.client import ShardClient
+from draftmark.rpc import Empty
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
-from draftmark.tasks import gather_bounded, gather_or_cancel
+from draftmark.tasks import gather_or_cancel
 
 ResultT = TypeVar("ResultT")
 
-_MAX_PARALLEL_GROUP_COUNT = 256
 _MAX_PARALLEL_FILE_COUNT = 4
 _THREAD_COUNT = 4
 _DELTA_HEDGE_AFTER_S = 2.5  # The primary has just answered, so it is more likely overloaded than paused.
@@ -80,6 +88,20 @@ class ModelBuilder:
         key_sketch = await self._compute(request, _inspect_model, content, request.row_count)
         file = await self._distributor.store_file(content)
         return ModelRecord(request.rows, request.kind, file, request.max_bytes, container.FORMAT_VERSION, key_sketch)
+
+    async def combine_reports(self, request: CombineReportsRequest) -> Empty:
+        reports: list[bytes] = []
+
+        async def add_report(report: bytes) -> None:
+            reports.append(report)
+
+        memory_bytes = int(_MEMORY_SHARE * read_host_memory().available_bytes)
+        collector = PieceCollector(self._context, self._receiver, self._distributor.suspects, request.job, memory_bytes)
+        await collector.train_groups(request.groups, request.message, add_report)
+        if reports:
+            content = await self._compute(request.job, combine_answers, request.message, reports, secrets.randbits(63))
+            await write_task_result(self._context.rpc_client, request.output_address, request.task_id, content)
+        return Empty()
 
     @contextmanager
     def _reserve_memory(self, request: BuildModelRequest, max_bytes: int) -> Iterator[tuple[int, int]]:
@@ -150,16 +172,12 @@ class ModelBuilder:
         is_settled = request.kind is ModelKind.SETTLED
         limits = choose_limits(request.schema, request.row_count, max_bytes, len(groups), is_settled)
         merger = WindowMerger(request.schema, limits)
-
-        async def run_round(create_request: Callable[[], bytes], add_answer: Callable[[bytes], None]) -> None:
+        for create_request, collect_answers, add_answer in (
+            (merger.request_summaries, collector.train_groups, merger.add_summary),
+            (merger.request_reports, collector.collect_reports, merger.add_report),
+        ):
             message = await self._compute(request, create_request)
-            handle_answer = functools.partial(self._compute, request, add_answer)
-            tasks = (collector.train_group(group, message, handle_answer) for group in groups)
-            # Each running task holds a copy of the message.
-            await gather_bounded(tasks, min(1 + memory_bytes // (8 * len(message)), _MAX_PARALLEL_GROUP_COUNT))
-
-        await run_round(merger.request_summaries, merger.add_summary)
-        await run_round(merger.request_reports, merger.add_report)
+            await collect_answers(groups, message, functools.partial(self._compute, request, add_answer))
         return await self._compute(request, merger.build_model)
 
     async def _compute(self, request: BuildModelRequest, function: Callable[..., ResultT], *arguments: Any) -> ResultT:

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from draftmark.controller.model_messages import (
     BUILD_DELTA,
     BUILD_MODEL,
+    COMBINE_REPORTS,
     COUNT_ROWS,
     RENEW_TASK,
     SEND_ROWS,
@@ -54,6 +55,7 @@ def register_model_service(context: ProcessContext, host: ReplicaHost) -> FileDi
     server.register(SEND_ROWS, lambda request: tasks.run_task(request.task_id, trainer.send_rows(request)))
     server.register(TRAIN_PIECE, lambda request: tasks.run_task(request.task_id, trainer.train_piece(request)))
     server.register(BUILD_MODEL, lambda request: tasks.run_task(request.task_id, builder.build_model(request)))
+    server.register(COMBINE_REPORTS, lambda request: tasks.run_task(request.task_id, builder.combine_reports(request)))
     server.register(RENEW_TASK, tasks.renew_task)
     server.register(WRITE_TASK_OUTPUT, receiver.accept_output)
     return distributor

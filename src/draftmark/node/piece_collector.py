@@ -2,23 +2,38 @@
 
 import asyncio
 import logging
+import math
+import random
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
+from typing import TypeVar
 
-from draftmark.controller.model_messages import TRAIN_PIECE, BuildModelRequest, RowSource, ShardRows, TrainPieceRequest
+from draftmark.controller.model_messages import (
+    COMBINE_REPORTS,
+    TRAIN_PIECE,
+    BuildModelRequest,
+    CombineReportsRequest,
+    RowSource,
+    ShardRows,
+    TrainPieceRequest,
+)
 from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task
 from draftmark.controller.replica_placement import REPLICA_COUNT
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.shard_groups import Group, group_sources
+from draftmark.rpc import Empty, Method
 from draftmark.storage.model_transfer import SuspectNodes, get_node_address
-from draftmark.tasks import gather_or_cancel
+from draftmark.tasks import gather_bounded, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
+RequestT = TypeVar("RequestT")
 ResultHandler = Callable[[bytes], Awaitable[None]]
 
+MAX_DIRECT_REPORT_COUNT = 16  # With more groups, other nodes combine their reports for the merger.
+_MAX_PARALLEL_GROUP_COUNT = 256
 _MAX_HELD_RESULT_COUNT = 6
 _MEMORY_BYTES_PER_RESULT = 1 << 30  # A large window's summary or report takes hundreds of megabytes.
 _REPLICA_ROUND_COUNT = 3
@@ -44,6 +59,7 @@ class PieceCollector:
         self._receiver = receiver
         self._suspects = suspects
         self._request = request
+        self._memory_bytes = memory_bytes
         self._result_slots = asyncio.Semaphore(
             min(1 + memory_bytes // _MEMORY_BYTES_PER_RESULT, _MAX_HELD_RESULT_COUNT)
         )
@@ -63,11 +79,45 @@ class PieceCollector:
         controller_id = topology.controller.node_id if topology.controller else ""
         return group_sources(candidates, hosts, self._request.row_count, slot_count, controller_id)
 
-    async def train_group(self, group: Group, message: bytes, handle_result: ResultHandler) -> None:
+    async def train_groups(self, groups: list[Group], message: bytes, handle_result: ResultHandler) -> None:
+        tasks = (self._train_group(group, message, handle_result) for group in groups)
+        # Each running task holds a copy of the message.
+        await gather_bounded(tasks, min(1 + self._memory_bytes // (8 * len(message)), _MAX_PARALLEL_GROUP_COUNT))
+
+    async def collect_reports(self, groups: list[Group], message: bytes, handle_result: ResultHandler) -> None:
+        """Like `train_groups`, but the reports that any node decodes grow only with the square root of the groups."""
+        if len(groups) <= MAX_DIRECT_REPORT_COUNT:
+            return await self.train_groups(groups, message, handle_result)
+        count = math.isqrt(len(groups) // 2)  # A combined report takes about twice as long to decode.
+        await gather_or_cancel(
+            self._combine_groups(groups[first::count], message, handle_result) for first in range(count)
+        )
+
+    async def _combine_groups(self, groups: list[Group], message: bytes, handle_result: ResultHandler) -> None:
+        """Pass on one report for all `groups`. After a failure, pass on one for each of them instead."""
+        controller = self._context.topology.controller
+        controller_id = controller.node_id if controller else ""
+        node_id = min(
+            (group[0].node_id for group in groups),
+            key=lambda node_id: (node_id in self._suspects, node_id == controller_id, random.random()),
+        )
+
+        def create_task(task_id: str) -> CombineReportsRequest:
+            return CombineReportsRequest(task_id, self._context.address, self._request, groups, message)
+
+        try:
+            return await self._run_task(node_id, COMBINE_REPORTS, create_task, handle_result)
+        except DraftmarkError as error:
+            if not _is_replica_failure(error):
+                raise
+            logger.warning("combining %d reports on %s failed: %s", len(groups), node_id, error)
+        await self.train_groups(groups, message, handle_result)
+
+    async def _train_group(self, group: Group, message: bytes, handle_result: ResultHandler) -> None:
         """Pass on the group's summary or report. After a failure, pass on one for each of its shards instead."""
         if len(group) > 1 and not any(source.node_id in self._suspects for source in group):
             try:
-                return await self._run_task(group, message, handle_result)
+                return await self._train_piece(group, message, handle_result)
             except DraftmarkError as error:
                 if not _is_replica_failure(error):
                     raise
@@ -81,7 +131,7 @@ class PieceCollector:
             await asyncio.sleep(round_index)
             for node_id in self._list_replicas(rows.shard_id):
                 try:
-                    return await self._run_task((RowSource(node_id, rows),), message, handle_result)
+                    return await self._train_piece((RowSource(node_id, rows),), message, handle_result)
                 except DraftmarkError as error:
                     if not _is_replica_failure(error):
                         raise
@@ -90,7 +140,19 @@ class PieceCollector:
                     cause = error.message
         raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no replica trained shard {rows.shard_id}: {cause}")
 
-    async def _run_task(self, group: Group, message: bytes, handle_result: ResultHandler) -> None:
+    async def _train_piece(self, group: Group, message: bytes, handle_result: ResultHandler) -> None:
+        def create_task(task_id: str) -> TrainPieceRequest:
+            return TrainPieceRequest(task_id, self._context.address, group, self._request.queue, message)
+
+        await self._run_task(group[0].node_id, TRAIN_PIECE, create_task, handle_result)
+
+    async def _run_task(
+        self,
+        node_id: str,
+        method: Method[RequestT, Empty],
+        create_task: Callable[[str], RequestT],
+        handle_result: ResultHandler,
+    ) -> None:
         context, chunks = self._context, list[bytes]()
         async with AsyncExitStack() as stack:
 
@@ -99,10 +161,10 @@ class PieceCollector:
                     await stack.enter_async_context(self._result_slots)
                 chunks.append(chunk)
 
-            address = get_node_address(context, group[0].node_id)
+            address = get_node_address(context, node_id)
             with self._receiver.receive_output(add_chunk) as task_id:
-                task = TrainPieceRequest(task_id, context.address, group, self._request.queue, message)
-                await run_remote_task(context.rpc_client, address, TRAIN_PIECE, task, task_id, self._request.row_count)
+                task = create_task(task_id)
+                await run_remote_task(context.rpc_client, address, method, task, task_id, self._request.row_count)
             if chunks:
                 content = await asyncio.to_thread(b"".join, chunks) if len(chunks) > 1 else chunks[0]
                 chunks.clear()

@@ -27,7 +27,7 @@ from draftmark.controller.model_messages import (
     TrainingQueue,
     TrainPieceRequest,
 )
-from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task, write_task_output
+from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task, write_task_output, write_task_result
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.compact_delta import CompactDeltaBuilder
@@ -48,7 +48,6 @@ _CATCH_UP_TIMEOUT_S = 2.0
 _DELTA_THREAD_COUNT = 3
 _MAX_DELTA_QUEUE_LENGTH = 256
 _MAX_PARALLEL_SOURCE_COUNT = 3
-_OUTPUT_CHUNK_BYTES = 8 << 20
 
 
 def create_training_executor(thread_count: int) -> ThreadPoolExecutor:
@@ -134,8 +133,7 @@ class ShardTrainer:
 
             async with hold_slot(Path(f"{self._slot_prefix}-{request.queue}"), self._slot_count, _SLOT_TIMEOUT_S):
                 content, _ = await gather_or_cancel([train_rows(), read_sources()])
-        for start in range(0, len(content), _OUTPUT_CHUNK_BYTES):
-            await self._write_output(request, content[start : start + _OUTPUT_CHUNK_BYTES])
+        await write_task_result(self._context.rpc_client, request.output_address, request.task_id, content)
         return Empty()
 
     async def send_rows(self, request: SendRowsRequest) -> Empty:
@@ -143,7 +141,7 @@ class ShardTrainer:
         while content := await asyncio.get_running_loop().run_in_executor(
             self._read_executor, encode_next_chunk, chunks
         ):
-            await self._write_output(request, content)
+            await write_task_output(self._context.rpc_client, request.output_address, request.task_id, content)
         return Empty()
 
     def _sample_rows(self, request: DeltaRequest, chunks: Iterator[pa.Table]) -> bytes:
@@ -152,9 +150,6 @@ class ShardTrainer:
         return (
             self._compact_builder.build_delta(*arguments, request.offer) if request.offer else build_delta(*arguments)
         )
-
-    async def _write_output(self, request: SendRowsRequest | TrainPieceRequest, content: bytes) -> None:
-        await write_task_output(self._context.rpc_client, request.output_address, request.task_id, content)
 
     async def _read_source(self, source: RowSource, pipe: RowPipe) -> None:
         address = get_node_address(self._context, source.node_id)

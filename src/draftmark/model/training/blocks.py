@@ -40,19 +40,24 @@ class BlockLayout:
             Geometry(self._grid, encoding.bin_parents, family.slot_starts, split_nodes) for family in plan.families
         ]
 
+    def list_block_ids(self) -> list[BlockId]:
+        block_ids = [(DENSITY_FAMILY, index) for index in range(len(self._plan.structure.trees))]
+        for family_index, family in enumerate(self._plan.families):
+            tier_indices = np.flatnonzero(family.tiers["bucket_counts"][:, TOTALS]).tolist()
+            block_ids += [(family_index, index) for index in tier_indices]
+        return block_ids
+
+    def allocate_block(self, block_id: BlockId) -> Block:
+        structure, (family_index, index) = self._plan.structure, block_id
+        if family_index == DENSITY_FAMILY:
+            return allocate_density_sums(structure, structure.trees[index])
+        return allocate_tier_sums(self._plan.families[family_index].tiers[index], len(structure.trees))
+
     def allocate_blocks(self, family_index: int | None = None) -> Iterator[tuple[BlockId, Block]]:
         """Yield the zeroed blocks of one family, or of all."""
-        structure, families = self._plan.structure, self._plan.families
-        if family_index is None:
-            for index in range(DENSITY_FAMILY, len(families)):
-                yield from self.allocate_blocks(index)
-        elif family_index == DENSITY_FAMILY:
-            for index, tree in enumerate(structure.trees):
-                yield (family_index, index), allocate_density_sums(structure, tree)
-        else:
-            tiers = families[family_index].tiers
-            for index in np.flatnonzero(tiers["bucket_counts"][:, TOTALS]).tolist():
-                yield (family_index, index), allocate_tier_sums(tiers[index], len(structure.trees))
+        for block_id in self.list_block_ids():
+            if family_index in (None, block_id[0]):
+                yield block_id, self.allocate_block(block_id)
 
     def sum_blocks(self, parts: list[EncodedRows], keys: list[np.ndarray]) -> Iterator[tuple[BlockId, Block]]:
         """Yield every block with the sums of `parts`, which it clears. `keys` is [part][family, row]."""

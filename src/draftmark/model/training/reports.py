@@ -1,6 +1,7 @@
 """The second message of a host: every additive parameter of its rows."""
 
-from collections.abc import Iterable, Iterator
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -8,7 +9,7 @@ import pyarrow as pa
 
 from draftmark.model.batches import Batch, iterate_batches
 from draftmark.model.columns import ColumnSummary, merge_summaries
-from draftmark.model.delta import build_delta
+from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import count_bytes
 from draftmark.model.training.blocks import Block, BlockId, BlockLayout, BlockTotals, add_to_block
@@ -19,6 +20,9 @@ from draftmark.model.training.range_coder import DECODE, ENCODE, create_coder, f
 from draftmark.model.training.row_encoding import EncodedRows, RowEncoder
 from draftmark.model.training.tier_sums import add_key_totals
 from draftmark.schema import TableSchema
+
+# A combined report rounds the sums a second time, with this share of the variance of the hosts' rounding.
+COMBINED_ROUNDING_SHARE = 0.125
 
 # Each pass over the pending rows visits every block, and keeps it in memory for the next pass. A larger model therefore
 # gets larger passes.
@@ -35,6 +39,41 @@ class Report:
     exact_totals: list[np.ndarray]  # [family][weight, key]
     coded_blocks: list[np.ndarray]
     outliers: bytes  # A delta with every row, or empty.
+    is_combined: bool = False  # It is the sum of several hosts' reports.
+
+
+class ReportTotals:
+    """Running sums of all fields of reports except `coded_blocks`."""
+
+    def __init__(self, schema: TableSchema, plan: Plan) -> None:
+        self._schema, weight_count = schema, plan.structure.encoding.weight_count
+        self._outliers: list[bytes] = []
+        self.row_count = 0  # Without the outliers.
+        self.column_summaries: list[ColumnSummary] = []
+        self.statistics: list[FineBins] = []
+        self.exact_totals = [np.zeros((weight_count, family.exact_key_count)) for family in plan.families]
+
+    def add_report(self, report: Report) -> None:
+        row_count = int(report.statistics[-1].counts.sum())
+        parts = [(self.column_summaries, self.row_count), (report.column_summaries, row_count)]
+        self.column_summaries = merge_summaries(self._schema, parts)
+        self.row_count += row_count
+        self.statistics = list(map(_merge_fine_bins, self.statistics, report.statistics)) or report.statistics
+        self.exact_totals = list(map(np.add, self.exact_totals, report.exact_totals))
+        self._outliers += [report.outliers] if report.outliers else []
+
+    def merge_outliers(self) -> bytes:
+        return merge_deltas(self._schema, self._outliers) if self._outliers else b""
+
+
+def _merge_fine_bins(first: FineBins, second: FineBins) -> FineBins:
+    return FineBins(
+        first.counts + second.counts,
+        np.minimum(first.minima, second.minima),
+        np.maximum(first.maxima, second.maxima),
+        first.sums + second.sums,
+        first.squares + second.squares,
+    )
 
 
 class RowSummer:
@@ -96,6 +135,28 @@ def report_rows(schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], see
     )
 
 
+def combine_reports(schema: TableSchema, plan: Plan, reports: Sequence[Report], seed: int) -> Report:
+    """Return the sum of `reports`, none of which is combined. Only two decoded blocks are in memory at a time."""
+    totals = ReportTotals(schema, plan)
+    for report in reports:
+        totals.add_report(report)
+
+    def sum_blocks() -> Iterator[tuple[BlockId, Block]]:
+        first_blocks, *other_blocks = (decode_blocks(plan, report) for report in reports)
+        for block_id, block in first_blocks:
+            for blocks in other_blocks:
+                add_to_block(block, next(blocks)[1])
+            yield block_id, block
+
+    coded_blocks = list(encode_blocks(_refine_rounding(plan), totals.statistics[-1].counts, sum_blocks(), seed))
+    fields = totals.column_summaries, totals.statistics, totals.exact_totals
+    return Report(seed, *fields, coded_blocks, totals.merge_outliers(), is_combined=True)
+
+
+def _refine_rounding(plan: Plan) -> Plan:
+    return replace(plan, rounding_ratio=plan.rounding_ratio * COMBINED_ROUNDING_SHARE)
+
+
 def encode_blocks(
     plan: Plan, time_counts: np.ndarray, blocks: Iterable[tuple[BlockId, Block]], seed: int
 ) -> Iterator[np.ndarray]:
@@ -109,8 +170,12 @@ def encode_blocks(
 
 
 def decode_blocks(plan: Plan, report: Report) -> Iterator[tuple[BlockId, Block]]:
+    plan = _refine_rounding(plan) if report.is_combined else plan
     layout, coder = BlockLayout(plan, report.statistics[-1].counts), create_coder(DECODE, report.seed)
-    for (block_id, block), content in zip(layout.allocate_blocks(), report.coded_blocks, strict=True):
-        coder = start_stream(coder, content)
-        layout.exchange_block(coder, block_id, block)
-        yield block_id, block
+
+    def decode_block(block_id: BlockId, content: np.ndarray) -> tuple[BlockId, Block]:
+        layout.exchange_block(start_stream(coder, content), block_id, block := layout.allocate_block(block_id))
+        return block_id, block
+
+    # Unlike a generator, starmap keeps no reference to the last block.
+    return itertools.starmap(decode_block, zip(layout.list_block_ids(), report.coded_blocks, strict=True))

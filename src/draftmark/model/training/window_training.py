@@ -1,7 +1,8 @@
 """The training of one window, as two rounds of messages between the merger and the hosts. It does no I/O.
 
 1. Each host answers `WindowMerger.request_summaries()` with a summary, which goes to `add_summary`.
-2. Each host answers `request_reports()`, the plan, with a report, which goes to `add_report`.
+2. Each host answers `request_reports()`, the plan, with a report, which goes to `add_report`. Decoding
+   the reports is most of the merger's work, so other nodes may first add some of them with `combine_answers`.
 
 Both rounds must cover the same rows, but may divide them differently among the hosts.
 """
@@ -17,7 +18,7 @@ from draftmark.model.training.merger import ReportMerger
 from draftmark.model.training.outliers import choose_outlier_limits, find_outliers
 from draftmark.model.training.plan import Plan
 from draftmark.model.training.planner import create_plan
-from draftmark.model.training.reports import Report, report_rows
+from draftmark.model.training.reports import Report, combine_reports, report_rows
 from draftmark.model.training.sizing import WindowLimits, choose_limits, compute_budget_bytes
 from draftmark.model.training.summaries import Summary, SummaryMerger, summarize_rows
 from draftmark.model.wire.wire_format import compress_message, decompress_message
@@ -40,6 +41,13 @@ def answer_request(message: bytes, chunks: Iterable[pa.Table], seed: int) -> byt
     if isinstance(request, SummaryRequest):
         return compress_message(summarize_rows(request.schema, request.limits, chunks, seed))
     return compress_message(report_rows(request.schema, request.plan, chunks, seed))
+
+
+def combine_answers(message: bytes, answers: Iterable[bytes], seed: int) -> bytes:
+    """Return one report for the hosts' `answers` to `message`, which is the result of `request_reports()`."""
+    request, _ = decompress_message(message, ReportRequest, is_writable=True)
+    reports = [decompress_message(answer, Report, is_writable=True)[0] for answer in answers]
+    return compress_message(combine_reports(request.schema, request.plan, reports, seed))
 
 
 class WindowMerger:
