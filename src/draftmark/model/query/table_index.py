@@ -142,7 +142,7 @@ class TableIndex:
     def _can_estimate_from_points(self, conditions: Sequence[RangeCondition | TextCondition]) -> bool:
         """A delta with `text_counts` lists its points' values, but no box may be dropped for lack of a listed value."""
         mask = match_values(conditions[0], self.dictionaries[conditions[0].column])
-        return len(conditions) == 1 and 0 < np.count_nonzero(mask) < len(mask)
+        return len(conditions) == 1 and 0 < int(mask.sum()) < len(mask)
 
     def _has_time_overlap(self, predicate: Predicate, models: Sequence[Model]) -> bool:
         if (name := self.schema.time_column) is None:
