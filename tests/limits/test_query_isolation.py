@@ -30,7 +30,9 @@ MEMORY_CAP_BYTES = 3 * 10**9
 ROW_COUNT = 2_000_000
 NOTE_COUNT = 100_000
 NOTE_LENGTH = 30_000
-MODEL_EXTREMES = "SELECT k, date_trunc('hour', t), MIN(x), MAX(x), median(x) FROM events GROUP BY 1, 2"
+BOXES = " OR ".join(f"(x > {index} AND id < {ROW_COUNT - 1000 * index})" for index in range(1, 9))
+MEDIANS = join_items(f"median(x) FILTER (WHERE id > {{index}} AND ({BOXES})) AS m{{index}}", 12)
+SLOW_MODEL_QUERY = f"SELECT k, date_trunc('hour', t), {MEDIANS} FROM events GROUP BY 1, 2"
 SLOW_SCAN = f"SELECT k, {join_items('stddev(x) FILTER (WHERE id > {index}) AS s{index}', 250)} FROM events GROUP BY 1"
 LARGE_RESULT = "SELECT * FROM notes LIMIT 600"  # 18 MB
 
@@ -124,9 +126,9 @@ def test_idle_cluster_answers(analyst):
 def test_model_queries_that_would_miss_the_deadline_are_refused(session):
     session.run_query("SELECT k, date_trunc('hour', t), SUM(x), AVG(x) FROM events GROUP BY 1, 2 LIMIT 1", mode="model")
     with ThreadPoolExecutor(3) as executor:
-        for response in executor.map(lambda _: session.post_query(MODEL_EXTREMES, mode="model"), range(3)):
+        for response in executor.map(lambda _: session.post_query(SLOW_MODEL_QUERY, mode="model"), range(3)):
             assert response.json()["error"]["code"] in ("needs_exact", "timeout", "overloaded")
-    assert_error(session.post_query(MODEL_EXTREMES, mode="model"), 400, "needs_exact", "timeout_ms")
+    assert_error(session.post_query(SLOW_MODEL_QUERY, mode="model"), 400, "needs_exact", "timeout_ms")
 
 
 def test_model_answer_is_returned_after_timeout_ms(session):

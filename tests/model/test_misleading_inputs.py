@@ -174,6 +174,13 @@ def test_average_of_no_values_is_not_certain(state, group_columns):
 
 
 @in_every_state
+def test_sum_of_a_column_without_values_is_null(state):
+    table = ModelledTable(state, {"x": NUMBERS % 9, "y": NUMBERS % 11, "unset": pa.nulls(ROW_COUNT, pa.float64())})
+    groups = list_groups(table.estimate_groups("SELECT SUM(unset), COUNT(*) FROM events WHERE x > 2 AND y > 3"))
+    assert groups[()][0] == (None, None, None) and groups[()][1][0] > 0
+
+
+@in_every_state
 def test_stray_timestamps_do_not_prevent_fine_buckets(state):
     times = np.select([NUMBERS == 5, NUMBERS == ROW_COUNT - 5], [0, LAST_DAY_US + 86_400 * 10**6 - 1], TIMES)
     table = ModelledTable(state, {"ts": convert_times(times)})

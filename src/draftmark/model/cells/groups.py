@@ -23,6 +23,7 @@ GROUP = np.dtype(
         # times the cell's mean and times its square.
         ("weighted_variances", "f8", 2),
         ("weighted_biases", "f8", 2),
+        ("independent_variances", "f8", AGGREGATE_COUNT),  # The part of `variances` that no sample checks.
         # A sampled row adds one vector to the last four fields.
         ("sampled", "f8", MOMENT_COUNT),  # As `sums`, with the samples' estimates in place of the mixtures'.
         ("certain_counts", "f8", 2),  # The sampled rows that certainly pass, and those of them that have a value.

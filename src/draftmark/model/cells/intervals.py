@@ -59,19 +59,25 @@ def bound_aggregate(
     quantile = NormalDist().inv_cdf((1 + confidence) / 2)
     # The constants are calibrated at 0.95, and errors have heavier tails than a normal distribution.
     quantile *= widening * max(quantile / 1.96, 1) ** _TAIL_EXPONENT
-    estimates, variances = _estimate_groups(aggregate, groups)
+    estimates, variances, independent_variances = _estimate_groups(aggregate, groups)
     if constants.evidence:
         combine_evidence(aggregate, groups, estimates, variances)
+    variances += independent_variances
     limits = float(value_range[0]), float(value_range[1]), float(integer_step)
     return _bound_groups(aggregate, groups, estimates, variances, quantile, constants, limits)
 
 
 @compile_kernel
-def _estimate_groups(aggregate: int, groups: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    estimates, variances = np.empty(len(groups)), np.empty(len(groups))
+def _estimate_groups(aggregate: int, groups: np.ndarray) -> np.ndarray:
+    """Return [(estimate, variance that the sample checks, other variance), group]."""
+    result = np.empty((3, len(groups)))
     for index in range(len(groups)):
-        estimates[index], variances[index] = _estimate_aggregate(aggregate, groups[index])
-    return estimates, variances
+        group = groups[index]
+        result[0, index], variance = _estimate_aggregate(aggregate, group)
+        divisor = (group.sums[VALID] + 1e-60) ** 2 if aggregate == AVG_AGGREGATE else 1.0
+        result[2, index] = min(group.independent_variances[aggregate] / divisor, variance)
+        result[1, index] = variance - result[2, index]
+    return result
 
 
 @compile_inline

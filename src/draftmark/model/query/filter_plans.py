@@ -112,14 +112,13 @@ class FilterPlan:
 
     def has_measure(self, name: str) -> bool:
         """Return whether every mixture has sums of the column, so that a pass over it also counts all rows."""
-        return all(name in plan.model.mixture.structure.encoding.measure_units for plan in self.mixtures)
+        return all(plan.has_sums(name) for plan in self.mixtures)
 
     def sum_groups(self, table: IdTable, operand: Operand, constants: ErrorConstants) -> np.ndarray:
         """Return the GROUP of each id in `table` and time group, flattened."""
         groups = self._allocate_groups(table)
         for window in self.mixtures:
-            units = window.model.mixture.structure.encoding.measure_units
-            if operand.column is None or operand.counts_values or operand.column in units:
+            if operand.column is None or operand.counts_values or window.has_sums(operand.column):
                 window.add_estimates(table, operand, groups, constants)
         for pool in self.pools:
             pool.add_estimates(table, operand, groups)

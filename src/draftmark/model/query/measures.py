@@ -105,13 +105,15 @@ def _mark_nulls(
     (estimate, low, high), may_be_null = result, _find_possible_nulls(evaluation, measure, counts, moment)
     if may_be_null is not None:
         may_be_null &= has_bounds
-        if measure.function != "sum" and may_be_null.any():
+        # A sum is NULL only where it would otherwise look like an exact number.
+        is_doubtful = may_be_null & (low == high) if measure.function == "sum" else may_be_null
+        if is_doubtful.any():
             rows = counts if moment == VALID else evaluation.sum_column(measure.filter, None)
             row_counts = np.maximum(rows.get_moment("sums", COUNT), not evaluation.keys)
-            has_estimate = has_bounds & (
-                counts.get_moment("sums", moment) >= np.minimum(_MIN_VALUE_SHARE * row_counts, 0.5)
-            )
-            has_bounds = has_bounds & ~(may_be_null & has_estimate & (low == high))  # Zero width would mean exact.
+            has_values = counts.get_moment("sums", moment) >= np.minimum(_MIN_VALUE_SHARE * row_counts, 0.5)
+            has_estimate = has_bounds & (has_values | ~is_doubtful)
+            if measure.function != "sum":
+                has_bounds = has_bounds & ~(may_be_null & has_estimate & (low == high))  # Zero width would mean exact.
     validity = build_validity(has_bounds)
     bounds = wrap_values(low, value_type, validity), wrap_values(high, value_type, validity)
     return Interval(wrap_values(estimate, value_type, build_validity(has_estimate)), *bounds, may_be_null)

@@ -172,6 +172,7 @@ def _add_cell(pool: Pool, cell: _Cell, counts_values: bool, group: Record) -> No
         _VARIANCE_MARGIN * (residual_variance + max(extra, mean**2 * valid.extra_variance)),
     )
     add_errors(group, mean, variances, (0.0, 0.0, 0.0))
+    add_triple(group.independent_variances, variances)
 
 
 @compile_helper

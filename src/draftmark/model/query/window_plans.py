@@ -11,6 +11,7 @@ from draftmark.model.cells.groups import ScaledMeasure
 from draftmark.model.cells.parts import add_cells
 from draftmark.model.cells.sampled_rows import add_sampled_rows
 from draftmark.model.cells.time_groups import TimeGroups, locate_time_groups, select_all_time
+from draftmark.model.columns import LOWEST_NUMBER
 from draftmark.model.query.conjunctions import ALL_TIME, Restriction
 from draftmark.model.query.group_ids import IdTable
 from draftmark.model.query.lazy import LazyProperty
@@ -107,6 +108,10 @@ class WindowPlan:
         return add_cells(
             mixture, self.family, keys, filters.pass_shares, time_groups, measure, indices, groups, constants
         )
+
+    def has_sums(self, name: str) -> bool:
+        """Return whether the mixture sums the column, and a matching row may have a value in it."""
+        return name in self._encoding.measure_units and self.restriction.get_values(name).ranges[-1][1] > LOWEST_NUMBER
 
     def has_exact_bins(self, names: Sequence[str]) -> bool:
         """Return whether the matching rows are in one group, and are whole fine bins of the only one of `names`."""
