@@ -30,9 +30,9 @@ MEMORY_CAP_BYTES = 3 * 10**9
 ROW_COUNT = 2_000_000
 NOTE_COUNT = 100_000
 NOTE_LENGTH = 30_000
-BOXES = " OR ".join(f"(x > {index} AND id < {ROW_COUNT - 1000 * index})" for index in range(1, 9))
-MEDIANS = join_items(f"median(x) FILTER (WHERE id > {{index}} AND ({BOXES})) AS m{{index}}", 12)
-SLOW_MODEL_QUERY = f"SELECT k, date_trunc('hour', t), {MEDIANS} FROM events GROUP BY 1, 2"
+BOXES = " OR ".join(f"(x > {index} AND id < {10_000 * index})" for index in range(1, 60))
+MEDIANS = join_items("median(x) FILTER (WHERE id > {index}) AS m{index}", 250)
+SLOW_MODEL_QUERY = f"SELECT k, date_trunc('day', t), {MEDIANS} FROM events WHERE {BOXES} GROUP BY 1, 2"
 SLOW_SCAN = f"SELECT k, {join_items('stddev(x) FILTER (WHERE id > {index}) AS s{index}', 250)} FROM events GROUP BY 1"
 LARGE_RESULT = "SELECT * FROM notes LIMIT 600"  # 18 MB
 
