@@ -305,9 +305,9 @@ def cause_rare_burst(table):
 @register_scenario("evidence", "key_excess", *TIME_TERMS)
 def cause_large_row(table):
     table.accounts, table.budget_bytes = (1000 * table.x).astype(np.int64), 300_000
-    table.values = np.where(table.noise < 0.05, table.values, 0)
-    table.values[np.unique(table.accounts, return_index=True)[1][:20]] = 25
-    return [format_query("value", "account < 20", format_hours(3, 21), key="account")]
+    table.values = np.where(table.noise < 0.02, table.values, 0)
+    table.values[np.unique(table.accounts, return_index=True)[1][:20]] = 14
+    return [format_query("value", "account < 20", format_hours(8, 16), key="account")]
 
 
 @register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS, "bin_slope")
