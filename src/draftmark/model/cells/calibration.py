@@ -72,8 +72,9 @@ def calibrate_keys(
         np.empty((2, len(integrals[0].time_values), *shape)),
     )
     for tree in range(tree_count):
+        target = table_patterns[tree].ravel()
         for index, value in enumerate(integrals[tree].time_values.ravel()):
-            table_patterns[tree].ravel()[index] = value
+            target[index] = value
     workspace = _Workspace(
         np.array(features),
         np.empty((SERIES + 1, size, MOMENT_COUNT, max_bucket_count | 7), np.float32),

@@ -12,6 +12,7 @@ from draftmark.model.format.model import VALID
 from draftmark.model.simd.lanes import TINY, Record, compile_inline
 
 _MAX_ROUNDING_DEVIATION_COUNT = 7
+_SHARED_SAMPLE_ERROR_FACTOR = 10
 
 
 class Cell(NamedTuple):
@@ -65,7 +66,10 @@ def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, grou
     mean = min(max(cell.mean, request.filters.passing_range[0]), request.filters.passing_range[1])
     total, mean = min(max(valid_count * mean, lows[2]), highs[2]) * scale, mean * scale
     variation = valid_count * cell.row_variance * scale**2
-    add_estimate(group, (count, valid_count, total, variation + total * mean), request.sample_weight)
+    sample_weight = request.sample_weight
+    if sample_weight:  # The sample must not seem to confirm an error that it shares.
+        sample_weight += _SHARED_SAMPLE_ERROR_FACTOR * request.shared_errors.fine_bin_variance * count
+    add_estimate(group, (count, valid_count, total, variation + total * mean), sample_weight)
     add_triple(group.lows, (lows[0], lows[1], lows[2] * scale))
     add_triple(group.highs, (highs[0], highs[1], highs[2] * scale))
     count_scale, sum_scale = 1.0 * (lows[0] < highs[0]), scale**2 * (lows[2] < highs[2])

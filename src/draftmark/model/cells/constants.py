@@ -35,7 +35,7 @@ class ErrorConstants(NamedTuple):
     rare_burst: float = 1.0
     unsummed: float = 0.35
     shift: float = 0.35
-    interaction: float = 0.4
+    interaction: float = 0.5
     joint_drift: float = 0.02
     mixture_drift: float = 0.4
     disagreement: float = 0.75

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from draftmark.model.format.bins import TimeGrid
 from draftmark.model.format.model import Marginals
 from draftmark.model.simd.lanes import Record, compile_inline, decode_float16
 
@@ -20,6 +21,14 @@ def read_profile(marginals: Marginals, tier: Record, grid: int, key: int, weight
     """Return a value of PROFILE or HISTOGRAM."""
     offset = tier.offsets[grid] + (weight * tier.key_count + key - tier.first_key) * tier.slot_counts[grid]
     return np.float64(decode_float16(marginals.slot_sums[np.uint64(offset + slot)])) * marginals.scales[key, weight]
+
+
+@compile_inline
+def find_children(grid: TimeGrid, level: int, bucket: int, finer_level: int) -> tuple[np.uint64, np.uint64]:
+    """Return the range of the buckets of `finer_level` that lie in `bucket` of `level`."""
+    index, parents = grid.starts[level] + bucket, grid.parents[finer_level]
+    stop = len(parents) if index + 1 == grid.starts[level + 1] else grid.first_bins[index + 1]
+    return np.uint64(parents[grid.first_bins[index]]), np.uint64(parents[stop - 1] + 1)
 
 
 @compile_inline

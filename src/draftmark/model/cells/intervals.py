@@ -23,7 +23,7 @@ _SMALL_GROUP_COUNT = 2500
 _FEW_ROWS_COUNT = 80  # Of effective rows: the squared sum, divided by the sum of squares.
 _TAIL_EXPONENT = 0.6
 # The claim that a group has rows must hold for every group, not at a rate.
-_PRESENCE_DEVIATION_COUNT, _MIN_PRESENCE_COUNT, _MAX_MISSED_SAMPLE_SIZE = 6, 1000, 5
+_PRESENCE_DEVIATION_COUNT, _MIN_PRESENCE_COUNT, _MAX_MISSED_SAMPLE_SIZE = 6, 6000, 5
 
 
 @compile_kernel

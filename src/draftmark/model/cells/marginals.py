@@ -5,13 +5,14 @@ import numpy as np
 from draftmark.model.cells.grid_access import (
     add_buckets,
     bound_float16_error,
+    find_children,
     find_position,
     locate_values,
     read_profile,
 )
 from draftmark.model.cells.groups import add_triple
 from draftmark.model.cells.request import Request
-from draftmark.model.format.model import COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, SUM, TOTALS, find_parent
+from draftmark.model.format.model import COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, SUM, TOTALS
 from draftmark.model.simd.lanes import TINY, Record, compile_inline
 
 # The grid COUNTS has these in place of a filter's other moments: the rows of the coarse bins that pass entirely, the
@@ -47,11 +48,12 @@ def read_marginals(
     marginals, filters, has_buckets = request.marginals, request.filters, not request.time_groups.is_whole
     for index in range(2 * SQUARE * has_buckets):
         grid, moment = COUNTS + index // SQUARE, index % SQUARE
-        target, offset = tables[grid, 0, moment], locate_values(tier, TOTALS, key, filters.weights[moment], 0)
-        for bucket in range(tier.bucket_counts[grid]):
-            target[bucket] = 0
-        for bucket in range(tier.bucket_counts[TOTALS]):
-            target[find_parent(tier, request.grid, TOTALS, bucket, grid)] += marginals.totals[offset + bucket]
+        totals = marginals.totals[locate_values(tier, TOTALS, key, filters.weights[moment], 0) :]
+        for bucket in range(*_find_span(request, tier, grid)):
+            total = 0.0
+            for child in range(*find_children(request.grid, tier.time_levels[grid], bucket, tier.time_levels[TOTALS])):
+                total += totals[child]
+            tables[grid, 0, moment, bucket] = total
     level, moment_count = (
         tier.bin_levels[SERIES],
         3 if filters.columns[0] >= 0 and tier.weight_counts[SERIES] > 1 else 1,

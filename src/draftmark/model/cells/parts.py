@@ -7,7 +7,7 @@ import numpy as np
 
 from draftmark.model.cells.calibration import calibrate_keys
 from draftmark.model.cells.constants import DEFAULT_CONSTANTS, ErrorConstants
-from draftmark.model.cells.filters import PROFILE_EDGE, PreparedFilters, prepare_filters
+from draftmark.model.cells.filters import FINE_BIN_DEVIATION, PROFILE_EDGE, PreparedFilters, prepare_filters
 from draftmark.model.cells.groups import GROUP, ScaledMeasure, add_estimate, add_triple, compute_mean_and_variance
 from draftmark.model.cells.integration import Integral, integrate_splits, integrate_time_groups
 from draftmark.model.cells.request import Request, SharedErrors
@@ -152,7 +152,7 @@ class _Part:
             filters,
             time_groups,
             compute_table_trends(table, marginals, model.time_grid, filters, time_groups, _compute_variance(values)),
-            SharedErrors(np.zeros(1), 0.0),
+            SharedErrors(np.zeros(1), 0.0, 0.0),
             constants,
             model.cluster_sizes,
             model.rounding_ratio,
@@ -166,7 +166,9 @@ class _Part:
         bin_variances = compute_bin_variances(model, self._prepared, *passing, _compute_variance(values), constants)
         count_variance, mean_variance = np.add(bin_variances, self._check_mixture(request))
         variances = compute_time_variances(model, time_groups, self._columns + key_columns, constants)
-        return request._replace(shared_errors=SharedErrors(variances + count_variance, float(mean_variance)))
+        fine_bin_variance = math.hypot(*self._prepared.cuts[:, FINE_BIN_DEVIATION]) ** 2
+        errors = SharedErrors(variances + count_variance, float(mean_variance), fine_bin_variance)
+        return request._replace(shared_errors=errors)
 
     def _check_mixture(self, request: Request) -> tuple[float, float]:
         model, cuts = self._model, self._prepared.cuts

@@ -17,6 +17,7 @@ class SharedErrors(NamedTuple):
 
     count_variances: np.ndarray  # [time group]: of a cell's passing rows, divided by their square.
     mean_variance: float  # Of the mean of its values, divided by their variance.
+    fine_bin_variance: float  # The part of `count_variances` that the sample has too, since it stores only fine bins.
 
 
 class Request(NamedTuple):

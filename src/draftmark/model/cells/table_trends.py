@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.cells.filters import Filters
-from draftmark.model.cells.grid_access import add_buckets, find_position, locate_values
+from draftmark.model.cells.grid_access import add_buckets, find_children, find_position, locate_values
 from draftmark.model.cells.time_groups import WHOLE_SHARE, TimeGroups
 from draftmark.model.format.bins import TimeGrid
 from draftmark.model.format.model import COUNT, COUNTS, SUM, TOTALS, VALID, Marginals
@@ -112,17 +112,12 @@ def _compare_parts(
                 rates[entry, series, 0] = rates[entry, series, 1] = 0.5
                 if level >= source:
                     continue
-                index = grid.starts[level] + groups.buckets[entry]
-                first, is_last = (
-                    np.int64(grid.parents[source, grid.first_bins[index]]),
-                    index + 1 == grid.starts[level + 1],
-                )
-                end = sums.shape[1] if is_last else np.int64(grid.parents[source, grid.first_bins[index + 1]])
+                first, end = find_children(grid, level, np.int64(groups.buckets[entry]), source)
                 total, count, part_total, part_count = 0.0, TINY, 0.0, TINY
-                for bucket in range(np.uint64(first), np.uint64(end)):
+                for bucket in range(first, end):
                     total, count = total + sums[0, bucket], count + sums[1, bucket]
-                low = find_position(groups.buckets, start, stop, first)
-                for part in range(np.uint64(low), np.uint64(find_position(groups.buckets, low, stop, end))):
+                low = find_position(groups.buckets, start, stop, np.int64(first))
+                for part in range(np.uint64(low), np.uint64(find_position(groups.buckets, low, stop, np.int64(end)))):
                     part_total += groups.shares[part] * sums[0, groups.buckets[part]]
                     part_count += groups.shares[part] * sums[1, groups.buckets[part]]
                 rate = total / count

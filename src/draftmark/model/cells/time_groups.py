@@ -107,10 +107,12 @@ def _correct_share(
 ) -> tuple[float, float]:
     """Return the share of a cut fine bin in `time_range`, and its variance. `times` are the bin's sampled rows'."""
     rate = bins.counts[index] / (bins.maxima[index] - bins.minima[index])
+    excess_share = 1.0 * (len(bins.counts) > 1)  # Of the rows beyond both neighbors' rates, which may be one burst.
     for neighbor in (index - 1, index + 1):
         if 0 <= neighbor < len(bins.counts):
             other = bins.counts[neighbor] / (bins.maxima[neighbor] - bins.minima[neighbor] + 1)
             roughness = max(roughness, ((rate - other) / (rate + other)) ** 2 / 2)
+            excess_share = min(excess_share, max(1 - other / rate, 0))
     size, distinct_count = len(times) + TINY, 1
     for row in range(1, len(times)):
         distinct_count += times[row] != times[row - 1]
@@ -119,6 +121,7 @@ def _correct_share(
         roughness = max(roughness, 1 / distinct_count)
     risk = share * (1 - share)
     variance = risk * (roughness + 1 / bins.counts[index]) + 1 / bins.counts[index] ** 2
+    variance += (excess_share * (1 - share)) ** 2 / 8
     first = find_position(times, np.int64(0), len(times), time_range[0])
     sampled_share = (find_position(times, first, len(times), time_range[1]) - first + share) / (size + 1)
     sample_variance = (sampled_share * (1 - sampled_share) + 1 / (size + 1)) / size
