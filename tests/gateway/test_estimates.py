@@ -54,3 +54,12 @@ def test_alarms_need_significant_undercoverage(miss_rate, min_alarm_count, max_a
     misses = np.random.default_rng(0).random(20_000) < miss_rate
     coverage = ClassCoverage()
     assert min_alarm_count <= sum(coverage.detect_undercoverage(float(m), 0.95) for m in misses) <= max_alarm_count
+
+
+def test_exact_value_that_rounds_to_a_double_gets_a_width():
+    keys = pa.array([1])
+    estimates, exact = (
+        GroupEstimates((keys,), (Interval(*[pa.array([value])] * 3),), 1) for value in (1e18, Decimal(2**60 + 1))
+    )
+    [interval] = replace_groups(estimates, 0, keys, exact).measures
+    assert interval.low[0].as_py() < 2**60 + 1 < interval.high[0].as_py()

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.sql.aggregation import GroupEstimates, TopGroups
+from draftmark.sql.aggregation import GroupEstimates, Interval, TopGroups
 from draftmark.sql.frames import concatenate_intervals, concatenate_masks, is_exact_interval, take_interval
 from draftmark.sql.precision import convert_to_floats
 
@@ -23,13 +23,22 @@ def take_groups(estimates: GroupEstimates, indices: np.ndarray) -> GroupEstimate
     )
 
 
+def _append_exact_values(estimated: Interval, exact: Interval) -> Interval:
+    """An integer or decimal beyond 2^53 that becomes a float64 is no longer exact."""
+    if pa.types.is_floating(estimated.estimate.type) and not pa.types.is_floating(exact.estimate.type):
+        values = convert_to_floats(exact.estimate)
+        if (errors := np.where(np.abs(values) >= 2.0**53, np.spacing(np.abs(values)), 0)).any():
+            exact = Interval(*(pa.array(values + sign * errors, mask=np.isnan(values)) for sign in (0, -1, 1)))
+    return concatenate_intervals((estimated, exact), _unify_types)
+
+
 def replace_groups(estimates: GroupEstimates, key_index: int, keys: pa.Array, exact: GroupEstimates) -> GroupEstimates:
     """Replace every group whose key at `key_index` is in `keys` with the groups of `exact`."""
     is_replaced = pc.is_in(estimates.keys[key_index], keys).to_numpy(zero_copy_only=False)
     kept = take_groups(estimates, np.flatnonzero(~is_replaced))
     return GroupEstimates(
         tuple(pa.concat_arrays(_unify_types(pair)) for pair in zip(kept.keys, exact.keys, strict=True)),
-        tuple(concatenate_intervals(pair, _unify_types) for pair in zip(kept.measures, exact.measures, strict=True)),
+        tuple(_append_exact_values(*pair) for pair in zip(kept.measures, exact.measures, strict=True)),
         kept.group_count + exact.group_count,
         concatenate_masks([kept.may_be_empty, None], [kept.group_count, exact.group_count], False),
     )
