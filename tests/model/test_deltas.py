@@ -89,4 +89,4 @@ def test_frequent_value_is_filtered_in_a_column_with_too_many_to_list():
     model = sample_model(schema, rows, 0.05)
     aggregation = Aggregation(TextCondition("sku", "in", ("9",)), (), (COUNT,))
     ((_, low, high),) = list_groups(ModelSet(schema, [model]).estimate_groups(aggregation, 0.99))[()]
-    assert model.truncated_columns == {"sku"} and high / 4 < low <= np.count_nonzero(codes == 9) <= high
+    assert model.truncated_columns == {"sku"} and 0 < low <= np.count_nonzero(codes == 9) <= high

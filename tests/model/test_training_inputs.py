@@ -40,6 +40,7 @@ TABLES = {
         "b",
     ),
     "constant": ({name: pa.array(values).take(np.ones(SIZE, int)) for name, values in COMMON.items()}, "a"),
+    "empty text": (COMMON | {"a": [""] * SIZE, "note": [""] * SIZE}, "a"),
     "added column": (COMMON | {"y": pa.array(VALUES, mask=INDICES < 0.9 * SIZE)}, "a"),
     "sparse measure": (COMMON | {"y": np.where(INDICES % 5000, 0, 1e30)}, "a", "b"),
     "rare sentinels": (
@@ -114,6 +115,12 @@ def test_keys_and_totals_are_exact(name):
 def test_frequent_sentinels_of_a_few_percent_are_outliers():
     schema, rows = infer_table(COMMON | {"y": np.where(INDICES % 100, VALUES, 1e99)}, "a")
     assert open_window_model(train_file(schema, rows)).outliers.row_count == SIZE // 100
+
+
+def test_host_may_have_no_sampled_row():
+    rows = generate_rows(1, 300_000)
+    hosts = [[rows[index : index + 1]] for index in range(8)] + [[rows[8:]]]
+    assert open_window_model(train_window(SCHEMA, hosts, 500_000)).row_count == len(rows)
 
 
 def test_identifiers_list_only_their_frequent_values():

@@ -35,6 +35,7 @@ _MIN_RETAINED_SAMPLE_SIZE, _MAX_RETAINED_SAMPLE_SIZE = 60_000, 500_000  # The fi
 _MIN_TIER_SHARE, _EXACT_TOTALS_SHARE = 0.2, 0.25
 _MIN_EXACT_TOTALS_LIMIT_BYTES = 32_000_000
 _FINE_BIN_BYTES, _TIME_BIN_BYTES = 40, 100
+_FAMILY_BYTES = 8000  # Its tiers, variances and entries in the file's index.
 _MAX_OTHER_FAMILY_COUNT = 24
 _MAX_OTHER_ADDITION_COUNT = 100_000  # Per row. Each family adds every weight to a bin of every column.
 _TABLE_PRIORITY, _PAIR_PRIORITY, _OTHER_CATEGORIES_PRIORITY = 3.0, 0.2, 2.0
@@ -102,7 +103,7 @@ def _plan_families(
 ) -> list[FamilyPlan]:
     encoding, sizes = structure.encoding, [keys.sizes for keys in all_keys]
     exact_counts = _count_exact_keys(all_keys, limits, 8 * encoding.weight_count)
-    used_bytes += 8 * encoding.weight_count * sum(exact_counts)
+    used_bytes += 8 * encoding.weight_count * sum(exact_counts) + _FAMILY_BYTES * len(all_keys)
     used_bytes += sum(KEY_BYTES * len(keys.row_counts) + count_bytes(keys.attributes) for keys in all_keys)
     deviation_bytes = 0
     for _ in range(2):  # The first pass tells how many keys store their rounding deviations.
