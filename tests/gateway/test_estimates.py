@@ -59,7 +59,7 @@ def test_alarms_need_significant_undercoverage(miss_rate, min_alarm_count, max_a
 def test_exact_value_that_rounds_to_a_double_gets_a_width():
     keys = pa.array([1])
     estimates, exact = (
-        GroupEstimates((keys,), (Interval(*[pa.array([value])] * 3),), 1) for value in (1e18, Decimal(2**60 + 1))
+        GroupEstimates((keys,), (Interval(*[pa.array([value])] * 3),), 1) for value in (1e18, Decimal(f"{2**60 + 1}.0"))
     )
     [interval] = replace_groups(estimates, 0, keys, exact).measures
     assert interval.low[0].as_py() < 2**60 + 1 < interval.high[0].as_py()

@@ -25,7 +25,8 @@ def take_groups(estimates: GroupEstimates, indices: np.ndarray) -> GroupEstimate
 
 def _append_exact_values(estimated: Interval, exact: Interval) -> Interval:
     """An integer or decimal beyond 2^53 that becomes a float64 is no longer exact."""
-    if pa.types.is_floating(estimated.estimate.type) and not pa.types.is_floating(exact.estimate.type):
+    exact_type = exact.estimate.type
+    if pa.float64() == _choose_common_type(estimated.estimate.type, exact_type) != exact_type:
         values = convert_to_floats(exact.estimate)
         if (errors := np.where(np.abs(values) >= 2.0**53, np.spacing(np.abs(values)), 0)).any():
             exact = Interval(*(pa.array(values + sign * errors, mask=np.isnan(values)) for sign in (0, -1, 1)))
@@ -79,8 +80,11 @@ def _list_keys(estimates: GroupEstimates) -> list[tuple[object, ...]]:
     return list(zip(*(key.to_pylist() for key in estimates.keys), strict=True)) if estimates.keys else [()]
 
 
+def _choose_common_type(modelled: pa.DataType, exact: pa.DataType) -> pa.DataType:
+    """An exact SUM of BIGINT may be a decimal where the model's is an integer or a float."""
+    return exact if pa.types.is_decimal(exact) and exact.scale == 0 else modelled
+
+
 def _unify_types(arrays: Sequence[pa.Array]) -> list[pa.Array]:
-    modelled, exact = arrays
-    # An exact SUM of BIGINT may be a decimal where the model's is an integer or a float.
-    common_type = exact.type if pa.types.is_decimal(exact.type) and exact.type.scale == 0 else modelled.type
+    common_type = _choose_common_type(*(values.type for values in arrays))
     return [values.cast(common_type, safe=False) for values in arrays]
