@@ -7,11 +7,21 @@ import pytest
 from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError
-from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
+from draftmark.ingest.keys import PERMANENT_KEY_PREFIX, STREAM_KEY_PREFIX
 from draftmark.sql.aggregation import And, RangeCondition, TextCondition
 from draftmark.storage import checkpoints
 from draftmark.storage.checkpoints import open_checkpoint
-from draftmark.storage.commands import AddTombstone, OpenBatch, PurgeRows, Routing
+from draftmark.storage.commands import (
+    AddTombstone,
+    AppendRows,
+    CloseTick,
+    FinishBatch,
+    OpenBatch,
+    Piece,
+    PurgeRows,
+    Routing,
+)
+from draftmark.storage.shard_state import ShardState
 from tests.store.helpers import (
     SCHEMA,
     append_rows,
@@ -115,9 +125,56 @@ def test_keys_of_truncated_batches_store_their_rows_once_more(tmp_path):
     asyncio.run(run())
 
 
-def test_truncation_restarts_an_unfinished_batch(tmp_path):
+def test_retry_across_a_truncation_stores_only_the_truncated_pieces():
+    state = ShardState(1)
+
+    def apply_to_state(command):
+        return state.apply_command(command, lambda key, age_us: None)
+
+    def write_pieces(batch_id, piece_count, truncated_tick=0):
+        opened, _ = apply_to_state(OpenBatch(b"key", b"digest", Routing(batch_id, 1, 0), False, truncated_tick))
+        schema = replace(SCHEMA, truncated_tick=truncated_tick)
+        pieces = [Piece(opened.routing.batch_id + bytes([index]), 1, 1) for index in range(piece_count)]
+        return [apply_to_state(AppendRows(schema, [piece], []))[1] is not None for piece in pieces]
+
+    assert write_pieces(b"first", 1) == [True]
+    apply_to_state(CloseTick(10))
+    assert write_pieces(b"first", 2) == [False, True]
+    assert write_pieces(b"second", 3, truncated_tick=10) == [True, False, True]
+    apply_to_state(FinishBatch(b"key", b"first", 2, 11))  # A delayed command of the first attempt.
+    assert write_pieces(b"third", 3, truncated_tick=10) == [False] * 3
+
+
+def test_key_of_a_partly_truncated_batch_is_refused(tmp_path, monkeypatch):
+    def finish_one_tick_later(batch_key, batch_id, first_tick, last_tick, *flags):
+        return FinishBatch(batch_key, batch_id, first_tick, last_tick + 1, *flags)
+
+    async def run():
+        async with open_cluster(tmp_path, 3) as cluster:
+            writer, rows = await cluster.start_writer(), generate_rows(0, 100)
+            first_tick, _ = await writer.write_batch(SCHEMA, rows, "key")
+            with pytest.raises(DraftmarkError, match="only a part"):
+                await writer.write_batch(replace(SCHEMA, truncated_tick=first_tick), rows, "key")
+            assert cluster.read_rows().num_rows == 100
+
+    monkeypatch.setattr("draftmark.ingest.writer.FinishBatch", finish_one_tick_later)
+    asyncio.run(run())
+
+
+def test_key_of_a_stream_outlives_a_truncation(tmp_path):
+    async def run():
+        async with open_cluster(tmp_path, 3) as cluster:
+            writer, rows = await cluster.start_writer(), generate_rows(0, 100)
+            for _ in range(2):
+                await writer.write_batch(replace(SCHEMA, truncated_tick=cluster.tick), rows, STREAM_KEY_PREFIX + "0")
+                assert cluster.read_rows().num_rows == 100
+
+    asyncio.run(run())
+
+
+def test_truncation_frees_the_key_of_an_unfinished_batch_for_other_rows(tmp_path):
     store = open_store(tmp_path)
-    apply_command(store, OpenBatch(b"key", b"digest", Routing(b"first", 1, 0)))
+    apply_command(store, OpenBatch(b"key", b"other", Routing(b"first", 1, 0)))
     tick = close_tick(store)
     for batch_id in (b"second", b"third"):
         result = apply_command(store, OpenBatch(b"key", b"digest", Routing(batch_id, 1, 0), truncated_tick=tick))

@@ -2,6 +2,7 @@
 
 # The record of a batch whose key starts with this never expires. `draftmark load` uses it for the parts of files.
 PERMANENT_KEY_PREFIX = "permanent:"
+STREAM_KEY_PREFIX = PERMANENT_KEY_PREFIX + "stream:"  # Like the position of its stream, it outlives TRUNCATE.
 FINGERPRINT_SEPARATOR = "#"
 
 

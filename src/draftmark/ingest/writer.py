@@ -11,13 +11,14 @@ from functools import partial
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.admission import IngestAdmission
 from draftmark.ingest.dispatcher import Dispatcher, PieceTicks
 from draftmark.ingest.hashing import compute_digest, compute_slots
-from draftmark.ingest.keys import PERMANENT_KEY_PREFIX, split_fingerprint
+from draftmark.ingest.keys import PERMANENT_KEY_PREFIX, STREAM_KEY_PREFIX, split_fingerprint
 from draftmark.ingest.outbox import COMMAND_TIMEOUT_S
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.ingest.shard_directory import ShardDirectory
@@ -165,6 +166,12 @@ class BatchWriter:
                         f"the batch with Idempotency-Key {batch.idempotency_key!r} was interrupted over 24 hours ago "
                         "and may be partly stored, so a retry could store rows twice; TRUNCATE the table first",
                     )
+                if batch.schema.truncated_tick >= result.first_tick > 0:
+                    raise DraftmarkError(
+                        ErrorCode.ALREADY_EXISTS,
+                        f"a concurrent TRUNCATE deleted only a part of the batch with Idempotency-Key "
+                        f"{batch.idempotency_key!r}, so a retry would store rows twice; TRUNCATE the table again first",
+                    )
                 return result.first_tick, result.last_tick
             piece_ticks = await self._append_chunks(batch, maps, result)
             ticks = [tick for shard_ticks in piece_ticks.values() for tick in shard_ticks.values()]
@@ -244,6 +251,8 @@ def _prepare_batch(schema: TableSchema, rows: pa.Table, size_bytes: int, idempot
     digest = bytes(DIGEST_BYTES)
     if idempotency_key is not None:
         idempotency_key, fingerprint = split_fingerprint(idempotency_key)
+        if schema.truncated_tick and idempotency_key.startswith(STREAM_KEY_PREFIX):
+            schema = replace(schema, truncated_tick=0)
         digest = compute_digest(rows)
         if fingerprint:
             digest = hashlib.blake2b(digest + fingerprint.encode(), digest_size=DIGEST_BYTES).digest()

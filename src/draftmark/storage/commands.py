@@ -36,7 +36,7 @@ class _TaggedStruct(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class OpenBatch(_TaggedStruct, frozen=True, tag=1):
-    """On the home shard: create the batch's record, unless `batch_key` has one that started after `truncated_tick`."""
+    """On the home shard: create the batch's record, unless `batch_key` has one that `truncated_tick` leaves valid."""
 
     batch_key: bytes
     digest: bytes

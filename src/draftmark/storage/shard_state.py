@@ -51,6 +51,7 @@ class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     expiry_age_us: int
     is_permanent: bool = False
     opened_tick: int = 1
+    truncated_tick: int = 0  # A retry stores the pieces up to this tick again.
 
 
 class FinishedRecord(NamedTuple):
@@ -79,6 +80,12 @@ class RowBlock(msgspec.Struct, frozen=True, gc=False):
 
 # Returns the finished record of a batch key whose expiry is after the given age.
 FindRecord = Callable[[bytes, int], FinishedRecord | None]
+
+
+def _is_truncated(record: FinishedRecord, command: OpenBatch) -> bool:
+    """Return whether `command` may use the key of `record` again, which must store no row twice."""
+    tick = max(record.first_tick, record.last_tick) if record.digest == command.digest else record.first_tick
+    return 0 < tick <= command.truncated_tick
 
 
 class ShardState(msgspec.Struct):
@@ -139,12 +146,13 @@ class ShardState(msgspec.Struct):
 
     def _open_batch(self, command: OpenBatch, find_archived_record: FindRecord) -> Result:
         record = self.open_records.get(command.batch_key)
-        if record is None or record.opened_tick <= command.truncated_tick:
-            self.open_records.pop(command.batch_key, None)
+        if record is not None and record.opened_tick <= command.truncated_tick:
+            record = self._truncate_open_record(command, record)
+        if record is None:
             finished = self.finished_records.get(command.batch_key)
             if finished is None or finished.expiry_age_us <= self.age_us:
                 finished = find_archived_record(command.batch_key, self.age_us)
-            if finished is not None and (not command.truncated_tick or finished.first_tick > command.truncated_tick):
+            if finished is not None and not _is_truncated(finished, command):
                 return BatchFinished(finished.digest, finished.first_tick, finished.last_tick)
             if len(self.open_records) >= MAX_OPEN_BATCH_COUNT:
                 return TooManyBatches()
@@ -153,9 +161,22 @@ class ShardState(msgspec.Struct):
             self.open_records[command.batch_key] = record
         return BatchOpened(record.digest, record.routing, self.open_tick)
 
+    def _truncate_open_record(self, command: OpenBatch, record: OpenRecord) -> OpenRecord | None:
+        """The same rows keep their routing, since some of their pieces may have been stored after the truncation."""
+        if record.digest != command.digest:
+            del self.open_records[command.batch_key]
+            return None
+        record = msgspec.structs.replace(record, opened_tick=self.open_tick, truncated_tick=command.truncated_tick)
+        self.open_records[command.batch_key] = record
+        return record
+
     def _finish_batch(self, command: FinishBatch) -> None:
         record = self.open_records.get(command.batch_key)
-        if record is None or record.routing.batch_id != command.batch_id:
+        if (
+            record is None
+            or record.routing.batch_id != command.batch_id
+            or 0 < command.first_tick <= record.truncated_tick
+        ):
             return
         del self.open_records[command.batch_key]
         if command.is_retained:
@@ -171,8 +192,11 @@ class ShardState(msgspec.Struct):
         new_pieces = []
         for piece in command.pieces:
             record = self.stored_pieces.get(piece.piece_id) or self.released_pieces.get(piece.piece_id)
+            if record is not None and record[0] <= command.schema.truncated_tick:
+                record = None
             is_new = record is None and piece.lease_tick >= min_lease_tick
             if is_new:
+                self.stored_pieces.pop(piece.piece_id, None)  # Keeps the order of expiry.
                 record = self.stored_pieces[piece.piece_id] = new_record
             ticks.append(None if record is None else record[0])
             new_pieces.append((piece.row_count, is_new))

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from draftmark.client.connection import Client
 from draftmark.client.kafka.decoding import RecordDecoder
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
+from draftmark.ingest.keys import STREAM_KEY_PREFIX
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
 
@@ -126,7 +126,7 @@ class Partition:
                 )
             )
         name_hash = xxhash.xxh3_128_hexdigest(self._stream_name.encode())
-        key = f"{PERMANENT_KEY_PREFIX}{name_hash}:{self.position.start_offset}"
+        key = f"{STREAM_KEY_PREFIX}{name_hash}:{self.position.start_offset}"
         list(self._client.insert_parts(self.schema, tables, key, parallelism=1))
         if self._dead_letters and causes:
             self._dead_letters.send_records([(records[index], cause) for index, cause in causes.items()])
