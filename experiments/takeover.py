@@ -1,6 +1,6 @@
 """The control plane with many hosts: the controller's CPU, and the gap between watermarks when it is killed.
 
-python -m experiments.takeover [NODE_COUNT]
+python -m experiments.takeover [NODES]
 
 The election, the publisher, the mergers, etcd and mutual TLS are real. Replicas are simulated: every shard closes each
 tick at once, with an empty delta. Each candidate has a process, and the other nodes share a few.
