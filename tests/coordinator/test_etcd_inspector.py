@@ -3,17 +3,8 @@
 import asyncio
 import re
 
-import pytest
-
 from draftmark.coordinator import etcd_inspector
-from tests.coordinator.servers import run_coordinator_servers
 from tests.coordinator.test_server_faults import write_with_retries
-
-
-@pytest.fixture(scope="module")
-def etcd(tmp_path_factory):
-    with run_coordinator_servers(tmp_path_factory.mktemp("etcd"), "etcd") as servers:
-        yield servers
 
 
 async def inspect_until(etcd, is_expected):

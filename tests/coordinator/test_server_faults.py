@@ -19,12 +19,6 @@ from tests.coordinator.servers import run_coordinator_servers
 from tests.waiting import wait_until
 
 
-@pytest.fixture(scope="module")
-def etcd(tmp_path_factory):
-    with run_coordinator_servers(tmp_path_factory.mktemp("etcd"), "etcd") as servers:
-        yield servers
-
-
 async def write_with_retries(coordinator, key, value):
     async with asyncio.timeout(60):
         while True:

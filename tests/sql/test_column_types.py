@@ -8,15 +8,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from tests.gateway.session import ARROW_CONTENT_TYPE, Session
+from tests.gateway.session import ARROW_CONTENT_TYPE
 
 ROW_COUNT = 200_000
-
-
-@pytest.fixture(scope="module")
-def session(cluster):
-    with Session(cluster.gateways[0].http_url, cluster.token) as session:
-        yield session
 
 
 @pytest.fixture(scope="module")

@@ -3,15 +3,9 @@
 import numpy as np
 import pytest
 
-from tests.gateway.session import Session, assert_error
+from tests.gateway.session import assert_error
 
 ROW_COUNT = 100_000
-
-
-@pytest.fixture(scope="module")
-def session(cluster):
-    with Session(cluster.gateways[0].http_url, cluster.token) as session:
-        yield session
 
 
 @pytest.fixture(scope="module")
