@@ -2,7 +2,7 @@
 
 import math
 import re
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from decimal import Decimal
 from fractions import Fraction
 from typing import Any, NamedTuple
@@ -27,11 +27,11 @@ from draftmark.sql.time_zones import (
     convert_time_zone,
     resolve_time_zone,
 )
+from draftmark.ticks import convert_to_microseconds
 
 # The years 1 to 9999.
 MIN_TIMESTAMP_US, MAX_TIMESTAMP_US = -62_135_596_800 * SECOND_US, 253_402_300_800 * SECOND_US - 1
 
-_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _NUMBER = re.compile(r"[+-]?(?=\.?\d)\d{0,400}(\.\d{0,400})?([eE][+-]?\d{1,3})?", re.ASCII)
 _TIMESTAMP = re.compile(
     r"(\d{4})(?:[-/](\d\d?)[-/](\d\d?)|(\d\d)(\d\d))"
@@ -146,7 +146,7 @@ def parse_duration(text: str) -> Duration:
 
 
 def _count_microseconds(wall_clock: datetime) -> int:
-    return (wall_clock.replace(tzinfo=UTC) - _EPOCH) // timedelta(microseconds=1)
+    return convert_to_microseconds(wall_clock.replace(tzinfo=UTC))
 
 
 def convert_wall_clock(local_us: int, time_zone: str) -> int:
