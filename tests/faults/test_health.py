@@ -18,7 +18,7 @@ ROW_COUNT = 300
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     cluster = LocalCluster(tmp_path_factory.mktemp("health"), None, has_conditions=True)
-    asyncio.run(cluster.run_command("up", "--coordinator=etcd"))
+    asyncio.run(cluster.run_command("up", "--coordinator=etcd", "--gateways=1"))
     yield cluster
     asyncio.run(cluster.run_command("down"))
 

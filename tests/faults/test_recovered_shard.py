@@ -32,7 +32,7 @@ def retry_request(send_request):
 
 def test_models_hold_exactly_the_rows_of_recovered_shards(tmp_path):
     cluster = LocalCluster(tmp_path, None)
-    asyncio.run(cluster.run_command("up"))
+    asyncio.run(cluster.run_command("up", "--gateways=1"))
     cluster_file = cluster.read_cluster_file()
     try:
         with Session(cluster_file["gateways"][0]["http_url"], cluster_file["token"]) as session:
