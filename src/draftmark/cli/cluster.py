@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import os
 import re
 import signal
 import sys
@@ -23,6 +22,7 @@ from draftmark.cluster.directory import ClusterDirectory
 from draftmark.cluster.status import ClusterStatus, collect_local_status, collect_status
 from draftmark.config import CoordinatorKind, ProcessConfig
 from draftmark.coordinator.context import ProcessContext
+from draftmark.cores import count_usable_cores
 from draftmark.replication.override import force_recovery
 from draftmark.replication.survey import survey_nodes
 
@@ -76,7 +76,7 @@ def start_cluster(
 ) -> None:
     """Start a cluster on this host, or the stopped processes of the one in --directory."""
     node_count = 3 if nodes is None else nodes
-    gateway_count = min(max(len(os.sched_getaffinity(0)) // 4, 1), 8) if gateways is None else gateways
+    gateway_count = min(max(count_usable_cores() // 4, 1), 8) if gateways is None else gateways
     host_count = 1 if hosts is None else hosts
     cluster_file = local.start_cluster(
         directory, node_count, gateway_count, coordinator or "embedded", changes, wait, host_count
