@@ -27,12 +27,6 @@ from tests.store.helpers import (
 )
 
 
-@pytest.fixture(autouse=True)
-def delete_files_synchronously(monkeypatch):
-    """A background deletion would race with the assertions on the directory."""
-    monkeypatch.setattr("draftmark.storage.data_files.delete_file", lambda path: path.unlink(missing_ok=True))
-
-
 def open_store(directory) -> ShardStore:
     return ShardStore(directory, 7, START_TICK)
 
