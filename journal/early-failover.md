@@ -29,6 +29,17 @@ would send 4,000 pings a second, and a wrong change of controller costs seconds 
 `tests.faults run --mean-row-count 500` with four `pause-node` and four `pause-controller` scenarios, on a 32-core host at a load of
 26 to 36, broke no rule. The slowest exact query took 1.5 s, against 0.1 s without a fault.
 
+That load has few exact queries, so it can miss the worst moment. With exact queries back to back (median 0.1 s), three nodes and etcd,
+the slowest query of each pause was as follows. The two versions ran one after the other, not alternately.
+
+| Paused | Without reports | With reports |
+|---|---|---|
+| A primary | 2.40, 1.73, 1.78 s | 1.27, 1.24, 1.29 s |
+| The controller's node | 2.96, 2.91, 2.87 s | 1.28, 1.23, 1.30 s |
+
+To provoke wrong elections, twelve nodes, two gateways and etcd shared three cores, and took 58M rows in two minutes with `OPTIMIZE TABLE`.
+Exact queries waited 3.8 s at the median, and no role moved. Nor did one in `cut-gateway-controller` and `cut-node-gateways`.
+
 ## Reads on the event loop
 
 A fence reply now loads evicted entries in a thread, as a primary does, and is sent again once they are in memory. The simulator
