@@ -190,9 +190,9 @@ ORDER BY 2 DESC, 1 LIMIT 5;
 SELECT COUNT(*) AS n, AVG(delay_minutes) AS d FROM {table}
 WHERE origin_city = 'Hamburg' AND carrier = 'C03' AND event_time >= '2026-12-10 14:00:00' AND event_time < '2026-12-10 17:00:00';
 -- incident_shipments
-SELECT shipment_id, delay_minutes FROM {table}
+SELECT shipment_id, event_time, delay_minutes FROM {table}
 WHERE carrier = 'C03' AND event_time >= '2026-12-10 14:00:00' AND event_time < '2026-12-10 17:00:00'
-ORDER BY delay_minutes DESC, 1 LIMIT 20;
+ORDER BY delay_minutes DESC, 1, 2 LIMIT 20;
 -- one_shipment
 SELECT event_type, COUNT(*) AS n FROM {table} WHERE shipment_id = 7003000000 GROUP BY 1;
 -- one_lane_daily
