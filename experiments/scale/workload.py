@@ -84,6 +84,7 @@ def _run_probes(target: Target, table_name: str) -> Iterator[Records]:
                     probe |= {"status": answer.status, "watermark": answer.watermark, "low": low, "high": high}
                 except DraftmarkError as error:
                     probe["status"] = str(error.code)
+                    print(f"the probe at {probe['sent_s']:.0f} failed: {error}", flush=True)
                 probes.append(probe | {"answered_s": time.time()})
 
     with ThreadPoolExecutor(1) as pool:

@@ -13,6 +13,8 @@ FIRST_LEVEL_INTERVAL_US = 10_000_000
 # Every host's messages have a fixed size per window, so on many hosts the first level waits for rows, up to a limit.
 FIRST_LEVEL_ROWS_PER_HOST = 250_000
 MAX_FIRST_LEVEL_US_PER_HOST = 250_000
+# A backlog of deltas is divided into parallel jobs of at most this size, or of two full first-level windows.
+MAX_FIRST_LEVEL_ROW_COUNT = 60_000_000
 IDLE_INTERVAL_US = 30_000_000
 # Settling joins models up to this size. A larger window is always trained as a settled one, so it is left as it is.
 MAX_SETTLE_ROW_COUNT = 8_000_000_000
@@ -219,6 +221,9 @@ class TrainingPolicy:
 
     def _split_run(self, run: Run, kind: JobKind) -> list[Run]:
         max_row_count = min(MAX_SETTLE_ROW_COUNT, self.max_row_counts.get(kind, math.inf))
+        if kind is JobKind.FIRST_LEVEL:
+            full_row_count = FIRST_LEVEL_ROWS_PER_HOST * self.host_count
+            max_row_count = min(max_row_count, max(MAX_FIRST_LEVEL_ROW_COUNT, 2 * full_row_count))
         groups: list[list[ModelRecord]] = []
         row_count = 0
         for model in run:
