@@ -2,10 +2,12 @@
 
 from typing import Any
 
+from draftmark.bench.significance import run_coverage_tests, select_failed_tests
 from experiments.scale.history import History
 
 FRESHNESS_S = 30.0
 CLOCK_ERROR_S = 0.1  # Between hosts.
+_MIN_TESTED_QUERY_COUNT = 10
 _TOTALS_TOLERANCE = 1e-9  # Float sums depend on the order of addition.
 
 
@@ -31,10 +33,7 @@ def check_promises(history: History) -> list[dict[str, Any]]:
     if {"exact", "generated"} <= history.kinds:
         checks["1: exact totals equal those of the generator's rows"] = _check_totals(history)
     if "cells" in history.kinds:
-        checks["2: each query class is covered at its confidence"] = history.read_row("""
-            SELECT count(*) AS checked_count, count(*) FILTER (coverage < confidence) AS violation_count FROM (
-                SELECT confidence, avg(is_covered::INT) AS coverage FROM cells WHERE row_count > 0
-                GROUP BY run, query_class, confidence)""")
+        checks["2: each query class is covered at its confidence"] = _check_coverage(history)
     return [{"promise": name} | result for name, result in sorted(checks.items())]
 
 
@@ -44,6 +43,17 @@ def _check_order(history: History, events_sql: str, delay_s: float, condition: s
         WITH floors AS (SELECT time_s, max(watermark) OVER (ORDER BY time_s) AS floor FROM ({events_sql}))
         SELECT count(*) AS checked_count, count(*) FILTER (watermark < floor) AS violation_count
         FROM answers ASOF JOIN floors ON sent_s - {delay_s} >= time_s WHERE {condition}""")
+
+
+def _check_coverage(history: History) -> dict[str, Any]:
+    """Test each size band of each run, by query class and over all classes."""
+    cells = history.read_table("FROM cells")
+    tests = [
+        test
+        for columns in (["run"], ["run", "query_class"])
+        for test in run_coverage_tests(cells, columns, _MIN_TESTED_QUERY_COUNT)
+    ]
+    return {"checked_count": len(tests), "violation_count": len(select_failed_tests(tests))}
 
 
 def _check_counts(history: History) -> dict[str, Any]:

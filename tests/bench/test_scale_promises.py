@@ -23,7 +23,11 @@ def build_history():
             {"key": "x", "row_count": 10.0, "sum_cost": 1.0},
             {"key": "x", "row_count": 5.0, "sum_cost": 2.0},
         ],
-        "cells": [{"query_class": "total", "confidence": 0.95, "row_count": 1, "is_covered": True}],
+        "cells": [
+            {"query_index": index, "query_class": "total", "size_band": "<100", "confidence": 0.95}
+            | {"cell_count": 1, "is_refused": False, "is_covered": index >= 2}
+            for index in range(10)
+        ],
     }
 
 

@@ -35,14 +35,16 @@ def compute_p_value(query_count: int, coverage: float, deviation: float, confide
     return min(1.0, 2 * binomial_p_value, 2 * normal_p_value)
 
 
-def run_coverage_tests(cells: pa.Table, group_columns: Sequence[str] = ("query_class",)) -> Rows:
-    """Return one test per group of cells, size band and confidence that has MIN_QUERY_COUNT answered queries."""
+def run_coverage_tests(
+    cells: pa.Table, group_columns: Sequence[str] = ("query_class",), min_query_count: int = MIN_QUERY_COUNT
+) -> Rows:
+    """Return one test per group of cells, size band and confidence that has `min_query_count` answered queries."""
     keys = ", ".join(f'"{name}"' for name in (*group_columns, "size_band", "confidence"))
     statement = f"""
         SELECT {keys}, count(*) AS queries, avg(coverage) AS coverage, stddev(coverage) AS deviation
         FROM (SELECT {keys}, query_index, sum(cell_count * is_covered::INT) / sum(cell_count) AS coverage
             FROM cells WHERE NOT is_refused GROUP BY ALL)
-        GROUP BY ALL HAVING queries >= {MIN_QUERY_COUNT} ORDER BY ALL"""
+        GROUP BY ALL HAVING queries >= {min_query_count} ORDER BY ALL"""
     tests = query_cells(cells, statement).to_pylist()
     for test in tests:
         coverage, deviation = test.pop("coverage"), test.pop("deviation")
