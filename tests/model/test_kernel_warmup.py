@@ -13,7 +13,7 @@ from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.warmup import compile_kernels
 from draftmark.schema import TableSchema
-from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition
+from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TimeFieldKey
 
 def refuse_compilation(kernel, *arguments):
     raise AssertionError(f"{kernel} needs the new signature {[kernel.typeof_pyval(each) for each in arguments]}")
@@ -35,6 +35,9 @@ for names, group_count, has_time, row_count in itertools.product(column_sets, ra
     key_lists = [(), group_columns[:1], group_columns, group_columns[1:], [name for name in names if name == "status"]]
     for predicate, key_names in itertools.product(predicates, key_lists):
         model_set.estimate_groups(Aggregation(predicate, tuple(map(ColumnKey, key_names)), measures), 0.95)
+    if time_column and "weight" in names:
+        predicate = And((predicates[1], RangeCondition("pieces", ((2, None),))))
+        model_set.estimate_groups(Aggregation(predicate, (TimeFieldKey("ts", "hour"),), measures), 0.95)
 """
 
 

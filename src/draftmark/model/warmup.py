@@ -8,6 +8,7 @@ from draftmark.model.cells.sampled_rows import compile_sample_kernels
 from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.query.group_ids import add_digits
+from draftmark.model.query.point_kernel import add_totals
 from draftmark.model.training.window_training import train_window
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import (
@@ -18,6 +19,7 @@ from draftmark.sql.aggregation import (
     NumericBucketKey,
     RangeCondition,
     TextCondition,
+    TimeFieldKey,
     TopGroups,
 )
 
@@ -35,7 +37,7 @@ def compile_kernels() -> None:
     columns = tuple(Column(name, column_type) for name, column_type in column_types.items())
     schema = TableSchema("warmup", columns, time_column="time", group_columns=("a", "b"))
     numbers = np.arange(256)
-    arrays = [numbers, numbers % 8, numbers % 3, numbers / 7, numbers % 11, (numbers % 5).astype(str)]
+    arrays = [numbers * 1_000_000, numbers % 8, numbers % 3, numbers / 7, numbers % 11, (numbers % 5).astype(str)]
     chunks = [pa.table(arrays, names=list(column_types)).cast(schema.to_arrow())]
     deltas = [merge_deltas(schema, [build_delta(schema, chunks, sample_rate, 0)]) for sample_rate in (0.5, 1.0)]
     model_set = ModelSet(schema, [open_model(model) for model in (train_window(schema, [chunks]), *deltas)])
@@ -48,13 +50,17 @@ def compile_kernels() -> None:
     predicates = (
         And(),
         filters[0],
-        And((*filters, RangeCondition("time", ((9, None),)))),
+        And((filters[0], filters[2])),
+        And((*filters, RangeCondition("time", ((9_000_000, None),)))),
         RangeCondition("a", ((1, 2),)),
     )
-    for group_keys in ((), (ColumnKey("a"),), (ColumnKey("a"), ColumnKey("b")), (NumericBucketKey("x", 0.03),)):
+    column_keys = (), (ColumnKey("a"),), (ColumnKey("a"), ColumnKey("b"))
+    for group_keys in (*column_keys, (NumericBucketKey("x", 0.03),), (TimeFieldKey("time", "minute"),)):
         for predicate in predicates:
             model_set.estimate_groups(Aggregation(predicate, group_keys, measures, TopGroups(0, 1)), 0.95)
     _compile_code_types()
+    # Only a table with many keys reads the totals of single deltas.
+    add_totals(np.frombuffer(b""), np.zeros(0, np.int64), np.zeros(0, np.int32), 1.0, 0, np.zeros((0, 0, 0)))
     # The parallel compilation skips kernels, and so fails at this query, which needs their results.
     model_set.estimate_groups(Aggregation(filters[0], (), (Measure("percentile", "x"),)), 0.95)
 
