@@ -74,7 +74,7 @@ class ModelBuilder:
         self._distributor = distributor
         self._receiver = receiver
         self._shard_client = ShardClient(context)
-        self._executors = {queue: create_training_executor(_THREAD_COUNT) for queue in TrainingQueue}
+        self._executors = {queue: create_training_executor(_THREAD_COUNT, queue) for queue in TrainingQueue}
         self._delta_executors = create_delta_executors()
         self._key_references: dict[tuple[str, tuple[str, ...]], KeyReference] = {}  # By table id and group columns.
         self._reserved_bytes = 0  # The expected peak memory of the windows in progress.

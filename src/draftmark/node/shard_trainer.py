@@ -42,6 +42,7 @@ from draftmark.tasks import gather_bounded, gather_or_cancel
 
 # At the lowest priority, a preempted thread that holds the GIL would stall the node's event loop on a busy host.
 TRAINING_NICENESS = 10
+URGENT_NICENESS = 2  # Background scans have 5, and must not starve the jobs that replace deltas.
 _CORES_PER_SLOT = 3
 _SLOT_TIMEOUT_S = 5.0
 _CATCH_UP_TIMEOUT_S = 2.0
@@ -50,8 +51,11 @@ _MAX_DELTA_QUEUE_LENGTH = 256
 _MAX_PARALLEL_SOURCE_COUNT = 3
 
 
-def create_training_executor(thread_count: int) -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(thread_count, "training", _lower_thread_priority)
+def create_training_executor(thread_count: int, queue: TrainingQueue | None = None) -> ThreadPoolExecutor:
+    # A host with more slots has cores that the scan threads leave free, and may share them with gateways.
+    is_urgent = queue is TrainingQueue.URGENT and count_training_slots() == 1
+    niceness = URGENT_NICENESS if is_urgent else TRAINING_NICENESS
+    return ThreadPoolExecutor(thread_count, "training", _lower_thread_priority, (niceness,))
 
 
 def create_delta_executors() -> dict[bool, ThreadPoolExecutor]:
@@ -59,10 +63,10 @@ def create_delta_executors() -> dict[bool, ThreadPoolExecutor]:
     return {False: ThreadPoolExecutor(1, "delta"), True: ThreadPoolExecutor(_DELTA_THREAD_COUNT, "delta")}
 
 
-def _lower_thread_priority() -> None:
+def _lower_thread_priority(niceness: int) -> None:
     if sys.platform == "linux":  # Elsewhere the priority belongs to the whole process.
         thread_id = threading.get_native_id()
-        os.setpriority(os.PRIO_PROCESS, thread_id, max(TRAINING_NICENESS, os.getpriority(os.PRIO_PROCESS, thread_id)))
+        os.setpriority(os.PRIO_PROCESS, thread_id, max(niceness, os.getpriority(os.PRIO_PROCESS, thread_id)))
 
 
 def count_training_slots() -> int:
@@ -88,7 +92,7 @@ class ShardTrainer:
         config = context.node_config
         name = hmac.digest(config.secret.encode(), f"slots {os.getuid()} {config.host_id}".encode(), "sha256")[:12]
         self._slot_prefix = f"{tempfile.gettempdir()}/draftmark-{name.hex()}"
-        self._training_executor = create_training_executor(len(TrainingQueue) * self._slot_count + 2)
+        self._executors = {queue: create_training_executor(self._slot_count + 2, queue) for queue in TrainingQueue}
         # Training threads wait for other nodes' reads, so a shared pool could deadlock.
         self._read_executor = create_training_executor(len(TrainingQueue))
         self._count_executor = create_training_executor(2)
@@ -128,7 +132,7 @@ class ShardTrainer:
             async def train_rows() -> bytes:
                 train = functools.partial(answer_request, request.message, seed=secrets.randbits(63))
                 return await asyncio.get_running_loop().run_in_executor(
-                    self._training_executor, _model_rows, train, pipe
+                    self._executors[request.queue], _model_rows, train, pipe
                 )
 
             async with hold_slot(Path(f"{self._slot_prefix}-{request.queue}"), self._slot_count, _SLOT_TIMEOUT_S):
