@@ -90,12 +90,13 @@ def add_small_keys(
     dependence = time_share**2 * pass_rate.dependence
     dependence += risk * constants.arrival_variation**2 * marginals.arrival_variances[tier_index]
     variation = constants.time_variation**2 * (1 - time_share) * request.trends.time_variances[0, 0]
-    mean_dependence = dependence + share**2 * (variation if has_totals else constants.key_dependence**2)
+    # A key without totals gets the table's mean, and so has the same error in every window.
+    key_variance = 0.0 if has_totals else constants.key_dependence**2
+    mean_dependence = dependence + share**2 * (variation * has_totals + (1 - request.persistence) * key_variance)
     squared_bias = time_share**2 * pass_rate.squared_bias + share**2 * request.shared_errors.count_variances[time_group]
     valid_share = min(rates.valid_share * rates.valid_ratio, 1) if request.filters.passes_null else 1.0
-    mean_bias = (
-        request.shared_errors.mean_variance * rates.passing_variance + (constants.table_trend * mean_change) ** 2
-    )
+    mean_bias = (request.shared_errors.mean_variance + request.persistence * key_variance) * rates.passing_variance
+    mean_bias += (constants.table_trend * mean_change) ** 2
     moved_square = compute_moved_squares(request, valid_share, rates.passing_mean, rates.passing_variance)[2]
     count_bias = np.sqrt(squared_bias)
     mean_bias = scale * np.sqrt(mean_bias * (share * valid_share) ** 2 + squared_bias * moved_square)
