@@ -19,7 +19,7 @@ from tests.faults.power_loss import discard_unsynced_bytes
 ROLES = ("node", "gateway", "coordinator")
 REPLICATION_TIMEOUT_S = 90.0
 _TRAINING_TIMEOUT_S = 30.0
-_TRAINING_NICENESS = 10
+_TRAINING_NICENESSES = (2, 10)
 _REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 
 
@@ -149,7 +149,7 @@ def is_training(pid: int) -> bool:
     for path in Path(f"/proc/{pid}/task").glob("*/stat"):
         with contextlib.suppress(OSError):  # The thread may have ended.
             fields = path.read_text().rpartition(")")[2].split()  # Fields 3 and later of proc(5).
-            if fields[0] == "R" and int(fields[16]) == _TRAINING_NICENESS:
+            if fields[0] == "R" and int(fields[16]) in _TRAINING_NICENESSES:
                 return True
     return False
 

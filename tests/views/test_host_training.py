@@ -1,10 +1,13 @@
 import asyncio
 import itertools
+import os
+import sys
+import threading
 
 import pytest
 
 from draftmark.controller import remote_tasks, training, training_policy
-from draftmark.controller.model_messages import RowSource
+from draftmark.controller.model_messages import RowSource, TrainingQueue
 from draftmark.controller.replica_placement import ReplicaPlanner
 from draftmark.controller.training_policy import JobKind
 from draftmark.coordinator.records import NodeRecord
@@ -13,7 +16,7 @@ from draftmark.model.compact_delta import CompactDeltaBuilder
 from draftmark.model.delta import choose_sample_rate
 from draftmark.model.training.window_training import ReportRequest, SummaryRequest
 from draftmark.model.wire.wire_format import decompress_message
-from draftmark.node import model_builder, piece_collector
+from draftmark.node import model_builder, piece_collector, shard_trainer
 from draftmark.node.shard_groups import group_sources
 from draftmark.sql.aggregation import Aggregation, And, Measure
 from tests.views.harness import TIMEOUT_S, InProcessCluster
@@ -47,6 +50,18 @@ def test_groups_cover_each_shard_once_and_stay_on_one_host(node_count, host_coun
     assert sorted(source.rows for group in groups for source in group) == list(range(node_count))
     assert all(source.node_id in planner.replicas[source.rows] for group in groups for source in group)
     assert all(len({hosts[source.node_id] for source in group}) == 1 for group in groups)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="other systems have no priority per thread")
+@pytest.mark.parametrize(
+    ("queue", "slot_count", "expected_niceness"),
+    [(TrainingQueue.URGENT, 1, 2), (TrainingQueue.MERGE, 1, 10), (TrainingQueue.URGENT, 2, 10)],
+)
+def test_first_level_training_has_priority_on_small_hosts(monkeypatch, queue, slot_count, expected_niceness):
+    monkeypatch.setattr(shard_trainer, "count_training_slots", lambda: slot_count)
+    with shard_trainer.create_training_executor(1, queue) as executor:
+        niceness = executor.submit(lambda: os.getpriority(os.PRIO_PROCESS, threading.get_native_id())).result()
+    assert niceness == max(expected_niceness, os.nice(0))
 
 
 def get_round(request):

@@ -114,6 +114,15 @@ def test_deltas_are_coalesced_while_training_is_unavailable():
     assert table.max_delta_count <= 16
 
 
+def test_backlog_of_deltas_is_divided_into_parallel_jobs():
+    table = SimulatedTable()
+    table.job_kinds = set()
+    for _ in range(50):
+        table.advance_tick(1_000_000)
+    jobs = table.policy.plan_background([], {JobKind.FIRST_LEVEL})
+    assert [job.rows.row_count for job in jobs] == [60_000_000, 60_000_000, 30_000_000]
+
+
 def test_single_row_inserts_keep_few_models():
     table = SimulatedTable()
     for _ in range(2000):
