@@ -55,9 +55,14 @@ def test_groups_cover_each_shard_once_and_stay_on_one_host(node_count, host_coun
 @pytest.mark.skipif(sys.platform != "linux", reason="other systems have no priority per thread")
 @pytest.mark.parametrize(
     ("queue", "slot_count", "expected_niceness"),
-    [(TrainingQueue.URGENT, 1, 2), (TrainingQueue.MERGE, 1, 10), (TrainingQueue.URGENT, 2, 10)],
+    [
+        (TrainingQueue.URGENT, 1, 2),
+        (TrainingQueue.MERGE, 1, 4),
+        (TrainingQueue.BULK, 1, 10),
+        (TrainingQueue.URGENT, 2, 10),
+    ],
 )
-def test_first_level_training_has_priority_on_small_hosts(monkeypatch, queue, slot_count, expected_niceness):
+def test_frequent_training_has_priority_on_small_hosts(monkeypatch, queue, slot_count, expected_niceness):
     monkeypatch.setattr(shard_trainer, "count_training_slots", lambda: slot_count)
     with shard_trainer.create_training_executor(1, queue) as executor:
         niceness = executor.submit(lambda: os.getpriority(os.PRIO_PROCESS, threading.get_native_id())).result()

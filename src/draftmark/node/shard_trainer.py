@@ -42,7 +42,8 @@ from draftmark.tasks import gather_bounded, gather_or_cancel
 
 # At the lowest priority, a preempted thread that holds the GIL would stall the node's event loop on a busy host.
 TRAINING_NICENESS = 10
-URGENT_NICENESS = 2  # Background scans have 5, and must not starve the jobs that replace deltas.
+# Background scans have niceness 5, and must not starve the jobs that keep the number of models low.
+_SMALL_HOST_NICENESSES = {TrainingQueue.URGENT: 2, TrainingQueue.MERGE: 4}
 _CORES_PER_SLOT = 3
 _SLOT_TIMEOUT_S = 5.0
 _CATCH_UP_TIMEOUT_S = 2.0
@@ -53,8 +54,8 @@ _MAX_PARALLEL_SOURCE_COUNT = 3
 
 def create_training_executor(thread_count: int, queue: TrainingQueue | None = None) -> ThreadPoolExecutor:
     # A host with more slots has cores that the scan threads leave free, and may share them with gateways.
-    is_urgent = queue is TrainingQueue.URGENT and count_training_slots() == 1
-    niceness = URGENT_NICENESS if is_urgent else TRAINING_NICENESS
+    is_small_host = count_training_slots() == 1
+    niceness = _SMALL_HOST_NICENESSES.get(queue, TRAINING_NICENESS) if queue and is_small_host else TRAINING_NICENESS
     return ThreadPoolExecutor(thread_count, "training", _lower_thread_priority, (niceness,))
 
 
