@@ -7,7 +7,16 @@ from tests.model.awkward_tables import convert_hours, format_hours, format_query
 ROW_COUNT = 300_000
 SCENARIOS = {}
 SAMPLE_TERMS = ("evidence", "mixture_check", "untested")
-TIME_TERMS = ("time_variation", "series_variation", "edge_values", "table_trend", "trend", "anomaly", "spike")
+TIME_TERMS = (
+    "time_variation",
+    "series_variation",
+    "attribution",
+    "edge_values",
+    "table_trend",
+    "trend",
+    "anomaly",
+    "spike",
+)
 BIN_TERMS = ("fine_bin", "fine_dependence", "key_bin", "bin_mean", "bin_slope", "drift", "bin_drift")
 MIXTURE_TERMS = ("shift", "interaction", "joint_drift", "mixture_drift", "disagreement", "min_bias")
 
@@ -96,6 +105,13 @@ def cause_series_variation(table):
     return [format_query("value", "x = 1", format_hours(first, 3), key="account") for first in range(0, 24, 3)]
 
 
+@register_scenario("evidence", *TIME_TERMS)
+def cause_attribution(table):
+    table.x = (table.x < 0.5) * 1.0
+    table.values += 4 * table.x * (table.noise - 0.5) + 0.8 * ((table.accounts + table.hours // 3) % 2)
+    return table.format_periods("x = 0", 3)
+
+
 @register_scenario("evidence", "key_excess", *TIME_TERMS)
 def cause_edge_values(table):
     table.hours = np.floor(table.hours * 2) / 2 + (table.accounts + table.noise) / 40
@@ -152,7 +168,7 @@ def cause_key_bin(table):
 
 @register_scenario(*SAMPLE_TERMS, "bin_slope", "fine_dependence", "fine_bin")
 def cause_bin_mean(table):
-    table.values = (table.accounts % 2 * 2 - 1) * np.sin(12 * table.x) + table.noise - 0.5
+    table.values = (table.accounts % 2 * 2 - 1) * np.sin(25 * table.x) + table.noise - 0.5
     table.budget_bytes = 400_000
     return table.format_queries("x > {0} AND x < {0} + 0.03")
 

@@ -2,10 +2,13 @@
 
 import functools
 
+import numba
 import numpy as np
 import pytest
 
+from draftmark.model.cells.calibration import _convert_to_patterns
 from draftmark.model.cells.constants import ErrorConstants
+from draftmark.model.cells.groups import compute_mean_and_variance
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.training.window_training import train_window
 from draftmark.sql.parser import parse_statement
@@ -47,3 +50,9 @@ def remove_term(term):
 @pytest.mark.parametrize("term", ErrorConstants._fields)
 def test_intervals_cover_only_with_the_term(term):
     assert measure_coverage(term, ErrorConstants()) >= 95 > measure_coverage(term, remove_term(term))
+
+
+def test_pattern_with_impossible_squares_gets_a_variance_from_all_rows():
+    table = np.array([[1, 0.8, 0.73, 2.09], [0.045, 0.036, 0.0033, -0.0031]])
+    numba.njit(lambda table: _convert_to_patterns(table, table, np.bool_(True), 0.0, 0.0))(table)
+    assert compute_mean_and_variance.py_func(table[1])[1] > 0.1

@@ -23,8 +23,8 @@ from draftmark.model.cells.time_slices import (
     sum_marginals,
     sum_totals,
 )
-from draftmark.model.format.model import COUNT, COUNTS, MOMENT_COUNT, SERIES, SQUARE, TOTALS, VALID
-from draftmark.model.simd.lanes import Record, compile_inline, compile_kernel
+from draftmark.model.format.model import COUNT, COUNTS, MOMENT_COUNT, SERIES, SQUARE, SUM, TOTALS, VALID
+from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
 
 _MIN_TWO_TREE_ROW_COUNT = 300
 _MIN_VARIANCE_RATIO = 0.3
@@ -200,6 +200,9 @@ def _convert_to_patterns(
         mean, variance = compute_mean_and_variance(moments)
         if is_root and moments[VALID] < (1e-12 if pattern == len(table) - 1 else 1e-5):
             mean, variance = overall
+        elif is_root and moments[SQUARE] < 0.9 * mean * moments[SUM]:
+            # The linear correction for dependence within a component has canceled the squares.
+            variance = max(variance, overall[1] * min(abs(mean) / (abs(overall[0]) + TINY), 1))
         elif not is_root and moments[VALID] < 1e-5:
             mean, variance = compute_mean_and_variance(fallbacks[pattern])
         variance = max(variance, min_ratio * compute_mean_and_variance(fallbacks[pattern])[1])

@@ -14,8 +14,8 @@ from draftmark.model.cells.groups import (
 )
 from draftmark.model.cells.marginals import EDGE
 from draftmark.model.cells.request import Request
-from draftmark.model.cells.time_slices import TimeSlice
-from draftmark.model.format.model import COUNT, COUNTS, SQUARE, SUM, TOTALS, VALID
+from draftmark.model.cells.time_slices import SIGNIFICANT_CHI_SQUARE, TimeSlice
+from draftmark.model.format.model import COUNT, COUNTS, SERIES, SQUARE, SUM, TOTALS, VALID
 from draftmark.model.simd.lanes import TINY, Record, compile_inline
 
 VARIANCE, SQUARED_BIAS = range(2)
@@ -55,6 +55,8 @@ def compute_errors(
     _add_mixture_errors(request, cell, fit, table, largest, errors[SQUARED_BIAS])
     if not cell.has_sums:
         _add_unsummed_errors(request, fit, table, time_slice, errors[SQUARED_BIAS])
+    elif request.filters.weights[SUM]:
+        _add_attribution_errors(request, cell.row_count, table, time_slice.means, errors[SQUARED_BIAS])
     for aggregate in range(AGGREGATE_COUNT):
         # The variation of the measure is clustered only if the measure is.
         residual, row_variance = fit.residuals[aggregate], (aggregate > 0) * squares[AVG_AGGREGATE]
@@ -123,6 +125,28 @@ def _add_bin_errors(
         for aggregate in range(1, AGGREGATE_COUNT):
             squared_biases[aggregate] += (constants.bin_mean * sensitivity * edge * item.slope / overall_edge) ** 2
     return count_edge, measure_edge
+
+
+@compile_inline
+def _add_attribution_errors(
+    request: Request, row_count: float, table: np.ndarray, means: np.ndarray, squared_biases: np.ndarray
+) -> None:
+    """Add the biases, per row, of dividing the change of the total from SERIES to the finer TOTALS."""
+    mean, variance = compute_mean_and_variance(table[0])
+    passing_mean, passing_variance = compute_mean_and_variance(table[-1])
+    change = means[TOTALS, 0, SUM] - means[SERIES, 0, SUM] - mean * (means[TOTALS, 0, VALID] - means[SERIES, 0, VALID])
+    for index in range(1, means.shape[1]):  # Remove what the filters' counts explain.
+        subset = table[1 << index >> 1]
+        slope = (subset[SUM] - mean * subset[VALID]) / (subset[COUNT] * (1.001 - subset[COUNT]))
+        change -= slope * (means[COUNTS, index, COUNT] - means[SERIES, index, COUNT])
+    share = table[-1, VALID] / table[0, VALID]
+    variance = max(variance - share * (passing_mean - mean) ** 2 / (1.001 - share), share * passing_variance)
+    # The regression divides the change by variance. All rows may as well change alike.
+    ratio = passing_variance / variance
+    gap = share * (ratio - min(1.5 * np.sqrt(ratio), 1))
+    square = max(change**2 - SIGNIFICANT_CHI_SQUARE * variance / row_count, 0)
+    for aggregate in range(1, AGGREGATE_COUNT):
+        squared_biases[aggregate] += (request.constants.attribution * gap) ** 2 * square
 
 
 @compile_inline

@@ -14,6 +14,7 @@ class ErrorConstants(NamedTuple):
     arrival_variation: float = 1.5
     time_variation: float = 1.5
     series_variation: float = 0.4
+    attribution: float = 1.5
     edge_values: float = 1.5
     table_trend: float = 0.6
     trend: float = 0.7

@@ -30,7 +30,7 @@ from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_ker
 MIXTURE = SERIES + 1  # Beside the grids, the source of the marginals that the mixture expects.
 
 _MAX_TARGETED_BUCKET_COUNT = 4
-_SIGNIFICANT_CHI_SQUARE, _SPIKE_CHI_SQUARE = 4, 6  # The second is beyond the first.
+SIGNIFICANT_CHI_SQUARE, _SPIKE_CHI_SQUARE = 4, 6  # The second is beyond the first.
 _FLOAT32_ERROR = 3e-7
 
 
@@ -120,19 +120,21 @@ def _compute_trend_variance(
             variance = row_variance if row_variance >= 0 else -row_variance * abs(pooled * (1 - pooled))
             noise = variance * (1 / count + 1 / counts[neighbor])
             difference = sums[bucket] / count - np.float64(sums[neighbor]) / counts[neighbor]
-            square, min_noise = max(square, difference**2 - _SIGNIFICANT_CHI_SQUARE * noise), min(min_noise, noise)
+            square, min_noise = max(square, difference**2 - SIGNIFICANT_CHI_SQUARE * noise), min(min_noise, noise)
     if square == 0:
         return 0.0
+    trend = (share * (1 - share)) ** 2 * square
     if row_variance < 0:  # No part of a bucket has more rows than the whole.
-        square = min(square, (4 * min(sums[bucket], count - sums[bucket]) / count) ** 2)
-    scale = request.constants.trend * share * (1 - share)
+        limit = (min(sums[bucket], count - sums[bucket]) / count) ** 2
+        trend, square = min(trend, limit), min(square, 16 * limit)
+    trend *= request.constants.trend**2
     if request.is_targeted and length <= _MAX_TARGETED_BUCKET_COUNT:
-        scale = max(scale, request.constants.anomaly * np.sqrt(1 - share))
+        trend = max(trend, request.constants.anomaly**2 * (1 - share) * square)
     spike = (
         _measure_spike(sums, counts, bucket, max(row_variance, 0)) if square > _SPIKE_CHI_SQUARE * min_noise else 0.0
     )
     spike_share = request.constants.spike**2 * (1 - share) * (1 if length <= _MAX_TARGETED_BUCKET_COUNT else share)
-    return count**2 * max(scale**2 * square, spike_share * min(spike, square))
+    return count**2 * max(trend, spike_share * min(spike, square))
 
 
 @compile_inline
