@@ -18,7 +18,7 @@ MAX_INLINE_COST_S = 0.025
 MAX_ORDINARY_COST_S = 0.1
 
 _MAX_SHAPE_COUNT = 4096
-_MIN_INLINE_LIMIT_S = 0.005
+_MIN_INLINE_LIMIT_S = 0.015  # Costs vary severalfold with the time range, and a restart wastes the work done.
 _MAX_COST_RATIO = 4  # Of a query on the event loop to the earlier ones of its shape.
 
 
