@@ -29,6 +29,7 @@ from draftmark.model.training.window_training import (
     WindowMerger,
     answer_request,
     combine_answers,
+    split_answer,
     train_window,
 )
 from draftmark.model.window_model import open_window_model
@@ -141,13 +142,21 @@ def test_combined_report_has_the_exact_counts_and_totals_of_all_rows(plan):
             np.testing.assert_array_equal(getattr(blocks[block_id], name), getattr(expected, name))
 
 
-@pytest.mark.parametrize(("is_combined", "rounding_ratio"), [(False, 0.1), (True, 0.1125)])
-def test_stored_deviations_give_the_variance_of_rounding(is_combined, rounding_ratio):
+@pytest.mark.parametrize(
+    ("is_combined", "partition_count", "rounding_ratio"),
+    [(False, 1, 0.1), (False, 4, 0.1), (True, 4, 0.1125), (True, 32, 0.1125)],
+)
+def test_stored_deviations_give_the_variance_of_rounding(is_combined, partition_count, rounding_ratio):
     shards = split_rows(ROWS, 5)
-    limits = msgspec.structs.replace(LIMITS, rounding_ratio=0.1, max_exact_total_bytes=0)
+    limits = msgspec.structs.replace(
+        LIMITS, rounding_ratio=0.1, max_exact_total_bytes=0, partition_count=partition_count
+    )
     merger, request = start_merger(shards, limits)
     answers = [answer_request(request, [shard], seed) for seed, shard in enumerate(shards)]
-    for answer in [combine_answers(request, answers[:4], 9), answers[4]] if is_combined else answers:
+    if is_combined:
+        partitions = zip(*(split_answer(request, answer) for answer in answers), strict=True)
+        answers = [combine_answers(request, parts, 9) for parts in partitions]
+    for answer in answers:
         merger.add_report(answer)
     model = open_window_model(merger.build_model())
     assert model.mixture.rounding_ratio == pytest.approx(rounding_ratio)

@@ -14,9 +14,10 @@ from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.compact_delta import CompactDeltaBuilder
 from draftmark.model.delta import choose_sample_rate
+from draftmark.model.training import sizing
 from draftmark.model.training.window_training import ReportRequest, SummaryRequest
 from draftmark.model.wire.wire_format import decompress_message
-from draftmark.node import model_builder, piece_collector, shard_trainer
+from draftmark.node import model_builder, piece_collector, report_partitions, shard_trainer
 from draftmark.node.shard_groups import group_sources
 from draftmark.sql.aggregation import Aggregation, And, Measure
 from tests.views.harness import TIMEOUT_S, InProcessCluster
@@ -112,18 +113,26 @@ def test_each_host_trains_one_piece_and_a_failed_group_is_retrained_by_shard(tmp
         assert all(source.rows in retried for source in failure.sources)
 
 
-@pytest.mark.parametrize("failure_count", [0, 1])
-def test_other_nodes_combine_reports_and_the_merger_replaces_a_failed_one(tmp_path, monkeypatch, failure_count):
+@pytest.mark.parametrize("failure", [None, "failed_combination", "lost_report"])
+def test_other_nodes_combine_each_partition_exactly_once(tmp_path, monkeypatch, caplog, failure):
     monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 10**12)
-    monkeypatch.setattr(piece_collector, "MAX_DIRECT_REPORT_COUNT", 2)
-    call_counter, combine_answers = itertools.count(), model_builder.combine_answers
+    monkeypatch.setattr(sizing, "MAX_DIRECT_REPORT_COUNT", 2)
+    call_counter, read_counter, stores = itertools.count(), itertools.count(), set()
+    combine_answers, read_partition = report_partitions.combine_answers, report_partitions.ReportStore.read_partition
 
     def combine_or_fail(*arguments):
-        if next(call_counter) < failure_count:
+        if next(call_counter) == 0 and failure == "failed_combination":
             raise DraftmarkError(ErrorCode.UNAVAILABLE, "injected failure")
         return combine_answers(*arguments)
 
-    monkeypatch.setattr(model_builder, "combine_answers", combine_or_fail)
+    async def read_or_lose(store, request):
+        stores.add(store)
+        if next(read_counter) == 5 and failure == "lost_report":
+            await store.release_report(request.report_id)
+        return await read_partition(store, request)
+
+    monkeypatch.setattr(report_partitions, "combine_answers", combine_or_fail)
+    monkeypatch.setattr(report_partitions.ReportStore, "read_partition", read_or_lose)
 
     async def scenario():
         async with InProcessCluster(tmp_path, node_count=8, nodes_per_host=1) as cluster:
@@ -135,7 +144,9 @@ def test_other_nodes_combine_reports_and_the_merger_replaces_a_failed_one(tmp_pa
             assert count_values(view, schema) == 60_000
 
     asyncio.run(scenario())
-    assert next(call_counter) == 2
+    assert next(call_counter) == 4 + (failure == "failed_combination")
+    assert ("combining partition" in caplog.text) == (failure is not None)
+    assert not any(store._reports for store in stores)
 
 
 def test_bulk_optimize_starts_after_its_deltas_are_trained(tmp_path, monkeypatch):

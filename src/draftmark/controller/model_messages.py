@@ -63,6 +63,7 @@ class TrainPieceRequest(msgspec.Struct, frozen=True):
     sources: tuple[RowSource, ...]  # On one host. The first is on the node that receives the request.
     queue: TrainingQueue
     message: bytes  # The request of the merger, for a summary or for a report.
+    retains_report: bool = False  # The node keeps the partitions of the report, and the output is a RetainedReport.
 
 
 class BuildModelRequest(msgspec.Struct, frozen=True):
@@ -97,13 +98,28 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
         ]
 
 
+class RetainedReport(msgspec.Struct, frozen=True):
+    report_id: str
+    sources: tuple[RowSource, ...]
+
+    @property
+    def node_id(self) -> str:
+        return self.sources[0].node_id
+
+
+class ReadPartitionRequest(msgspec.Struct, frozen=True):
+    report_id: str
+    partition: int | None  # With None, the call only checks that the node has the report.
+
+
 class CombineReportsRequest(msgspec.Struct, frozen=True):
-    """The task's output is the sum of the reports of `groups`; nothing if they have no rows."""
+    """The task's output is the sum of one partition of `reports`."""
 
     task_id: str
     output_address: str
-    job: BuildModelRequest
-    groups: list[tuple[RowSource, ...]]
+    reports: list[tuple[str, str]]  # (node_id, report_id)
+    partition: int
+    queue: TrainingQueue
     message: bytes  # The request of the merger for a report.
 
 
@@ -135,6 +151,8 @@ COUNT_ROWS = Method("count_rows_v2", CountRowsRequest, list[int])
 BUILD_DELTA = Method("build_delta_v2", DeltaRequest, bytes, "training")  # The response is empty if there are no rows.
 SEND_ROWS = Method("send_rows", SendRowsRequest, Empty, "training")
 TRAIN_PIECE = Method("train_piece_v2", TrainPieceRequest, Empty, "training")
+READ_PARTITION = Method("read_report_partition", ReadPartitionRequest, bytes, "training")
+RELEASE_REPORT = Method("release_report", str, Empty)
 COMBINE_REPORTS = Method("combine_reports", CombineReportsRequest, Empty, "training")
 BUILD_MODEL = Method("build_model_v3", BuildModelRequest, ModelRecord, "training")
 RENEW_TASK = Method("renew_task", TaskHeartbeat, Empty)

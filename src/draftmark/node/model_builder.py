@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import gc
-import secrets
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -20,7 +19,7 @@ from draftmark.controller.model_messages import (
     ShardRows,
     TrainingQueue,
 )
-from draftmark.controller.remote_tasks import OutputReceiver, write_task_result
+from draftmark.controller.remote_tasks import OutputReceiver
 from draftmark.controller.view import ModelKind, ModelRecord
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -30,8 +29,9 @@ from draftmark.model.compact_delta import MAX_CACHED_REFERENCE_COUNT, KeyReferen
 from draftmark.model.delta import choose_sample_rate, merge_deltas
 from draftmark.model.model_set import open_model
 from draftmark.model.training.sizing import choose_limits
-from draftmark.model.training.window_training import WindowMerger, combine_answers
+from draftmark.model.training.window_training import WindowMerger
 from draftmark.node.piece_collector import PieceCollector
+from draftmark.node.report_partitions import combine_partition
 from draftmark.node.shard_trainer import count_training_slots, create_delta_executors, create_training_executor
 from draftmark.replication.client import ShardClient
 from draftmark.rpc import Empty
@@ -90,18 +90,7 @@ class ModelBuilder:
         return ModelRecord(request.rows, request.kind, file, request.max_bytes, container.FORMAT_VERSION, key_sketch)
 
     async def combine_reports(self, request: CombineReportsRequest) -> Empty:
-        reports: list[bytes] = []
-
-        async def add_report(report: bytes) -> None:
-            reports.append(report)
-
-        memory_bytes = int(_MEMORY_SHARE * read_host_memory().available_bytes)
-        collector = PieceCollector(self._context, self._receiver, self._distributor.suspects, request.job, memory_bytes)
-        await collector.train_groups(request.groups, request.message, add_report)
-        if reports:
-            content = await self._compute(request.job, combine_answers, request.message, reports, secrets.randbits(63))
-            await write_task_result(self._context.rpc_client, request.output_address, request.task_id, content)
-        return Empty()
+        return await combine_partition(self._context, self._executors[request.queue], request)
 
     @contextmanager
     def _reserve_memory(self, request: BuildModelRequest, max_bytes: int) -> Iterator[tuple[int, int]]:
@@ -172,9 +161,14 @@ class ModelBuilder:
         is_settled = request.kind is ModelKind.SETTLED
         limits = choose_limits(request.schema, request.row_count, max_bytes, len(groups), is_settled)
         merger = WindowMerger(request.schema, limits)
+        collect_reports = (
+            collector.train_groups
+            if limits.partition_count == 1
+            else functools.partial(collector.collect_partitions, limits.partition_count)
+        )
         for create_request, collect_answers, add_answer in (
             (merger.request_summaries, collector.train_groups, merger.add_summary),
-            (merger.request_reports, collector.collect_reports, merger.add_report),
+            (merger.request_reports, collect_reports, merger.add_report),
         ):
             message = await self._compute(request, create_request)
             await collect_answers(groups, message, functools.partial(self._compute, request, add_answer))

@@ -10,6 +10,8 @@ from draftmark.controller.model_messages import (
     BUILD_MODEL,
     COMBINE_REPORTS,
     COUNT_ROWS,
+    READ_PARTITION,
+    RELEASE_REPORT,
     RENEW_TASK,
     SEND_ROWS,
     TRAIN_PIECE,
@@ -20,6 +22,7 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.model_builder import ModelBuilder
 from draftmark.node.replica_host import ReplicaHost
+from draftmark.node.report_partitions import ReportStore
 from draftmark.node.shard_trainer import ShardTrainer
 from draftmark.rpc import Empty
 from draftmark.storage.model_files import FileReference, ModelFileStore
@@ -43,8 +46,8 @@ def register_model_service(context: ProcessContext, host: ReplicaHost) -> FileDi
     """Return the distributor through which this node stores the files that it builds."""
     distributor = FileDistributor(context)
     files = _FileService(context, distributor)
-    tasks, receiver = TaskRegistry(), OutputReceiver()
-    trainer = ShardTrainer(context, host, receiver)
+    tasks, receiver, reports = TaskRegistry(), OutputReceiver(), ReportStore()
+    trainer = ShardTrainer(context, host, receiver, reports)
     builder = ModelBuilder(context, distributor, receiver)
     server = context.rpc_server
     server.register(READ_MODEL_CHUNK, files.read_chunk)
@@ -56,6 +59,8 @@ def register_model_service(context: ProcessContext, host: ReplicaHost) -> FileDi
     server.register(TRAIN_PIECE, lambda request: tasks.run_task(request.task_id, trainer.train_piece(request)))
     server.register(BUILD_MODEL, lambda request: tasks.run_task(request.task_id, builder.build_model(request)))
     server.register(COMBINE_REPORTS, lambda request: tasks.run_task(request.task_id, builder.combine_reports(request)))
+    server.register(READ_PARTITION, reports.read_partition)
+    server.register(RELEASE_REPORT, reports.release_report)
     server.register(RENEW_TASK, tasks.renew_task)
     server.register(WRITE_TASK_OUTPUT, receiver.accept_output)
     return distributor

@@ -1,19 +1,23 @@
 """Runs the summary and report tasks of a window on groups of shards, and collects their results."""
 
 import asyncio
+import itertools
 import logging
-import math
 import random
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
+from contextlib import AsyncExitStack, contextmanager
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
 
 from draftmark.controller.model_messages import (
     COMBINE_REPORTS,
+    RELEASE_REPORT,
     TRAIN_PIECE,
     BuildModelRequest,
     CombineReportsRequest,
+    RetainedReport,
     RowSource,
     ShardRows,
     TrainPieceRequest,
@@ -22,6 +26,7 @@ from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task
 from draftmark.controller.replica_placement import REPLICA_COUNT
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node.report_partitions import fetch_partition
 from draftmark.node.shard_groups import Group, group_sources
 from draftmark.rpc import Empty, Method
 from draftmark.storage.model_transfer import SuspectNodes, get_node_address
@@ -32,7 +37,7 @@ logger = logging.getLogger(__name__)
 RequestT = TypeVar("RequestT")
 ResultHandler = Callable[[bytes], Awaitable[None]]
 
-MAX_DIRECT_REPORT_COUNT = 16  # With more groups, other nodes combine their reports for the merger.
+_PARTITION_ATTEMPT_COUNT = 3
 _MAX_PARALLEL_GROUP_COUNT = 256
 _MAX_HELD_RESULT_COUNT = 6
 _MEMORY_BYTES_PER_RESULT = 1 << 30  # A large window's summary or report takes hundreds of megabytes.
@@ -42,6 +47,23 @@ _MIN_LARGE_WINDOW_BYTES = 50_000_000
 
 def _is_replica_failure(error: DraftmarkError) -> bool:
     return error.retryable or error.code is ErrorCode.CORRUPT_DATA
+
+
+@contextmanager
+def _log_replica_failure(activity: str) -> Iterator[None]:
+    """Suppress the errors that another node may not have."""
+    try:
+        yield
+    except DraftmarkError as error:
+        if not _is_replica_failure(error):
+            raise
+        logger.warning("%s failed: %s", activity, error)
+
+
+class _Round(NamedTuple):
+    message: bytes
+    handle_result: ResultHandler
+    retains_report: bool
 
 
 class PieceCollector:
@@ -79,59 +101,84 @@ class PieceCollector:
         controller_id = topology.controller.node_id if topology.controller else ""
         return group_sources(candidates, hosts, self._request.row_count, slot_count, controller_id)
 
-    async def train_groups(self, groups: list[Group], message: bytes, handle_result: ResultHandler) -> None:
-        tasks = (self._train_group(group, message, handle_result) for group in groups)
+    async def train_groups(
+        self, groups: list[Group], message: bytes, handle_result: ResultHandler, retains_report: bool = False
+    ) -> None:
+        training_round = _Round(message, handle_result, retains_report)
+        await self._gather_tasks((self._train_group(group, training_round) for group in groups), message)
+
+    async def collect_partitions(
+        self, partition_count: int, groups: list[Group], message: bytes, handle_result: ResultHandler
+    ) -> None:
+        """Pass on one report for each partition, which another node has added up from the reports of all `groups`.
+
+        Partitions are coded independently, so a lost report is replaced only for those that are still pending.
+        """
+        reports: list[RetainedReport] = []
+        pending = set(range(partition_count))
+
+        async def add_report(content: bytes) -> None:
+            reports.append(msgspec.msgpack.decode(content, type=RetainedReport))
+
+        async def combine_reports(partition: int, node_id: str) -> None:
+            def create_task(task_id: str) -> CombineReportsRequest:
+                ids = random.sample([(report.node_id, report.report_id) for report in reports], len(reports))
+                return CombineReportsRequest(
+                    task_id, self._context.address, ids, partition, self._request.queue, message
+                )
+
+            with _log_replica_failure(f"combining partition {partition} on {node_id}"):
+                await self._run_task(node_id, COMBINE_REPORTS, create_task, handle_result)
+                pending.remove(partition)
+
+        async def replace_if_lost(report: RetainedReport) -> None:
+            with _log_replica_failure(f"checking a report on {report.node_id}"):
+                await fetch_partition(self._context, report.node_id, report.report_id, None)
+                return
+            reports.remove(report)
+            self._suspects.add(report.node_id)
+            await self.train_groups([report.sources], message, add_report, retains_report=True)
+
+        try:
+            await self.train_groups(groups, message, add_report, retains_report=True)
+            for _ in range(_PARTITION_ATTEMPT_COUNT):
+                node_ids = itertools.cycle(self._rank_nodes({report.node_id for report in reports}))
+                await self._gather_tasks(map(combine_reports, sorted(pending), node_ids), message)
+                if not pending:
+                    return
+                await gather_or_cancel(map(replace_if_lost, list(reports)))
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no node combined the report partitions {sorted(pending)}")
+        finally:
+            for report in reports:
+                if node := self._context.topology.nodes.get(report.node_id):
+                    self._context.rpc_client.send(node.address, RELEASE_REPORT, report.report_id)
+
+    async def _gather_tasks(self, tasks: Iterable[Coroutine[Any, Any, None]], message: bytes) -> None:
         # Each running task holds a copy of the message.
         await gather_bounded(tasks, min(1 + self._memory_bytes // (8 * len(message)), _MAX_PARALLEL_GROUP_COUNT))
 
-    async def collect_reports(self, groups: list[Group], message: bytes, handle_result: ResultHandler) -> None:
-        """Like `train_groups`, but the reports that any node decodes grow only with the square root of the groups."""
-        if len(groups) <= MAX_DIRECT_REPORT_COUNT:
-            return await self.train_groups(groups, message, handle_result)
-        count = math.isqrt(len(groups) // 2)  # A combined report takes about twice as long to decode.
-        await gather_or_cancel(
-            self._combine_groups(groups[first::count], message, handle_result) for first in range(count)
-        )
-
-    async def _combine_groups(self, groups: list[Group], message: bytes, handle_result: ResultHandler) -> None:
-        """Pass on one report for all `groups`. After a failure, pass on one for each of them instead."""
+    def _rank_nodes(self, node_ids: set[str]) -> list[str]:
         controller = self._context.topology.controller
         controller_id = controller.node_id if controller else ""
-        node_id = min(
-            (group[0].node_id for group in groups),
-            key=lambda node_id: (node_id in self._suspects, node_id == controller_id, random.random()),
+        return sorted(
+            node_ids, key=lambda node_id: (node_id in self._suspects, node_id == controller_id, random.random())
         )
 
-        def create_task(task_id: str) -> CombineReportsRequest:
-            return CombineReportsRequest(task_id, self._context.address, self._request, groups, message)
-
-        try:
-            return await self._run_task(node_id, COMBINE_REPORTS, create_task, handle_result)
-        except DraftmarkError as error:
-            if not _is_replica_failure(error):
-                raise
-            logger.warning("combining %d reports on %s failed: %s", len(groups), node_id, error)
-        await self.train_groups(groups, message, handle_result)
-
-    async def _train_group(self, group: Group, message: bytes, handle_result: ResultHandler) -> None:
+    async def _train_group(self, group: Group, training_round: _Round) -> None:
         """Pass on the group's summary or report. After a failure, pass on one for each of its shards instead."""
         if len(group) > 1 and not any(source.node_id in self._suspects for source in group):
-            try:
-                return await self._train_piece(group, message, handle_result)
-            except DraftmarkError as error:
-                if not _is_replica_failure(error):
-                    raise
-                logger.warning("training %d shards on %s failed: %s", len(group), group[0].node_id, error)
-        await gather_or_cancel(self._train_shard(source.rows, message, handle_result) for source in group)
+            with _log_replica_failure(f"training {len(group)} shards on {group[0].node_id}"):
+                return await self._train_piece(group, training_round)
+        await gather_or_cancel(self._train_shard(source.rows, training_round) for source in group)
 
-    async def _train_shard(self, rows: ShardRows, message: bytes, handle_result: ResultHandler) -> None:
+    async def _train_shard(self, rows: ShardRows, training_round: _Round) -> None:
         """Run on the first replica that is alive and caught up."""
         cause = "it has no replicas"
         for round_index in range(_REPLICA_ROUND_COUNT):
             await asyncio.sleep(round_index)
             for node_id in self._list_replicas(rows.shard_id):
                 try:
-                    return await self._train_piece((RowSource(node_id, rows),), message, handle_result)
+                    return await self._train_piece((RowSource(node_id, rows),), training_round)
                 except DraftmarkError as error:
                     if not _is_replica_failure(error):
                         raise
@@ -140,9 +187,11 @@ class PieceCollector:
                     cause = error.message
         raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no replica trained shard {rows.shard_id}: {cause}")
 
-    async def _train_piece(self, group: Group, message: bytes, handle_result: ResultHandler) -> None:
+    async def _train_piece(self, group: Group, training_round: _Round) -> None:
+        (message, handle_result, retains_report), queue = training_round, self._request.queue
+
         def create_task(task_id: str) -> TrainPieceRequest:
-            return TrainPieceRequest(task_id, self._context.address, group, self._request.queue, message)
+            return TrainPieceRequest(task_id, self._context.address, group, queue, message, retains_report)
 
         await self._run_task(group[0].node_id, TRAIN_PIECE, create_task, handle_result)
 

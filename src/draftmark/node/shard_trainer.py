@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+import msgspec
 import psutil
 import pyarrow as pa
 
@@ -21,6 +22,7 @@ from draftmark.controller.model_messages import (
     SEND_ROWS,
     CountRowsRequest,
     DeltaRequest,
+    RetainedReport,
     RowSource,
     SendRowsRequest,
     ShardRows,
@@ -32,8 +34,9 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.compact_delta import CompactDeltaBuilder
 from draftmark.model.delta import build_delta
-from draftmark.model.training.window_training import answer_request
+from draftmark.model.training.window_training import answer_request, split_answer
 from draftmark.node.replica_host import ReplicaHost
+from draftmark.node.report_partitions import ReportStore
 from draftmark.node.row_pipe import RowPipe, encode_next_chunk
 from draftmark.rpc import Empty
 from draftmark.storage.host_slots import hold_slot
@@ -84,10 +87,13 @@ def _model_rows(build: Callable[[Iterator[pa.Table]], bytes], pipe: RowPipe) -> 
 
 
 class ShardTrainer:
-    def __init__(self, context: ProcessContext, host: ReplicaHost, receiver: OutputReceiver) -> None:
+    def __init__(
+        self, context: ProcessContext, host: ReplicaHost, receiver: OutputReceiver, reports: ReportStore
+    ) -> None:
         self._context = context
         self._host = host
         self._receiver = receiver
+        self._reports = reports
         self._slot_count = count_training_slots()
         # The secret makes the name in the shared temporary directory unpredictable to other users.
         config = context.node_config
@@ -138,6 +144,10 @@ class ShardTrainer:
 
             async with hold_slot(Path(f"{self._slot_prefix}-{request.queue}"), self._slot_count, _SLOT_TIMEOUT_S):
                 content, _ = await gather_or_cancel([train_rows(), read_sources()])
+        if content and request.retains_report:
+            future = self._executors[request.queue].submit(split_answer, request.message, content)
+            self._reports.add_report(request.task_id, await asyncio.wrap_future(future))
+            content = msgspec.msgpack.encode(RetainedReport(request.task_id, request.sources))
         await write_task_result(self._context.rpc_client, request.output_address, request.task_id, content)
         return Empty()
 

@@ -8,6 +8,7 @@ import numpy as np
 
 from draftmark.model.format.bins import create_time_grid
 from draftmark.model.format.model import TOTALS
+from draftmark.model.training.budget import count_grid_values
 from draftmark.model.training.density_sums import (
     DensitySums,
     add_density_rows,
@@ -46,6 +47,18 @@ class BlockLayout:
             tier_indices = np.flatnonzero(family.tiers["bucket_counts"][:, TOTALS]).tolist()
             block_ids += [(family_index, index) for index in tier_indices]
         return block_ids
+
+    def partition_blocks(self) -> dict[BlockId, int]:
+        """Return each block's partition. Partitions are ranges of blocks with similar numbers of values."""
+        structure, block_ids = self._plan.structure, self.list_block_ids()
+        value_counts = {
+            index: count_grid_values(family.tiers).sum(1) for index, family in enumerate(self._plan.families)
+        }
+        component_counts = np.array([len(tree.split_nodes) + 1 for tree in structure.trees])
+        value_counts[DENSITY_FAMILY] = component_counts * structure.layout.starts[-1]
+        sizes = np.array([value_counts[family_index][index] for family_index, index in block_ids], np.int64)
+        partitions = (sizes.cumsum() - sizes) * self._plan.partition_count // (sizes.sum() + 1)
+        return dict(zip(block_ids, partitions.tolist(), strict=True))
 
     def allocate_block(self, block_id: BlockId) -> Block:
         structure, (family_index, index) = self._plan.structure, block_id

@@ -29,7 +29,8 @@ class ReportMerger:
 
     def add_report(self, report: Report) -> None:
         with self._lock:
-            self._totals.add_report(report)
+            if not report.partition:
+                self._totals.add_report(report)
             self._has_combined_report |= report.is_combined
         for block_id, block in decode_blocks(self._plan, report):
             self._blocks.add_block(block_id, block)

@@ -65,6 +65,7 @@ class Plan:
     predictions: SlotPredictions
     rounding_ratio: float
     outlier_limits: dict[str, float]
+    partition_count: int
 
     def strip_for_hosts(self) -> "Plan":
         """Return the plan without the parts that only the merger reads."""

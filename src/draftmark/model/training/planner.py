@@ -61,7 +61,7 @@ def create_plan(
     keys = predictor.find_keys(encoding, sample.rows, predictor.reported_key_count)
     max_level = max(family.tiers["bin_levels"].max() for family in families)
     predictions = fit_predictions(encoding, sample.rows, keys, predictor.key_moments.means, max_level + 1)
-    return Plan(structure, families, predictions, limits.rounding_ratio, outlier_limits), sample
+    return Plan(structure, families, predictions, limits.rounding_ratio, outlier_limits, limits.partition_count), sample
 
 
 def _complete_encoding(encoding: Encoding, summary: Summary) -> Encoding:

@@ -1,7 +1,8 @@
 """The second message of a host: every additive parameter of its rows."""
 
+import functools
 import itertools
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -16,7 +17,7 @@ from draftmark.model.training.blocks import Block, BlockId, BlockLayout, BlockTo
 from draftmark.model.training.budget import count_grid_values
 from draftmark.model.training.outliers import remove_outliers
 from draftmark.model.training.plan import Plan
-from draftmark.model.training.range_coder import DECODE, ENCODE, create_coder, finish_encoding, start_stream
+from draftmark.model.training.range_coder import DECODE, ENCODE, Coder, create_coder, finish_encoding, start_stream
 from draftmark.model.training.row_encoding import EncodedRows, RowEncoder
 from draftmark.model.training.tier_sums import add_key_totals
 from draftmark.schema import TableSchema
@@ -39,7 +40,13 @@ class Report:
     exact_totals: list[np.ndarray]  # [family][weight, key]
     coded_blocks: list[np.ndarray]
     outliers: bytes  # A delta with every row, or empty.
+    # If set, `coded_blocks` has only this partition. Past the first, the other fields have only the counts by time.
+    partition: int | None = None
     is_combined: bool = False  # It is the sum of several hosts' reports.
+
+    @property
+    def time_counts(self) -> np.ndarray:
+        return self.statistics[-1].counts
 
 
 class ReportTotals:
@@ -54,7 +61,7 @@ class ReportTotals:
         self.exact_totals = [np.zeros((weight_count, family.exact_key_count)) for family in plan.families]
 
     def add_report(self, report: Report) -> None:
-        row_count = int(report.statistics[-1].counts.sum())
+        row_count = int(report.time_counts.sum())
         parts = [(self.column_summaries, self.row_count), (report.column_summaries, row_count)]
         self.column_summaries = merge_summaries(self._schema, parts)
         self.row_count += row_count
@@ -135,11 +142,25 @@ def report_rows(schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], see
     )
 
 
+def split_report(plan: Plan, report: Report) -> list[Report]:
+    """Return a report for each partition."""
+    coded_blocks: list[list[np.ndarray]] = [[] for _ in range(plan.partition_count)]
+    partitions = BlockLayout(plan, report.time_counts).partition_blocks().values()
+    for partition, content in zip(partitions, report.coded_blocks, strict=True):
+        coded_blocks[partition].append(content)
+    stripped = Report(report.seed, [], _create_time_statistics(report.time_counts), [], [], b"")
+    return [
+        replace(stripped if partition else report, coded_blocks=contents, partition=partition)
+        for partition, contents in enumerate(coded_blocks)
+    ]
+
+
+def _create_time_statistics(time_counts: np.ndarray) -> list[FineBins]:
+    return [FineBins(time_counts, *np.empty((4, 0)))]
+
+
 def combine_reports(schema: TableSchema, plan: Plan, reports: Sequence[Report], seed: int) -> Report:
-    """Return the sum of `reports`, none of which is combined. Only two decoded blocks are in memory at a time."""
-    totals = ReportTotals(schema, plan)
-    for report in reports:
-        totals.add_report(report)
+    """Return the sum of the hosts' `reports` of one partition. Only two decoded blocks are in memory at a time."""
 
     def sum_blocks() -> Iterator[tuple[BlockId, Block]]:
         first_blocks, *other_blocks = (decode_blocks(plan, report) for report in reports)
@@ -148,34 +169,51 @@ def combine_reports(schema: TableSchema, plan: Plan, reports: Sequence[Report], 
                 add_to_block(block, next(blocks)[1])
             yield block_id, block
 
-    coded_blocks = list(encode_blocks(_refine_rounding(plan), totals.statistics[-1].counts, sum_blocks(), seed))
+    partition, time_counts = reports[0].partition, np.sum([report.time_counts for report in reports], 0)
+    coded_blocks = list(encode_blocks(_refine_rounding(plan), time_counts, sum_blocks(), seed))
+    if partition:
+        return Report(
+            seed, [], _create_time_statistics(time_counts), [], coded_blocks, b"", partition, is_combined=True
+        )
+    totals = ReportTotals(schema, plan)
+    for report in reports:
+        totals.add_report(report)
     fields = totals.column_summaries, totals.statistics, totals.exact_totals
-    return Report(seed, *fields, coded_blocks, totals.merge_outliers(), is_combined=True)
+    return Report(seed, *fields, coded_blocks, totals.merge_outliers(), partition, is_combined=True)
 
 
 def _refine_rounding(plan: Plan) -> Plan:
     return replace(plan, rounding_ratio=plan.rounding_ratio * COMBINED_ROUNDING_SHARE)
 
 
+def _create_coders(mode: int, seed: int) -> Callable[[int], Coder]:
+    """Return a function from a partition to its coder. Only the last coder is kept."""
+    return functools.lru_cache(1)(lambda partition: create_coder(mode, seed + (partition << 64)))
+
+
 def encode_blocks(
     plan: Plan, time_counts: np.ndarray, blocks: Iterable[tuple[BlockId, Block]], seed: int
 ) -> Iterator[np.ndarray]:
     """Yield the bytes of each of `blocks`, and round its sums in place to what the merger will decode."""
-    layout, coder = BlockLayout(plan, time_counts), create_coder(ENCODE, seed)
+    layout, get_coder = BlockLayout(plan, time_counts), _create_coders(ENCODE, seed)
+    partitions = layout.partition_blocks()
     for block_id, block in blocks:
         # No value's code is as long as two float64. Only the written pages of the buffer take memory.
-        coder = start_stream(coder, np.empty(2 * count_bytes(block) + 4096, np.uint8))
+        coder = start_stream(get_coder(partitions[block_id]), np.empty(2 * count_bytes(block) + 4096, np.uint8))
         layout.exchange_block(coder, block_id, block)
         yield finish_encoding(coder)
 
 
 def decode_blocks(plan: Plan, report: Report) -> Iterator[tuple[BlockId, Block]]:
     plan = _refine_rounding(plan) if report.is_combined else plan
-    layout, coder = BlockLayout(plan, report.statistics[-1].counts), create_coder(DECODE, report.seed)
+    layout, get_coder = BlockLayout(plan, report.time_counts), _create_coders(DECODE, report.seed)
+    partitions = layout.partition_blocks()
+    block_ids = [block_id for block_id, partition in partitions.items() if report.partition in (None, partition)]
 
     def decode_block(block_id: BlockId, content: np.ndarray) -> tuple[BlockId, Block]:
-        layout.exchange_block(start_stream(coder, content), block_id, block := layout.allocate_block(block_id))
+        coder = start_stream(get_coder(partitions[block_id]), content)
+        layout.exchange_block(coder, block_id, block := layout.allocate_block(block_id))
         return block_id, block
 
     # Unlike a generator, starmap keeps no reference to the last block.
-    return itertools.starmap(decode_block, zip(layout.list_block_ids(), report.coded_blocks, strict=True))
+    return itertools.starmap(decode_block, zip(block_ids, report.coded_blocks, strict=True))

@@ -31,6 +31,11 @@ MAX_PRECISE_HOST_COUNT = 32  # Up to this many hosts, precision matters more tha
 _FINE_ROUNDING_RATIO, _COARSE_ROUNDING_RATIO = 0.01, 0.1
 _EXACT_TOTALS_TRAFFIC_SHARE = 0.003
 
+# Decoding takes about 0.4 s per megabyte of reports, so the merger does it alone only for few hosts.
+MAX_DIRECT_REPORT_COUNT = 16
+_MIN_PARTITION_COUNT, _MAX_PARTITION_COUNT = 4, 32
+_BUDGET_BYTES_PER_PARTITION = 1_500_000  # Each costs a copy of the plan, and restarts the coder.
+
 
 def compute_budget_bytes(schema: TableSchema, row_count: int, is_settled: bool) -> int:
     raw_bytes = row_count * schema.raw_row_bytes
@@ -51,6 +56,7 @@ class WindowLimits(msgspec.Struct, frozen=True):
     max_dictionary_bytes: int  # Of a text column that is not a group column.
     rounding_ratio: float  # The variance of rounding in reports, relative to that of sampling.
     max_exact_total_bytes: float  # In the report of one host.
+    partition_count: int  # Of each report. With more than one, a different node adds each partition of all reports.
 
 
 def choose_limits(
@@ -77,4 +83,12 @@ def choose_limits(
         int(max(_DICTIONARY_SHARE * budget_bytes, _MIN_DICTIONARY_LIMIT_BYTES)),
         _FINE_ROUNDING_RATIO if has_few_hosts else _COARSE_ROUNDING_RATIO,
         float("inf") if has_few_hosts else _EXACT_TOTALS_TRAFFIC_SHARE * host_bytes,
+        _count_partitions(budget_bytes, host_count),
     )
+
+
+def _count_partitions(budget_bytes: float, host_count: int) -> int:
+    if host_count <= MAX_DIRECT_REPORT_COUNT:
+        return 1
+    count = min(int(budget_bytes / _BUDGET_BYTES_PER_PARTITION), host_count // 2, _MAX_PARTITION_COUNT)
+    return max(count, _MIN_PARTITION_COUNT)

@@ -2,7 +2,8 @@
 
 1. Each host answers `WindowMerger.request_summaries()` with a summary, which goes to `add_summary`.
 2. Each host answers `request_reports()`, the plan, with a report, which goes to `add_report`. Decoding
-   the reports is most of the merger's work, so other nodes may first add some of them with `combine_answers`.
+   the reports is most of the merger's work, so hosts may instead apply `split_answer`, and other nodes
+   `combine_answers` to each partition.
 
 Both rounds must cover the same rows, but may divide them differently among the hosts.
 """
@@ -18,7 +19,7 @@ from draftmark.model.training.merger import ReportMerger
 from draftmark.model.training.outliers import choose_outlier_limits, find_outliers
 from draftmark.model.training.plan import Plan
 from draftmark.model.training.planner import create_plan
-from draftmark.model.training.reports import Report, combine_reports, report_rows
+from draftmark.model.training.reports import Report, combine_reports, report_rows, split_report
 from draftmark.model.training.sizing import WindowLimits, choose_limits, compute_budget_bytes
 from draftmark.model.training.summaries import Summary, SummaryMerger, summarize_rows
 from draftmark.model.wire.wire_format import compress_message, decompress_message
@@ -43,8 +44,15 @@ def answer_request(message: bytes, chunks: Iterable[pa.Table], seed: int) -> byt
     return compress_message(report_rows(request.schema, request.plan, chunks, seed))
 
 
+def split_answer(message: bytes, answer: bytes) -> list[bytes]:
+    """Return the partitions of a host's `answer` to `message`, which is the result of `request_reports()`."""
+    request, _ = decompress_message(message, ReportRequest, is_writable=True)
+    report, _ = decompress_message(answer, Report, is_writable=True)
+    return [compress_message(part) for part in split_report(request.plan, report)]
+
+
 def combine_answers(message: bytes, answers: Iterable[bytes], seed: int) -> bytes:
-    """Return one report for the hosts' `answers` to `message`, which is the result of `request_reports()`."""
+    """Return the sum of `answers`, which are the same partition of all hosts' answers to `message`."""
     request, _ = decompress_message(message, ReportRequest, is_writable=True)
     reports = [decompress_message(answer, Report, is_writable=True)[0] for answer in answers]
     return compress_message(combine_reports(request.schema, request.plan, reports, seed))

@@ -1,0 +1,60 @@
+"""Keeps the partitions of this node's reports, and adds one partition of all nodes' reports for a merger."""
+
+import asyncio
+import secrets
+from concurrent.futures import Executor
+
+from draftmark.controller.model_messages import (
+    READ_PARTITION,
+    CombineReportsRequest,
+    ReadPartitionRequest,
+)
+from draftmark.controller.remote_tasks import write_task_result
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.training.window_training import combine_answers
+from draftmark.rpc import Empty
+from draftmark.storage.model_transfer import get_node_address
+from draftmark.tasks import gather_bounded
+
+_MAX_RETENTION_S = 3600.0  # Of a report whose merger has failed to release it.
+_READ_TIMEOUT_S, _CHECK_TIMEOUT_S = 30.0, 5.0
+_MAX_PARALLEL_READ_COUNT = 16
+
+
+class ReportStore:
+    def __init__(self) -> None:
+        self._reports: dict[str, tuple[list[bytes], asyncio.TimerHandle]] = {}
+
+    def add_report(self, report_id: str, partitions: list[bytes]) -> None:
+        timer = asyncio.get_running_loop().call_later(_MAX_RETENTION_S, self._reports.pop, report_id)
+        self._reports[report_id] = partitions, timer
+
+    async def read_partition(self, request: ReadPartitionRequest) -> bytes:
+        if request.report_id not in self._reports:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"this node does not have report {request.report_id}")
+        return b"" if request.partition is None else self._reports[request.report_id][0][request.partition]
+
+    async def release_report(self, report_id: str) -> Empty:
+        if report_id in self._reports:
+            self._reports.pop(report_id)[1].cancel()
+        return Empty()
+
+
+async def fetch_partition(context: ProcessContext, node_id: str, report_id: str, partition: int | None) -> bytes:
+    request = ReadPartitionRequest(report_id, partition)
+    timeout_s = _CHECK_TIMEOUT_S if partition is None else _READ_TIMEOUT_S
+    return await context.rpc_client.call(get_node_address(context, node_id), READ_PARTITION, request, timeout_s)
+
+
+async def combine_partition(context: ProcessContext, executor: Executor, request: CombineReportsRequest) -> Empty:
+    answers: list[bytes] = []
+
+    async def fetch_answer(node_id: str, report_id: str) -> None:
+        answers.append(await fetch_partition(context, node_id, report_id, request.partition))
+
+    await gather_bounded((fetch_answer(*report) for report in request.reports), _MAX_PARALLEL_READ_COUNT)
+    future = executor.submit(combine_answers, request.message, answers, secrets.randbits(63))
+    content = await asyncio.wrap_future(future)
+    await write_task_result(context.rpc_client, request.output_address, request.task_id, content)
+    return Empty()
