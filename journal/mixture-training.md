@@ -75,6 +75,21 @@ We chose 2.3%, with shares of 8% and 14%, and a ratio of 0.1 on many hosts. At 3
 would exceed 5% of the raw bytes. Two guesses were wrong: coarser rounding saves little, since half of a report is lossless
 counts; and a sample four times as large gains only 3 points.
 
+## The schedule on few hosts
+
+On the basic mix, a window of 20M or 40M rows added 2.6 ms to a query, and a delta of 4M rows 1 ms. A window of leaves had
+added 0.3 ms. Preparing a new model took a gateway 24 to 33 ms and decoding it 19 to 67 ms, which matters little. With those
+costs, `experiments/training_schedule.py` gives for five minutes at 2M rows/s on one host:
+
+| First level | Growth | Windows | Deltas | Query ms: mean, most | Trainings per row |
+|---|---|---|---|---|---|
+| 10 s, as for leaves | 6.5 | 6.7 | 5.2 | 22.7, 36 | 1.9 |
+| 14 s | 6.5 | 5.5 | 6.2 | 20.5, 33 | 2.0 |
+| 10 s | 3.5 | 5.1 | 5.4 | 18.6, 30 | 3.3 |
+| **14 s** | **3.5** | 4.1 | 6.4 | 17.0, 26 | 2.7 |
+| 14 s | 2.5 | 3.8 | 6.3 | 16.3, 26 | 3.4 |
+| 20 s | 3.5 | 3.6 | 10.1 | 19.3, 31 | 2.5 |
+
 ## 500 hosts
 
 With 1B rows on 500 hosts, a model of 300 MB took 13.9% of the raw bytes: sums 6.1, counts 4.2, densities 1.7, the plan 1.3

@@ -102,8 +102,8 @@ def test_steady_ingest_keeps_few_models_and_retrains_each_row_a_few_times():
     total_row_count = table.count_rows(Cut(0), table.cut)
     assert table.processed_rows[JobKind.COALESCE] == 0
     assert 0.99 < table.processed_rows[JobKind.FIRST_LEVEL] / total_row_count <= 1
-    assert table.processed_rows[JobKind.MERGE] / total_row_count < 2.5
-    assert table.max_delta_count <= 8 and table.max_window_count <= 16
+    assert table.processed_rows[JobKind.MERGE] / total_row_count < 3.5
+    assert table.max_delta_count <= 8 and table.max_window_count <= 9
 
 
 def test_deltas_are_coalesced_while_training_is_unavailable():

@@ -10,6 +10,9 @@ from typing import NamedTuple
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, join_ranges
 
 FIRST_LEVEL_INTERVAL_US = 10_000_000
+# A window costs a query as much as 10M rows in deltas, so a fast table collects its deltas for longer.
+FAST_FIRST_LEVEL_INTERVAL_US = 14_000_000
+MIN_FAST_ROW_COUNT = 5_000_000
 # Every host's messages have a fixed size per window, so on many hosts the first level waits for rows, up to a limit.
 FIRST_LEVEL_ROWS_PER_HOST = 250_000
 MAX_FIRST_LEVEL_US_PER_HOST = 250_000
@@ -22,6 +25,7 @@ MAX_WINDOW_COUNT = 16  # Windows that can no longer merge because of the retenti
 # A merge's growth is its rows over those of its largest input. The required growth falls with that input's size: a
 # large window costs a query more, and per row it costs the gateways less to replace (journal/training-schedule.md).
 MAX_MERGE_GROWTH = 6.5
+FEW_HOSTS_MERGE_GROWTH = 3.5  # The maximum up to GROWTH_REFERENCE_HOST_COUNT.
 MIN_MERGE_GROWTH = 2.5
 GROWTH_REFERENCE_ROW_COUNT = 20_000_000
 GROWTH_REFERENCE_HOST_COUNT = 40  # With more hosts, a level costs more traffic, so the growth stays high for longer.
@@ -87,9 +91,10 @@ class _Merge(NamedTuple):
 
     def compute_readiness(self, host_count: int) -> float:
         """Return the growth over the required growth."""
-        reference_row_count = GROWTH_REFERENCE_ROW_COUNT * max(host_count / GROWTH_REFERENCE_HOST_COUNT, 1) ** 2
-        required_growth = MAX_MERGE_GROWTH * (reference_row_count / self.largest_row_count) ** GROWTH_EXPONENT
-        return self.growth / min(max(required_growth, MIN_MERGE_GROWTH), MAX_MERGE_GROWTH)
+        host_ratio = max(host_count / GROWTH_REFERENCE_HOST_COUNT, 1)
+        max_growth = min(FEW_HOSTS_MERGE_GROWTH * host_ratio, MAX_MERGE_GROWTH)
+        size_ratio = min(GROWTH_REFERENCE_ROW_COUNT * host_ratio**2 / self.largest_row_count, 1)
+        return self.growth / max(max_growth * size_ratio**GROWTH_EXPONENT, MIN_MERGE_GROWTH)
 
     @property
     def is_balanced(self) -> bool:
@@ -156,6 +161,8 @@ class TrainingPolicy:
             for group in self._split_run(run, JobKind.FIRST_LEVEL):
                 is_full = _count_rows(group) >= FIRST_LEVEL_ROWS_PER_HOST * self.host_count
                 delay_us = max(FIRST_LEVEL_INTERVAL_US, 0 if is_full else MAX_FIRST_LEVEL_US_PER_HOST * self.host_count)
+                if _count_rows(group) >= MIN_FAST_ROW_COUNT:
+                    delay_us = max(delay_us, FAST_FIRST_LEVEL_INTERVAL_US)
                 # The start of a coalesced delta, unlike its end, keeps the age of its oldest rows.
                 is_due = self.cut.tick - group[0].rows.start.tick >= delay_us
                 is_final = group[-1] is not self.models[-1]
