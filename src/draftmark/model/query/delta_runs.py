@@ -12,7 +12,7 @@ from draftmark.model.jit import compile_hot_kernel
 from draftmark.model.key_tables import KeyTable
 from draftmark.model.point_model import PointModel
 from draftmark.model.query.point_scan import FIELD_COUNT, TOTAL, PointSource, add_weight
-from draftmark.model.weights import WeightSet, evaluate_weight
+from draftmark.model.weights import ZERO_WEIGHT, WeightSet, evaluate_weight
 
 _MAX_KEY_SUM_COUNT = 2_000_000  # Of weights times keys. Past it, queries sum the points of the keys that they select.
 
@@ -31,6 +31,8 @@ class KeySums:
 
 # By the first model of their run. Most ticks only append a delta to it.
 _latest_key_sums: weakref.WeakKeyDictionary[PointModel, KeySums] = weakref.WeakKeyDictionary()
+# Training replaces the first deltas of a run, after which every gateway process adds up the others again.
+_model_key_sums: weakref.WeakKeyDictionary[PointModel, np.ndarray] = weakref.WeakKeyDictionary()
 
 
 @compile_hot_kernel
@@ -42,6 +44,29 @@ def _sum_by_key(source: PointSource, keys: np.ndarray, weight_table: np.ndarray,
             add_weight(
                 target, evaluate_weight(kind, values[point]), multiplicity, multiplicity * (multiplicity - 1), 0.0
             )
+
+
+@compile_hot_kernel
+def _add_model_sums(
+    model_sums: np.ndarray, weight_indices: np.ndarray, first_key: int, keys: np.ndarray, sums: np.ndarray
+) -> None:
+    for weight, index in enumerate(weight_indices):
+        for position in range(0 if index == ZERO_WEIGHT else len(keys)):
+            source, target = model_sums[index, first_key + position], sums[weight, np.uint32(keys[position])]
+            for field in range(FIELD_COUNT):
+                target[field] += source[field]
+
+
+def _sum_model_keys(model: PointModel, source: PointSource) -> np.ndarray:
+    """Return [weight, key, field] in the order of `model.totals`. It is cached unless it is larger than the model."""
+    if (sums := _model_key_sums.get(model)) is None:
+        sums = np.zeros((*model.totals.shape, FIELD_COUNT))
+        for point_keys in (np.zeros(len(model.multiplicities)), *model.point_keys[: len(model.schema.group_columns)]):
+            _sum_by_key(source, point_keys.astype(np.int32), model.weights.table, sums)
+        sums[:, :, TOTAL] = model.totals
+        if sums.nbytes <= model.size_bytes:
+            _model_key_sums[model] = sums
+    return sums
 
 
 def _unite_code_maps(code_maps: Sequence[CodeMap]) -> CodeMap:
@@ -108,26 +133,20 @@ class DeltaRun:
         )
         return known if is_usable else None
 
-    @np.errstate(over="ignore")  # Queries refuse the totals that can overflow.
     def _sum_keys(self, sizes: list[int], known: KeySums | None) -> None:
-        for family, (size, name) in enumerate(zip(sizes, ("", *self.schema.group_columns), strict=True)):
-            sums = np.zeros((len(self.weights), size, FIELD_COUNT))
-            if known:
-                sums[:, : known.sums[family].shape[1]] = known.sums[family]
-            for member in self.members[len(known.models) if known else 0 :]:
-                model, keys = member.model, np.zeros(1, np.int32)
-                (start, stop), point_keys = (
-                    model.keys.family_starts[family : family + 2],
-                    np.zeros(len(model.multiplicities), np.int32),
-                )
-                if family:
-                    keys = self.code_maps[name].find_indices(member.code_maps[name].codes)
-                    point_keys = keys.take(model.point_keys[family - 1] - start)
-                _sum_by_key(member.source, point_keys, self.weights.table, sums)
-                sums[:, keys, TOTAL] += model.weights.select_rows(model.totals[:, start:stop], self.weights.weights)
-            self.key_sums.append(sums)
-            self.key_tables.append(
-                KeyTable({name: np.arange(size, dtype=np.int32)} if family else {}, sums[0, :, TOTAL])
-            )
+        names = self.schema.group_columns
+        self.key_sums = [np.zeros((len(self.weights), size, FIELD_COUNT)) for size in sizes]
+        for sums, known_sums in zip(self.key_sums, known.sums if known else (), strict=False):
+            sums[:, : known_sums.shape[1]] = known_sums
+        for member in self.members[len(known.models) if known else 0 :]:
+            model, model_sums = member.model, _sum_model_keys(member.model, member.source)
+            weight_indices = model.weights.find_indices(self.weights.weights)
+            all_keys = [self.code_maps[name].find_indices(member.code_maps[name].codes) for name in names]
+            for family, keys in enumerate([np.zeros(1, np.int32), *all_keys]):
+                first_key = int(model.keys.family_starts[family])
+                _add_model_sums(model_sums, weight_indices, first_key, keys, self.key_sums[family])
+        for name, sums in zip((None, *names), self.key_sums, strict=True):
+            key_codes = {} if name is None else {name: np.arange(sums.shape[1], dtype=np.int32)}
+            self.key_tables.append(KeyTable(key_codes, sums[0, :, TOTAL]))
         references = tuple(weakref.ref(member.model) for member in self.members)
         _latest_key_sums[self.members[0].model] = KeySums(references, self.weights, self.code_maps, self.key_sums)
