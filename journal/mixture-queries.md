@@ -66,6 +66,8 @@ Single runs under varying load, so differences under 20% mean nothing.
 | Deltas as one run: the point scans' and totals' ms per standard query | 2.0 | 0.7 |
 | Registers for a single group, 568,000 points, ms (leaves: 3.3) | 7.5 | 3.4 |
 | The index on combinations: one carrier by lane on those deltas, against the leaves' code, ms | 32 | 2.3 |
+| Each delta keeps its sums by key: preparing a view of 27 deltas after a new window, ms | 687 | 105 |
+| Deltas that are planned singly read those sums. Their second scan was 8% of a live gateway's CPU, with that of combinations. | | Not measured |
 | Text as a lookup instead of ranges: by status, likewise | 15 | 5.2 |
 
 ## Failures and wrong guesses

@@ -108,6 +108,11 @@ class DeltaPlan:
         return names if family > len(names) else names[max(family - 1, 0) : family]
 
     @property
+    def has_key_sums(self) -> bool:
+        """Whether the run, or each of its members, has the sums of all points for the keys of `family`."""
+        return len(self.key_columns) < 2 and (bool(self.run.key_sums) or self.run.has_member_sums)
+
+    @property
     def filters_only_keys(self) -> bool:
         """Whether the keys of `family` decide every condition and grouping other than those on time."""
         restriction = self.restriction

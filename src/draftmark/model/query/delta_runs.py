@@ -15,6 +15,7 @@ from draftmark.model.query.point_scan import FIELD_COUNT, TOTAL, PointSource, ad
 from draftmark.model.weights import ZERO_WEIGHT, WeightSet, evaluate_weight
 
 _MAX_KEY_SUM_COUNT = 2_000_000  # Of weights times keys. Past it, queries sum the points of the keys that they select.
+_MAX_MODEL_SHARE = 0.125  # Of that count, for the sums that each delta keeps: 8 MB.
 
 CodeMaps = dict[str, CodeMap]
 
@@ -57,14 +58,18 @@ def _add_model_sums(
                 target[field] += source[field]
 
 
+def _keeps_key_sums(model: PointModel) -> bool:
+    return not model.is_exact and model.totals.size <= _MAX_KEY_SUM_COUNT * _MAX_MODEL_SHARE
+
+
 def _sum_model_keys(model: PointModel, source: PointSource) -> np.ndarray:
-    """Return [weight, key, field] in the order of `model.totals`. It is cached unless it is larger than the model."""
+    """Return [weight, key, field] in the order of `model.totals`."""
     if (sums := _model_key_sums.get(model)) is None:
         sums = np.zeros((*model.totals.shape, FIELD_COUNT))
         for point_keys in (np.zeros(len(model.multiplicities)), *model.point_keys[: len(model.schema.group_columns)]):
             _sum_by_key(source, point_keys.astype(np.int32), model.weights.table, sums)
         sums[:, :, TOTAL] = model.totals
-        if sums.nbytes <= model.size_bytes:
+        if _keeps_key_sums(model):
             _model_key_sums[model] = sums
     return sums
 
@@ -91,6 +96,7 @@ class RunMember:
             offset += len(code_map.codes)
         shared_codes = np.concatenate([np.zeros(0, np.int32), *(each.codes for each in code_maps.values())])
         self.source = PointSource(model.values, model.point_keys, model.multiplicities, shared_codes, lookups)
+        self.key_sums = _sum_model_keys(model, self.source) if _keeps_key_sums(model) else None
 
 
 class DeltaRun:
@@ -110,6 +116,7 @@ class DeltaRun:
         ]
         self.max_contributions: list[float] = np.max(contributions, 0).tolist()  # [weight]: of one point.
         self.truncated_columns = frozenset().union(*(member.model.truncated_columns for member in members))
+        self.has_member_sums = all(member.key_sums is not None for member in members)
         self.has_combinations = all(len(member.model.combination_counts) for member in members)
         self.has_key_totals = not any(np.isnan(member.model.totals[-1, -1]) for member in members)
         known = self._find_key_sums() if sums_keys else None

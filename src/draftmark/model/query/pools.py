@@ -8,8 +8,8 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.key_tables import KeyTable
-from draftmark.model.point_model import PointModel
 from draftmark.model.query.delta_plans import DeltaPlan
+from draftmark.model.query.delta_runs import RunMember
 from draftmark.model.query.group_ids import IdTable, build_id_table
 from draftmark.model.query.grouping import check_group_count
 from draftmark.model.query.operands import Operand
@@ -108,7 +108,7 @@ class SamplePool:
 
 class _KeySelection(NamedTuple):
     plan: DeltaPlan
-    model: PointModel | None  # None for the summed keys of the whole run.
+    member: RunMember | None  # None for the summed keys of the whole run.
     table: KeyTable
     keys: np.ndarray
     ids: np.ndarray
@@ -121,8 +121,7 @@ def _select_keys(plan: DeltaPlan) -> list[_KeySelection]:
         return [_KeySelection(plan, None, table, *restriction.select_keys(table))]
     pairs = [(member, member.model.key_tables[plan.family]) for member in run.members]
     return [
-        _KeySelection(plan, member.model, table, *restriction.select_keys(table, member.code_maps))
-        for member, table in pairs
+        _KeySelection(plan, member, table, *restriction.select_keys(table, member.code_maps)) for member, table in pairs
     ]
 
 
@@ -162,20 +161,24 @@ class DeltaPool(SamplePool):
         sums, weights = _allocate_sums(self._strata, 1, len(kinds)), self._list_weights(operand, kinds.tolist())
         strata = sums[:-1].reshape(-1, len(kinds), FIELD_COUNT)
         for plan in self._plans:
-            if needs_points and plan.family >= len(plan.run.key_tables):
+            if needs_points and not plan.has_key_sums:
                 plan.sum_key_points(self._strata, operand, kinds, sums)
                 strata[:, :, TOTAL] = 0
-        for (plan, model, table, keys, _), indices in zip(self._selections, self._key_strata, strict=True):
-            for slot, weight in enumerate((model or plan.run).weights.find_indices(weights).tolist()):
+        for (plan, member, table, keys, _), indices in zip(self._selections, self._key_strata, strict=True):
+            for slot, weight in enumerate(
+                (member.model if member else plan.run).weights.find_indices(weights).tolist()
+            ):
                 scale = 1 / operand.unit if weights[slot][1] >= POSITIVE else 1.0
                 if weight == ZERO_WEIGHT or (weight and len(table.key_codes) > 1):
                     continue
-                if model is None:
+                if member is None:
                     add_key_sums(plan.run.key_sums[plan.family][weight], keys, indices, scale, slot, strata)
+                    continue
+                first_key = member.model.keys.family_starts[plan.family]
+                if plan.has_key_sums and member.key_sums is not None:
+                    add_key_sums(member.key_sums[weight, first_key:], keys, indices, scale, slot, strata)
                 else:
-                    totals = (
-                        model.totals[weight, model.keys.family_starts[plan.family] :] if weight else table.row_counts
-                    )
+                    totals = member.model.totals[weight, first_key:] if weight else table.row_counts
                     add_totals(totals, keys, indices, scale, slot, strata)
         return strata
 
