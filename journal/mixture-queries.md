@@ -85,3 +85,5 @@ Single runs under varying load, so differences under 20% mean nothing.
 - **Pruning can keep intervals unchanged.** Groups share evidence, and the first 48 keys are always calibrated, so the test
   now requires the same contenders and overlapping intervals.
 - **`@` is a cheap dot product.** Past 10,000 items it starts BLAS threads: a test file took 200 s instead of 10.
+- **A sum's positive and negative parts are independent.** Not as ratios to one count: up to half of the variance was
+  missing.

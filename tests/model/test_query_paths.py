@@ -94,6 +94,20 @@ def test_a_few_late_rows_in_deltas_widen_most_groups_little():
     assert np.median(table.model_set.estimate_groups(aggregation, 0.95).measures[0].high) < 20  # The rows of one point.
 
 
+def test_signed_sums_of_combinations_cover():
+    """Both signs are estimated as ratios to one count, so their errors add. The widening removes the margins."""
+    random = np.random.default_rng(1)
+    keys = {"site": random.integers(0, 200, ROW_COUNT), "kind": random.integers(0, 2, ROW_COUNT)}
+    table = ModelledTable(
+        "deltas", keys | {"x": random.choice([-1, 1], ROW_COUNT) * random.uniform(9, 11, ROW_COUNT)}, *keys
+    )
+    model_set = ModelSet(table.schema, [sample_model(table.schema, table.rows, 0.5)])
+    misses, cell_count = list_misses(
+        model_set, table.rows, table.plan_query("SELECT SUM(x) FROM events GROUP BY site, kind"), widening=0.6
+    )
+    assert len(misses) < 0.05 * cell_count
+
+
 def test_points_answer_filters_on_text_that_deltas_list_in_part():
     table = ModelledTable("deltas", {"sku": encode_text(draw_zipf(np.random.default_rng(1), 100_000, ROW_COUNT))})
     assert all(model.truncated_columns for model in table.model_set.models)

@@ -153,6 +153,15 @@ def _compute_covariance(pool: Pool, cell: _Cell, valid: _Ratio, part: _Ratio, ki
 
 
 @compile_helper
+def _compute_sign_covariance(pool: Pool, cell: _Cell, plus: _Ratio, minus: _Ratio) -> float:
+    """Return the covariance of a sum's two parts. With totals of their own, they rest on different points."""
+    if plus.scale * minus.scale == 0 or pool.kinds[POSITIVE].has_totals:
+        return 0.0
+    covariance = plus.share * (minus.share * cell.stratum[0, SQUARES] - cell.sums[pool.kinds[NEGATIVE].slot, PRODUCTS])
+    return (covariance - minus.share * cell.sums[pool.kinds[POSITIVE].slot, PRODUCTS]) * plus.scale * minus.scale
+
+
+@compile_helper
 def _add_cell(pool: Pool, cell: _Cell, counts_values: bool, group: Record) -> None:
     kinds = pool.kinds
     count = _estimate_ratio(pool, cell, kinds[NOT_NULL if counts_values else ONE])
@@ -165,6 +174,7 @@ def _add_cell(pool: Pool, cell: _Cell, counts_values: bool, group: Record) -> No
     covariance = _compute_covariance(pool, cell, valid, plus, kinds[POSITIVE])
     covariance -= _compute_covariance(pool, cell, valid, minus, kinds[NEGATIVE])
     variance, extra = plus.variance + minus.variance, plus.extra_variance + minus.extra_variance
+    variance = max(variance - 2 * _compute_sign_covariance(pool, cell, plus, minus), 0.0)
     residual_variance = max(variance - 2 * mean * covariance + mean**2 * valid.variance, 0.0)
     variances = (
         _VARIANCE_MARGIN * (count.variance + count.extra_variance),
