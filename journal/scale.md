@@ -1,10 +1,83 @@
-# 1,000 nodes
+# Runs on many machines
+
+## 50 separate servers, with mixtures
+
+The plan was a rehearsal on 50 machines and then a run on 500. The rehearsal failed, and its fixes took the remaining
+time, so **the run on 500 machines was not made**.
+
+Each node had a virtual machine of one core and 4 GB, and so ten times the rows per second of one of 500. The machines
+differed in speed by a factor of two, and lost up to 20% of their time to the hypervisor. The table was `freight` under
+`'arrival'`. The load was 2M rows/s in batches of 4,000 and 400 queries/s on 64 gateway cores. Two `exact` queries were
+always running, to score answers. Each run was made once.
+
+| | First run | Second | Third |
+|---|---|---|---|
+| Code | 5821c3b | Combined reports, divided backlog | Priority of first-level jobs, warm-up |
+| Nodes; seed | 50; 8101 | 49; 8102 | 48; 8103 |
+| Backfill; load | 400M rows at 4.9M/s; 330 s | 400M at 4.3M/s; 300 s | 40M; 200 s |
+| Injected faults | Pause, cut links, controller, destroyed machine | The same | None |
+| First-level job of 40M to 56M rows in the backfill, s | 47 to 68 | 17 to 45 | |
+| ... of 20M rows under the load, s | 29 to 59 | 26 to 98 | 11 to 26 |
+| Merges and `OPTIMIZE TABLE` that finished | None | None | None, after 3.5 minutes |
+| Most live deltas; windows | 149; 10 | 75; 22 | 27; 16 |
+| Queries; refused | 131,881; 1,946 | 114,386; 524 | 78,703; 0 |
+| p50 / p99, ms | 88 / refused | 55 / 1,868 | 34 / 213 |
+| Gateway CPU per query, ms | 100 | 76 | 42 |
+| Longest time from acknowledged to visible, s | 7.3 | 8.2 | 14.1 |
+| Largest node process, GB | 2.3 | 2.8 | 2.5 |
+| Coverage per query of cells with 100,000+ rows: standard; ad hoc | 94.9; 94.4% | 99.5; 99.1% | 98.9; 98.8% |
+| Broken promises, by the checker | 0 | 0 | 0 |
+
+After the third run, with 20 windows, 800 queries/s had a p99 of 1,201 ms. At 1,200/s, 58% were refused, and the
+gateways received eight times as many bytes, probably because each process downloads a model by itself once the shared
+cache seems slow.
+
+### Failures and fixes
+
+**The merger decoded every report.** That took 0.2 s for a report of 0.7 MB on a fast machine, and most of a job's time:
+the merger's threads used about 30 s for a window of 50M rows, while most nodes idled. A window of 94M rows took 200 s.
+The wrong guess was numba's reference counting: without it, the decoder was no faster.
+
+| Option | Reports that the critical path decodes, of 48 | Result |
+|---|---|---|
+| The merger alone | 48 | First run |
+| √(reports / 2) nodes each add whole reports, and encode the sum again | About 19 | Second and third runs. One slow node still needed over two minutes for its 12 reports of a settled window. |
+| A tree with a fan-in of 4 | About 17 | Not built |
+| Up to 32 nodes each add one range of blocks from all reports | About 4 | Kept. Restarting the coder costs 0.6% more bytes with 4 partitions, and 2.5% with 16. |
+
+Hosts keep their reports until the job ends, so a failed partition is repeated elsewhere, and a lost report is trained
+again on other replicas. Sending the sums uncoded would cost about as much as 50 reports, so they are rounded a second
+time, with an eighth of the variance, which the model stores.
+
+**A backlog grew without limit.** A new controller discards the running jobs, and put each run of deltas into one job. Four
+such jobs held all slots for three minutes, so the next was larger still. Jobs now have at most 60M rows, and the slots
+grow with the hosts.
+
+**Scans starved training.** A job waits for its slowest host, and back-to-back `exact` queries keep exactly that host
+busy. Their threads had niceness 5, and training had 10. On hosts of under six cores, first-level jobs now have 2 and
+merges 4.
+
+**An error repeated in 19 windows was treated as independent.** In the second run, `SUM(distance_km) GROUP BY lane` had
+about 280 gross misses among cells with 10,000+ rows, such as an average of 2,441 ± 200 for a true 3,035. On many hosts,
+a small window has no sums for most lanes, and gives them the table's mean. That error now counts as a bias. A test with
+25 windows covered 67% before. The coverage check passed in that run, since it weights all queries equally.
+
+**Gateways stalled.** Two kernels were missing from the warm-up, and were compiled by the first queries. Whenever a window
+replaced deltas, every gateway process also summed the points of all remaining ones again: 687 ms for 27 deltas, and
+105 ms with a cache. At 75 deltas, queries were refused because the models were loading.
+
+**The coverage check was wrong.** It first reported 10 of 15 classes as uncovered, because it ignored the weights of the
+sampled cells. It now uses the suite's significance test, from 10 queries on; that was chosen after the first run. With
+weights, five classes of that run had 92.4 to 94.0% per query, which was not significant. Half of its rows were in deltas,
+whose intervals were widened before the second run.
+
+## 1,000 nodes, with version 0.2.0
 
 There were two series of runs. The second used `experiments/scale/`; the first is at the end of this file.
 
-## Second series
+### Second series
 
-### Setup
+#### Setup
 
 Virtual machines with 4 GB a core (AMD EPYC, family 26 where checked; kernels compiled for AVX2). 40 hosts of 8 cores ran
 the nodes, 3 ran etcd and 4 ran ingest gateways; query gateways and clients had their own. Every connection used TLS,
@@ -14,7 +87,7 @@ The driver follows the first one, with three stricter points. The time ranges of
 "recent" queries hit the newest and most numerous models; in the exploratory run they did not yet. Watermark order is
 checked across all client hosts. `exact` is checked against the generator by carrier, not only by its row count.
 
-### Control plane fixes
+#### Control plane fixes
 
 | Problem | Change | Result |
 |---|---|---|
@@ -29,7 +102,7 @@ Two other designs for the watch were rejected by arithmetic. Closing the watch d
 events, but costs a TLS handshake per node each time and is still quadratic. Relaying through a sibling node would delay
 every failover in which that sibling is the one that failed.
 
-### Idle cost: both goals missed
+#### Idle cost: both goals missed
 
 | 25 nodes on one busy host, with TLS | CPU of a core | Proportional set size | Private |
 |---|---|---|---|
@@ -45,7 +118,7 @@ The wrong guess was that forked nodes dirty shared pages by allocating into free
 the cause is more likely reference counts, which Python 3.11 writes on every use of a module's objects. The remaining CPU
 is about ten wake-ups a second for replication timers and heartbeats; fewer would slow failovers.
 
-### Exploratory run
+#### Exploratory run
 
 1,000 nodes at commit f33ebf0, seed 7201, with 30 query gateways on 40 cores.
 
@@ -63,7 +136,7 @@ is about ten wake-ups a second for replication timers and heartbeats; fewer woul
   Commit 5e60b64 gives small keys a larger piece allowance.
 - The history of 204,102 answers broke no promise.
 
-### Cluster size
+#### Cluster size
 
 Commit f7b3960, seed 7202, on the same 40 hosts, with 60 query gateways on 40 cores. Each cluster loaded and settled 200M
 rows, then took 2M rows/s and 400 queries/s for 100 s. No query failed and no promise was broken. Node CPU includes one
@@ -85,10 +158,10 @@ the samples. Every process opens each delta, builds its own strata and holds its
 processes at 7 queries/s each pay mostly fixed costs. `'arrival'` has the lowest p99 because no drill-down was refined.
 Its nodes send more, probably because every shard returns every lane to the exact queries.
 
-### Final run
+#### Final run
 
-1,000 nodes at commit 37694de, seed 7203, with 48 query gateways on 48 cores. [docs/benchmarks.md](../docs/benchmarks.md#1000-nodes)
-has the tables. It was run once, and met every required figure that it measures.
+1,000 nodes at commit 37694de, seed 7203, with 48 query gateways on 48 cores.
+It was run once, and met every required figure that it measures.
 
 | | First series | Exploratory run | Final run |
 |---|---|---|---|
@@ -115,7 +188,60 @@ The cut-off controller was replaced after 6 s, resigned after 11 s and logged no
 during the step at 800 queries/s, and served about 25 s after their launch. The 2,400/s run with a paused host was added after
 the ramp, at the highest rate that had passed; p99 was 248 ms during the pause.
 
-### Open
+##### Fifteen minutes with faults
+
+The load is 2M rows/s and 400 queries/s on 48 gateway cores, with one `exact` query always running beside it.
+
+| Phase | Queries | Failed | p50 / p99, ms | Gateway CPU per query, ms | Acknowledged to visible, p99 |
+|---|---|---|---|---|---|
+| **All, 3.2 to 5.1 billion rows** | 360,002 | 0 | 29 / **204** | 32 | 12.4 s |
+| Before any fault | 45,667 | 0 | 27 / 195 | 33 | 3.8 s |
+| A host is paused for 60 s | 24,147 | 0 | 26 / 176 | 26 | 4.0 s |
+| The controller's host is cut off for 60 s | 24,150 | 0 | 26 / 188 | 29 | 15.8 s |
+| The 60 s after a host is destroyed | 23,875 | 0 | 27 / 185 | 29 | 4.4 s |
+| `OPTIMIZE TABLE` retrains 4.1 billion rows in 323 s | 129,316 | 0 | 30 / 206 | 36 | 4.9 s |
+| The last 159 s | 63,497 | 0 | 31 / 221 | 33 | 4.5 s |
+
+The change of controller stopped the watermark for 20 s, and the slowest row was visible after 21.6 s. The destroyed
+host's 75 replicas were rebuilt in 30 s, after the 300 s delay. A gateway host received model bytes worth 2.5% of the
+ingested bytes. The nodes used 155 cores, the exact queries and retraining included.
+
+Another 558 queries of the same mix were scored against `exact` at their watermarks, at confidence 0.95. No group was
+missing, and the lowest coverage of a class was 99.95%.
+
+| Matching rows | Cells | Covered | Within 2% | Median error | Median half-width |
+|---|---|---|---|---|---|
+| Under 100 | 101,766 | 100.00% | 18.5% | 19% | 1,223% |
+| 100 to 10,000 | 1,187,639 | 100.00% | 45.5% | 2.5% | 64% |
+| 10,000 to 100,000 | 519,042 | 99.99% | 79.6% | 0.48% | 14% |
+| 100,000 or more | 191,061 | 99.96% | **96.8%** | 0.04% | 1.2% |
+
+##### Higher rates
+
+Ingest continues at 2M rows/s on the remaining 975 nodes. Each step lasts 25 s unless stated. A refusal counts as an infinite latency.
+
+| Gateway cores | Queries/s | Failed | p50 / p99, ms | Gateway CPU per query, ms |
+|---|---|---|---|---|
+| 48 | 800 | 0 | 35 / 226 | 25 |
+| 48 | **1,200** | 0 | 47 / 259 | 24 |
+| 48 | 1,600 | 0.3% | 98 / 1,417 | 23 |
+| 48 | 2,000 | 2.5% | 202 / refused | 20 |
+| 48 | 2,400 | 24% | 924 / refused | 17 |
+| 160 | 1,600 | 0 | 41 / 235 | 38 |
+| 160 | 2,400 | 0 | 49 / 250 | 33 |
+| 160 | **2,400**, for 120 s with a host paused for 60 | 0 | 43 / 241 | 27 |
+| 160 | 3,200 | 3 of 66,866 | 64 / 586 | 32 |
+| 160 | 4,000 | 0 | 87 / 345 | 21 |
+| 160 | 4,800 | 7 of 102,183 | 76 / 721 | 22 |
+| 160 | 5,600 | 0 | 80 / 378 | 20 |
+
+Above 2,400 queries/s, p99 misses 300 ms, and varies more with the training in the background than with the rate.
+
+No promise was broken in the 1,585,649 answers of all these runs. The final `exact` count equalled the 6,186,000,000
+acknowledged rows (396 GB raw), and its counts and sums by carrier equalled the generator's. The fullest node held 1.42
+times the mean in rows and log, and 4.0 times with model files, which are stored whole on a few nodes.
+
+#### Open
 
 - **A new controller needs 14 s for its first watermark,** after the 6 s election. It opens 1,000 TLS connections, eight at a
   time, and its first read of the manifest timed out, probably in that queue. The goal of 10 s across a failover is missed,
@@ -130,9 +256,9 @@ the ramp, at the highest rate that had passed; p99 was 248 ms during the pause.
 - etcd uses 1 core for 1,000 idle nodes, 2.7 at 400 queries/s and 5.7 at most.
 - Not measured: `'arrival'` at billions of rows, the loss of an etcd member or a gateway at this size, and the size sweep on the final commit.
 
-## First series
+### First series
 
-### Setup
+#### Setup
 
 60 virtual machines of 8 cores and 32 GB (AMD EPYC, kernels compiled for AVX2): 40 with 25 nodes each, 3 with etcd, 4
 with one ingest gateway each, 10 with query gateways and 3 with clients. Every connection used TLS. Traffic went through
@@ -144,14 +270,14 @@ acknowledgement and answer with its watermark. The backfill ran commit 16fd2d9. 
 4410814, so it lacks the later model changes (outlier points, the 2% delta sample), whose files differ.
 After the 15-minute run, the query gateways also got 95e36e0 and the threads, status and collection changes below.
 
-### Rehearsal on one host
+#### Rehearsal on one host
 
 1,000 nodes and three etcd members on 32 cores, at load averages of 80 to 300. They started in 217 s, for which etcd used
 14 CPU-minutes: each of about 3,000 topology writes goes to 1,000 watchers. 20M rows were counted exactly, but 117 of 496
 queries were refused. When etcd was slow, every node's watch probe timed out after 1 s and reconnected within 0.25 s,
 which kept it slow for 13 s.
 
-### Failures and fixes
+#### Failures and fixes
 
 The fixes were deployed in groups, so most have no measurement of their own.
 
@@ -173,7 +299,7 @@ The fixes were deployed in groups, so most have no measurement of their own.
 Wrong guesses: the controller's 2,000 calls per tick and the failover of a whole host looked like the risks, and neither
 mattered. The rehearsal missed the handshakes because it had no TLS, and the shard order because it had one host.
 
-#### Threads per query
+##### Threads per query
 
 The same 20 `lane` and 40 `top_lanes` queries, one at a time in random order, on three gateways of one host, in ms:
 
@@ -186,7 +312,7 @@ The same 20 `lane` and 40 `top_lanes` queries, one at a time in random order, on
 Dividing the windows is uneven, because a few large ones hold most leaves. In another sample it cut the slowest query of
 both classes from 1,221 ms to about 600. Threads save no CPU time, so they help only while cores are free.
 
-#### Accuracy against the number of shards
+##### Accuracy against the number of shards
 
 A key's pieces may take a fixed share of its raw bytes over all shards, so keys that are on every shard (carriers and the
 whole table) get coarser leaves as shards are added. One background window of 20M rows, without a cluster, 100 queries,
@@ -202,7 +328,7 @@ at commit 8262b3b. Coverage was at least 99.9% in every row.
 Sending more than the rows defeats the purpose. The fix is to add pieces on each host before they reach the merger, which
 would also spread its memory and time. The second series has it.
 
-### Runs
+#### Runs
 
 Latencies are in ms from the scheduled send time. Gateway CPU includes loading models and audits. Ingest ran at 2.0M
 rows/s, in batches of 65,536 rows through four gateways, from the first probe to the end: 30 minutes.
@@ -270,7 +396,7 @@ their watermarks. `exact` itself was checked only by its row count.
 Over all sizes, 93% of the cells by hour, of top lanes and of totals were within 2%, but 68% by lane and 48% by carrier.
 The lowest coverage of a class was 99.88%.
 
-### Left open by the first series
+#### Left open by the first series
 
 Both settled windows of over 3B rows failed on a 4 s heartbeat. Query CPU was above the required 40 ms and followed the
 number of windows: 14 to 29 were live. A restarted gateway had twice the p99 for a minute.
