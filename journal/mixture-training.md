@@ -106,3 +106,17 @@ and summaries 0.4. A report's size follows the model, not the rows. Hence:
 
 Names therefore travel once, as a reference list that the merger renews every 150 ticks. A host that loses the list sends
 names for one tick. Hashes in place of names would save little and could hide a new value.
+
+Runs of 1B rows on 500 simulated hosts, with 300 ad hoc queries of seed 5. Traffic is in percent of each level's raw bytes.
+
+| Placement | Model over one host's raw bytes | Deltas | First level | Second level | Certified | Within 2% |
+|---|---|---|---|---|---|---|
+| `arrival` | 1 | 2.5 | 4.5, at 100M rows | 6.7, at 700M | 56 / 69 | 84 / 92 |
+| `arrival` | 0.75 | 2.4 | None was live | 6.1, at 896M | 58 / 71 | 87 / 94 |
+| `key` | 0.75 | 1.7 | None was live | 3.4, at 896M | 58 / 71 | 88 / 94 |
+
+The targets of 10% and 65 / 80 are both missed, and they conflict. One host's messages for a first level of 128M rows took
+4.5%. Larger levels would add an estimated 3 points, so their size now grows only with the power 0.15 of a host's bytes,
+which leaves about 2. `arrival` is thus at about the limit of 15%. The later runs look more accurate partly because no first-level
+window was live. Each level reads a row twice, so a row is read about 13 times on the way to 60 TB, against a target of 3.
+Both need reports that add to an existing window, instead of retraining.
