@@ -50,7 +50,8 @@ def add_cells(
     pass_shares = {column: shares for column, shares in pass_shares.items() if pass_counts[column] < row_count}
     # Without a filter, only the buckets at the ends of a time group are uncertain.
     is_long = time_groups.is_whole or time_groups.sums[:, ROWS].max() > _MIN_UNSAMPLED_TIME_SHARE * row_count
-    uses_sample = bool(pass_counts or len(family.key_codes) > 1 or time_groups.is_periodic or not is_long)
+    dimension_count = len(family.key_codes) + (len(time_groups.sums) > 1)
+    uses_sample = bool(pass_counts or dimension_count > 1 or time_groups.is_periodic or not is_long)
     sample_weight = uses_sample / model.sample.rate
     if time_groups.is_whole and not pass_shares:
         exact_count = keys.searchsorted(family.exact_totals.shape[1])
