@@ -108,6 +108,16 @@ def test_signed_sums_of_combinations_cover():
     assert len(misses) < 0.05 * cell_count
 
 
+def test_zero_sums_cover_beside_a_group_of_large_values():
+    """Large values are sampled with certainty, so they raise the prior of other strata but no sampling variance."""
+    random = np.random.default_rng(1)
+    keys = {"site": random.integers(0, 500, ROW_COUNT).clip(0, 3), "kind": random.integers(0, 2, ROW_COUNT)}
+    table = ModelledTable("deltas", keys | {"x": (keys["site"] == 0) * random.uniform(900, 1100, ROW_COUNT)}, *keys)
+    model_set = ModelSet(table.schema, [sample_model(table.schema, table.rows, 0.05)])
+    aggregation = table.plan_query("SELECT SUM(x) FROM events WHERE kind = 1 GROUP BY site")
+    assert not list_misses(model_set, table.rows, aggregation)[0]
+
+
 def test_points_answer_filters_on_text_that_deltas_list_in_part():
     table = ModelledTable("deltas", {"sku": encode_text(draw_zipf(np.random.default_rng(1), 100_000, ROW_COUNT))})
     assert all(model.truncated_columns for model in table.model_set.models)

@@ -58,7 +58,7 @@ class _Ratio(NamedTuple):
     share: float
     scale: float
     variance: float
-    extra_variance: float  # That of the pseudo-points, or of the hard limits.
+    extra_variance: float  # That of the pseudo-points and the prior, or of the hard limits.
 
 
 @compile_helper
@@ -131,6 +131,7 @@ def _estimate_ratio(pool: Pool, cell: _Cell, kind: Record) -> _Ratio:
         variance = abs(sums[SQUARES] - share * (2 * sums[PRODUCTS] - share * divisors[SQUARES]))
         pseudo_square = point_size**2 + (share * multiplicity) ** 2
     variance, extra_variance = variance * scale**2, cell.pseudo_point_count * pseudo_square * scale**2
+    extra_variance += (scale * prior_mass * (prior[_SHARE] - share)) ** 2  # The prior's shift of the estimate.
     max_variance = max(estimate - low, high - estimate) ** 2 * (1 / _LIMIT_DEVIATION_COUNT**2 / _VARIANCE_MARGIN)
     if not variance + extra_variance < max_variance:
         return _Ratio(estimate, low, high, share, 0.0, 0.0, max_variance)
