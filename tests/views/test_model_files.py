@@ -3,6 +3,7 @@ import contextlib
 import os
 import random
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
@@ -25,6 +26,7 @@ from draftmark.storage.model_transfer import (
     READ_MODEL_CHUNK,
     ChunkEncoder,
     ChunkRequest,
+    FileDistributor,
     FileDownload,
     order_holders,
 )
@@ -146,3 +148,20 @@ def test_slots_limit_concurrency_but_ignore_a_paused_holder(tmp_path):
 
     asyncio.run(scenario())
     assert counts["max_active"] == 2
+
+
+def test_file_is_offered_to_a_second_host_even_if_all_others_are_suspected():
+    node_ids = ["a0", "a1", "a2", "b0", "b1", "c0"]
+    nodes = {key: SimpleNamespace(node_id=key, host_id=key[0], address=key, is_draining=False) for key in node_ids}
+
+    async def call(address, *arguments):
+        await asyncio.sleep(0 if address[0] == "a" else 600)
+
+    context = SimpleNamespace(
+        topology=SimpleNamespace(nodes=nodes), node_config=nodes["a0"], rpc_client=SimpleNamespace(call=call)
+    )
+    distributor = FileDistributor(context)
+    for node_id in node_ids[3:]:
+        distributor.suspects.add(node_id)
+    reference = asyncio.run(asyncio.wait_for(distributor.store_file(b"content"), 30))
+    assert [node_id[0] == "a" for node_id in reference.holders] == [True, True, False]

@@ -227,7 +227,17 @@ class FileDistributor:
         eligible = [node for node in nodes.values() if not node.is_draining and node.node_id not in holders]
         healthy = [node for node in eligible if node.node_id not in self.suspects]
         host_ids = [nodes[holder].host_id for holder in holders]
-        return order_holders(healthy or eligible, self._context.node_config.node_id, host_ids)[:_MAX_CANDIDATE_COUNT]
+        origin = self._context.node_config.node_id
+        candidates = order_holders(healthy or eligible, origin, host_ids)
+        healthy_host_ids, missing_count = (
+            {*host_ids, *(node.host_id for node in healthy)},
+            MIN_COPY_COUNT - len(holders),
+        )
+        if len(healthy_host_ids) == 1 and len(healthy) >= missing_count:
+            # A rolling restart can leave every other host suspected. One gets the copy that nothing waits for.
+            remote_nodes = [node for node in eligible if node.host_id not in healthy_host_ids]
+            candidates[missing_count:missing_count] = order_holders(remote_nodes, origin)[:1]
+        return candidates[:_MAX_CANDIDATE_COUNT]
 
     async def _copy_file(self, node_id: str, source: FileReference) -> bool:
         try:
