@@ -48,7 +48,18 @@ hand, so it is not independent. Pairs are percentages of cells with 10,000+ / 10
 | Model bytes, of raw bytes | | 2.21 | 1.89 |
 | Missing groups; unmarked empty groups; wrongly marked groups | 0 | 0; 0; 0 | 0; 0; 0 |
 
-Between the runs, streaming intervals became wider, streaming models smaller, and the seed changed. No run separates the three.
+A third run, at 87acc80, repeated seed 1. Streaming estimates became less accurate, not only wider. Their models also became
+smaller; no run shows whether that is the cause.
+
+| Seed 1 | Streaming: first | 87acc80 | Settled: first | 87acc80 |
+|---|---|---|---|---|
+| Gross misses, per cell | 1.01 | 0.01 | 0.13 | 0.02 |
+| Within 2%, standard mix, per cell | 86.9 / 96.2 | **84.0 / 94.0** | 96.6 / 99.1 | 97.1 / 99.2 |
+| Certified, ad hoc mix | 59.5 / 82.4 | **51.9 / 73.1** | 79.3 / 94.1 | 80.4 / 93.9 |
+| The same, under two filters | 39.5 / 61.8 | 30.0 / 51.2 | 65.0 / 83.3 | 65.1 / 83.4 |
+| Half-width over error there | 6.7 | **15.2** | | |
+| Certified, own statements, 100,000+ rows | 64.7 | 55.4 | 80.1 | **76.8** |
+| Model bytes, of raw bytes | 2.21 | 1.88 | 3.85 | 3.72 |
 
 ## Causes in the first run
 

@@ -46,6 +46,10 @@ The ranking class covered 96.7% and 99.6% settled on two other seeds after its f
 | `SUM` of a column or product that is NULL in every matching row | 0 [0, 0] | NULL |
 | `AVG(fare * (1 - tip / 100))` with heavy tails | 28.6 ± 1.4%, `max_error_met` true | 25.1 |
 | A count by app version, which is nearly a function of time, streaming | 46,737 ± 1.2% | 48,985 |
+| `SUM` of a signed column by the third group column, filtered on the fourth, streaming | 1,295 [1,202, 1,387] | 0 |
+
+The last appeared in one random query of 160, so its class still covered 99.8%. Four statements of that form, repeated on three seeds,
+covered 89.3% at 87acc80 and 99.8% at 07cb53c. Only that table was rerun after this fix.
 
 No run had a missing group, an unmarked empty group, a wrong selection under `max_error_met`, an internal error or a failed training.
 
@@ -63,8 +67,6 @@ random dependency graphs over 16 columns, and ran once at 1d34eb8, with 400 quer
 
 ## What remains, at 1d34eb8
 
-- **A sum of zeros is missed while streaming.** With four group columns, `SUM(amount) WHERE channel = 2 GROUP BY operation` gives
-  1,295 [1,202, 1,387] for an operation whose amount is 0 in all 31,000 rows. It occurred in about one query of 160, on three seeds.
 - `model` refuses to group by an identifier. It also refuses nearly every filter, `MIN` and `MAX` that involves values beyond 2^53.
   `auto` scans these.
 - On 1M settled rows, about 20% of the large cells of products are certified, and under 10% of those of comparisons of two columns.
