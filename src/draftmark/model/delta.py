@@ -29,9 +29,7 @@ from draftmark.model.wire.wire_format import compress_message, decompress_messag
 from draftmark.schema import TableSchema
 from draftmark.storage_types import StorageType
 
-_BASE_SAMPLE_RATE = 0.02
-_MIN_SAMPLE_RATE = 0.006
-_MAX_POINT_COUNT = 24_000  # Every query scans the points in its time range, so larger deltas get a lower rate.
+MIN_SAMPLE_RATE = 0.02
 _MIN_POINT_COUNT = 8192
 _SUM_BLOCK_ROWS = 272
 _MAX_BATCH_TEXT_COUNT = 8192  # A sampled batch with more values lists only those of its points.
@@ -40,14 +38,9 @@ _MAX_COMBINATION_COUNT = 500_000  # A merged delta lists all its combinations, o
 _IDENTIFIER_SHARE, _MIN_IDENTIFIER_ROW_COUNT = 0.98, 1024
 
 
-def is_large_delta(row_count: int) -> bool:
-    return _BASE_SAMPLE_RATE * row_count >= _MIN_POINT_COUNT
-
-
 def choose_sample_rate(row_count: int) -> float:
     """Return the base inclusion probability for `row_count` rows over all shards; 1.0 keeps every row."""
-    point_count = min(max(_BASE_SAMPLE_RATE * row_count, _MIN_POINT_COUNT), _MAX_POINT_COUNT)
-    return min(1.0, max(_MIN_SAMPLE_RATE, point_count / max(row_count, 1)))
+    return min(1.0, max(MIN_SAMPLE_RATE, _MIN_POINT_COUNT / max(row_count, 1)))
 
 
 @compile_kernel
