@@ -16,7 +16,7 @@ from draftmark.column_types import ColumnType
 from draftmark.model.jit import compile_hot_kernel
 from draftmark.scan.predicates import match_values
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, GroupEstimates, Interval, Measure, TextCondition
-from draftmark.sql.buckets import compute_bucket_edges
+from draftmark.sql.evaluation.buckets import compute_bucket_edges
 
 _BATCH_ROW_COUNT = 1 << 21
 _PILOT_ROW_COUNT = 4_000_000

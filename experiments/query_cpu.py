@@ -20,8 +20,8 @@ from draftmark.bench.query_mix import generate_queries
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.point_model import PointModel
 from draftmark.model.warmup import compile_kernels
-from draftmark.sql.parser import parse_statement
-from draftmark.sql.planner import plan_select
+from draftmark.sql.parsing.parser import parse_statement
+from draftmark.sql.planning.planner import plan_select
 
 _SEED = 7
 _TICKS_PER_WINDOW = 5

@@ -12,9 +12,9 @@ import pyarrow as pa
 from draftmark.bench.freight import FreightGenerator
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Interval
-from draftmark.sql.executor import execute_select
-from draftmark.sql.parser import parse_uncached_statement
-from draftmark.sql.planner import SelectPlan, plan_select
+from draftmark.sql.execution.executor import execute_select
+from draftmark.sql.parsing.parser import parse_uncached_statement
+from draftmark.sql.planning.planner import SelectPlan, plan_select
 
 ROW_COUNT = 4_000_000
 GENERATOR = FreightGenerator(1, ROW_COUNT)

@@ -16,8 +16,8 @@ from draftmark.bench.query_mix import QUERY_MIXES, draw_queries
 from draftmark.bench.random_values import build_alias_table
 from draftmark.bench.truth import compute_truths
 from draftmark.ingest.decoding import decode_rows
-from draftmark.sql.parser import parse_statement
-from draftmark.sql.planner import plan_select
+from draftmark.sql.parsing.parser import parse_statement
+from draftmark.sql.planning.planner import plan_select
 
 
 @pytest.fixture(params=list(GENERATORS), scope="module")

@@ -24,7 +24,7 @@ from draftmark.client.kafka.decoding import RecordDecoder
 from draftmark.client.kafka.partition import Partition, PositionConflictError
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.sql.parser import parse_statement
+from draftmark.sql.parsing.parser import parse_statement
 from tests.gateway.session import Session, assert_error
 from tests.waiting import wait_until
 

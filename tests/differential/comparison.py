@@ -12,7 +12,7 @@ import pyarrow as pa
 
 import draftmark
 from draftmark.protocols.postgres.types import Oid
-from draftmark.sql.parser import parse_statement
+from draftmark.sql.parsing.parser import parse_statement
 
 _ANSWER_COLUMNS = ("may_be_empty", "confidence", "watermark", "status", "max_error_met")
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)

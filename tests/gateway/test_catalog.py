@@ -8,7 +8,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog
 from draftmark.schema import Column, TableSchema
-from draftmark.sql.statements import AddColumn, CreateTable, CreateUser, DropTable, DropUser
+from draftmark.sql.parsing.statements import AddColumn, CreateTable, CreateUser, DropTable, DropUser
 
 CREATE_TABLE = CreateTable(TableSchema("t", (Column("x", ColumnType.BIGINT),)))
 

@@ -15,7 +15,7 @@ from draftmark.gateway.ddl import change_catalog
 from draftmark.gateway.floor_reader import FloorReader
 from draftmark.gateway.shared_read import NO_RESULT, ReadResult, SharedRead
 from draftmark.schema import Column, TableSchema
-from draftmark.sql.statements import CreateTable, DropTable
+from draftmark.sql.parsing.statements import CreateTable, DropTable
 from draftmark.storage.model_files import FileReference
 from draftmark.tasks import cancel_tasks
 

@@ -11,8 +11,8 @@ from draftmark.model.cells.constants import ErrorConstants
 from draftmark.model.cells.groups import compute_mean_and_variance
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.training.window_training import train_window
-from draftmark.sql.parser import parse_statement
-from draftmark.sql.planner import plan_select
+from draftmark.sql.parsing.parser import parse_statement
+from draftmark.sql.planning.planner import plan_select
 from tests.model.error_scenarios import SCENARIOS, ScenarioTable
 from tests.model.model_helpers import compute_truth, infer_table, list_groups
 

@@ -10,8 +10,8 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.columns import MAX_TEXT_CARDINALITY
 from draftmark.model.model_set import ModelSet
 from draftmark.query_budget import QueryBudget
-from draftmark.sql.parser import parse_statement
-from draftmark.sql.planner import plan_select
+from draftmark.sql.parsing.parser import parse_statement
+from draftmark.sql.planning.planner import plan_select
 from tests.model.model_helpers import (
     LAST_DAY_US,
     START_US,

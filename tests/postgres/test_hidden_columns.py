@@ -10,7 +10,7 @@ import pytest
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.postgres.errors import PostgresError
 from draftmark.protocols.postgres.results import convert_answer, describe_answer
-from draftmark.sql.plan import MAY_BE_EMPTY_FIELD
+from draftmark.sql.planning.plan import MAY_BE_EMPTY_FIELD
 
 
 def create_answer(triples, max_error=0.02):

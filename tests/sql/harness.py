@@ -14,9 +14,9 @@ import pyarrow as pa
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.scan.preview import Preview, collect_preview
 from draftmark.sql.aggregation import Aggregation
-from draftmark.sql.executor import execute_select
-from draftmark.sql.parser import parse_statement
-from draftmark.sql.planner import plan_select
+from draftmark.sql.execution.executor import execute_select
+from draftmark.sql.parsing.parser import parse_statement
+from draftmark.sql.planning.planner import plan_select
 
 SCHEMA = parse_statement(
     "CREATE TABLE shipments (ts TIMESTAMP, delivered_at TIMESTAMPTZ, lane TEXT, carrier TEXT, pieces BIGINT, "

@@ -6,8 +6,8 @@ import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.aggregation import NumericBucketKey, TimeBucketKey, TimeFieldKey
-from draftmark.sql.buckets import compute_bucket_edges, compute_bucket_labels
-from draftmark.sql.time_buckets import TIME_FIELDS
+from draftmark.sql.evaluation.buckets import compute_bucket_edges, compute_bucket_labels
+from draftmark.sql.evaluation.time_buckets import TIME_FIELDS
 from draftmark.sql.time_zones import DAY_US, HOUR_US, convert_time_zone, normalize_time_zone
 from tests.sql.harness import plan_query
 

@@ -7,8 +7,8 @@ from random import Random
 import pytest
 
 from draftmark.errors import DraftmarkError
-from draftmark.sql.parser import parse_statement
-from draftmark.sql.statements import Select
+from draftmark.sql.parsing.parser import parse_statement
+from draftmark.sql.parsing.statements import Select
 from tests.sql.harness import ExactSource, generate_rows, run_query
 from tests.sql.test_fixtures import load_dashboard_queries, load_refusals
 

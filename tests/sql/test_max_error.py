@@ -9,9 +9,9 @@ import pyarrow as pa
 import pytest
 
 from draftmark.sql.aggregation import GroupEstimates, Interval
-from draftmark.sql.executor import execute_select
-from draftmark.sql.group_ids import request_group_ids
-from draftmark.sql.parser import parse_statement
+from draftmark.sql.execution.executor import execute_select
+from draftmark.sql.execution.group_ids import request_group_ids
+from draftmark.sql.parsing.parser import parse_statement
 from tests.sql.harness import ExactSource, generate_rows, plan_query, run_query
 
 BY_LANE = "SELECT lane, count(*) AS n FROM shipments GROUP BY lane"

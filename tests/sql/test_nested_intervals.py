@@ -9,7 +9,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.sql.aggregation import GroupEstimates, Interval
 from draftmark.sql.arrays import find_rows
-from draftmark.sql.model_aggregations import estimate_aggregation
+from draftmark.sql.execution.model_aggregations import estimate_aggregation
 from tests.sql.harness import SCHEMA, ExactSource, generate_rows, plan_query, run_query
 
 FROM_ROWS = "FROM shipments WHERE weight > 5.4"

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 from draftmark.sql.aggregation import And, RangeCondition, TextCondition
-from draftmark.sql.parser import parse_statement
+from draftmark.sql.parsing.parser import parse_statement
 from tests.sql.harness import ExactSource, generate_rows, list_rows, plan_query, run_query
 
 

@@ -3,8 +3,8 @@ import pytest
 from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import Column, TableSchema
-from draftmark.sql import statements
-from draftmark.sql.parser import parse_statement, parse_uncached_statement
+from draftmark.sql.parsing import statements
+from draftmark.sql.parsing.parser import parse_statement, parse_uncached_statement
 from tests.sql.harness import run_query
 
 

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from draftmark.column_types import ColumnType
 from draftmark.errors import DraftmarkError
 from draftmark.schema import Column
-from draftmark.sql.parser import parse_statement, parse_uncached_statement
-from draftmark.sql.planner import plan_select
-from draftmark.sql.simple_filters import find_simple_filter
-from draftmark.sql.tokens import DIALECT
+from draftmark.sql.parsing.parser import parse_statement, parse_uncached_statement
+from draftmark.sql.parsing.simple_filters import find_simple_filter
+from draftmark.sql.parsing.tokens import DIALECT
+from draftmark.sql.planning.planner import plan_select
 from tests.sql.harness import NOW_US, SCHEMA
 
 NUMBERS = ["0", "7", "-7", "007", "2.50", "-0.125", "9223372036854775808", "-9223372036854775808", "1e3", "'12'"]

@@ -24,11 +24,11 @@ from draftmark.scan.aggregate import merge_partials, scan_rows
 from draftmark.scan.preview import Preview, collect_preview
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
-from draftmark.sql.executor import execute_select
-from draftmark.sql.model_aggregations import estimate_aggregation
-from draftmark.sql.parser import parse_statement
-from draftmark.sql.planner import plan_select
-from draftmark.sql.statements import Select
+from draftmark.sql.execution.executor import execute_select
+from draftmark.sql.execution.model_aggregations import estimate_aggregation
+from draftmark.sql.parsing.parser import parse_statement
+from draftmark.sql.parsing.statements import Select
+from draftmark.sql.planning.planner import plan_select
 
 CONFIDENCES = (0.95, 0.99)
 _WARMUP_QUERY_COUNT = 50  # Untimed queries that load the kernels.

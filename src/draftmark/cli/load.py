@@ -40,8 +40,8 @@ _LOCAL_NICENESS = 19
 
 def _parse_column_type(text: str) -> Column:
     # The SQL package takes long to import, and most loads do not need it.
-    from draftmark.sql.parser import parse_statement
-    from draftmark.sql.statements import AddColumn
+    from draftmark.sql.parsing.parser import parse_statement
+    from draftmark.sql.parsing.statements import AddColumn
 
     name, _, type_name = text.rpartition("=")
     if not name:

@@ -22,7 +22,7 @@ from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner
 from draftmark.gateway.scanner import ScanJob
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
-from draftmark.sql.projection import GroupSelector
+from draftmark.sql.execution.projection import GroupSelector
 
 MIN_INTERVAL_S = 1.0
 MAX_LOCAL_COST_S = 10.0  # A costlier audit uses the cluster's budget instead of the gateway's.

@@ -11,7 +11,7 @@ from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import LEASE_S, USERS_PREFIX, Catalog
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
-from draftmark.sql.statements import (
+from draftmark.sql.parsing.statements import (
     AddColumn,
     AlterTable,
     AlterUser,
@@ -26,7 +26,7 @@ from draftmark.sql.statements import (
     RenameTable,
     SetTableOptions,
 )
-from draftmark.sql.table_definitions import alter_table
+from draftmark.sql.parsing.table_definitions import alter_table
 
 MAX_TABLE_COUNT = 1000
 MAX_USER_COUNT = 10_000

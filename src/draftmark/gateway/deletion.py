@@ -21,10 +21,10 @@ from draftmark.gateway.view_cache import ViewCache
 from draftmark.query_budget import set_deadline
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Measure, Predicate
+from draftmark.sql.execution.projection import GroupSelector
 from draftmark.sql.expressions import build_unsupported_error
-from draftmark.sql.plan import SelectPlan
-from draftmark.sql.projection import GroupSelector
-from draftmark.sql.tokens import check_limit
+from draftmark.sql.parsing.tokens import check_limit
+from draftmark.sql.planning.plan import SelectPlan
 from draftmark.storage.commands import AddTombstone, encode_entry
 
 

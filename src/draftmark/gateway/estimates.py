@@ -7,8 +7,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.sql.aggregation import GroupEstimates, Interval, TopGroups
-from draftmark.sql.frames import concatenate_intervals, concatenate_masks, is_exact_interval, take_interval
-from draftmark.sql.precision import convert_to_floats
+from draftmark.sql.evaluation.frames import concatenate_intervals, concatenate_masks, is_exact_interval, take_interval
+from draftmark.sql.execution.precision import convert_to_floats
 
 # A model and a scan add floats in different orders, so even a zero-width interval differs by rounding.
 _ROUNDING_TOLERANCE = 1e-9

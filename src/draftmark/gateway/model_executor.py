@@ -11,7 +11,7 @@ from draftmark.model.model_set import ModelSet
 from draftmark.query_budget import ByteScope, CpuLimitError, limit_cpu_time
 from draftmark.scan.predicates import collect_columns
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Or, Predicate
-from draftmark.sql.model_aggregations import estimate_aggregation
+from draftmark.sql.execution.model_aggregations import estimate_aggregation
 
 # Contention for the GIL doubles the CPU time of a short query in a thread; see journal/gateway-tail-latency.md.
 MAX_INLINE_COST_S = 0.025

@@ -23,9 +23,9 @@ from draftmark.gateway.sources import Engines, ExactSource, FallbackSource, Mode
 from draftmark.gateway.view_cache import ViewCache
 from draftmark.query_budget import MIN_MODEL_TIMEOUT_S, set_deadline
 from draftmark.schema import TableSchema
-from draftmark.sql.group_ids import request_group_ids
-from draftmark.sql.model_aggregations import replace_derived_measures
-from draftmark.sql.plan import SelectPlan
+from draftmark.sql.execution.group_ids import request_group_ids
+from draftmark.sql.execution.model_aggregations import replace_derived_measures
+from draftmark.sql.planning.plan import SelectPlan
 from draftmark.ticks import format_watermark, parse_watermark
 
 DEFAULT_TIMEOUT_S = 0.3

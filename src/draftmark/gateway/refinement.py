@@ -21,7 +21,7 @@ from draftmark.gateway.scan_planner import ModelQuery, ScanPlan, ScanPlanner, li
 from draftmark.gateway.scanner import ScanJob
 from draftmark.gateway.select_driver import run_array_work
 from draftmark.sql.aggregation import GroupEstimates
-from draftmark.sql.projection import GroupSelector
+from draftmark.sql.execution.projection import GroupSelector
 
 MAX_UTILIZATION = 0.9
 MAX_LIGHT_UTILIZATION = 0.4

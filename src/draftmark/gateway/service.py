@@ -60,9 +60,8 @@ from draftmark.query_budget import QueryBudget
 from draftmark.replication.client import ShardClient
 from draftmark.replication.survey import Problem, describe_training
 from draftmark.schema import TableSchema
-from draftmark.sql.parser import parse_statement
-from draftmark.sql.planner import SelectPlan, plan_select
-from draftmark.sql.statements import (
+from draftmark.sql.parsing.parser import parse_statement
+from draftmark.sql.parsing.statements import (
     CatalogStatement,
     DeleteRows,
     Explain,
@@ -73,6 +72,7 @@ from draftmark.sql.statements import (
     Statement,
     TruncateTable,
 )
+from draftmark.sql.planning.planner import SelectPlan, plan_select
 from draftmark.ticks import convert_to_microseconds, format_watermark
 
 DEFAULT_DDL_TIMEOUT_S = 600.0

@@ -20,8 +20,8 @@ from draftmark.model.model_set import ModelSet
 from draftmark.query_budget import get_deadline
 from draftmark.scan.preview import Preview
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Predicate, RowOrder
-from draftmark.sql.plan import MAX_JOINED_ROW_COUNT
-from draftmark.sql.projection import GroupSelector
+from draftmark.sql.execution.projection import GroupSelector
+from draftmark.sql.planning.plan import MAX_JOINED_ROW_COUNT
 
 
 @dataclass(frozen=True)

@@ -48,11 +48,11 @@ from draftmark.sql.arrays import (
     find_rows,
     get_null_mask,
 )
-from draftmark.sql.buckets import compute_bucket_edges, compute_bucket_labels
-from draftmark.sql.cell_limit import MAX_CELL_COUNT, check_cell_count
+from draftmark.sql.evaluation.buckets import compute_bucket_edges, compute_bucket_labels
+from draftmark.sql.evaluation.row_expressions import evaluate_rows
+from draftmark.sql.evaluation.time_buckets import get_grid
+from draftmark.sql.execution.cell_limit import MAX_CELL_COUNT, check_cell_count
 from draftmark.sql.expressions import SqlType
-from draftmark.sql.row_expressions import evaluate_rows
-from draftmark.sql.time_buckets import get_grid
 from draftmark.table_sizes import measure_decoded_array
 
 MAX_PERCENTILE_VALUE_COUNT = 5_000_000

@@ -17,9 +17,9 @@ from draftmark.sql.aggregation import (
     TextCondition,
 )
 from draftmark.sql.arrays import convert_to_numpy, get_null_mask
-from draftmark.sql.letter_case import match_pattern
-from draftmark.sql.predicate_algebra import has_expressions
-from draftmark.sql.row_expressions import collect_expression_columns, match_expression
+from draftmark.sql.evaluation.letter_case import match_pattern
+from draftmark.sql.evaluation.row_expressions import collect_expression_columns, match_expression
+from draftmark.sql.planning.predicate_algebra import has_expressions
 
 _MAX_COMPARED_RANGES = 6  # Beyond this, one binary search is faster than a pass per range.
 

@@ -11,8 +11,8 @@ import pyarrow.compute as pc
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.scan.kernels import NO_MASK, add_by_group, count_by_group, view_read_only
 from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy, get_null_mask
+from draftmark.sql.evaluation.vectors import build_exact_vector, store_vector
 from draftmark.sql.expressions import SqlType
-from draftmark.sql.vectors import build_exact_vector, store_vector
 
 # An integer sum is high * 2^40 + low. With at most 2^22 addends at a time, low cannot overflow, and high holds any sum
 # of 2^40 rows.

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.sql.tokens import check_limit
+from draftmark.sql.parsing.tokens import check_limit
 
 MAX_EXPRESSION_DEPTH = 100
 MAX_EXPRESSION_SIZE = 20_000

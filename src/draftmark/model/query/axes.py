@@ -13,8 +13,8 @@ from draftmark.model.integer_values import ROUNDING_STEP, is_rounding_safe
 from draftmark.model.query.arrow_arrays import build_validity, wrap_values
 from draftmark.model.query.regions import RangeSet, ValueSet
 from draftmark.sql.aggregation import BucketKey, ColumnKey, GroupKey, NumericBucketKey, TimeBucketKey
-from draftmark.sql.buckets import compute_bucket_edges
-from draftmark.sql.time_buckets import MAX_BUCKET_COUNT
+from draftmark.sql.evaluation.buckets import compute_bucket_edges
+from draftmark.sql.evaluation.time_buckets import MAX_BUCKET_COUNT
 from draftmark.storage_types import StorageType
 
 

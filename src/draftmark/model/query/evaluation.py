@@ -17,7 +17,7 @@ from draftmark.model.query.table_index import TableIndex
 from draftmark.model.query.top_groups import compute_limits, guess_threshold
 from draftmark.query_budget import ByteScope, charge_bytes
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, Aggregation, And, Measure, Predicate, TopGroups
-from draftmark.sql.cell_limit import check_cell_count
+from draftmark.sql.execution.cell_limit import check_cell_count
 from draftmark.storage_types import StorageType
 
 NO_FILTER = And()

@@ -38,9 +38,9 @@ from draftmark.model.query.table_index import TableIndex, build_exact_error
 from draftmark.query_budget import ByteScope, ModelForecast
 from draftmark.scan.predicates import collect_columns, list_conjuncts
 from draftmark.sql.aggregation import Aggregation, And, GroupEstimates, Interval, Measure, Predicate
-from draftmark.sql.frames import take_interval
-from draftmark.sql.predicate_algebra import has_expressions
-from draftmark.sql.row_expressions import collect_expression_columns
+from draftmark.sql.evaluation.frames import take_interval
+from draftmark.sql.evaluation.row_expressions import collect_expression_columns
+from draftmark.sql.planning.predicate_algebra import has_expressions
 from draftmark.storage_types import StorageType
 
 _MIN_RESIDUAL_SHARE = 0.1  # Of a typical value, where the points have no residual and no condition can fail.

@@ -10,10 +10,10 @@ from draftmark.model.query.points import Points, PointValues, spread_fractions
 from draftmark.model.query.table_index import TableIndex
 from draftmark.scan.predicates import match_values
 from draftmark.sql.aggregation import And, ExpressionCondition, Interval, Or, Predicate, RangeCondition, RowExpression
-from draftmark.sql.evaluator import evaluate_condition, evaluate_vector
+from draftmark.sql.evaluation.evaluator import evaluate_condition, evaluate_vector
+from draftmark.sql.evaluation.frames import Frame, build_exact_interval
+from draftmark.sql.evaluation.row_expressions import collect_expression_columns, decode_expression
 from draftmark.sql.expressions import Expression
-from draftmark.sql.frames import Frame, build_exact_interval
-from draftmark.sql.row_expressions import collect_expression_columns, decode_expression
 from draftmark.storage_types import StorageType
 
 LIKELY, CERTAIN, POSSIBLE = range(3)

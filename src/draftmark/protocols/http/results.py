@@ -10,7 +10,7 @@ import pyarrow as pa
 from draftmark.arrow_streams import WRITE_OPTIONS, encode_stream
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.http.json_rows import encode_rows
-from draftmark.sql.plan import find_may_be_empty_index
+from draftmark.sql.planning.plan import find_may_be_empty_index
 from draftmark.table_sizes import measure_table, slice_table
 
 _JSON_SLICE_BYTES = 512 << 10

@@ -12,7 +12,7 @@ from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.frontend import FieldReader, decode_text
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, NUMBER_FORMATS, TYPES, Oid
 from draftmark.protocols.postgres.values import POSTGRES_EPOCH
-from draftmark.sql.literals import split_array_literal
+from draftmark.sql.binding.literals import split_array_literal
 
 _INTEGER = re.compile(r"[-+]?[0-9]+")
 _NUMBER = re.compile(r"[-+]?([0-9]++\.?[0-9]*|\.[0-9]+)([eE][-+]?[0-9]{1,4})?")

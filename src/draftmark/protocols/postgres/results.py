@@ -15,8 +15,8 @@ from draftmark.protocols.postgres.data_rows import describe_field
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.types import Oid, ResultColumn
 from draftmark.sql.aggregation import Interval
-from draftmark.sql.plan import find_may_be_empty_index
-from draftmark.sql.precision import compute_half_widths, convert_to_floats
+from draftmark.sql.execution.precision import compute_half_widths, convert_to_floats
+from draftmark.sql.planning.plan import find_may_be_empty_index
 
 _ANSWER_COLUMNS = [
     ResultColumn("confidence", Oid.FLOAT8),

@@ -7,13 +7,13 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.protocols.postgres.catalog.messages import CatalogRequest, CatalogResponse
 from draftmark.protocols.postgres.data_rows import describe_field
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
-from draftmark.sql.evaluator import evaluate_expression
-from draftmark.sql.frame_types import convert_to_result
-from draftmark.sql.frames import Frame
-from draftmark.sql.parser import parse_uncached_statement
-from draftmark.sql.plan import Stage
-from draftmark.sql.planner import plan_select
-from draftmark.sql.statements import Select
+from draftmark.sql.evaluation.evaluator import evaluate_expression
+from draftmark.sql.evaluation.frame_types import convert_to_result
+from draftmark.sql.evaluation.frames import Frame
+from draftmark.sql.parsing.parser import parse_uncached_statement
+from draftmark.sql.parsing.statements import Select
+from draftmark.sql.planning.plan import Stage
+from draftmark.sql.planning.planner import plan_select
 
 _MAX_SQL_LENGTH = 10_000  # Bounds the work, which runs in the gateway.
 # Input that PostgreSQL accepts and that no column can hold.

@@ -1,0 +1,1 @@
+"""The syntax tree to typed expressions."""

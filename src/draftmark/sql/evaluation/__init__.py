@@ -1,0 +1,1 @@
+"""The values and bounds of expressions on arrays."""

@@ -1,0 +1,1 @@
+"""A plan and the estimates of its aggregations to a result."""

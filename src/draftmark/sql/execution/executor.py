@@ -1,0 +1,302 @@
+"""Execution of a plan over the aggregations that a source answers at one watermark."""
+
+from dataclasses import dataclass
+from functools import partial
+from typing import Protocol
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.query_budget import check_budget
+from draftmark.sql.aggregation import (
+    MAX_GROUP_COUNT,
+    Aggregation,
+    GroupEstimates,
+    Interval,
+    Measure,
+    Predicate,
+    RowOrder,
+    TimeBucketKey,
+)
+from draftmark.sql.arrays import convert_to_numpy, encode_groups, get_null_mask
+from draftmark.sql.binding.operators import build_and
+from draftmark.sql.evaluation.evaluator import evaluate_expression
+from draftmark.sql.evaluation.frame_types import FRAME_TYPES, conform_array, convert_to_result
+from draftmark.sql.evaluation.frames import (
+    Frame,
+    LookupTable,
+    build_exact_interval,
+    concatenate_frames,
+    conform_interval,
+    fill_mask,
+)
+from draftmark.sql.evaluation.row_expressions import encode_expression
+from draftmark.sql.evaluation.vectors import require_exact
+from draftmark.sql.execution.cell_limit import check_cell_count
+from draftmark.sql.execution.group_ids import prefix_group_ids
+from draftmark.sql.execution.projection import GroupSelector, Projection, project_rows
+from draftmark.sql.execution.regroup import regroup_frame
+from draftmark.sql.execution.windows import append_windows
+from draftmark.sql.expressions import (
+    TIME_TYPES,
+    TRUE,
+    Call,
+    Constant,
+    Expression,
+    Slot,
+    SqlType,
+    TableColumn,
+    build_invalid_error,
+    build_needs_exact_error,
+    build_unsupported_error,
+    find_calls,
+    walk_expression,
+)
+from draftmark.sql.parsing.tokens import check_limit
+from draftmark.sql.planning.filters import FilterCompiler, Prerequisites
+from draftmark.sql.planning.fixed_point import encode_sortable
+from draftmark.sql.planning.grouping import KeyCase
+from draftmark.sql.planning.lookups import resolve_subqueries
+from draftmark.sql.planning.plan import (
+    MAX_JOINED_ROW_COUNT,
+    AggregateScan,
+    Concatenation,
+    PreviewScan,
+    Regroup,
+    SelectPlan,
+    Stage,
+    StageSource,
+    Subquery,
+    TableRows,
+    WindowScan,
+)
+from draftmark.sql.planning.predicate_algebra import NO_ROWS
+
+_COUNT_ROWS = Measure("count")
+
+
+class RowSource(Protocol):
+    """One table at one watermark."""
+
+    async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates: ...
+
+    async def preview_rows(
+        self, columns: tuple[str, ...], predicate: Predicate, limit: int, order: tuple[RowOrder, ...]
+    ) -> pa.Table: ...
+
+    def get_table_source(self, table_name: str) -> "RowSource":
+        """Return the source of another table of the query, at the same watermark."""
+        ...
+
+
+@dataclass(frozen=True)
+class SelectResult:
+    """`max_relative_error` is the largest relative error of a cell in `table`, or of a selection in any stage."""
+
+    table: pa.Table
+    max_relative_error: float
+    group_ids: list[str] | None
+
+
+def _build_empty_estimates(aggregation: Aggregation) -> GroupEstimates:
+    group_count = 0 if aggregation.group_keys else 1
+    values = [[0 if measure.function.startswith("count") else None] * group_count for measure in aggregation.measures]
+    measures = tuple(build_exact_interval(pa.array(value)) for value in values)
+    return GroupEstimates((pa.array([]),) * len(aggregation.group_keys), measures, group_count)
+
+
+def _evaluate_key(case: KeyCase, aggregation: Aggregation, estimates: GroupEstimates) -> Interval:
+    if case.key is None:
+        return evaluate_expression(case.value, Frame([], estimates.group_count))
+    label_type = next(node.type for node in walk_expression(case.value) if type(node) is Slot)
+    labels = conform_array(estimates.keys[aggregation.group_keys.index(case.key)], label_type)
+    return evaluate_expression(case.value, Frame([build_exact_interval(labels)], estimates.group_count))
+
+
+def _build_frame(
+    scan: AggregateScan, cases: tuple[KeyCase, ...], aggregation: Aggregation, estimates: GroupEstimates
+) -> Frame:
+    keys = [_evaluate_key(case, aggregation, estimates) for case in cases]
+    measures = list(map(conform_interval, estimates.measures, scan.measure_types))
+    if not cases:
+        return Frame(measures, estimates.group_count)
+    has_rows = None if estimates.may_be_empty is None else ~estimates.may_be_empty
+    if _COUNT_ROWS not in aggregation.measures:
+        return Frame([*keys, *measures], estimates.group_count, None, has_rows, has_rows)
+    counts = measures[aggregation.measures.index(_COUNT_ROWS)]
+    has_rows = fill_mask(has_rows, estimates.group_count) & (convert_to_numpy(counts.low) > 0)
+    frame = Frame([*keys, *measures], estimates.group_count, convert_to_numpy(counts.estimate) > 0, has_rows, has_rows)
+    if not aggregation.group_keys and counts.high[0].as_py() == 0:  # A constant key forms a group only if it has rows.
+        return frame.take_rows(np.arange(0), frozenset(range(len(frame.columns))))
+    return frame
+
+
+def _build_lookup_table(subquery: Subquery, frame: Frame) -> LookupTable:
+    if subquery.kind == "scalar" and frame.row_count > 1:
+        raise build_invalid_error("a subquery in an expression returned more than one row")
+    if frame.row_count > MAX_JOINED_ROW_COUNT:
+        message = f"a joined table or subquery has more than {MAX_JOINED_ROW_COUNT:,} rows"
+        raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, message)
+    keys = [require_exact(column, "a key of a JOIN or of IN") for column in frame.columns[: subquery.key_count]]
+    has_key = ~np.any([get_null_mask(key) for key in keys], axis=0)
+    _, row_indices = encode_groups(keys, frame.row_count)
+    row_indices = row_indices[has_key[row_indices]]
+    if subquery.kind == "join" and len(row_indices) < has_key.sum():
+        index = int(np.setdiff1d(np.flatnonzero(has_key), row_indices)[0])
+        example = ", ".join(str(key[index])[:80] for key in keys)
+        hint = f"its key {example} has duplicates" if type(subquery.stage.outputs[0]) is not Constant else ""
+        raise build_unsupported_error("a JOIN that matches several rows of the joined table or subquery", hint)
+    return LookupTable(frame.take_rows(row_indices), subquery.key_count, not has_key.all())
+
+
+class _Executor:
+    def __init__(self, source: RowSource) -> None:
+        self._source = source
+        self._tables: dict[int, LookupTable] = {}
+        self.max_selection_error = 0.0
+
+    async def run_stage(self, stage: Stage, keeps_possible_rows: bool, is_empty: bool = False) -> Projection:
+        """With `is_empty`, no row of the result is needed, so the table is not read."""
+        source, is_empty = stage.source, is_empty or stage.limit == 0
+        for subquery in stage.subqueries:
+            combines_rows = keeps_possible_rows or isinstance(source, WindowScan)
+            await self._run_subquery(subquery, combines_rows or not subquery.is_series_limit, is_empty)
+        if self._tables:
+            stage = stage.replace_expressions(partial(resolve_subqueries, tables=self._tables, folds_constants=False))
+        if isinstance(source, AggregateScan):
+            projection = await self._run_aggregate_scan(source, stage, keeps_possible_rows, is_empty)
+        else:
+            projection = project_rows(
+                stage, await self._load_frame(source, keeps_possible_rows, is_empty), keeps_possible_rows
+            )
+        if projection.selection_errors is not None:
+            self.max_selection_error = projection.selection_errors.max(initial=self.max_selection_error)
+        return projection
+
+    async def _run_subquery(self, subquery: Subquery, needs_certain_rows: bool, is_empty: bool) -> None:
+        frame = await self._load_frame(subquery.stage, needs_certain_rows, is_empty)
+        if needs_certain_rows and frame.is_certain is not None and not frame.is_certain.all():
+            raise build_needs_exact_error("the estimates do not decide which rows a subquery has")
+        self._tables[subquery.index] = _build_lookup_table(subquery, frame)
+
+    async def _load_frame(self, source: StageSource, keeps_possible_rows: bool, is_empty: bool) -> Frame:
+        if isinstance(source, Stage):
+            projection = await self.run_stage(source, keeps_possible_rows, is_empty)
+            return projection.include_contenders() if keeps_possible_rows else projection.frame
+        if isinstance(source, PreviewScan):
+            return await self._run_preview_scan(source, is_empty)
+        if isinstance(source, Regroup):
+            return regroup_frame(source, await self._load_frame(source.source, True, is_empty))
+        if isinstance(source, WindowScan):
+            return await self._run_window_scan(source, keeps_possible_rows, is_empty)
+        if isinstance(source, Concatenation):
+            frames = []
+            for index, branch in enumerate(source.branches):
+                frames.append(prefix_group_ids(await self._load_frame(branch, keeps_possible_rows, is_empty), index))
+                check_cell_count(sum(frame.row_count for frame in frames), len(branch.outputs))
+            return concatenate_frames(frames)
+        assert source is None
+        return Frame([], 1)
+
+    async def _run_window_scan(self, scan: WindowScan, keeps_possible_rows: bool, is_empty: bool) -> Frame:
+        frame = append_windows(scan, await self._load_frame(scan.source, True, is_empty))
+        if keeps_possible_rows:
+            return frame
+        # Rows that may pass a condition were needed for the bounds, but the estimates decide which are listed.
+        is_likely, is_certain, has_rows = (fill_mask(mask, frame.row_count) for mask in frame.masks)
+        if (has_rows & ~is_certain).any():
+            self.max_selection_error = np.inf
+        return frame.take_rows(np.flatnonzero(is_likely | ~has_rows))
+
+    def _get_source(self, rows: TableRows) -> RowSource:
+        return self._source if rows.table_name is None else self._source.get_table_source(rows.table_name)
+
+    async def _aggregate(
+        self, rows: TableRows, aggregation: Aggregation, select_groups: GroupSelector, is_empty: bool
+    ) -> GroupEstimates:
+        if is_empty or aggregation.predicate == NO_ROWS:
+            return _build_empty_estimates(aggregation)
+        return await self._get_source(rows).aggregate(aggregation, select_groups)
+
+    async def _find_occupied_days(self, rows: TableRows, column: str, prerequisites: Prerequisites) -> np.ndarray:
+        """A source lists every bucket that may hold a row, so no row has its `column` on another day."""
+        condition = prerequisites.resolve_expression(rows.condition)
+        conjuncts = condition.arguments if type(condition) is Call and condition.name == "and" else (condition,)
+        condition = build_and(*(conjunct for conjunct in conjuncts if not find_calls(conjunct, "field")))
+        predicate = FilterCompiler(prerequisites, rows.has_subqueries).compile_condition(condition)
+        aggregation = Aggregation(predicate, (TimeBucketKey(column, "day"),), (_COUNT_ROWS,))
+        selector = GroupSelector(Stage(None, (), limit=0), lambda estimates: Frame([], estimates.group_count), False)
+        days = (await self._aggregate(rows, aggregation, selector, False)).keys[0].drop_null()
+        return np.sort(convert_to_numpy(conform_array(days, SqlType.TIMESTAMP)))
+
+    async def _load_prerequisites(self, rows: TableRows, conditions: list[Expression]) -> Prerequisites | None:
+        fields = [call for condition in conditions if condition is not TRUE for call in find_calls(condition, "field")]
+        if not fields and not rows.has_subqueries:
+            return None
+        prerequisites = Prerequisites(self._tables if rows.has_subqueries else {})
+        nodes = [node for call in fields for node in walk_expression(call)]
+        for column in sorted({node.name for node in nodes if type(node) is TableColumn and node.type in TIME_TYPES}):
+            prerequisites.occupied_days[column] = await self._find_occupied_days(rows, column, prerequisites)
+        return prerequisites
+
+    async def _run_aggregate_scan(
+        self, scan: AggregateScan, stage: Stage, keeps_possible_rows: bool, is_empty: bool
+    ) -> Projection:
+        prerequisites = None if is_empty else await self._load_prerequisites(scan.rows, scan.list_conditions())
+        aggregations = scan.static_aggregations if prerequisites is None else scan.compile_aggregations(prerequisites)
+        if len(aggregations) == 1:
+            selector = GroupSelector(stage, partial(_build_frame, scan, *aggregations[0]), keeps_possible_rows)
+            return selector.project_groups(await self._aggregate(scan.rows, aggregations[0][1], selector, is_empty))
+        # Which groups of one aggregation are listed depends on the other aggregations.
+        measure_slots = tuple(Slot(*item) for item in enumerate(scan.measure_types, len(scan.key_cases)))
+        frames, group_count = [], 0
+        for cases, aggregation in aggregations:
+            check_budget()
+            build_frame = partial(_build_frame, scan, cases, aggregation)
+            selector = GroupSelector(Stage(scan, measure_slots), build_frame, keeps_possible_rows)
+            frames.append(build_frame(await self._aggregate(scan.rows, aggregation, selector, is_empty)))
+            group_count += frames[-1].row_count
+            check_limit("the number of groups", group_count, MAX_GROUP_COUNT)
+            check_cell_count(group_count, len(aggregation.measures))
+        return project_rows(stage, concatenate_frames(frames), keeps_possible_rows)
+
+    async def _run_preview_scan(self, scan: PreviewScan, is_empty: bool) -> Frame:
+        predicate: Predicate = NO_ROWS
+        if scan.limit and not is_empty:
+            prerequisites = await self._load_prerequisites(scan.rows, [scan.rows.condition]) or Prerequisites()
+            condition = prerequisites.resolve_expression(scan.rows.condition)
+            predicate = FilterCompiler(prerequisites, scan.rows.has_subqueries).compile_condition(condition)
+        if predicate == NO_ROWS:
+            return Frame([build_exact_interval(pa.array([], FRAME_TYPES[item])) for item in scan.column_types], 0)
+        order = tuple(
+            RowOrder(
+                encode_expression(encode_sortable(prerequisites.resolve_expression(key))), is_descending, is_nulls_first
+            )
+            for key, is_descending, is_nulls_first in scan.sort_keys
+        )
+        table = await self._get_source(scan.rows).preview_rows(scan.columns, predicate, scan.limit, order)
+        columns = [
+            conform_array(table[name].cast(FRAME_TYPES[sql_type]).combine_chunks(), sql_type)
+            for name, sql_type in zip(scan.columns, scan.column_types, strict=True)
+        ]
+        return Frame(list(map(build_exact_interval, columns)), table.num_rows)
+
+
+async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
+    executor = _Executor(source)
+    projection = await executor.run_stage(plan.stage, keeps_possible_rows=False)
+    frame = projection.frame
+    arrays: list[pa.Array] = []
+    for column, output, has_bounds in zip(frame.columns, plan.stage.outputs, plan.has_bounds, strict=True):
+        parts = [column.estimate, column.low, column.high] if has_bounds else [column.estimate]
+        arrays += convert_to_result(parts, output.type, plan.result_schema.field(len(arrays)).type)
+    if plan.stage.is_grouped:
+        bits = np.packbits(~fill_mask(frame.has_rows, frame.row_count), bitorder="little")
+        arrays.append(pa.Array.from_buffers(pa.bool_(), frame.row_count, [None, pa.py_buffer(bits)]))
+    schema = plan.result_schema
+    if any(pa.types.is_decimal(values.type) for values in arrays):
+        schema = pa.schema([field.with_type(values.type) for field, values in zip(schema, arrays, strict=True)])
+    max_relative_error = float(np.maximum(projection.compute_max_error(), executor.max_selection_error))
+    group_ids = None if frame.group_ids is None else frame.group_ids.tolist()
+    return SelectResult(pa.Table.from_arrays(arrays, schema=schema), max_relative_error, group_ids)

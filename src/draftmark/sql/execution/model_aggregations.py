@@ -1,0 +1,158 @@
+"""Rewrites an aggregation into those that the models estimate, and combines their results."""
+
+from collections.abc import Callable
+from dataclasses import replace as replace_fields
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from draftmark.query_budget import check_budget
+from draftmark.schema import TableSchema
+from draftmark.sql.aggregation import (
+    Aggregation,
+    ColumnKey,
+    ComputedKey,
+    GroupEstimates,
+    Interval,
+    Measure,
+    Predicate,
+)
+from draftmark.sql.arrays import convert_to_numpy, find_rows, get_null_mask
+from draftmark.sql.binding.operators import build_is_not_distinct
+from draftmark.sql.evaluation.frames import concatenate_intervals, take_interval
+from draftmark.sql.evaluation.row_expressions import decode_expression
+from draftmark.sql.execution.cell_limit import check_cell_count
+from draftmark.sql.expressions import Call, Constant, build_needs_exact_error
+from draftmark.sql.planning.filters import FilterCompiler, Prerequisites
+from draftmark.sql.planning.predicate_algebra import NO_ROWS, combine_predicates
+from draftmark.storage_types import StorageType
+
+MAX_JOINED_GROUP_COUNT = 256
+
+_PERCENTILE_MARGIN = 0.002
+_COUNT_ROWS = Measure("count")
+
+Estimator = Callable[[Aggregation], GroupEstimates]
+
+
+def _is_derived(measure: Measure) -> bool:
+    return measure.function.startswith(("count_distinct", "percentile_disc"))
+
+
+def _find_joined_keys(aggregation: Aggregation) -> list[ComputedKey]:
+    return [key for key in aggregation.group_keys if type(key) is ComputedKey and key.expression.name == "lookup"]
+
+
+def replace_derived_measures(aggregation: Aggregation) -> Aggregation:
+    """Count the values of each COUNT(DISTINCT) and percentile_disc instead."""
+    measures = [replace(item, function="count") if _is_derived(item) else item for item in aggregation.measures]
+    return replace(aggregation, measures=tuple(measures))
+
+
+def _find_nonempty_groups(estimates: GroupEstimates) -> np.ndarray:
+    """The last measure must be COUNT(*)."""
+    has_rows = convert_to_numpy(estimates.measures[-1].low) > 0
+    return has_rows if estimates.may_be_empty is None else has_rows & ~estimates.may_be_empty
+
+
+def _match_groups(groups: GroupEstimates, others: GroupEstimates) -> np.ndarray:
+    """Return the index in `groups` of each of `others`, by its leading keys, or -1."""
+    keys = [pa.concat_arrays(pair) for pair in zip(groups.keys, others.keys, strict=False)]
+    return find_rows(keys, groups.group_count, others.group_count)
+
+
+def _count_distinct(
+    aggregation: Aggregation, measure: Measure, groups: GroupEstimates, estimate: Estimator
+) -> Interval:
+    """The bounds count the values that certainly have a row, and those that may have one."""
+    predicate = combine_predicates((aggregation.predicate, measure.filter), is_conjunction=True)
+    value_key = ColumnKey(measure.column or "")
+    keys = tuple(dict.fromkeys((*aggregation.group_keys, value_key)))
+    values = estimate(Aggregation(predicate, keys, (_COUNT_ROWS,)))
+    indices, counts = _match_groups(groups, values), values.measures[0]
+    indices[get_null_mask(values.keys[keys.index(value_key)])] = -1
+    masks = convert_to_numpy(counts.estimate) > 0, _find_nonempty_groups(values), convert_to_numpy(counts.high) > 0
+    return Interval(*(pa.array(np.bincount(indices[mask] + 1, minlength=groups.group_count + 1)[1:]) for mask in masks))
+
+
+def _bound_discrete_percentile(
+    aggregation: Aggregation, measure: Measure, groups: GroupEstimates, estimate: Estimator
+) -> Interval:
+    """percentile_disc is at most one row from percentile_cont, and so within the margin if there are enough rows."""
+    center = measure.fraction if measure.function == "percentile_disc" else 1 - measure.fraction
+    fractions = center, max(center - _PERCENTILE_MARGIN, 0), min(center + _PERCENTILE_MARGIN, 1), 0, 1
+    measures = [replace(measure, function="percentile", fraction=float(fraction)) for fraction in fractions]
+    parts = estimate(replace(aggregation, measures=(*measures, replace(measure, function="count")), top_groups=None))
+    indices = _match_groups(parts, groups)
+    middle, lower, upper, minimum, maximum, counts = (
+        take_interval(interval, pa.array(indices, mask=indices < 0)) for interval in parts.measures
+    )
+    has_enough_rows = pc.greater(counts.low, round(1 / _PERCENTILE_MARGIN))
+    low, high = (
+        pc.if_else(has_enough_rows, lower.low, minimum.low),
+        pc.if_else(has_enough_rows, upper.high, maximum.high),
+    )
+    return Interval(middle.estimate, low, high, middle.may_be_null)
+
+
+def _estimate_measures(schema: TableSchema, aggregation: Aggregation, estimate: Estimator) -> GroupEstimates:
+    derived = [(index, measure) for index, measure in enumerate(aggregation.measures) if _is_derived(measure)]
+    if not derived:
+        return estimate(aggregation)
+    for _, measure in derived:
+        storage_type = schema.get_column(measure.column).storage_type if measure.column else None
+        if measure.function != "count_distinct":
+            if storage_type not in (StorageType.BIGINT, StorageType.DOUBLE):
+                raise build_needs_exact_error("the models answer percentile_disc only of a numeric column")
+        elif storage_type is not StorageType.TEXT and measure.column not in schema.group_columns:
+            raise build_needs_exact_error("the models answer COUNT(DISTINCT) only of a text, boolean or group column")
+    groups = estimate(replace_derived_measures(aggregation))
+    intervals = list(groups.measures)
+    for index, measure in derived:
+        derive = _count_distinct if measure.function == "count_distinct" else _bound_discrete_percentile
+        intervals[index] = derive(aggregation, measure, groups, estimate)
+    return replace_fields(groups, measures=tuple(intervals))
+
+
+def _split_by_labels(predicate: Predicate, keys: list[ComputedKey]) -> list[tuple[tuple[int | None, ...], Predicate]]:
+    """Return each combination of labels that matching rows can have, with the predicate on those rows."""
+    parts: list[tuple[tuple[int | None, ...], Predicate]] = [((), predicate)]
+    for key in keys:
+        lookup, compiler = decode_expression(key.expression), FilterCompiler(Prerequisites(), has_subqueries=True)
+        assert type(lookup) is Call
+        previous_parts, parts = parts, []
+        for label in [*lookup.parameter.table.frame.columns[-1].estimate.drop_null().unique().to_pylist(), None]:
+            condition = compiler.compile_condition(build_is_not_distinct(lookup, Constant(label, lookup.type)))
+            for labels, previous in previous_parts:
+                check_budget()
+                if (combined := combine_predicates((previous, condition), is_conjunction=True)) != NO_ROWS:
+                    parts.append(((*labels, label), combined))
+            if len(parts) > MAX_JOINED_GROUP_COUNT:
+                raise build_needs_exact_error(f"the joined columns form more than {MAX_JOINED_GROUP_COUNT} groups")
+    return parts or [((None,) * len(keys), NO_ROWS)]
+
+
+def estimate_aggregation(schema: TableSchema, aggregation: Aggregation, estimate: Estimator) -> GroupEstimates:
+    """A group of a joined column is estimated as a filter on the join key, so no bounds have to be added."""
+    if not (joined_keys := _find_joined_keys(aggregation)):
+        return _estimate_measures(schema, aggregation, estimate)
+    other_keys = tuple(key for key in aggregation.group_keys if key not in joined_keys)
+    parts, key_parts = [], []
+    for labels, predicate in _split_by_labels(aggregation.predicate, joined_keys):
+        part = _estimate_measures(
+            schema, Aggregation(predicate, other_keys, (*aggregation.measures, _COUNT_ROWS)), estimate
+        )
+        label_arrays = [pa.repeat(pa.scalar(label, pa.int64()), part.group_count) for label in labels]
+        key_parts.append(dict(zip((*other_keys, *joined_keys), (*part.keys, *label_arrays), strict=True)))
+        parts.append(part)
+        check_cell_count(sum(item.group_count for item in parts), len(aggregation.measures))
+    *intervals, counts = map(concatenate_intervals, zip(*(part.measures for part in parts), strict=True))
+    indices = np.flatnonzero(convert_to_numpy(counts.high) > 0)
+    return GroupEstimates(
+        tuple(pa.concat_arrays([arrays[key] for arrays in key_parts]).take(indices) for key in aggregation.group_keys),
+        tuple(take_interval(interval, pa.array(indices)) for interval in intervals),
+        len(indices),
+        ~np.concatenate(list(map(_find_nonempty_groups, parts)))[indices],
+    )

@@ -1,0 +1,112 @@
+"""Application of one stage to the rows of its source, and the errors of the result."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+
+from draftmark.sql.aggregation import GroupEstimates
+from draftmark.sql.evaluation.evaluator import evaluate_expression
+from draftmark.sql.evaluation.frames import Frame, fill_mask, is_exact_interval
+from draftmark.sql.execution.cell_limit import check_cell_count
+from draftmark.sql.execution.contenders import compute_selection_errors
+from draftmark.sql.execution.group_ids import assign_group_ids
+from draftmark.sql.execution.precision import compute_relative_errors
+from draftmark.sql.execution.selection import Selection, select_rows
+from draftmark.sql.expressions import build_needs_exact_error
+from draftmark.sql.planning.plan import Stage
+
+
+@dataclass(frozen=True)
+class Projection:
+    """`frame` has the outputs of the source's rows at `indices`. `selection_errors` has a value for each source row."""
+
+    stage: Stage
+    frame: Frame
+    indices: np.ndarray
+    selection_errors: np.ndarray | None
+    selection: Selection
+
+    @cached_property
+    def row_errors(self) -> np.ndarray:
+        """The largest relative error in each row of `frame`. It is infinite for a group that may be empty."""
+        frame = self.frame
+        errors = np.zeros(frame.row_count) if frame.has_rows is None else np.where(frame.has_rows, 0.0, np.inf)
+        for column, output in zip(frame.columns, self.stage.outputs, strict=True):
+            if not is_exact_interval(column):
+                np.maximum(
+                    errors, compute_relative_errors(column, not self.stage.has_relative_error(output)), out=errors
+                )
+        return errors
+
+    def compute_max_error(self) -> float:
+        if self.frame.has_rows is not None and not self.frame.has_rows.all():
+            return np.inf  # Spares most large results the cost of `row_errors`.
+        return float(self.row_errors.max(initial=0.0))
+
+    def include_contenders(self) -> Frame:
+        """Return `frame` with every row that LIMIT and OFFSET might select, for an operator that combines rows."""
+        stage, errors, source = self.stage, self.selection_errors, self.selection.frame
+        is_cut = stage.offset > 0 or (len(self.indices) == stage.limit and stage.limit < source.row_count)
+        if errors is None or not is_cut or not errors.any():
+            return self.frame
+        if not fill_mask(source.is_certain, source.row_count)[
+            np.append(self.selection.skipped_indices, self.indices)
+        ].all():
+            raise build_needs_exact_error("the estimates do not decide which rows a subquery's LIMIT or OFFSET selects")
+        indices = np.concatenate([self.indices, np.setdiff1d(np.flatnonzero(errors), self.indices)])
+        frame = source.take_rows(indices, stage.output_slot_indices)
+        frame = replace(frame, is_likely=np.arange(len(indices)) < len(self.indices), is_certain=errors[indices] == 0)
+        return _evaluate_outputs(stage, frame)
+
+
+def _evaluate_outputs(stage: Stage, frame: Frame) -> Frame:
+    check_cell_count(frame.row_count, len(stage.outputs))
+    return replace(frame, columns=[evaluate_expression(output, frame) for output in stage.outputs])
+
+
+def project_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> Projection:
+    if stage.assigns_group_ids:
+        frame = assign_group_ids(stage, frame)
+    selection = select_rows(stage, frame, keeps_possible_rows)
+    frame, indices = selection.frame, selection.indices
+    if indices is None:
+        indices = np.arange(frame.row_count)
+    else:
+        frame = frame.take_rows(indices, stage.output_slot_indices)
+    errors = compute_selection_errors(stage, selection, keeps_possible_rows)
+    return Projection(stage, _evaluate_outputs(stage, frame), indices, errors, selection)
+
+
+class GroupSelector:
+    """Tells a source how the query uses the groups of one aggregation."""
+
+    def __init__(self, stage: Stage, build_frame: Callable[[GroupEstimates], Frame], keeps_possible_rows: bool) -> None:
+        self._stage = stage
+        self._build_frame = build_frame
+        self._keeps_possible_rows = keeps_possible_rows
+        self._last: tuple[GroupEstimates, Projection] | None = None
+
+    def __call__(self, estimates: GroupEstimates) -> np.ndarray:
+        """Return the indices of the groups that the query lists."""
+        indices = select_rows(self._stage, self._build_frame(estimates), self._keeps_possible_rows).indices
+        return np.arange(estimates.group_count) if indices is None else indices
+
+    def project_groups(self, estimates: GroupEstimates) -> Projection:
+        """The last result is kept, since the executor usually gets the estimates that the source has just checked."""
+        if self._last is None or self._last[0] is not estimates:
+            self._last = estimates, project_rows(self._stage, self._build_frame(estimates), self._keeps_possible_rows)
+        return self._last[1]
+
+    def find_imprecise_groups(self, estimates: GroupEstimates, max_error: float) -> tuple[np.ndarray, np.ndarray]:
+        """Return the groups that keep the result from meeting `max_error`: the listed, and the others, worst first."""
+        projection = self.project_groups(estimates)
+        listed, is_wide = projection.indices, projection.row_errors > max_error
+        if projection.selection_errors is None:
+            return listed[is_wide], listed[:0]
+        is_contender = projection.selection_errors > max_error
+        is_wide |= is_contender[listed]
+        is_contender[listed] = False
+        contenders = np.flatnonzero(is_contender)
+        return listed[is_wide], contenders[np.argsort(-projection.selection_errors[contenders])]

@@ -1,0 +1,107 @@
+"""Selection of a frame's rows by HAVING, ORDER BY, LIMIT and OFFSET. All of them act on the estimates."""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from draftmark.sql.arrays import convert_to_numpy
+from draftmark.sql.evaluation.evaluator import evaluate_condition, evaluate_expression
+from draftmark.sql.evaluation.frames import Frame, fill_mask
+from draftmark.sql.execution.precision import NATIVE_NUMBER_TYPES
+from draftmark.sql.expressions import TRUE, SortKey
+from draftmark.sql.planning.plan import Stage, collect_slot_indices
+
+# Each sort column, with whether it is descending.
+_SortColumns = list[tuple[pa.Array, bool]]
+
+
+class Selection(NamedTuple):
+    frame: Frame  # With the condition applied to its existence masks.
+    indices: np.ndarray | None  # The selected rows in order, or None for all rows.
+    skipped_indices: np.ndarray = np.arange(0)  # The rows that OFFSET skips, in order.
+    can_pass: np.ndarray | None = None  # The mask of the rows that may pass the condition, if there is one.
+
+
+def _evaluate_sort_columns(sort_keys: tuple[SortKey, ...], frame: Frame) -> _SortColumns:
+    columns: _SortColumns = []
+    for expression, is_descending, is_nulls_first in sort_keys:
+        values = evaluate_expression(expression, frame).estimate
+        if values.null_count and is_nulls_first:
+            columns.append((values.is_null(), True))
+        columns.append((values, is_descending))
+    return columns
+
+
+def _presort_rows(columns: _SortColumns, indices: np.ndarray, row_count: int) -> tuple[np.ndarray, bool]:
+    """Sort by a numeric first column, keeping a superset of the first `row_count` rows. Also say if that is final."""
+    values, is_descending = columns[0]
+    if values.null_count or values.type not in NATIVE_NUMBER_TYPES:
+        return indices, False
+    numbers = convert_to_numpy(values)
+    numbers = numbers if len(indices) == len(numbers) else numbers[indices]
+    if 0 < 4 * row_count < len(indices):
+        rank = len(numbers) - row_count if is_descending else row_count - 1
+        threshold = np.partition(numbers, rank)[rank]
+        is_kept = numbers >= threshold if is_descending else numbers <= threshold
+        indices, numbers = indices[is_kept], numbers[is_kept]
+    order = numbers.argsort()[:: -1 if is_descending else 1]
+    numbers = numbers[order]
+    return (indices, False) if (numbers[1:] == numbers[:-1]).any() and len(columns) > 1 else (indices[order], True)
+
+
+def _sort_rows(columns: _SortColumns, indices: np.ndarray, row_count: int) -> np.ndarray:
+    """Return the first `row_count` of the increasing `indices`, in sorted order."""
+    if not columns or len(indices) < 2:
+        return indices[:row_count]
+    indices, is_sorted = _presort_rows(columns, indices, row_count)
+    if is_sorted:
+        return indices[:row_count]
+    arrays = [values if len(values) == len(indices) else values.take(pa.array(indices)) for values, _ in columns]
+    orders = ["descending" if is_descending else "ascending" for _, is_descending in columns]
+    if len(arrays) == 1:
+        order = pc.array_sort_indices(arrays[0], order=orders[0])
+    else:
+        names = [str(index) for index in range(len(arrays))]
+        order = pc.sort_indices(pa.record_batch(arrays, names=names), sort_keys=list(zip(names, orders, strict=True)))
+    return indices[convert_to_numpy(order)[:row_count]]
+
+
+def sort_frame(sort_keys: tuple[SortKey, ...], frame: Frame, row_count: int) -> np.ndarray:
+    """Return the indices of the first `row_count` rows, by their estimates."""
+    return _sort_rows(_evaluate_sort_columns(sort_keys, frame), np.arange(frame.row_count), row_count)
+
+
+def _choose_rows(stage: Stage, frame: Frame) -> np.ndarray:
+    """Return the rows that OFFSET skips, then those that LIMIT keeps."""
+    end = frame.row_count if stage.limit is None else stage.offset + stage.limit
+    columns = _evaluate_sort_columns(stage.sort_keys, frame)
+    indices = np.arange(frame.row_count)
+    if end < frame.row_count and frame.is_likely is not None and not frame.is_likely.all():
+        # A group that is probably empty is selected only if the others do not fill the limit.
+        indices = np.flatnonzero(frame.is_likely)
+        if len(indices) < end:
+            indices = np.union1d(indices, _sort_rows(columns, np.flatnonzero(~frame.is_likely), end - len(indices)))
+    return _sort_rows(columns, indices, end)
+
+
+def select_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> Selection:
+    """With `keeps_possible_rows`, a row stays unless the condition is certainly false, so that a count has bounds."""
+    if stage.offset and frame.is_certain is not None and not frame.is_certain.all():
+        frame = replace(frame, is_certain=np.zeros(frame.row_count, dtype=np.bool_))
+    is_ordered = bool(stage.sort_keys) or stage.limit is not None or stage.offset > 0
+    if stage.condition == TRUE:
+        if not is_ordered:
+            return Selection(frame, None)
+        indices, can_pass = _choose_rows(stage, frame), None
+    else:
+        is_true, is_always_true, can_pass = evaluate_condition(stage.condition, frame)
+        is_likely, is_certain = (fill_mask(mask, frame.row_count) for mask in (frame.is_likely, frame.is_certain))
+        frame = replace(frame, is_likely=is_likely & is_true, is_certain=is_certain & is_always_true)
+        indices = np.flatnonzero(can_pass if keeps_possible_rows else is_true)
+        if is_ordered:
+            slot_indices = collect_slot_indices(key.expression for key in stage.sort_keys)
+            indices = indices[_choose_rows(stage, frame.take_rows(indices, slot_indices))]
+    return Selection(frame, indices[stage.offset :], indices[: stage.offset], can_pass)

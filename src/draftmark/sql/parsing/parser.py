@@ -1,0 +1,139 @@
+"""SQL text to statements."""
+
+import re
+from contextlib import suppress
+from functools import lru_cache
+
+from msgspec.structs import replace
+from sqlglot.errors import ParseError
+from sqlglot.tokens import Token, TokenType
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.sql.expressions import build_unsupported_error
+from draftmark.sql.parsing.ddl import parse_definition, parse_grant, parse_show, parse_truncate
+from draftmark.sql.parsing.query_syntax import QueryConverter
+from draftmark.sql.parsing.simple_filters import find_simple_filter
+from draftmark.sql.parsing.statements import MAX_TEMPLATE_COUNT, DeleteRows, Explain, QueryTemplate, Select, Statement
+from draftmark.sql.parsing.syntax import Name
+from draftmark.sql.parsing.token_rewrites import rewrite_tokens
+from draftmark.sql.parsing.tokens import DIALECT, MAX_SQL_LENGTH, MAX_TOKEN_COUNT, tokenize_statement
+
+__all__ = ["MAX_SQL_LENGTH", "parse_statement", "parse_uncached_statement"]
+
+_QUERY_START_TYPES = frozenset({TokenType.SELECT, TokenType.WITH, TokenType.L_PAREN})
+_OTHER_STATEMENTS = frozenset({
+    "abort", "analyze", "begin", "call", "close", "comment", "commit", "deallocate", "declare", "describe", "discard",
+    "do", "end", "execute", "fetch", "listen", "lock", "merge", "notify", "prepare", "refresh", "reindex",
+    "reset", "rollback", "savepoint", "set", "start", "table", "update", "vacuum", "values",
+})  # fmt: skip
+_CLAUSE_TYPES = frozenset({
+    TokenType.USING, TokenType.RETURNING, TokenType.GROUP_BY, TokenType.HAVING, TokenType.ORDER_BY, TokenType.LIMIT,
+    TokenType.OFFSET, TokenType.FETCH, TokenType.UNION, TokenType.EXCEPT, TokenType.INTERSECT,
+})  # fmt: skip
+# sqlglot backtracks exponentially on input such as date(date(date(...))). Discarded nodes count toward its limit.
+_MAX_NODES_PER_TOKEN = 8
+_MAX_TEMPLATE_SQL_LENGTH = 2048
+_MAX_SIMPLE_SQL_LENGTH = MAX_TOKEN_COUNT  # So the tokens of a simple filter need no counting.
+_SELECT_PATTERN = re.compile(r"\s*(SELECT|WITH)\s", re.ASCII | re.IGNORECASE)
+_FILTER_MARKER = "\1"  # As a quoted identifier, it replaces the filter in the text of a template.
+
+
+def _parse_select(tokens: list[Token], text: str) -> Select:
+    tokens = rewrite_tokens(tokens)
+    parser = DIALECT.parser(max_nodes=_MAX_NODES_PER_TOKEN * len(tokens) + 64)
+    try:
+        tree = parser.parse(tokens, text)[0]
+    except ParseError as error:
+        details = error.errors[0] if error.errors else {}
+        if not details.get("highlight") or "Maximum" in str(details.get("description")):
+            raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, "the statement is nested too deeply") from None
+        message = f'syntax error at or near "{details["highlight"][:80]}" (line {details["line"]})'
+        raise DraftmarkError(ErrorCode.SYNTAX_ERROR, message) from None
+    except (ValueError, TypeError, AttributeError, IndexError, KeyError, AssertionError):
+        # sqlglot's builders raise these on some malformed calls.
+        raise DraftmarkError(ErrorCode.SYNTAX_ERROR, "syntax error: an expression is malformed") from None
+    converter = QueryConverter()
+    try:
+        query = converter.convert_query(tree, {})
+    except RecursionError:  # Raised by sqlglot when it prints a deep expression for a refusal.
+        raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, "the statement is nested too deeply") from None
+    return Select(converter.table_name, query)
+
+
+def _parse_delete(tokens: list[Token], text: str) -> DeleteRows:
+    if len(tokens) < 2 or tokens[1].token_type is not TokenType.FROM:
+        raise DraftmarkError(ErrorCode.SYNTAX_ERROR, 'syntax error: expected "FROM" after DELETE')
+    depth = 0
+    for token in tokens:
+        depth += (token.token_type is TokenType.L_PAREN) - (token.token_type is TokenType.R_PAREN)
+        if depth == 0 and token.token_type in _CLAUSE_TYPES:
+            raise build_unsupported_error(f"{token.text.upper()} in DELETE")
+    text = f"SELECT COUNT(*) {text[tokens[1].start :]}"
+    select = _parse_select(tokenize_statement(text), text)
+    if select.query.source is None or select.query.source.table_name is None or select.query.joins:
+        raise build_unsupported_error("DELETE from anything but one table")
+    return DeleteRows(select.query.source.table_name, select)
+
+
+def _unpack_command(tokens: list[Token]) -> tuple[list[Token], str]:
+    """Tokenize what follows EXPLAIN, OPTIMIZE or SHOW, which sqlglot returns as a single string."""
+    text = tokens[1].text if len(tokens) > 1 else ""
+    return tokenize_statement(text), text
+
+
+@lru_cache(MAX_TEMPLATE_COUNT)
+def _parse_template(text: str) -> Select | None:
+    """Return None if `text` has a _FILTER_MARKER that is not the whole WHERE clause of the outermost query."""
+    select = _parse_select(tokenize_statement(text), text)
+    query = select.query
+    if _FILTER_MARKER in text:
+        if query.where != Name(_FILTER_MARKER):
+            return None
+        query = replace(query, where=None)
+    return Select(select.table_name, query, QueryTemplate(query))
+
+
+def _get_template(text: str) -> Select | None:
+    return _parse_template(text) if len(text) <= _MAX_TEMPLATE_SQL_LENGTH else None
+
+
+def parse_statement(text: str) -> Statement:
+    """Parse `text`. Of a SELECT with a simple filter, only the filter is parsed if the rest has been before."""
+    if len(text) <= _MAX_SIMPLE_SQL_LENGTH and _SELECT_PATTERN.match(text) and _FILTER_MARKER not in text:
+        if (simple_filter := find_simple_filter(text)) is None:
+            return _get_template(text) or parse_uncached_statement(text)
+        start, end, condition = simple_filter
+        with suppress(DraftmarkError):  # The error is repeated below, in terms of the original text.
+            if select := _get_template(f'{text[:start]}"{_FILTER_MARKER}"{text[end:]}'):
+                return Select(select.table_name, replace(select.query, where=condition), select.template)
+    return parse_uncached_statement(text)
+
+
+def parse_uncached_statement(text: str) -> Statement:
+    tokens = tokenize_statement(text)
+    if tokens[0].token_type in _QUERY_START_TYPES:
+        return _parse_select(tokens, text)
+    keyword = tokens[0].text.lower()
+    if keyword == "explain":
+        tokens, text = _unpack_command(tokens)
+        words = [token.text.upper() for token in tokens[:2] if token.token_type is not TokenType.L_PAREN]
+        if words and words[0] not in ("SELECT", "WITH"):
+            raise build_unsupported_error(f"EXPLAIN {words[0][:80]}")
+        return Explain(_parse_select(tokens, text))
+    if keyword == "optimize":
+        return parse_definition([tokens[0], *_unpack_command(tokens)[0]])
+    if keyword in ("create", "alter", "drop"):
+        return parse_definition(tokens)
+    if keyword == "delete":
+        return _parse_delete(tokens, text)
+    if keyword == "truncate":
+        return parse_truncate(tokens)
+    if keyword in ("grant", "revoke"):
+        return parse_grant(tokens)
+    if keyword == "show":
+        return parse_show(_unpack_command(tokens)[0])
+    if keyword in ("insert", "copy"):
+        raise build_unsupported_error(keyword.upper(), "use POST /v1/tables/{table}/rows or `draftmark load`")
+    if keyword in _OTHER_STATEMENTS:
+        raise build_unsupported_error(keyword.upper())
+    raise DraftmarkError(ErrorCode.SYNTAX_ERROR, f'syntax error at or near "{tokens[0].text[:80]}"')

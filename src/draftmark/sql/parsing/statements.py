@@ -1,0 +1,118 @@
+"""Parsed statements."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+
+from draftmark.access import Privilege, Role
+from draftmark.schema import Column, TableSchema
+from draftmark.sql.parsing.syntax import Query
+
+MAX_TEMPLATE_COUNT = 4096
+
+
+@dataclass(frozen=True, eq=False, slots=True)
+class QueryTemplate:
+    """What the statements that differ only in a simple WHERE clause have in common. Its identity is a cache key."""
+
+    query: Query  # Without that clause; any other kind of WHERE clause is part of the template.
+
+
+class Select(msgspec.Struct, frozen=True, gc=False):
+    """A query. `table_name` is the one table that it reads, or None if it has no FROM clause."""
+
+    table_name: str | None
+    query: Query
+    template: QueryTemplate | None = None
+
+
+class Explain(msgspec.Struct, frozen=True):
+    select: Select
+
+
+class CreateTable(msgspec.Struct, frozen=True):
+    schema: TableSchema
+    if_not_exists: bool = False
+
+
+class DropTable(msgspec.Struct, frozen=True):
+    table_name: str
+    if_exists: bool = False
+
+
+class AddColumn(msgspec.Struct, frozen=True):
+    table_name: str
+    column: Column
+    if_not_exists: bool = False
+
+
+class DropColumn(msgspec.Struct, frozen=True):
+    table_name: str
+    column_name: str
+    if_exists: bool = False
+
+
+class RenameColumn(msgspec.Struct, frozen=True):
+    table_name: str
+    column_name: str
+    new_name: str
+
+
+class RenameTable(msgspec.Struct, frozen=True):
+    table_name: str
+    new_name: str
+
+
+class SetTableOptions(msgspec.Struct, frozen=True):
+    table_name: str
+    options: dict[str, str | None]  # None restores the default.
+
+
+class DeleteRows(msgspec.Struct, frozen=True):
+    table_name: str
+    count_query: Select  # SELECT COUNT(*) with the statement's table and WHERE clause.
+
+
+class TruncateTable(msgspec.Struct, frozen=True):
+    table_name: str
+
+
+class OptimizeTable(msgspec.Struct, frozen=True):
+    table_name: str
+
+
+class CreateUser(msgspec.Struct, frozen=True):
+    user_name: str
+    password: str
+    role: Role = "reader"
+
+
+class AlterUser(msgspec.Struct, frozen=True):
+    """Changes the fields that are not None."""
+
+    user_name: str
+    password: str | None = None
+    role: Role | None = None
+    answer_columns: bool | None = None
+
+
+class DropUser(msgspec.Struct, frozen=True):
+    user_name: str
+    if_exists: bool = False
+
+
+class ChangeGrants(msgspec.Struct, frozen=True):
+    command: Literal["GRANT", "REVOKE"]
+    privileges: tuple[Privilege, ...]
+    table_names: tuple[str, ...]
+    user_names: tuple[str, ...]
+
+
+class Show(msgspec.Struct, frozen=True):
+    subject: Literal["users", "queries"]
+
+
+AlterTable = AddColumn | DropColumn | RenameColumn | RenameTable | SetTableOptions
+CatalogStatement = CreateTable | DropTable | AlterTable | CreateUser | AlterUser | DropUser | ChangeGrants
+Statement = Select | Explain | Show | CatalogStatement | DeleteRows | TruncateTable | OptimizeTable

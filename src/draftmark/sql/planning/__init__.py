@@ -1,0 +1,1 @@
+"""Typed expressions to the stages, predicates, group keys and measures of a plan."""

@@ -1,0 +1,293 @@
+"""Translation of GROUP BY expressions into the group keys that models and scans evaluate.
+
+An expression becomes an injective function of one key, so that the groups of the key are the groups of the expression
+and no intervals have to be merged. CASE is split into disjoint sets of rows, each with a key or constant of its own.
+"""
+
+import math
+from contextlib import suppress
+from typing import NamedTuple
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from draftmark.errors import DraftmarkError
+from draftmark.sql.aggregation import ColumnKey, ComputedKey, GroupKey, NumericBucketKey, TimeBucketKey, TimeFieldKey
+from draftmark.sql.arrays import encode_groups
+from draftmark.sql.binding.operators import (
+    build_and,
+    build_call,
+    build_cast,
+    build_coalesce,
+    build_is_not_distinct,
+    build_is_true,
+    build_not,
+    build_or,
+)
+from draftmark.sql.evaluation.row_expressions import encode_expression
+from draftmark.sql.evaluation.time_buckets import get_grid
+from draftmark.sql.evaluation.vectors import list_values, require_exact
+from draftmark.sql.expressions import (
+    FLOAT_TYPES,
+    INTEGER_LIMITS,
+    INTEGER_TYPES,
+    TIME_TYPES,
+    TRUE,
+    Call,
+    Constant,
+    Expression,
+    Slot,
+    SqlType,
+    TableColumn,
+    build_unsupported_error,
+    collect_column_names,
+    create_call,
+    describe_expression,
+    find_calls,
+    walk_expression,
+)
+from draftmark.sql.planning.computed_keys import plan_computed_key
+from draftmark.sql.planning.lookups import build_lookup, build_membership, find_sole_lookup, tabulate_expression
+from draftmark.sql.planning.rewrites import extract_linear_form, is_rounding_cast, split_branches
+
+
+class KeyCase(NamedTuple):
+    """Where `condition` is true, the group's value is `value`: a constant, or a function of `key`'s label in Slot 0."""
+
+    condition: Expression
+    key: GroupKey | None
+    value: Expression
+
+
+def _build_key_error(expression: Expression) -> DraftmarkError:
+    return build_unsupported_error(
+        f"grouping by {describe_expression(expression)}",
+        "group by a column, a time bucket, a calendar field, floor((column - origin) / width) or a CASE of those",
+    )
+
+
+def _is_time_cast(expression: Expression) -> bool:
+    return type(expression) is Call and expression.name == "cast" and expression.arguments[0].type in TIME_TYPES
+
+
+def _strip_shifts(expression: Expression, grid: tuple[int, int] | None) -> tuple[Expression, int]:
+    """Remove casts and added constants, and also truncations that a later one to `grid` makes redundant."""
+    shift_us = 0
+    while type(expression) is Call:
+        if expression.name == "+" and type(addend := expression.arguments[1]) is Constant:
+            shift_us += addend.value
+        elif expression.name == "bucket" and grid is not None:
+            key, (width, origin) = expression.parameter, get_grid(expression.parameter)
+            is_uniform = key.unit in ("fixed", "day") and key.time_zone == "UTC"
+            if not is_uniform or grid[0] % width or (grid[1] - shift_us - origin) % width:
+                break
+        elif not _is_time_cast(expression):
+            break
+        expression = expression.arguments[0]
+    return expression, shift_us
+
+
+def resolve_time_key(key: TimeBucketKey | TimeFieldKey, operand: Expression) -> TimeBucketKey | TimeFieldKey | None:
+    """Fold the zone conversions and shifts between a column and `operand` into `key`, if they fit its fields."""
+    if key.time_zone == "UTC":
+        operand, shift_us = _strip_shifts(operand, get_grid(key))
+        key = replace(key, shift_us=shift_us)
+        if type(operand) is Call and operand.name == "convert_zone" and not operand.parameter[1]:
+            key, operand = replace(key, time_zone=operand.parameter[0]), operand.arguments[0]
+            key = replace(key, is_local_label=True) if isinstance(key, TimeBucketKey) else key
+    operand, shift_us = _strip_shifts(operand, None)
+    if type(operand) is Call and operand.name == "convert_zone" and operand.parameter[1] and not shift_us:
+        key = replace(key, source_time_zone=operand.parameter[0])
+        operand, shift_us = _strip_shifts(operand.arguments[0], None)
+    return replace(key, column=operand.name) if type(operand) is TableColumn and not shift_us else None
+
+
+def _match_float_bucket(quotient: Expression) -> NumericBucketKey | None:
+    """Match (column * scale - origin) / width operation by operation, since floating-point rounding moves edges."""
+    parts = {"/": 1.0, "-": 0.0, "*": 1.0}
+    for names in ("/", "-+", "*"):
+        if type(quotient) is Call and quotient.name in names:
+            left, right = quotient.arguments
+            left, right = (right, left) if type(left) is Constant and quotient.name in "+*" else (left, right)
+            if type(right) is Constant:
+                parts[names[0]] = -right.value if quotient.name == "+" else right.value
+                quotient = left
+    if type(quotient) is Call and quotient.name == "cast":
+        quotient = quotient.arguments[0]
+    if type(quotient) is not TableColumn or parts["/"] <= 0 or parts["*"] <= 0:
+        return None
+    return NumericBucketKey(quotient.name, parts["/"], parts["-"], scale=parts["*"])
+
+
+def _has_rounded_operands(quotient: Expression) -> bool:
+    has_floats = any(node.type in FLOAT_TYPES for node in walk_expression(quotient))
+    return has_floats or any(division is not quotient for division in find_calls(quotient, "/"))
+
+
+def _resolve_quotient(quotient: Expression, is_truncated: bool) -> tuple[GroupKey, Expression] | None:
+    """Return the key of the integer part of `quotient`, and that BIGINT as a function of its label."""
+    label = Slot(0, SqlType.BIGINT)
+    if quotient.type is SqlType.DOUBLE and (float_key := _match_float_bucket(quotient)):
+        return float_key, label
+    form = extract_linear_form(quotient)
+    term, slope = next(iter(form.coefficients.items()))
+    if len(form.coefficients) > 1 or slope <= 0:
+        return None
+    if term.type in TIME_TYPES and not is_truncated:
+        width_us = round(1 / slope)
+        origin_us = math.ceil(-form.constant * width_us)
+        if not 0 < width_us < 2**59 or abs(origin_us) > 2**59 or abs(slope * width_us - 1) > 1e-15:
+            return None
+        time_key = resolve_time_key(TimeBucketKey("", "fixed", width_us, origin_us), term)
+        distance = build_call("-", (label, Constant(origin_us, SqlType.BIGINT)), SqlType.BIGINT)
+        index = build_call("/", (distance, Constant(width_us, SqlType.BIGINT)), SqlType.BIGINT)
+        return None if time_key is None else (time_key, index)
+    if type(term) is not TableColumn or term.type in TIME_TYPES or _has_rounded_operands(quotient):
+        return None
+    width = math.lcm(slope.denominator, form.constant.denominator)
+    scale, origin = int(slope * width), int(-form.constant * width)
+    if max(width, scale, abs(origin)) >= 2**62:
+        return None
+    return NumericBucketKey(term.name, width, origin, is_truncated, scale), label
+
+
+def _resolve_bucket_call(call: Call) -> tuple[GroupKey, Expression] | None:
+    operand = call.arguments[0]
+    if call.name in ("bucket", "field"):
+        template = call.parameter if call.name == "bucket" else TimeFieldKey("", call.parameter)
+        key = resolve_time_key(template, operand)
+        return None if key is None else (key, Slot(0, call.type))
+    if call.name == "floor":
+        resolved = _resolve_quotient(operand, is_truncated=False)
+        return resolved and (resolved[0], build_cast(resolved[1], call.type))
+    if call.name == "/" and call.type in INTEGER_LIMITS and type(divisor := call.arguments[1]) is Constant:
+        operands = (build_cast(operand, SqlType.NUMERIC), build_cast(divisor, SqlType.NUMERIC))
+        return _resolve_quotient(create_call("/", operands, SqlType.NUMERIC), is_truncated=True)
+    return None
+
+
+def _has_integer_steps(key: GroupKey, value: Expression) -> bool:
+    """Return whether `value` is a whole number in every group, so that rounding does not change it."""
+    form = extract_linear_form(value)
+    (term, slope), *other_terms = form.coefficients.items()
+    step = math.gcd(*get_grid(key)) if isinstance(key, TimeBucketKey) and term.type in TIME_TYPES else 1
+    is_integer = term.type in INTEGER_TYPES + TIME_TYPES
+    return is_integer and not other_terms and (slope * step).denominator == form.constant.denominator == 1
+
+
+def _is_injective(call: Call, key: GroupKey, value: Expression) -> bool:
+    """Return whether `call` keeps the groups apart when `value` is its only argument that is not constant.
+
+    This disregards the rare collisions that `_may_collide` identifies.
+    """
+    is_calendar = isinstance(key, TimeBucketKey) and key.unit != "fixed"
+    is_local = isinstance(key, TimeBucketKey) and (key.is_local_label or key.time_zone == "UTC")
+    has_adjacent_values = isinstance(key, ColumnKey) or bool(find_calls(value, "decode_float"))
+    if has_adjacent_values and (call.type in FLOAT_TYPES or value.type in FLOAT_TYPES):
+        return False
+    if call.name == "bucket":
+        return is_calendar and call.parameter == TimeBucketKey("", "day")
+    if call.name == "convert_zone":
+        is_inverse = isinstance(key, TimeBucketKey) and is_local and call.parameter == (key.time_zone, True)
+        return is_calendar or (is_inverse and type(value) is Slot)
+    if call.name in ("floor", "ceil") or is_rounding_cast(call):
+        return _has_integer_steps(key, value)
+    if call.name == "*":
+        return all(argument.value != 0 for argument in call.arguments if type(argument) is Constant)
+    if call.name == "/":
+        return call.type not in INTEGER_LIMITS and type(call.arguments[1]) is Constant
+    return call.name in ("+", "-", "||", "cast", "unscale", "decode_boolean", "limit_digits", "count_days")
+
+
+def _may_collide(node: Expression) -> bool:
+    """Return whether an operator can merge labels, by rounding them or because a time zone skips or repeats them."""
+    if type(node) is not Call:
+        return False
+    is_rounded = node.type in FLOAT_TYPES or (node.name == "/" and node.type is SqlType.NUMERIC)
+    return is_rounded or node.name in ("bucket", "convert_zone")
+
+
+def _resolve_key(expression: Expression) -> tuple[GroupKey, Expression]:
+    if type(expression) is TableColumn:
+        is_date = expression.type is SqlType.DATE
+        return TimeBucketKey(expression.name, "day") if is_date else ColumnKey(expression.name), Slot(
+            0, expression.type
+        )
+    assert type(expression) is Call
+    if resolved := _resolve_bucket_call(expression):
+        return resolved
+    operands = [argument for argument in expression.arguments if type(argument) is not Constant]
+    if len(operands) != 1:
+        raise _build_key_error(expression)
+    try:
+        key, value = _resolve_key(operands[0])
+        if not _is_injective(expression, key, value):
+            raise _build_key_error(expression)
+    except DraftmarkError:
+        if computed := plan_computed_key(expression):
+            return computed
+        raise
+    arguments = tuple(argument if type(argument) is Constant else value for argument in expression.arguments)
+    return key, create_call(expression.name, arguments, expression.type, expression.parameter)
+
+
+def _plan_joined_key(condition: Expression, expression: Expression, lookup: Call) -> tuple[KeyCase, ...]:
+    """Plan a key that depends only on the columns of a joined row."""
+    columns, table, label = collect_column_names(lookup), lookup.parameter.table, Slot(0, SqlType.BIGINT)
+    if len(columns) > 1:
+        raise build_unsupported_error("grouping by a column of a JOIN on several columns", "group by those too")
+    if table is None:  # A placeholder, until the subquery has run.
+        return (KeyCase(condition, None, Constant(None, expression.type)),)
+    values = require_exact(tabulate_expression(expression, table, raises_errors=False), "a group key")
+    codes, row_indices = encode_groups([values], len(values))
+    if len(row_indices) == len(values) and table.key_count == 1:  # The groups are those of the join key.
+        with suppress(DraftmarkError):
+            key, key_value = _resolve_key(lookup.arguments[0])
+            value = build_lookup((key_value,), [*table.keys, values[:-1]], expression.type)
+            has_row = build_is_true(build_membership(lookup.arguments, table))
+            default = Constant(list_values(values[-1:], expression.type)[0], expression.type)
+            return KeyCase(build_and(condition, has_row), key, value), KeyCase(
+                build_and(condition, build_not(has_row)), None, default
+            )
+    # A key that has no row gets the label NULL, so every other key with the same value must get it too.
+    labels = build_lookup(
+        lookup.arguments, [*table.keys, pa.array(codes[:-1], mask=codes[:-1] == codes[-1])], label.type
+    )
+    code = build_coalesce((label, Constant(int(codes[-1]), label.type)))
+    value = build_lookup((code,), [pa.array(codes[row_indices]), values.take(row_indices)], expression.type)
+    return (KeyCase(condition, ComputedKey(columns[0], encode_expression(labels), is_increasing=False), value),)
+
+
+def _plan_variable_key(condition: Expression, expression: Expression) -> tuple[KeyCase, ...]:
+    if type(expression) is Call and (lookup := find_sole_lookup(expression)):
+        return _plan_joined_key(condition, expression, lookup)
+    key, value = _resolve_key(expression)
+    if any(map(_may_collide, walk_expression(value))):
+        label = next(node for node in walk_expression(value) if type(node) is Slot)
+        value = create_call("require_distinct", (value, label), value.type)
+    return (KeyCase(condition, key, value),)
+
+
+def plan_key_cases(expression: Expression) -> tuple[KeyCase, ...]:
+    """Partition the rows so that no value of `expression` occurs in two cases."""
+    if type(expression) is Call and (expression.name == "decode_boolean" or find_sole_lookup(expression)):
+        return _plan_variable_key(TRUE, expression)
+    conditions: dict[Expression, list[Expression]] = {}
+    for condition, value in split_branches(expression):
+        conditions.setdefault(value, []).append(condition)
+    variables = [value for value in conditions if type(value) is not Constant]
+    constants = [value for value in conditions if type(value) is Constant]
+    if len(variables) > 1:
+        raise build_unsupported_error("grouping by a CASE with more than one result that is not constant")
+    if not variables:
+        return tuple(KeyCase(build_or(*conditions[constant]), None, constant) for constant in constants)
+    if not constants:
+        return _plan_variable_key(TRUE, variables[0])
+    # A row whose own value equals a constant, such as a lane named 'Others', belongs to that constant's group.
+    is_variable = build_or(*conditions[variables[0]])
+    collisions = [build_is_not_distinct(variables[0], constant) for constant in constants]
+    constant_cases = [
+        KeyCase(build_or(*conditions[constant], build_and(is_variable, collision)), None, constant)
+        for constant, collision in zip(constants, collisions, strict=True)
+    ]
+    return (*_plan_variable_key(build_and(is_variable, *map(build_not, collisions)), variables[0]), *constant_cases)

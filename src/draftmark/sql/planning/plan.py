@@ -1,0 +1,282 @@
+"""The operators of a query plan."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, replace
+from functools import cached_property
+from itertools import product
+from math import prod
+from typing import Literal, TypeAlias
+
+import pyarrow as pa
+
+from draftmark.sql.aggregation import Aggregation, Measure, TopGroups
+from draftmark.sql.binding.operators import build_and
+from draftmark.sql.binding.window_functions import RANKING_NAMES
+from draftmark.sql.evaluation.row_expressions import encode_expression
+from draftmark.sql.expressions import (
+    INTEGER_TYPES,
+    TIME_TYPES,
+    TRUE,
+    Call,
+    Expression,
+    MeasureId,
+    Slot,
+    SortKey,
+    SqlType,
+    TableColumn,
+    walk_expression,
+)
+from draftmark.sql.parsing.tokens import check_limit
+from draftmark.sql.planning.filters import FilterCompiler, Prerequisites
+from draftmark.sql.planning.grouping import KeyCase, plan_key_cases
+from draftmark.sql.planning.measures import MeasureRequest
+from draftmark.sql.planning.predicate_algebra import ALL_ROWS, NO_ROWS
+from draftmark.sql.planning.rewrites import MAX_BRANCH_COUNT
+
+MAX_JOINED_ROW_COUNT = 1_000_000
+# The metadata tells this column from an output of the same name.
+MAY_BE_EMPTY_FIELD = pa.field("may_be_empty", pa.bool_(), metadata={b"draftmark": b"may_be_empty"})
+
+
+@dataclass(frozen=True)
+class TableRows:
+    """The rows of a table that satisfy `condition`. `table_name` is None for the query's main table."""
+
+    condition: Expression = TRUE
+    table_name: str | None = None
+    has_subqueries: bool = False  # Whether an expression on these rows may read one.
+
+
+def _compile_measure(request: MeasureRequest, compiler: FilterCompiler, prerequisites: Prerequisites) -> Measure:
+    function, operand, condition, fraction = request
+    predicate = (
+        ALL_ROWS if condition is TRUE else compiler.compile_condition(prerequisites.resolve_expression(condition))
+    )
+    operand = operand and prerequisites.resolve_expression(operand)
+    if type(operand) is TableColumn:
+        return Measure(function, operand.name, predicate, fraction)
+    return Measure(function, None, predicate, fraction, None if operand is None else encode_expression(operand))
+
+
+@dataclass
+class AggregateScan:
+    """Produces a column for each GROUP BY expression, then one for each measure."""
+
+    rows: TableRows
+    keys: tuple[Expression, ...]
+    key_cases: tuple[tuple[KeyCase, ...], ...]
+    measures: tuple[MeasureRequest, ...]
+    measure_types: tuple[SqlType, ...]
+    top_groups: TopGroups | None
+
+    def __post_init__(self) -> None:
+        # These run as they are if the scan has no prerequisites. Otherwise, compiling them validates the filters.
+        self.static_aggregations = self.compile_aggregations(Prerequisites())
+
+    def compile_aggregations(self, prerequisites: Prerequisites) -> list[tuple[tuple[KeyCase, ...], Aggregation]]:
+        """Return an aggregation for each combination of key cases. They cover disjoint rows and groups."""
+        key_cases, condition = self.key_cases, prerequisites.resolve_expression(self.rows.condition)
+        if prerequisites.tables:
+            key_cases = tuple(plan_key_cases(prerequisites.resolve_expression(key)) for key in self.keys)
+        check_limit("the number of CASE branches in GROUP BY", prod(map(len, key_cases)), MAX_BRANCH_COUNT)
+        compiler = FilterCompiler(prerequisites, self.rows.has_subqueries)
+        measures = tuple([_compile_measure(request, compiler, prerequisites) for request in self.measures])
+        aggregations = []
+        for cases in product(*key_cases):
+            conditions = [case.condition for case in cases if case.condition is not TRUE]
+            predicate = compiler.compile_condition(build_and(condition, *conditions) if conditions else condition)
+            keys = tuple(dict.fromkeys(case.key for case in cases if case.key is not None))
+            aggregations.append((cases, Aggregation(predicate, keys, measures, self.top_groups)))
+        return aggregations[:1] + [item for item in aggregations[1:] if item[1].predicate != NO_ROWS]
+
+    def list_conditions(self) -> list[Expression]:
+        case_conditions = [case.condition for cases in self.key_cases for case in cases]
+        return [self.rows.condition, *case_conditions, *(measure.filter for measure in self.measures)]
+
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        if (measure_index := index - len(self.keys)) < 0:
+            return frozenset()
+        is_extreme = self.measures[measure_index].function in ("min", "max")
+        is_discrete = is_extreme and self.measure_types[measure_index] in INTEGER_TYPES + TIME_TYPES
+        return frozenset([MeasureId(id(self), index, is_discrete)])
+
+
+@dataclass(frozen=True)
+class PreviewScan:
+    """Produces `columns` of the first `limit` rows by `sort_keys`, in that order."""
+
+    rows: TableRows
+    columns: tuple[str, ...]
+    column_types: tuple[SqlType, ...]
+    limit: int
+    sort_keys: tuple[SortKey, ...]
+
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        return frozenset()
+
+
+@dataclass(frozen=True)
+class Regroup:
+    """Aggregates the result of a subquery. `source` has the keys, then one operand for each of `functions`."""
+
+    source: "Stage"
+    key_count: int
+    functions: tuple[str, ...]
+    result_types: tuple[SqlType, ...]
+
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        """An aggregate of exact values still depends on which groups exist."""
+        measures = self.source.output_measures[index]
+        return measures if measures or index < self.key_count else frozenset([MeasureId(id(self), "existence")])
+
+
+@dataclass(frozen=True)
+class Concatenation:
+    """Produces the rows of each of `branches`, for UNION ALL and grouping sets."""
+
+    branches: "tuple[Stage, ...]"
+
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        """A cell depends on the measures of only one branch."""
+        measure_sets = [branch.output_measures[index] for branch in self.branches]
+        is_discrete = any(measure.is_discrete for measures in measure_sets for measure in measures)
+        return frozenset(MeasureId(id(self), (index, rank), is_discrete) for rank in range(max(map(len, measure_sets))))
+
+
+@dataclass(frozen=True)
+class WindowScan:
+    """Produces the rows of `source`, with one more column for each of the "window" `calls`."""
+
+    source: "Stage"
+    calls: tuple[Call, ...]
+
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        """The estimates of other rows can miss when the row's own do not, so they count as further measures."""
+        if index < len(self.source.outputs):
+            return self.source.output_measures[index]
+        call = self.calls[index - len(self.source.outputs)]
+        measures, name = collect_measures(call, self.source), call.parameter.name
+        if not measures and name in ("count", "sum") and self.source.is_grouped:
+            return frozenset([MeasureId(id(self), "existence")])
+        return frozenset(
+            MeasureId(id(self), (index, item), item.is_discrete or name in RANKING_NAMES) for item in measures
+        )
+
+
+@dataclass(frozen=True)
+class Subquery:
+    """A subquery that expressions read. The first `key_count` outputs of `stage` are the keys of its lookups."""
+
+    index: int
+    kind: Literal["join", "scalar", "in"]
+    stage: "Stage"
+    key_count: int
+    # It has a LIMIT and the query groups by its keys, so it decides only which groups are listed, as LIMIT does.
+    is_series_limit: bool
+
+
+StageSource: TypeAlias = "AggregateScan | PreviewScan | Regroup | Concatenation | WindowScan | Stage | None"
+
+
+@dataclass(frozen=True)
+class Stage:
+    """Filters, sorts, limits and projects the rows of `source`. Without a source there is one row."""
+
+    source: StageSource
+    outputs: tuple[Expression, ...]
+    names: tuple[str, ...] = ()
+    condition: Expression = TRUE
+    sort_keys: tuple[SortKey, ...] = ()
+    limit: int | None = None
+    offset: int = 0
+    is_grouped: bool = False  # Its rows come from GROUP BY or DISTINCT, here or in a subquery.
+    assigns_group_ids: bool = False
+    group_ids: tuple[str, ...] | None = None  # With `assigns_group_ids`, the only groups of the source to keep.
+    subqueries: tuple[Subquery, ...] = ()  # These run first, in order.
+
+    @cached_property
+    def output_slot_indices(self) -> frozenset[int]:
+        return collect_slot_indices(self.outputs)
+
+    @cached_property
+    def hidden_sort_keys(self) -> list[SortKey]:
+        """The sort keys that are estimates, but not outputs."""
+        keys = [key for key in self.sort_keys if key.expression not in self.outputs]
+        return [key for key in keys if collect_measures(key.expression, self.source)]
+
+    def has_relative_error(self, expression: Expression) -> bool:
+        """Return whether a percentage of `expression` has a meaning. For a group key, a time or an id it has none."""
+        measures = collect_measures(expression, self.source)
+        return bool(measures) and expression.type not in TIME_TYPES and not any(item.is_discrete for item in measures)
+
+    @cached_property
+    def output_measures(self) -> list[frozenset[MeasureId]]:
+        """The measures on which each output's bounds depend. Keys depend on none."""
+        return [collect_measures(output, self.source) for output in self.outputs]
+
+    def get_column_measures(self, index: int) -> frozenset[MeasureId]:
+        return self.output_measures[index]
+
+    def replace_expressions(self, convert: Callable[[Expression], Expression]) -> "Stage":
+        outputs = tuple(map(convert, self.outputs))
+        sort_keys = tuple([key._replace(expression=convert(key.expression)) for key in self.sort_keys])
+        return replace(self, outputs=outputs, sort_keys=sort_keys, condition=convert(self.condition))
+
+
+def collect_measures(expression: Expression, source: StageSource) -> frozenset[MeasureId]:
+    """Return the measures on which the bounds of `expression`, over the columns of `source`, depend."""
+    if type(expression) is not Call:
+        return source.get_column_measures(expression.index) if source and type(expression) is Slot else frozenset()
+    measures = [collect_measures(argument, source) for argument in expression.arguments]
+    if expression.name == "unless_empty":  # Its count only decides between NULL and a value.
+        return measures[0] or measures[1]
+    if expression.name == "unscale" and expression.parameter:  # A NUMERIC with a fraction is no id.
+        return frozenset([MeasureId(operator_id, column) for operator_id, column, _ in measures[0]])
+    return expression.parameter.measures if expression.name == "lookup" else frozenset().union(*measures)
+
+
+def collect_slot_indices(expressions: Iterable[Expression]) -> frozenset[int]:
+    return frozenset(node.index for item in expressions for node in walk_expression(item) if type(node) is Slot)
+
+
+def find_may_be_empty_index(result_schema: pa.Schema) -> int | None:
+    index = len(result_schema) - 1
+    return index if index >= 0 and result_schema.field(index).equals(MAY_BE_EMPTY_FIELD, check_metadata=True) else None
+
+
+@dataclass(frozen=True)
+class SelectPlan:
+    """`has_bounds[i]` says whether output i of `stage` is followed by its _low and _high columns.
+
+    `aggregations` describes the scans for EXPLAIN, with placeholders for filters that depend on other results.
+    """
+
+    stage: Stage
+    has_bounds: tuple[bool, ...]
+    output_schema: pa.Schema
+    bound_indices: tuple[int, ...]
+    aggregations: tuple[Aggregation, ...]
+    joint_measure_count: int
+    reads_clock: bool
+
+    @property
+    def result_schema(self) -> pa.Schema:
+        return self.output_schema.append(MAY_BE_EMPTY_FIELD) if self.stage.is_grouped else self.output_schema
+
+    def replace_condition(self, condition: Expression) -> "SelectPlan":
+        """Return the plan with another WHERE clause. The query must aggregate the table, without subqueries."""
+        scan = self.stage.source
+        assert isinstance(scan, AggregateScan)
+        scan = AggregateScan(
+            TableRows(condition), scan.keys, scan.key_cases, scan.measures, scan.measure_types, scan.top_groups
+        )
+        aggregations = tuple([aggregation for _, aggregation in scan.static_aggregations])
+        return replace(self, stage=replace(self.stage, source=scan), aggregations=aggregations)
+
+    def adjust_confidence(self, confidence: float) -> float:
+        """Return the confidence that each measure needs for every output's interval to hold at `confidence`.
+
+        An output that combines k measures is within its bounds if all k are, so each may miss with 1/k of the
+        probability (Bonferroni's inequality). That holds however their errors are correlated.
+        """
+        return confidence if self.joint_measure_count <= 1 else 1 - (1 - confidence) / self.joint_measure_count

@@ -1,0 +1,290 @@
+"""Planning of a query: subqueries of plain rows are inlined, and the others become stages or lookups."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from functools import lru_cache, partial
+from typing import Any
+
+import pyarrow as pa
+
+from draftmark.column_types import ColumnType
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.schema import Column, TableSchema
+from draftmark.sql.aggregation import Aggregation
+from draftmark.sql.binding.binder import Binder, ScopeColumn
+from draftmark.sql.binding.functions import Clock
+from draftmark.sql.binding.operators import build_and, unify_types
+from draftmark.sql.binding.select_clauses import BoundSelect, bind_select
+from draftmark.sql.evaluation.frame_types import get_result_type
+from draftmark.sql.expressions import (
+    TRUE,
+    Call,
+    Constant,
+    Expression,
+    Slot,
+    SqlType,
+    SubqueryOutput,
+    TableColumn,
+    build_invalid_error,
+    create_call,
+    get_scale,
+)
+from draftmark.sql.parsing.statements import MAX_TEMPLATE_COUNT, QueryTemplate, Select
+from draftmark.sql.parsing.syntax import Join, Literal, Query, Source
+from draftmark.sql.parsing.tokens import check_limit
+from draftmark.sql.planning.plan import (
+    MAX_JOINED_ROW_COUNT,
+    AggregateScan,
+    Concatenation,
+    SelectPlan,
+    Stage,
+    Subquery,
+    TableRows,
+)
+from draftmark.sql.planning.relations import SINGLE_ROW_KEYS, LookupSource, Relation, join_relations, unify_keys
+from draftmark.sql.planning.rewrites import split_branches
+from draftmark.sql.planning.stages import (
+    build_aggregate_stage,
+    build_grouping_sets_stage,
+    build_plain_stage,
+    build_preview_stage,
+    build_regroup_stage,
+    split_window_stage,
+)
+from draftmark.sql.time_zones import normalize_time_zone
+
+__all__ = ["SelectPlan", "plan_select"]
+
+MAX_QUERY_COUNT = 32
+MAX_PREVIEW_ROW_COUNT = 100_000
+
+_MAX_TEMPLATE_PLAN_SIZE = 128  # Expression nodes. A short statement can expand to thousands.
+_NUMERIC_METADATA = {b"postgres_type": b"numeric"}
+
+
+def _get_stored_values(column: Column) -> TableColumn:
+    return TableColumn(column.name, SqlType(column.storage_type.value))
+
+
+def _decode_column(column: Column) -> Expression:
+    if column.type is ColumnType.BOOLEAN:
+        return create_call("decode_boolean", (_get_stored_values(column),), SqlType.BOOLEAN)
+    if column.type is ColumnType.NUMERIC:
+        return create_call("unscale", (_get_stored_values(column),), SqlType.NUMERIC, column.scale)
+    return TableColumn(column.name, SqlType.TIMESTAMPTZ if column.has_time_zone else SqlType(column.type.value))
+
+
+@lru_cache(256)
+def _build_table_scope(schema: TableSchema | None, alias: str) -> tuple[ScopeColumn, ...]:
+    return tuple(
+        ScopeColumn(alias, column.public_name, _decode_column(column))
+        for column in (schema.columns if schema else ())
+        if not column.is_dropped
+    )
+
+
+def _is_untyped_output(query: Query, select: BoundSelect, index: int) -> bool:
+    """Return whether an output is a string literal or NULL, which takes the type of the other branches of a UNION."""
+    node = query.items[index].node if len(query.items) == len(select.outputs) else None
+    return type(node) is Literal and isinstance(node.value, str | None)
+
+
+class _Planner:
+    def __init__(self, schemas: Sequence[TableSchema], clock: Clock, is_exact: bool) -> None:
+        """The first of `schemas` is that of the main table."""
+        self._schemas = schemas
+        self._clock = clock
+        self._is_exact = is_exact
+        self._query_count = 0
+        self.aggregations: list[Aggregation] = []
+
+    def _count_query(self) -> int:
+        self._query_count += 1
+        check_limit("the number of subqueries", self._query_count, MAX_QUERY_COUNT)
+        return self._query_count
+
+    def bind_query(self, query: Query) -> tuple[BoundSelect, Relation]:
+        """The result's `where` includes the condition of the relation, whose `subqueries` include those of `query`."""
+        self._count_query()
+        relation = self._plan_source(query.source)
+        for join in query.joins:
+            relation = self._plan_join(relation, join)
+        sources: list[LookupSource] = []
+        expressions: dict[tuple[str, Expression | None], Expression] = {}
+
+        def plan_subquery(subquery: Query, operand: Expression | None) -> Expression:
+            source, expression = self._plan_subquery(subquery, operand)
+            # A repeated subquery runs once. The key is a text, since the literals 1, 1.0 and TRUE are equal.
+            if (key := (repr(subquery), operand)) not in expressions:
+                expressions[key] = expression
+                sources.append(source)
+            return expressions[key]
+
+        select = bind_select(query, Binder(relation.scope, self._clock, plan_subquery))
+        if relation.condition is not TRUE:
+            select = replace(select, where=build_and(relation.condition, select.where))
+        if relation.sort_keys and not select.sort_keys and select.group_by is None:
+            select = replace(select, sort_keys=relation.sort_keys)
+        return select, relation._replace(subqueries=(*relation.subqueries, *sources)) if sources else relation
+
+    def build_stage(
+        self, select: BoundSelect, relation: Relation, is_subquery: bool, max_row_count: int = MAX_PREVIEW_ROW_COUNT
+    ) -> Stage:
+        is_subquery = is_subquery or select.has_windows
+        if select.grouping_sets:
+            stage = build_grouping_sets_stage(select, lambda branch: self._build_operator(branch, relation, True, 0))
+        else:
+            stage = self._build_operator(select, relation, is_subquery, max_row_count)
+        if select.has_windows:
+            stage = split_window_stage(stage)
+        if relation.subqueries:
+            stage = replace(stage, subqueries=tuple(self._build_subquery(item, select) for item in relation.subqueries))
+        return stage
+
+    def _build_operator(self, select: BoundSelect, relation: Relation, is_subquery: bool, max_row_count: int) -> Stage:
+        source = relation.source
+        if not isinstance(source, TableSchema):
+            return build_plain_stage(select, source) if select.group_by is None else build_regroup_stage(select, source)
+        rows = TableRows(select.where, None if source is self._schemas[0] else source.name, bool(relation.subqueries))
+        if select.group_by is None:
+            return build_preview_stage(select, rows, _get_stored_values(source.columns[0]), max_row_count)
+        stage = build_aggregate_stage(select, rows, is_subquery, self._is_exact)
+        assert isinstance(stage.source, AggregateScan)
+        if rows.table_name is None:
+            self.aggregations += [aggregation for _, aggregation in stage.source.static_aggregations]
+        return stage
+
+    def _build_subquery(self, source: LookupSource, reader: BoundSelect) -> Subquery:
+        relation, outputs = source.relation, tuple(source.outputs)
+        select = BoundSelect((), outputs, relation.condition)
+        if isinstance(relation.source, TableSchema):  # One row beyond the limit shows that it is exceeded.
+            row_count = 2 if source.kind == "scalar" else MAX_JOINED_ROW_COUNT + 1
+            select = replace(select, group_by=outputs) if source.kind == "in" else replace(select, limit=row_count)
+        stage = self.build_stage(select, relation, True, MAX_JOINED_ROW_COUNT + 1)
+        is_series_limit = isinstance(relation.source, Stage) and relation.source.limit is not None
+        if is_series_limit:
+            group_values = {value for key in reader.group_by or () for _, value in [(TRUE, key), *split_branches(key)]}
+            is_series_limit = not reader.grouping_sets and group_values.issuperset(source.outer_keys)
+        is_keyed = source.outer_keys is not SINGLE_ROW_KEYS
+        return Subquery(source.index, source.kind, stage, len(source.outer_keys), is_series_limit and is_keyed)
+
+    def _plan_source(self, source: Source | None) -> Relation:
+        if source is None:
+            return Relation([], None)
+        if not source.queries:
+            schema = next((item for item in self._schemas[1:] if item.name == source.table_name), self._schemas[0])
+            return Relation(_build_table_scope(schema, source.alias), schema)
+        selects, relations = zip(*map(self.bind_query, source.queries), strict=True)
+        select, relation = selects[0], relations[0]
+        is_plain = select.group_by is None and select.limit is None and not select.offset and not select.has_windows
+        if len(selects) == 1 and isinstance(relation.source, TableSchema) and is_plain:
+            scope = [ScopeColumn(source.alias, *column) for column in zip(select.names, select.outputs, strict=True)]
+            return Relation(scope, relation.source, select.where, relation.subqueries, select.sort_keys)
+        columns = self._unify_outputs(source.queries, selects)
+        stages = tuple(
+            self.build_stage(replace(item, outputs=outputs), item_relation, is_subquery=True)
+            for item, outputs, item_relation in zip(selects, zip(*columns, strict=True), relations, strict=True)
+        )
+        slots = []
+        for index, outputs in enumerate(columns):
+            scales: list[Any] = list(map(get_scale, outputs))
+            slots.append(Slot(index, outputs[0].type, None if None in scales else max(scales)))
+        union = Stage(Concatenation(stages), tuple(slots), is_grouped=any(stage.is_grouped for stage in stages))
+        scope = [ScopeColumn(source.alias, *column) for column in zip(select.names, slots, strict=True)]
+        return Relation(scope, stages[0] if len(stages) == 1 else union)
+
+    def _unify_outputs(self, queries: Sequence[Query], selects: Sequence[BoundSelect]) -> list[list[Expression]]:
+        """Return, for each column of a UNION, the outputs of its branches in their common type."""
+        if len({len(select.outputs) for select in selects}) > 1:
+            raise build_invalid_error("each UNION query must have the same number of columns")
+        columns = []
+        for index in range(len(selects[0].outputs)):
+            outputs = [select.outputs[index] for select in selects]
+            for branch, output in enumerate(outputs):
+                if type(output) is Constant and _is_untyped_output(queries[branch], selects[branch], index):
+                    outputs[branch] = Constant(output.value, SqlType.UNKNOWN)
+            columns.append(unify_types(outputs, "UNION", self._clock.time_zone))
+        return columns
+
+    def _plan_subquery(self, query: Query, operand: Expression | None) -> tuple[LookupSource, Expression]:
+        """Plan `operand` IN (`query`), or a scalar subquery if `operand` is None."""
+        index, relation = self._query_count + 1, self._plan_source(Source("", (query,)))
+        if len(relation.scope) != 1:
+            raise build_invalid_error(f"a subquery in an expression must have one column, not {len(relation.scope)}")
+        value = relation.scope[0].get_expression()
+        if operand is None:
+            source = LookupSource(index, "scalar", relation)
+            return source, source.build_lookup(value)
+        operand, value = unify_keys(operand, value, self._clock.time_zone)
+        source = LookupSource(index, "in", relation, (value,), (operand,))
+        return source, create_call("in_subquery", (operand,), SqlType.BOOLEAN, SubqueryOutput(index, 0))
+
+    def _plan_join(self, left: Relation, join: Join) -> Relation:
+        """An inner join keeps the rows of the main table, or else those of a stage, and looks up the other side."""
+        right = self._plan_source(join.source)
+        left_rank, right_rank = (
+            (item.source in self._schemas[:1], isinstance(item.source, Stage) and item.source.is_grouped)
+            for item in (left, right)
+        )
+        looks_up_left = right_rank > left_rank and not join.is_left
+        create_binder = partial(Binder, clock=self._clock)
+        index = self._count_query()
+        return join_relations(left, right, join, looks_up_left, index, create_binder, self._clock.time_zone)
+
+
+def plan_select(
+    statement: Select,
+    schema: TableSchema | None,
+    now_us: int,
+    time_zone: str,
+    other_schemas: Sequence[TableSchema] = (),
+    is_exact: bool = False,
+) -> SelectPlan:
+    """Plan a query on the main table `schema`, which is None if it has no table. `is_exact` rules out the models."""
+    query, template, clock = statement.query, statement.template, Clock(now_us, normalize_time_zone(time_zone))
+    if len(query.table_names) > (schema is not None) + len(other_schemas):
+        raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f"not all of the tables {query.table_names} exist")
+    if template and schema and query.source and len(query.table_names) <= 1:
+        plan = _plan_template(template, schema, clock.time_zone, is_exact)
+        if plan is not None:
+            binder = Binder(_build_table_scope(schema, query.source.alias), clock)
+            return plan.replace_condition(binder.bind_condition(query.where, "WHERE"))
+    return _plan_query(query, [schema, *other_schemas] if schema else [], clock, is_exact)
+
+
+@lru_cache(MAX_TEMPLATE_COUNT)
+def _plan_template(template: QueryTemplate, schema: TableSchema, time_zone: str, is_exact: bool) -> SelectPlan | None:
+    """Return the plan if it is small, aggregates the table directly and does not depend on the current time."""
+    query = template.query
+    if query.source is None or query.source.queries or query.joins:
+        return None
+    try:
+        plan = _plan_query(query, [schema], Clock(0, time_zone), is_exact)
+    except DraftmarkError:
+        return None
+    stage, scan = plan.stage, plan.stage.source
+    if plan.reads_clock or stage.subqueries or not isinstance(scan, AggregateScan) or len(plan.aggregations) > 1:
+        return None
+    expressions = [*stage.outputs, stage.condition, *(key.expression for key in stage.sort_keys)]
+    expressions += [*scan.list_conditions(), *(case.value for cases in scan.key_cases for case in cases)]
+    size = sum(expression.size if type(expression) is Call else 1 for expression in expressions)
+    return plan if size <= _MAX_TEMPLATE_PLAN_SIZE else None
+
+
+def _plan_query(query: Query, schemas: Sequence[TableSchema], clock: Clock, is_exact: bool) -> SelectPlan:
+    planner = _Planner(schemas, clock, is_exact)
+    select, relation = planner.bind_query(query)
+    stage = planner.build_stage(select, relation, is_subquery=False)
+    has_bounds = tuple(map(bool, stage.output_measures))
+    fields: list[pa.Field] = []
+    bound_indices: list[int] = []
+    for name, output, is_estimated in zip(select.names, select.outputs, has_bounds, strict=True):
+        metadata = _NUMERIC_METADATA if is_estimated and output.type is SqlType.WIDE_INTEGER else None
+        bound_indices += (len(fields) + 1, len(fields) + 2) if is_estimated else ()
+        suffixes = ("", "_low", "_high") if is_estimated else ("",)
+        fields += [pa.field(name + suffix, get_result_type(output), metadata=metadata) for suffix in suffixes]
+    joint_measure_count = max(map(len, stage.output_measures))
+    aggregations = tuple(planner.aggregations)
+    return SelectPlan(
+        stage, has_bounds, pa.schema(fields), tuple(bound_indices), aggregations, joint_measure_count, clock.is_read
+    )
