@@ -74,6 +74,93 @@ The starting design had shards answer each query, with a gateway cache as a late
 because leaves that add make a per-shard model unnecessary. Scatter exists as `experiments/scatter.py`: on 16 shards and
 20M rows it took 69 ms of CPU a query against 14 ms, and a 1 s pause of one shard stalled it for 1 s.
 
+## Last published figures
+
+The [mixture](mixture-format.md) replaced this format. Each command below needs version 0.2.0, or the commit that it names.
+
+### The suite
+
+```sh
+draftmark bench suite --table freight --table shipments_4 --table flights --table attack_flat --table attack_keys \
+    --table attack_coarse_times --rows 2e6 --wide-rows 2e6 --seed 1 --queries 200 --hosts 4
+```
+
+At commit aceb9e0, with generated rows that stream through the model code. The models were tuned on this seed, and the run
+is too small to test single classes.
+
+| Worst of six tables | Streaming | Settled |
+|---|---|---|
+| Coverage per query at 0.95 / 0.99, % | 99.8 / 99.9 (`flights`) | 99.7 / 99.8 (`attack_coarse_times`) |
+| Certified per query, cells of every size, % | 18 (`flights`) | 11 (`flights`) |
+| Gross misses; missing groups; unmarked empty groups | 0; 0; 0 | 0; 0; 0 |
+| Marked groups among those with 10,000+ rows, % | 36 (`shipments_4`) | 24 (`attack_flat`) |
+
+### Large tables
+
+These figures are from version 0.2.0, whose standard mix is `--mix basic` and whose stress mix had 16 classes.
+
+Generated shards stream through the model code without being stored, and DuckDB gives the truth. Each row pools seeds 21,
+22 and 23 in `model` mode, on 32 shards that each train their own piece; the models were tuned on other seeds.
+
+```sh
+draftmark bench accuracy --rows 1e9 --seed 21 --seed 22 --seed 23 --mix basic --mix stress   # 11 minutes once the truth is cached
+```
+
+| Data, all figures in % | Coverage at 0.95 / 0.99 | Lowest of 23 classes at 0.95 | Within 2%: 10,000+ / 100,000+ rows | Median half-width, 10,000+ | Model bytes of raw |
+|---|---|---|---|---|---|
+| `freight`, 1B rows, settled | 99.98 / 100.0 | 99.8 | 98.0 / 99.4 | 0.33 | 0.95 |
+| ... `--placement arrival --shards 500`, seed 21 only | 99.98 / 99.99 | 97.3 | 73.8 / 95.7 | 8.0 | 0.14 |
+| `freight`, 100M rows, settled | 99.99 / 100.0 | 99.6 | 97.9 / 99.3 | 0.36 | 3.0 |
+| ... with four times the leaves (`--windows 4`) | 99.99 / 100.0 | 99.6 | 97.2 / 99.2 | 0.36 | 6.0 |
+| ... `--state streaming` | 99.99 / 100.0 | 99.0 | 91.7 / 97.0 | 2.3 | 2.1 |
+| ... `--placement arrival --shards 500` | 99.99 / 100.0 | 99.4 | 77.7 / 95.9 | 3.6 | 0.63 |
+| `payments`, 30M rows | 99.99 / 100.0 | 99.6 | 96.3 / 99.7 | 0.43 | 5.3 |
+| `wide`, 10M rows of 40 columns | 100.0 / 100.0 | 98.2 | 98.9 / 99.9 | 0.48 | 4.5 |
+| `flights`, 336,776 real rows | 99.92 / 99.97 | 99.0 | 75.5 / 95.5 | 2.2 | 8.7 |
+
+The lowest class is over both mixes; the other columns are for the standard mix. No group was missing. Points were under
+0.01% of each settled model. Split by class and size band, three combinations are under their stated rate, each by one
+cell or two: `tariff_step` with 100,000+ rows on `wide` (8 of 9 at 0.95), and at 0.99 `far_tail` (184 of 186) and
+`short_incident` (79 of 81) on the 1B rows in arrival order. That placement is the weak case: every key is in each of 500
+pieces, so the limit on their size leaves most of the model's budget unused.
+
+| `freight`, 1B rows, 10,000+ matching rows | Within 2% | The same, 100,000+ | Median error | Median half-width |
+|---|---|---|---|---|
+| No further filter | 99.3 | 99.9 | 0.000 | 0.00 |
+| One filter | 98.6 | 99.7 | 0.04 | 0.74 |
+| Two filters | 93.4 | 98.4 | 0.23 | 4.6 |
+| Three filters | 81.1 | 92.0 | 0.48 | 10 |
+| By lane | 99.0 | 99.9 | 0.002 | 0.03 |
+| By carrier | 97.2 | 99.4 | 0.05 | 0.71 |
+| By hour | 96.6 | 98.1 | 0.06 | 0.95 |
+
+### At equal bytes
+
+`python -m experiments.equal_bytes --rows 1e8 --seed 21 --queries 100`, with 192 MB for each method. Cells with 10,000+
+rows, in %:
+
+| Method | Within 2% | Median error | The same with 1 / 2 / 3 filters | Coverage |
+|---|---|---|---|---|
+| Leaves | 98.1 | 0.04 | 0.07 / 0.13 / 0.24 | 99.7 |
+| Leaves with a sampled residual correction | 96.4 | 0.06 | 0.10 / 0.22 / 0.66 | 99.4 |
+| Density and regression per column pair, in the style of DBEst | 83.5 | 0.09 | 0.22 / 0.92 / 7.3 | No intervals |
+| Stratified sample, compressed | 58.6 | 1.5 | 1.2 / 2.0 / 1.0 | 96.1 |
+| Stratified sample | 38.5 | 3.1 | 2.4 / 3.8 / 1.8 | 94.7 |
+| Uniform sample | 39.1 | 3.0 | 2.4 / 3.3 / 1.7 | 94.0 |
+
+With three filters, the compressed sample has the narrower intervals.
+
+### Merging 500 shards
+
+`python -m experiments.merging --rows 1e8 --seed 21 --queries 100`. Coverage per query at 0.95 / median half-width, in %,
+for cells with 10,000+ rows:
+
+| Merge | By hour (1,354 cells) | By carrier (7,968 cells) |
+|---|---|---|
+| A model per shard, variances summed | 91.7 / 0.61 | 92.7 / 2.7 |
+| A model per shard, widths summed | 100 / 13 | 100 / 22 |
+| Draftmark: pieces added into one model | 100 / 2.1 | 99.9 / 0.88 |
+
 ## Left open
 
 - One merger adds a whole window, in memory.
