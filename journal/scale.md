@@ -71,6 +71,26 @@ sampled cells. It now uses the suite's significance test, from 10 queries on; th
 weights, five classes of that run had 92.4 to 94.0% per query, which was not significant. Half of its rows were in deltas,
 whose intervals were widened before the second run.
 
+### Fourth run
+
+Commit d193e80 had all these fixes; [docs/benchmarks.md](../docs/benchmarks.md#50-separate-servers) has its tables. It broke
+no promise, and first-level jobs kept up, with at most 39 deltas. A report on the destroyed machine was replaced as
+designed. It still failed: p99 was 601 ms, and the windows grew to 40.
+
+- **Merges are too slow on one core.** The controller's loss discarded the running ones, and `OPTIMIZE TABLE` then held its
+  inputs for 429 s. One merge finished during the load. Jobs do not resume after a failover.
+- **p99 was 5 s while links were cut,** with 34 refusals and a timeout. The first run also had refusals then. The cause is
+  not known.
+- **Memory has no margin.** No node was killed, but one server used 3.9 GB. Reports for different queues run at once, and
+  nothing limits their sum. One process also showed a resident peak of 4.1 GB at the restart, while its server used
+  under 2 GB; it probably mapped a model file once per reader.
+- **Free memory sets a window's size.** Merges of 140M rows gave 125 MB on one node and 54 MB on another, and the final
+  window of 1.8B rows had only 136 MB.
+- **A gateway host with an empty cache received 848 MB for 468 MB of models.**
+- In the second run's backfill, one insert took 45 s, and in the third run the controller changed without an injected
+  fault. Neither is explained.
+- Not measured: higher query rates on this commit, `'key'`, other tables, and 1,800 client connections.
+
 ## 1,000 nodes, with version 0.2.0
 
 There were two series of runs. The second used `experiments/scale/`; the first is at the end of this file.
