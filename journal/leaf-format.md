@@ -166,3 +166,58 @@ for cells with 10,000+ rows:
 - One merger adds a whole window, in memory.
 - There is no descent from coarse to fine models, so a gateway holds everything.
 - Tables with more than 16 features get count-only pair tables, so a sum under two filters has a wide interval.
+
+## One host and peers in version 0.2.0
+
+`python experiments/throughput.py --seed 42 --query-gateways 16`: one 32-core machine runs 32 nodes, 16 query gateways, 3
+ingest gateways and the clients. It loads and settles 150M rows, then sends 400 queries/s for 36 s beside 2M rows/s, and
+pauses one node for the middle 12 s. The baseline commit a430663 and version 0.2.0 ran alternately on an otherwise idle
+machine; the table has all three runs of each. No query failed.
+
+| | Baseline | Current | Ratio of medians |
+|---|---|---|---|
+| Load, M rows/s, on three replicas | 3.8, 4.3, 4.2 | 5.2, 5.8, 5.0 | 1.24 |
+| Gateway CPU per query, ms | 30.3, 24.3, 27.3 | 11.9, 10.8, 14.7 | 0.44 |
+| p50, ms | 74, 25, 33 | 25, 22, 30 | 0.74 |
+| p99, ms | 1,122, 228, 326 | 181, 141, 234 | 0.56 |
+| ... before the pause | 292, 224, 268 | 204, 125, 236 | |
+| ... during it | 676, 203, 294 | 143, 152, 239 | |
+| Acknowledged to visible, p99, s | 4.1, 3.3, 3.6 | 3.8, 3.4, 3.9 | |
+| Cells with 100,000+ rows within 2%, in 40 checked answers, % | 96.7, 98.0, 97.4 | 98.7, 99.1, 98.8 | |
+
+Coverage was 100.0% in every run. With `--rate 1000 --query-gateways 20 --seed 43` the host is saturated: no query failed
+in three runs, at a p99 of 627, 302 and 363 ms.
+
+`python -m experiments.retraining` retrains every shard at once under the same traffic. In one run, p99 rose from 80 to
+315 ms without the training slots and the low priority, and from 108 to 194 ms with them. Rows stayed visible within 5 s.
+
+On 12 cores (`taskset`), six nodes and two gateways stored 2M rows/s for 170 s with 9.2 cores busy, and rows were visible
+after 3.3 s at p99. First-level training kept up, but no merge finished in that time.
+
+The following are single runs with 4 nodes and 38M rows on a busy host, without ingest
+([journal](gateway-tail-latency.md)):
+
+| Measure | Result |
+|---|---|
+| Dashboards: `bench load --rate 500 --distinct-queries 40`, one gateway process | 1.5 ms of CPU per query |
+| Queries that read any row, in `auto` mode | 2 to 6.5% |
+| Drill-downs and incidents within 2% in `auto` mode, at 160 queries/s on four processes | 465 of 480, with a p99 of about 200 ms. Above 55% utilization, most wide ones stay wide. |
+| Bytes between servers per uncached query | 600 with etcd, and 430 with nodes |
+| Refusals under overload | 21 ms at p50, under 100 ms at p99 |
+| p99 of other queries in the same process: alone; beside an exact scan; beside a 51 MB result | 60; 54; 125 ms (medians of three runs) |
+
+### Peers
+
+`python -m experiments.peers load DIR --rows 1e9 --seed 21`, then `python -m experiments.peers measure DIR`: 60 queries of
+the standard mix in one process, on the same rows, with warm caches and 8 threads for each peer, on a half-busy 32-core
+host. Draftmark's time is from SQL text to Arrow table, without HTTP, on a model of generated shards.
+
+| Engine | CPU per query, ms | Against Draftmark | Cells with 10,000+ rows within 2% |
+|---|---|---|---|
+| Draftmark, settled | 7.9 | | 98.2% |
+| DuckDB, exact, in arrival order | 4,840 | 611x | 100% |
+| ClickHouse, exact | 5,257 | 663x | 100% |
+| ClickHouse, `SAMPLE 0.01` | 220 | 28x | 30.2% |
+| ClickHouse, hourly rollups, on the 30% of queries that they can answer | 55, against 2.7 | 20x | 100% |
+
+Draftmark takes 34 ms by lane, 11 for the top lanes, 6 by carrier and 3 to 5 otherwise.

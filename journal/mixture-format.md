@@ -68,3 +68,17 @@ rounding variance of a tenth of the sampling variance, all messages took 8.9% of
   2.7, but a column that follows time still gets hundreds.
 - **A tiny budget degrades gracefully.** At 2M `freight` rows, fine bins and key lists took nearly all of 3.9%, and 20 / 39
   were certified.
+
+## Under ingest
+
+Self-contained windows kept the cluster's protocol, on the guess that a window would cost a query under 1 ms. It costs 2 to
+5 ms, so parts of one structure must add before the query. Three alternating runs of `experiments/throughput.py`:
+
+| Commit, seed | Gateway CPU per query, ms (0.2.0) | p99, ms (0.2.0) | 100,000+ rows within 2% (0.2.0) |
+|---|---|---|---|
+| 47d8b69, 52 | 26.8 (10.0) | 355 to 935 (118 to 140) | 97.1 to 98.8 (98.1 to 98.6) |
+| 85b8921, 53: at most 24,000 points a delta, cached key sums, earlier merges | 28.1 (12.4) | 472 to 1,105 (157 to 185) | 88.8 to 90.1 (95.2 to 97.7) |
+
+On a live gateway, estimation took 73% of the CPU: deltas 33, windows 26 and bounds 6. The limit on points was reverted as the
+probable cause of the lost accuracy; the three changes were not measured separately. The format stays although it is slower
+on `freight`, because it certifies about 25 points more of the ad hoc mix when settled.
