@@ -42,6 +42,8 @@ logger = logging.getLogger(__name__)
 
 PREFETCH_TIMEOUT_S = 2.0
 _RETRY_DELAY_S = 0.25
+# Rebuilding the manifest needs every shard, so the three nodes of one shard must not hold all its copies.
+_MANIFEST_COPY_COUNT = 4
 
 
 class Publisher:
@@ -234,7 +236,8 @@ class Publisher:
         staged = self._staged
         if staged is None or staged[0] != manifest:
             await self._records.store_records(manifest)
-            self._staged = staged = (manifest, await self._distributor.store_file(encode_view(manifest)))
+            file = await self._distributor.store_file(encode_view(manifest), _MANIFEST_COPY_COUNT)
+            self._staged = staged = (manifest, file)
             self._staging_changed.notify()
             deadline_s = time.monotonic() + PREFETCH_TIMEOUT_S
             while not self._is_prefetched(staged[1].digest) and time.monotonic() < deadline_s:

@@ -188,23 +188,23 @@ class FileDistributor:
     def get_offered_content(self, digest: str) -> memoryview | None:
         return next((content for key, content in self._offers.values() if key == digest and content is not None), None)
 
-    async def store_file(self, content: bytes) -> FileReference:
+    async def store_file(self, content: bytes, copy_count: int = TARGET_COPY_COUNT) -> FileReference:
         digest = await _compute_file_digest(content)
         source = FileReference(digest, len(content), (self._context.node_config.node_id,))
-        return await self._create_copies(source, [], memoryview(content))
+        return await self._create_copies(source, [], memoryview(content), copy_count)
 
     async def repair_file(self, reference: FileReference, active_ids: Collection[str]) -> FileReference:
         """Add copies of a file. Of its holders, only those in `active_ids` count and remain."""
         kept = [key for key in reference.holders if key in active_ids and key in self._context.topology.nodes]
-        return await self._create_copies(reference, kept, None)
+        return await self._create_copies(reference, kept, None, TARGET_COPY_COUNT)
 
     async def _create_copies(
-        self, source: FileReference, holders: list[str], content: memoryview | None
+        self, source: FileReference, holders: list[str], content: memoryview | None, copy_count: int
     ) -> FileReference:
         candidates = self._choose_candidates(holders)
         copies: dict[asyncio.Task[bool], str] = {}
         while len(holders) < MIN_COPY_COUNT and (candidates or copies):
-            while candidates and len(holders) + len(copies) < TARGET_COPY_COUNT:
+            while candidates and len(holders) + len(copies) < copy_count:
                 node_id = candidates.pop(0)
                 task = asyncio.create_task(self._copy_file(node_id, source))
                 copies[task] = node_id
