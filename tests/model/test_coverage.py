@@ -26,6 +26,7 @@ from tests.model.model_helpers import (
     START_US,
     compute_truth,
     generate_rows,
+    infer_table,
     list_groups,
     list_misses,
     sample_model,
@@ -172,6 +173,18 @@ def test_distribution_measures_cover(state):
         for drawn in draw_aggregations(15, 12)
     ]
     assert sum(len(misses) for misses, _ in results) < 0.03 * sum(cell_count for _, cell_count in results)
+
+
+def test_a_sampled_percentile_has_zero_width_only_where_it_is_exact():
+    random = np.random.default_rng(3)
+    depots = random.integers(0, 400, 800_000)
+    shares = np.where(depots < 300, 0.5, 0.99)
+    schema, rows = infer_table({"depot": depots, "pieces": 17 + (random.random(len(depots)) < shares)}, "depot")
+    aggregation = Aggregation(And(), (ColumnKey("depot"),), (Measure("percentile", "pieces"),))
+    groups = list_groups(ModelSet(schema, [sample_model(schema, rows, 0.2)]).estimate_groups(aggregation, 0.8))
+    truth = compute_truth(schema, rows, aggregation)
+    exact_values = {key: [low] for key, [(_, low, high)] in groups.items() if low == high}
+    assert exact_values == {key: truth[key] for key in truth if key[0] >= 300}
 
 
 def test_percentile_of_one_group_is_tight():

@@ -12,6 +12,7 @@ from draftmark.sorting import sort_by_key
 
 _MAX_EXTRAPOLATED_SPACING_COUNT = 5  # After a longer gap in ranks, a group's values end before the column's do.
 _MIN_DEVIATION_POINT_COUNT = 8
+_EXACT_NOISE_SCALE = 7.0  # An interval of zero width reads as exact, so it needs this many standard deviations.
 
 
 @dataclass
@@ -53,10 +54,17 @@ def bound_percentiles(distribution: Distribution, fraction: float) -> np.ndarray
     points, multiplicities = distribution.points, distribution.multiplicities
     row_counts = distribution.sum_by_group(points.row_counts)
     variances = distribution.sum_by_group(points.variances) + 2 * multiplicities**2
-    errors = distribution.noise_scale * np.sqrt(fraction * (1 - fraction) * variances) + multiplicities
     ranks = fraction * np.maximum(row_counts - 1, 0)
-    pairs = zip(distribution.values[:3], (ranks, ranks - errors, ranks + errors), strict=True)
-    result = np.array([_find_ranks(distribution, *pair) for pair in pairs])
+
+    def find_bounds(noise_scale: float) -> np.ndarray:
+        errors = noise_scale * np.sqrt(fraction * (1 - fraction) * variances) + multiplicities
+        pairs = zip(distribution.values[1:3], (ranks - errors, ranks + errors), strict=True)
+        return np.clip([_find_ranks(distribution, *pair) for pair in pairs], distribution.minima, distribution.maxima)
+
+    bounds = find_bounds(distribution.noise_scale)
+    if (is_tied := (bounds[0] == bounds[1]) & (multiplicities > 0)).any():
+        bounds = np.where(is_tied, find_bounds(max(_EXACT_NOISE_SCALE, distribution.noise_scale)), bounds)
+    result = np.array([_find_ranks(distribution, distribution.values.means, ranks), *bounds])
     values, counts = distribution.reference
     result[0, row_counts == 0] = np.interp(fraction * counts.sum(), counts.cumsum() - counts / 2, values)
     return result.clip(distribution.minima, distribution.maxima)
