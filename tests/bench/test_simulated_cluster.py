@@ -1,4 +1,4 @@
-from draftmark.bench.simulated_cluster import group_shards, schedule_models
+from draftmark.bench.simulated_cluster import create_result, group_shards, schedule_jobs
 from draftmark.controller.training_policy import JobKind, TrainingPolicy
 from draftmark.controller.view import Cut, ModelKind
 from draftmark.model.training.sizing import choose_limits, compute_budget_bytes
@@ -6,14 +6,16 @@ from tests.model.model_helpers import SCHEMA
 
 
 def test_many_hosts_get_few_large_windows():
-    models = schedule_models(1_100_000_000, 500)
-    assert sum(model.rows.row_count for model in models) == 1_100_000_000
-    assert [model.rows.row_count for model in models if model.kind is not ModelKind.DELTA] == [896e6, 128e6]
+    jobs = schedule_jobs(2_100_000_000, 500)
+    assert sum(job.rows.row_count for job in jobs) == 2_100_000_000
+    row_counts = [job.reserved_rows.row_count for job in jobs if job.output_kind is not ModelKind.DELTA]
+    assert row_counts == [896e6, 1792e6, 128e6, 256e6]
 
 
 def test_slow_table_on_many_hosts_is_trained_after_a_longer_delay():
     def plan_jobs(age_s):
-        policy = TrainingPolicy(schedule_models(100_000, 500), Cut(age_s * 10**6), None, 8192, host_count=500)
+        models = tuple(map(create_result, schedule_jobs(100_000, 500)))
+        policy = TrainingPolicy(models, Cut(age_s * 10**6), None, 8192, host_count=500)
         return policy.plan_background([], {JobKind.FIRST_LEVEL})
 
     assert not plan_jobs(124) and plan_jobs(125)

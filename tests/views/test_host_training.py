@@ -20,7 +20,7 @@ from draftmark.model.wire.wire_format import decompress_message
 from draftmark.node import model_builder, piece_collector, report_partitions, shard_trainer
 from draftmark.node.shard_groups import group_sources
 from draftmark.sql.aggregation import Aggregation, And, Measure
-from tests.views.harness import TIMEOUT_S, InProcessCluster
+from tests.views.harness import TIMEOUT_S, InProcessCluster, run_scenario, wait_until
 
 COUNT_VALUES = Aggregation(predicate=And(), group_keys=(), measures=(Measure("count", "cost"),))
 
@@ -185,3 +185,25 @@ def test_many_hosts_send_compact_deltas_against_a_shared_reference(tmp_path, mon
 
     asyncio.run(scenario())
     assert any(offer.digest and not offer.content for offer in offers)
+
+
+def test_window_is_extended_until_its_merger_loses_the_checkpoint(tmp_path, monkeypatch):
+    monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 10**18)
+    monkeypatch.setattr(training_policy, "IDLE_INTERVAL_US", 10**18)
+
+    async def scenario(cluster):
+        async def list_window_rows():
+            models = (await cluster.read_manifest()).tables[schema.table_id].models
+            return all(model.origin for model in models) and [model.rows.row_count for model in models]
+
+        schema = await cluster.create_table()
+        for expected_counts in ([30_000], [60_000], [90_000], [90_000, 30_000]):
+            if len(expected_counts) > 1:
+                await cluster.restart_nodes()
+            await cluster.acquire_view(await cluster.insert_rows(schema, 30_000))
+            with monkeypatch.context() as patch:
+                patch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 0)
+                assert await wait_until(list_window_rows) == expected_counts
+            assert count_values(await cluster.acquire_view(), schema) == sum(expected_counts)
+
+    run_scenario(tmp_path, scenario)

@@ -78,7 +78,7 @@ def test_optimize_survives_controller_failover_and_is_visible_on_every_gateway(t
 
 
 def test_optimize_reports_a_training_error(tmp_path, monkeypatch):
-    monkeypatch.setattr(model_builder.WindowMerger, "request_reports", lambda _: 1 / 0)
+    monkeypatch.setattr(model_builder.WindowMerger, "request_reports", lambda *_: 1 / 0)
     monkeypatch.setattr(job_retries, "STUCK_FAILURE_COUNT", 1)
 
     async def scenario(cluster):

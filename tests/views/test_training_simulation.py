@@ -8,6 +8,7 @@ from collections import Counter
 import msgspec
 import pytest
 
+from draftmark.bench.simulated_cluster import create_result
 from draftmark.controller.job_retries import JobRetries
 from draftmark.controller.training_policy import MAX_SETTLE_ROW_COUNT, JobKind, TrainingPolicy
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
@@ -18,7 +19,9 @@ SHARD_IDS = range(3)
 
 
 class SimulatedTable:
-    def __init__(self, seed=0, retention_us=None):
+    def __init__(self, seed=0, retention_us=None, extension_rate=0.0, host_count=1):
+        self.extension_rate, self.host_count = extension_rate, host_count
+        self.extension_random = random.Random(seed)
         self.random = random.Random(seed)
         self.retention_us = retention_us
         self.job_kinds = set(JobKind)
@@ -32,7 +35,7 @@ class SimulatedTable:
 
     @property
     def policy(self):
-        return TrainingPolicy(self.view.models, self.cut, self.retention_us, 8192)
+        return TrainingPolicy(self.view.models, self.cut, self.retention_us, 8192, host_count=self.host_count)
 
     def count_rows(self, start, end):
         return sum(
@@ -55,9 +58,11 @@ class SimulatedTable:
             if end_tick <= tick:
                 self.jobs.remove((job, end_tick))
                 if self.random.random() >= failure_rate:
-                    self.view = self.view.replace_models(ModelRecord(job.rows, job.output_kind, FILE))
-        for job in self.policy.plan_background([job.rows for job, _ in self.jobs], self.job_kinds):
-            assert not any(job.rows.overlaps_range(other.rows) for other, _ in self.jobs)
+                    is_extended = self.extension_random.random() < self.extension_rate
+                    result = create_result(job if is_extended else dataclasses.replace(job, base=None), FILE)
+                    self.view = self.view.replace_models(result)
+        for job in self.policy.plan_background([job.reserved_rows for job, _ in self.jobs], self.job_kinds):
+            assert not any(job.reserved_rows.overlaps_range(other.reserved_rows) for other, _ in self.jobs)
             assert job.kind is JobKind.COALESCE or not any(map(job.rows.spans_shard, lagging_ids))
             parts = job.split_rows(len(SHARD_IDS))
             assert sum(self.count_rows(part.start, part.end) for part in parts) == job.rows.row_count
@@ -78,9 +83,10 @@ class SimulatedTable:
 
 
 @pytest.mark.parametrize("retention_us", [None, 120_000_000])
-def test_models_partition_the_rows_under_failures_and_converge(retention_us):
+@pytest.mark.parametrize("extension_rate", [0, 0.8])
+def test_models_partition_the_rows_under_failures_and_converge(retention_us, extension_rate):
     for seed in range(40):
-        table = SimulatedTable(seed, retention_us)
+        table = SimulatedTable(seed, retention_us, extension_rate)
         for _ in range(12):
             rows_per_shard = table.random.choice((0, 1, 3000, 1_500_000))
             interval_s = table.random.choice((0.1, 2.0))
@@ -104,6 +110,34 @@ def test_steady_ingest_keeps_few_models_and_retrains_each_row_a_few_times():
     assert 0.99 < table.processed_rows[JobKind.FIRST_LEVEL] / total_row_count <= 1
     assert table.processed_rows[JobKind.MERGE] / total_row_count < 3.5
     assert table.max_delta_count <= 8 and table.max_window_count <= 9
+
+
+@pytest.mark.parametrize(("host_count", "max_window_count", "max_merge_count"), [(1, 4, 2), (500, 3, 1)])
+def test_extensions_keep_one_window_per_level(host_count, max_window_count, max_merge_count):
+    table = SimulatedTable(extension_rate=1, host_count=host_count)
+    for _ in range(1800):
+        table.advance_tick(1_333_333)
+    table.check_partition()
+    assert table.max_window_count <= max_window_count
+    assert table.processed_rows[JobKind.MERGE] <= max_merge_count * table.count_rows(Cut(0), table.cut)
+
+
+def test_extensions_retrain_each_of_a_trillion_rows_once():
+    table = SimulatedTable(extension_rate=1, host_count=500)
+    table.trained_rows_per_s = 1e9
+    for _ in range(5000):
+        table.advance_tick(66_666_667, interval_s=100)
+    table.check_partition()
+    assert table.max_window_count <= 16 and table.processed_rows[JobKind.MERGE] <= 1e12
+    assert sum(job.rows.row_count for job in table.policy.plan_optimize(table.cut.tick)) <= 3 * MAX_SETTLE_ROW_COUNT
+
+
+def test_window_is_extended_while_one_of_its_shards_lags():
+    table = SimulatedTable(extension_rate=1)
+    for lagging_ids in [()] * 7 + [(0,)] * 22:
+        table.advance_tick(1_333_333, lagging_ids=lagging_ids)
+    table.check_partition()
+    assert [model.kind for model in table.view.models] == [ModelKind.WINDOW, ModelKind.DELTA]
 
 
 def test_deltas_are_coalesced_while_training_is_unavailable():

@@ -16,11 +16,13 @@ import pyarrow as pa
 
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.placement import ShardedRows
-from draftmark.bench.simulated_cluster import group_shards, schedule_models
+from draftmark.bench.simulated_cluster import group_shards, schedule_jobs
+from draftmark.controller.model_budget import compute_extended_bytes
 from draftmark.controller.view import ModelKind
 from draftmark.model.compact_delta import CompactDeltaBuilder, KeyReference, needs_compact_deltas
 from draftmark.model.delta import build_delta, choose_sample_rate, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.training.checkpoint import Checkpoint
 from draftmark.model.training.sizing import choose_limits, compute_budget_bytes
 from draftmark.model.training.window_training import WindowMerger, answer_request
 from draftmark.model.wire.wire_format import CHUNK_BYTES, encode_chunk
@@ -56,6 +58,7 @@ class ModelState:
     shard_count: int = 32
     window_count: int = 1
     tick_count: int = 10
+    tick_row_count: int | None = None  # Sets another rate for a "scheduled" table. A tick takes 2 s.
 
 
 @dataclass(frozen=True)
@@ -64,6 +67,8 @@ class ModelInput:
 
     kind: InputKind
     shards: ShardedRows
+    max_extended_bytes: int = 0  # If positive, the rows are added to the preceding window, provided that they fit it.
+    is_base: bool = False  # The next input is such an extension.
 
 
 class Estimator(Protocol):
@@ -85,6 +90,7 @@ class OfflineModels:
     stage_row_counts: Counter[str] = field(default_factory=Counter)
     key_reference: KeyReference = field(default_factory=KeyReference)
     compact_builder: CompactDeltaBuilder = field(default_factory=CompactDeltaBuilder)
+    checkpoint: Checkpoint | None = None  # Of the last file.
     # By the kind and row count of a model: their number, raw bytes, and bytes sent in each stage and to a gateway.
     levels: dict[tuple[str, int], Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
 
@@ -128,11 +134,13 @@ class OfflineModels:
 def split_rows(generator: RowGenerator, state: ModelState, pool: ThreadPoolExecutor) -> Iterator[ModelInput]:
     row_count = generator.total_row_count
     if state.name == "scheduled":
-        stop = 0
-        for model in schedule_models(row_count, state.shard_count):
-            start, stop = stop, stop + model.rows.row_count
+        stop, jobs = 0, schedule_jobs(row_count, state.shard_count, state.tick_row_count)
+        for job, next_job in zip(jobs, [*jobs[1:], None], strict=True):
+            start, stop, max_bytes = stop, stop + job.rows.row_count, 0
+            if job.base and (origin := job.base.origin):
+                max_bytes = compute_extended_bytes(generator.schema, origin.row_count, job.reserved_rows.row_count)
             shards = ShardedRows(generator, range(start, stop), state.shard_count, pool)
-            yield ModelInput(_INPUT_KINDS[model.kind], shards)
+            yield ModelInput(_INPUT_KINDS[job.output_kind], shards, max_bytes, bool(next_job and next_job.base))
         return
     tick_row_count = max(1, min(_MAX_TICK_ROW_COUNT, row_count // max(_MIN_TICKS_PER_TABLE, 2 * state.tick_count)))
     window_row_count = row_count - (state.tick_count * tick_row_count if state.name == "streaming" else 0)
@@ -168,7 +176,7 @@ def _train_models(generator: RowGenerator, inputs: Iterable[ModelInput], pool: T
         builder = _ModelBuilder(models, item.shards, pool)
         is_delta = item.kind == "delta" or choose_sample_rate(len(item.shards.rows)) == 1
         earlier_bytes, row_count = models.message_bytes.copy(), len(item.shards.rows)
-        file = builder.build_delta() if is_delta else builder.train_window(item.kind == "settled")
+        file = builder.build_delta() if is_delta else builder.train_window(item)
         models.files.append(file)
         sent_bytes = {stage: models.message_bytes[stage] - earlier_bytes[stage] for stage in _SENDING_STAGES}
         models.levels[item.kind, row_count].update(
@@ -194,8 +202,9 @@ class _ModelBuilder:
         self._lock = threading.Lock()
         self._stages: set[str] = set()
 
-    def train_window(self, is_settled: bool) -> bytes:
-        row_count = len(self._rows)
+    def train_window(self, item: ModelInput) -> bytes:
+        """Remove the last file if the result extends it."""
+        row_count, is_settled = len(self._rows), item.kind == "settled"
         groups = group_shards(self._schema, self._shards.shard_ids, len(self._shards.row_counts), row_count)
         budget_bytes = compute_budget_bytes(self._schema, row_count, is_settled)
         merger = WindowMerger(
@@ -211,9 +220,12 @@ class _ModelBuilder:
 
         for summary in self._pool.map(partial(ask_host, "summary", merger.request_summaries()), groups):
             self._run_stage("merge_summaries", merger.add_summary, summary)
-        plan = self._run_stage("plan", merger.request_reports)
+        plan = self._run_stage("plan", merger.request_reports, self._models.checkpoint, item.max_extended_bytes)
         self._models.message_bytes["plan"] += len(plan) * (len(groups) - 1)
         list(self._pool.map(report_host, groups))
+        self._models.checkpoint = self._run_stage("checkpoint", merger.save_checkpoint) if item.is_base else None
+        if merger.is_extension:
+            self._models.files.pop()
         return self._run_stage("build_model", merger.build_model)
 
     def build_delta(self) -> bytes:

@@ -6,8 +6,8 @@ import msgspec
 
 from draftmark.controller.model_messages import RowSource, ShardRows
 from draftmark.controller.replica_placement import ReplicaPlanner
-from draftmark.controller.training_policy import JobKind, TrainingPolicy
-from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
+from draftmark.controller.training_policy import JobKind, TrainingJob, TrainingPolicy
+from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView, WindowOrigin
 from draftmark.coordinator.records import NodeRecord
 from draftmark.node.shard_groups import group_sources
 from draftmark.schema import TableSchema
@@ -18,16 +18,29 @@ _HOST_ROWS_PER_TICK = 8000  # 500 hosts take 2M rows/s.
 _FILE = FileReference("", 1, ("",))
 
 
-def schedule_models(row_count: int, host_count: int) -> tuple[ModelRecord, ...]:
-    """Return the models that are live when the last of `row_count` rows arrives, if every job takes one tick."""
-    table, cut, tick_row_count = TableView(), Cut(0), _HOST_ROWS_PER_TICK * host_count
+def create_result(job: TrainingJob, file: FileReference = _FILE) -> ModelRecord:
+    """Return the record that a merger would, for a table whose rows always fit the structure of `job.base`."""
+    origin = job.base.origin if job.base else WindowOrigin(job.rows.row_count, "")
+    is_extendable = job.output_kind is ModelKind.WINDOW
+    return ModelRecord(job.reserved_rows, job.output_kind, file, origin=origin if is_extendable else None)
+
+
+def schedule_jobs(row_count: int, host_count: int, tick_row_count: int | None = None) -> list[TrainingJob]:
+    """Return the jobs that built the models which are live when the last of `row_count` rows arrives, in row order.
+
+    Every job takes one tick. A delta is represented by a job that rebuilds it.
+    """
+    table, cut, tick_row_count = TableView(), Cut(0), tick_row_count or _HOST_ROWS_PER_TICK * host_count
+    jobs: list[TrainingJob] = []
     for start in range(0, row_count, tick_row_count):
         policy = TrainingPolicy(table.models, cut, None, 0, host_count=host_count)
         for job in policy.plan_background([], {JobKind.FIRST_LEVEL, JobKind.MERGE}):
-            table = table.replace_models(ModelRecord(job.rows, job.output_kind, _FILE))
+            table = table.replace_models(create_result(job))
+            jobs = [job, *(earlier for earlier in jobs if not job.rows.contains_range(earlier.rows))]
         rows = RowRange(cut, cut := Cut(cut.tick + _TICK_US), min(tick_row_count, row_count - start))
         table = msgspec.structs.replace(table, models=(*table.models, ModelRecord(rows, ModelKind.DELTA, _FILE)))
-    return table.models
+        jobs.append(TrainingJob(JobKind.REBUILD, table.models[-1:], ModelKind.DELTA))
+    return sorted(jobs, key=lambda job: job.rows.start.tick)
 
 
 def group_shards(schema: TableSchema, shard_ids: list[int], host_count: int, row_count: int) -> list[list[int]]:

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterable, Mapping
 
+from draftmark.controller.model_messages import ExtensionBase
+from draftmark.controller.training_policy import TrainingJob
 from draftmark.controller.view import Manifest, ModelKind, ModelRecord, RowRange
 from draftmark.model.training.sizing import compute_budget_bytes
 from draftmark.schema import TableSchema
@@ -12,6 +14,12 @@ _TARGET_SHARE = 0.6
 _RETRAINING_SHARE = 0.75
 _MAX_WINDOW_SHARE = 0.25
 _OVERSIZE_RATIO = 1.2  # Less than _RETRAINING_SHARE / _TARGET_SHARE, so that an excess implies an oversized window.
+_MAX_EXTENDED_RATIO = 2  # Of a window's bytes to its origin's. Gateways fetch the whole window after each extension.
+
+
+def compute_extended_bytes(schema: TableSchema, origin_row_count: int, row_count: int) -> int:
+    origin_bytes = compute_budget_bytes(schema, origin_row_count, is_settled=False)
+    return min(int(_MAX_EXTENDED_RATIO * origin_bytes), compute_budget_bytes(schema, row_count, is_settled=False))
 
 
 def _compute_default_bytes(schema: TableSchema, rows: RowRange, kind: ModelKind) -> int:
@@ -44,6 +52,16 @@ class ModelBudget:
             if owner.table_id != schema.table_id or not rows.contains_range(model.rows)
         )
         return min(default_bytes, self._compute_limit([default_bytes, *other_demands]))
+
+    def describe_base(self, schema: TableSchema, job: TrainingJob) -> ExtensionBase | None:
+        if not (job.base and job.base.file and job.base.origin):
+            return None
+        origin_row_count = job.base.origin.row_count
+        max_bytes = min(
+            self.compute_max_bytes(schema, job.reserved_rows, job.output_kind),
+            compute_extended_bytes(schema, origin_row_count, job.reserved_rows.row_count),
+        )
+        return ExtensionBase(job.base.rows, job.base.file.digest, origin_row_count, max_bytes)
 
     def compute_oversize_bytes(self) -> float:
         """Return the size above which a window must be retrained, which is infinite while the windows fit."""

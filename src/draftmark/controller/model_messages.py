@@ -66,6 +66,15 @@ class TrainPieceRequest(msgspec.Struct, frozen=True):
     retains_report: bool = False  # The node keeps the partitions of the report, and the output is a RetainedReport.
 
 
+class ExtensionBase(msgspec.Struct, frozen=True):
+    """The window before a job's rows. If the merger can add them to it, the result has the rows of both."""
+
+    rows: RowRange
+    digest: str
+    origin_row_count: int
+    max_bytes: int  # Of the extended window.
+
+
 class BuildModelRequest(msgspec.Struct, frozen=True):
     schema: TableSchema
     parts: tuple[RowRange, ...]
@@ -76,6 +85,7 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     delta_files: tuple[FileReference, ...] = ()  # If given, the model is their concatenation and no rows are read.
     memory_share: float = 1.0  # Of the memory that the merger would use otherwise.
     task_id: str = ""
+    base: ExtensionBase | None = None
 
     @property
     def row_count(self) -> int:
@@ -154,7 +164,7 @@ TRAIN_PIECE = Method("train_piece_v2", TrainPieceRequest, Empty, "training")
 READ_PARTITION = Method("read_report_partition", ReadPartitionRequest, bytes, "training")
 RELEASE_REPORT = Method("release_report", str, Empty)
 COMBINE_REPORTS = Method("combine_reports", CombineReportsRequest, Empty, "training")
-BUILD_MODEL = Method("build_model_v3", BuildModelRequest, ModelRecord, "training")
+BUILD_MODEL = Method("build_model_v4", BuildModelRequest, ModelRecord, "training")
 RENEW_TASK = Method("renew_task", TaskHeartbeat, Empty)
 WRITE_TASK_OUTPUT = Method("write_task_output", TaskOutput, Empty, "training")
 # A long poll: it returns when another manifest is staged, or after POLL_INTERVAL_S.

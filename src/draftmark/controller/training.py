@@ -15,7 +15,7 @@ import msgspec
 
 from draftmark.controller.job_retries import JobRetries
 from draftmark.controller.model_budget import ModelBudget
-from draftmark.controller.model_messages import BuildModelRequest, TrainingQueue
+from draftmark.controller.model_messages import BuildModelRequest, ExtensionBase, TrainingQueue
 from draftmark.controller.remote_tasks import build_remote_model
 from draftmark.controller.training_policy import MAX_WINDOW_COUNT, JobKind, TrainingJob, TrainingPolicy
 from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, TableView
@@ -155,12 +155,13 @@ class Trainer:
             state, pool = self._tables[schema.table_id], self._get_pool(job)
             is_first = all(running.job.kind is not job.kind for running in state.jobs)
             if pool_counts[pool] < self._count_slots(pool, is_first):
-                node_id = self._choose_node(job.kind, node_counts)
+                node_id = self._choose_node(job, node_counts)
                 pool_counts[pool] += 1
                 node_counts[node_id] += 1
                 is_trained = pool not in (None, JobKind.COALESCE)
                 max_bytes = budget.compute_max_bytes(schema, job.rows, job.output_kind) if is_trained else None
-                task = asyncio.create_task(self._run_job(job, max_bytes, schema, node_id, manifest.shard_ids))
+                base = budget.describe_base(schema, job)
+                task = asyncio.create_task(self._run_job(job, max_bytes, base, schema, node_id, manifest.shard_ids))
                 state.jobs.append(_RunningJob(job, node_id, task))
 
     def _count_slots(self, pool: JobKind | None, is_first_job: bool) -> int:
@@ -177,7 +178,7 @@ class Trainer:
     def _plan_jobs(self, schema: TableSchema, table: TableView, cut: Cut, oversize_bytes: float) -> list[TrainingJob]:
         state, now_s = self._tables[schema.table_id], time.monotonic()
         policy = self._create_policy(schema, table, cut, oversize_bytes)
-        self._cancel_jobs(state, lambda job: job.rows.start.tick < table.retained_tick)
+        self._cancel_jobs(state, lambda job: job.reserved_rows.start.tick < table.retained_tick)
         kinds = set(_MAX_JOB_COUNTS) - {kind for kind, retries in state.retries.items() if retries.retry_at_s > now_s}
         if table.is_behind:
             kinds.discard(JobKind.REBUILD)  # The missing deltas are still being built.
@@ -195,10 +196,10 @@ class Trainer:
                 lambda job: (
                     job.kind is not JobKind.REBUILD
                     and job.output_kind is not ModelKind.SETTLED
-                    and any(job.rows.overlaps_range(other.rows) for other in requested)
+                    and any(job.reserved_rows.overlaps_range(other.rows) for other in requested)
                 ),
             )
-        busy = [running.job.rows for running in state.jobs] + [model.rows for model in table.upcoming_models]
+        busy = [running.job.reserved_rows for running in state.jobs] + [model.rows for model in table.upcoming_models]
         jobs = [
             job for job in requested if job.kind in kinds and not any(job.rows.overlaps_range(rows) for rows in busy)
         ]
@@ -248,26 +249,35 @@ class Trainer:
             self._cancelled_tasks.add(running.task)
             running.task.add_done_callback(self._cancelled_tasks.discard)
 
-    def _choose_node(self, kind: JobKind, job_counts: Counter[str]) -> str:
+    def _choose_node(self, job: TrainingJob, job_counts: Counter[str]) -> str:
         """Prefer an idle node other than the controller's, whose event loop sets the pace of the watermark.
 
-        First-level jobs are frequent, so they reuse the nodes that already have a connection to every host.
+        First-level jobs are frequent, so they reuse the nodes that already have a connection to every host. An
+        extension needs the node that has the checkpoint.
         """
         own_id = self._context.node_config.node_id
+        checkpoint_node_id = job.base.origin.node_id if job.base and job.base.origin else None
         return min(
             self._context.topology.nodes.values(),
             key=lambda node: (
                 node.node_id in self._suspects,
                 node.is_draining,
+                node.node_id != checkpoint_node_id,
                 node.node_id == own_id,
                 job_counts[node.node_id],
-                (node.node_id in self._connected_node_ids) != (kind is JobKind.FIRST_LEVEL),
+                (node.node_id in self._connected_node_ids) != (job.kind is JobKind.FIRST_LEVEL),
                 random.random(),
             ),
         ).node_id
 
     async def _run_job(
-        self, job: TrainingJob, max_bytes: int | None, schema: TableSchema, node_id: str, shard_ids: tuple[int, ...]
+        self,
+        job: TrainingJob,
+        max_bytes: int | None,
+        base: ExtensionBase | None,
+        schema: TableSchema,
+        node_id: str,
+        shard_ids: tuple[int, ...],
     ) -> ModelRecord | None:
         state, is_small = self._tables[schema.table_id], self._get_pool(job) is None
         retries = state.retries[job.kind]
@@ -280,6 +290,7 @@ class Trainer:
             queue=_choose_queue(job),
             delta_files=tuple(model.file for model in job.inputs if model.file and job.kind is JobKind.COALESCE),
             memory_share=retries.memory_share,
+            base=base,
         )
         description = f"{job.kind.name} job of table {schema.name} ({job.rows.row_count} rows) on {node_id}"
         started_at_s = time.monotonic()
@@ -299,6 +310,8 @@ class Trainer:
         level = logging.DEBUG if max_bytes is None else logging.INFO
         duration_s = time.monotonic() - started_at_s
         logger.log(level, "%s built %d bytes in %.2f s", description, model.file.size_bytes, duration_s)
+        if model.rows != job.rows:
+            logger.info("%s extended a window to %d rows", description, model.rows.row_count)
         retries.reset_failures()
         if job.kind is JobKind.FIRST_LEVEL:
             self._connected_node_ids.add(node_id)

@@ -38,6 +38,13 @@ MAX_SETTLE_AMPLIFICATION = 4  # Rows that an idle table retrains per unsettled r
 WINDOWS_PER_RETENTION = 8  # Rows outlive their retention by at most 1/8 of it.
 MAX_SPLIT_PIECE_COUNT = 9
 MIN_SPLIT_PIECE_ROW_COUNT = 2_500_000
+# Extensions keep a window's bins and tiers, so it is retrained once it has this many times the rows of its origin.
+MAX_EXTENSION_GROWTH = 6.5
+MIN_EXTENSION_SHARE = 0.25  # Of the origin's rows. Fewer do not justify sending the window to the gateways again.
+# A window with so large an origin is never retrained. It is extended to MAX_SETTLE_ROW_COUNT, or to the following
+# share of the rows before it.
+MIN_FINAL_ORIGIN_ROW_COUNT = 700_000_000
+FINAL_WINDOW_SHARE = 0.5
 
 Run = tuple[ModelRecord, ...]
 
@@ -57,10 +64,15 @@ class TrainingJob:
     kind: JobKind
     inputs: Run
     output_kind: ModelKind
+    base: ModelRecord | None = None  # The window before `inputs`, which the job extends if their rows fit it.
 
     @property
     def rows(self) -> RowRange:
         return join_ranges(self.inputs)
+
+    @property
+    def reserved_rows(self) -> RowRange:
+        return join_ranges((self.base, *self.inputs) if self.base else self.inputs)
 
     @property
     def priority(self) -> tuple[JobKind, int]:
@@ -124,6 +136,7 @@ class TrainingPolicy:
         for plan in (
             self._plan_rebuilds,
             self._plan_idle,
+            self._plan_outgrown,
             self._plan_first_level,
             self._plan_coalesce,
             self._plan_merge,
@@ -131,7 +144,7 @@ class TrainingPolicy:
         ):
             for job in [job for job in plan(busy) if job.kind in kinds]:
                 jobs.append(job)
-                busy.append(job.rows)
+                busy.append(job.reserved_rows)
         return jobs
 
     def is_readable(self, rows: RowRange) -> bool:
@@ -164,10 +177,45 @@ class TrainingPolicy:
                 if _count_rows(group) >= MIN_FAST_ROW_COUNT:
                     delay_us = max(delay_us, FAST_FIRST_LEVEL_INTERVAL_US)
                 # The start of a coalesced delta, unlike its end, keeps the age of its oldest rows.
-                is_due = self.cut.tick - group[0].rows.start.tick >= delay_us
-                is_final = group[-1] is not self.models[-1]
-                if is_due and (is_final or _count_rows(group) > self.max_exact_row_count):
-                    yield TrainingJob(JobKind.FIRST_LEVEL, group, ModelKind.WINDOW)
+                age_us = self.cut.tick - group[0].rows.start.tick
+                is_final, previous = group[-1] is not self.models[-1], self._find_previous(group)
+                if not is_final and previous and previous.kind is ModelKind.DELTA and group[0] is run[0]:
+                    delay_us *= 2  # Wait for the window of the earlier deltas, in order to extend it.
+                if age_us >= delay_us and (is_final or _count_rows(group) > self.max_exact_row_count):
+                    base = self._find_base(group, busy)
+                    yield TrainingJob(JobKind.FIRST_LEVEL, group, ModelKind.WINDOW, base)
+
+    def _plan_outgrown(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
+        """Retrain the windows that have outgrown their origins: into the window before them, or with a new origin."""
+        max_row_count = self.max_row_counts.get(JobKind.MERGE, math.inf)
+        for run in self._find_trainable_runs(
+            busy, lambda each: each.kind is not ModelKind.DELTA and not _is_final(each)
+        ):
+            candidates = [merge.inputs for merge in self._list_merges(run, JobKind.MERGE)]
+            candidates += [(model,) for model in run if model.rows.row_count <= max_row_count]
+            if inputs := max(filter(_is_outgrown, candidates), key=_count_rows, default=None):
+                if base := self._find_base(inputs, busy):
+                    yield TrainingJob(JobKind.MERGE, inputs, ModelKind.WINDOW, base)
+                else:  # Smaller windows before them are included.
+                    limit = 2 * _count_rows(inputs)
+                    longer = (each for each in candidates if each[-1] is inputs[-1] and _count_rows(each) <= limit)
+                    yield _create_job(JobKind.MERGE, max(longer, key=len))
+
+    def _find_previous(self, run: Run) -> ModelRecord | None:
+        return self.models[index - 1] if (index := self.models.index(run[0])) else None
+
+    def _find_base(self, run: Run, busy: list[RowRange]) -> ModelRecord | None:
+        """Return the window before `run`, if it can be extended. Its shards need not be readable."""
+        base = self._find_previous(run)
+        if not base or not base.origin or base.needs_rebuild or any(rows.overlaps_range(base.rows) for rows in busy):
+            return None
+        if _is_final(base):
+            earlier_row_count = _count_rows(self.models[: self.models.index(base)])
+            is_full = base.rows.row_count > max(MAX_SETTLE_ROW_COUNT, FINAL_WINDOW_SHARE * earlier_row_count)
+        else:
+            is_full = _is_outgrown((base,))
+        is_comparable = MIN_EXTENSION_SHARE <= _count_rows(run) / base.origin.row_count <= MAX_EXTENSION_GROWTH
+        return base if is_comparable and not is_full and self._fits_retention(base, run[-1]) else None
 
     def _plan_coalesce(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
         for run in self._find_runs(busy, lambda model: model.kind is ModelKind.DELTA and not model.needs_rebuild):
@@ -179,7 +227,9 @@ class TrainingPolicy:
                     yield TrainingJob(JobKind.COALESCE, merge.inputs, ModelKind.DELTA)
 
     def _plan_merge(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
-        runs = self._find_trainable_runs(busy, lambda model: model.kind is not ModelKind.DELTA)
+        has_excess = sum(map(_is_complete, self.models)) > MAX_WINDOW_COUNT
+        runs = self._find_trainable_runs(busy, lambda each: each.kind is not ModelKind.DELTA and not _is_complete(each))
+        runs += self._find_trainable_runs(busy, _is_complete) if has_excess else []
         merges = [merge for run in runs for merge in self._list_merges(run, JobKind.MERGE)]
         balanced = [merge for merge in merges if merge.is_balanced]
         best = max(balanced, key=lambda merge: merge.compute_readiness(self.host_count), default=None)
@@ -203,7 +253,9 @@ class TrainingPolicy:
         return [
             TrainingJob(kind, group, ModelKind.SETTLED)
             for group in self._split_run(run, kind)
-            if len(group) > 1 or group[0].kind is not ModelKind.SETTLED or group[0].needs_rebuild
+            if len(group) > 1
+            or group[0].needs_rebuild
+            or (group[0].kind is not ModelKind.SETTLED and not _is_complete(group[0]))
         ]
 
     def _find_runs(self, busy: list[RowRange], is_eligible: Callable[[ModelRecord], bool]) -> list[Run]:
@@ -250,6 +302,20 @@ class TrainingPolicy:
 def _create_job(kind: JobKind, inputs: Run) -> TrainingJob:
     is_settled = _count_rows(inputs) > MAX_SETTLE_ROW_COUNT or all(model.kind is ModelKind.SETTLED for model in inputs)
     return TrainingJob(kind, inputs, ModelKind.SETTLED if is_settled else ModelKind.WINDOW)
+
+
+def _is_final(model: ModelRecord) -> bool:
+    return model.origin is not None and model.origin.row_count >= MIN_FINAL_ORIGIN_ROW_COUNT
+
+
+def _is_complete(model: ModelRecord) -> bool:
+    return _is_final(model) and model.rows.row_count > MAX_SETTLE_ROW_COUNT
+
+
+def _is_outgrown(run: Run) -> bool:
+    origin_row_counts = [(model.origin or model.rows).row_count for model in run]
+    row_count = _count_rows(run)
+    return row_count > sum(origin_row_counts) and row_count >= MAX_EXTENSION_GROWTH * max(origin_row_counts)
 
 
 def _count_rows(run: Sequence[ModelRecord]) -> int:

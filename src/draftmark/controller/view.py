@@ -55,6 +55,11 @@ class ModelKind(IntEnum):
     SETTLED = 2
 
 
+class WindowOrigin(msgspec.Struct, frozen=True, array_like=True):
+    row_count: int  # Of the training that learned the window's structure. Later rows were added by extensions.
+    node_id: str  # The merger, which may still have the checkpoint that an extension needs.
+
+
 class ModelRecord(msgspec.Struct, frozen=True, array_like=True):
     """`file` is None if the model has yet to be built, and has no holders if every copy is lost."""
 
@@ -64,6 +69,7 @@ class ModelRecord(msgspec.Struct, frozen=True, array_like=True):
     max_bytes: int | None = None  # The limit under which a window was trained, if it is known.
     format_version: int = 1  # Of the file. The records of version 0.2.0 lack this field.
     key_sketch: bytes = b""  # See `key_limit`.
+    origin: WindowOrigin | None = None  # Of a window that can be extended.
 
     @property
     def needs_rebuild(self) -> bool:

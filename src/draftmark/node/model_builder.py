@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
+import msgspec
+
 from draftmark.controller.deltas import LAG_TIMEOUT_S
 from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.key_limit import sketch_keys
@@ -20,7 +22,7 @@ from draftmark.controller.model_messages import (
     TrainingQueue,
 )
 from draftmark.controller.remote_tasks import OutputReceiver
-from draftmark.controller.view import ModelKind, ModelRecord
+from draftmark.controller.view import ModelKind, ModelRecord, RowRange, WindowOrigin
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.heap import trim_heap
@@ -28,8 +30,10 @@ from draftmark.model import container
 from draftmark.model.compact_delta import MAX_CACHED_REFERENCE_COUNT, KeyReference, needs_compact_deltas
 from draftmark.model.delta import choose_sample_rate, merge_deltas
 from draftmark.model.model_set import open_model
+from draftmark.model.training.checkpoint import Checkpoint
 from draftmark.model.training.sizing import choose_limits
 from draftmark.model.training.window_training import WindowMerger
+from draftmark.node.checkpoint_store import CheckpointStore
 from draftmark.node.piece_collector import PieceCollector
 from draftmark.node.report_partitions import combine_partition
 from draftmark.node.shard_trainer import count_training_slots, create_delta_executors, create_training_executor
@@ -77,17 +81,33 @@ class ModelBuilder:
         self._executors = {queue: create_training_executor(_THREAD_COUNT, queue) for queue in TrainingQueue}
         self._delta_executors = create_delta_executors()
         self._key_references: dict[tuple[str, tuple[str, ...]], KeyReference] = {}  # By table id and group columns.
+        self._checkpoints = CheckpointStore(context.node_config.data_directory)
         self._reserved_bytes = 0  # The expected peak memory of the windows in progress.
 
     async def build_model(self, request: BuildModelRequest) -> ModelRecord:
         if request.max_bytes is None:
-            content = await self._build_points(request)
-        else:
-            with self._reserve_memory(request, request.max_bytes) as (max_bytes, memory_bytes):
-                content = await self._train_window(request, max_bytes, memory_bytes)
-        key_sketch = await self._compute(request, _inspect_model, content, request.row_count)
+            return await self._store_model(request, request.rows, await self._build_points(request))
+        base, rows, max_bytes, checkpoint = request.base, request.rows, request.max_bytes, None
+        base_checkpoint = self._checkpoints.use_checkpoint(base.digest) if base else None
+        with self._reserve_memory(request, max(max_bytes, base.max_bytes if base else 0)) as limits:
+            merger = await self._train_window(request, base_checkpoint, *limits)
+            if request.kind is ModelKind.WINDOW:
+                checkpoint = await self._compute(request, self._checkpoints.write_checkpoint, merger)
+            content = await self._compute(request, merger.build_model)
+        base = base if merger.is_extension else None
+        del merger
+        if base:
+            rows, max_bytes = RowRange(base.rows.start, rows.end, base.rows.row_count + rows.row_count), base.max_bytes
+        model, origin = await self._store_model(request, rows, content), None
+        if checkpoint and model.file:
+            self._checkpoints.add_checkpoint(model.file.digest, checkpoint, request.rows, base.digest if base else None)
+            origin = WindowOrigin(base.origin_row_count if base else rows.row_count, self._context.node_config.node_id)
+        return msgspec.structs.replace(model, max_bytes=max_bytes, origin=origin)
+
+    async def _store_model(self, request: BuildModelRequest, rows: RowRange, content: bytes) -> ModelRecord:
+        key_sketch = await self._compute(request, _inspect_model, content, rows.row_count)
         file = await self._distributor.store_file(content)
-        return ModelRecord(request.rows, request.kind, file, request.max_bytes, container.FORMAT_VERSION, key_sketch)
+        return ModelRecord(rows, request.kind, file, None, container.FORMAT_VERSION, key_sketch)
 
     async def combine_reports(self, request: CombineReportsRequest) -> Empty:
         return await combine_partition(self._context, self._executors[request.queue], request)
@@ -154,7 +174,12 @@ class ModelBuilder:
         deltas = await gather_or_cancel(map(fetch_delta, shard_rows))
         return [(rows.shard_id, delta) for rows, delta in zip(shard_rows, deltas, strict=True) if delta]
 
-    async def _train_window(self, request: BuildModelRequest, max_bytes: int, memory_bytes: int) -> bytes:
+    async def _train_window(
+        self, request: BuildModelRequest, base: Checkpoint | None, size_limit_bytes: int, memory_bytes: int
+    ) -> WindowMerger:
+        """Return the merger once it has every report."""
+        max_bytes = min(request.max_bytes or 0, size_limit_bytes)
+        max_extended_bytes = min(request.base.max_bytes if request.base else 0, size_limit_bytes)
         collector = PieceCollector(self._context, self._receiver, self._distributor.suspects, request, memory_bytes)
         # This host's slot count stands for every host's. It sets only the number of reports.
         groups = collector.plan_groups(count_training_slots())
@@ -168,11 +193,11 @@ class ModelBuilder:
         )
         for create_request, collect_answers, add_answer in (
             (merger.request_summaries, collector.train_groups, merger.add_summary),
-            (merger.request_reports, collect_reports, merger.add_report),
+            (functools.partial(merger.request_reports, base, max_extended_bytes), collect_reports, merger.add_report),
         ):
             message = await self._compute(request, create_request)
             await collect_answers(groups, message, functools.partial(self._compute, request, add_answer))
-        return await self._compute(request, merger.build_model)
+        return merger
 
     async def _compute(self, request: BuildModelRequest, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         delays_tick = request.kind is ModelKind.DELTA and not request.delta_files

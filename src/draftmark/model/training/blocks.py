@@ -16,7 +16,7 @@ from draftmark.model.training.density_sums import (
     exchange_density_sums,
 )
 from draftmark.model.training.packed_rows import pack_rows
-from draftmark.model.training.plan import MAX_FLOAT32_COUNT, Plan
+from draftmark.model.training.plan import Plan
 from draftmark.model.training.range_coder import Coder
 from draftmark.model.training.row_encoding import EncodedRows, sort_rows
 from draftmark.model.training.tier_exchange import exchange_tier_counts, exchange_tier_sums
@@ -121,8 +121,8 @@ class BlockTotals:
 
     def add_block(self, block_id: BlockId, block: Block) -> None:
         family_index, index = (0, 0) if block_id[0] == DENSITY_FAMILY else block_id
-        # The keys of a tier are within a factor of 2 of their mean.
-        is_small = 2 * self._plan.families[family_index].sizes.mean_row_counts[index] < MAX_FLOAT32_COUNT
+        family = self._plan.families[family_index]
+        is_small = family.tiers["first_key"][index] >= family.large_key_count
         with self._locks[block_id]:
             if block_id in self.blocks:
                 add_to_block(self.blocks[block_id], block)

@@ -64,11 +64,21 @@ def count_grid_values(tiers: np.ndarray) -> np.ndarray:
     return tiers["key_count"][:, None] * tiers["bucket_counts"] * tiers["slot_counts"] * tiers["weight_counts"]
 
 
+def count_grid_bytes(tiers: np.ndarray) -> float:
+    return float(count_grid_values(tiers).sum(0) @ _GRID_VALUE_BYTES)
+
+
+def assign_offsets(tiers: np.ndarray) -> None:
+    for grids in (slice(0, COUNTS), slice(COUNTS, None)):
+        sizes = count_grid_values(tiers)[:, grids]
+        tiers["offsets"][:, grids] = sizes.cumsum().reshape(sizes.shape) - sizes
+
+
 def _count_bytes(tiers: np.ndarray, entry_bytes: int) -> float:
     entry_counts = tiers["max_entry_count"]
     scale_bytes = 4 * tiers["weight_counts"][:, TOTALS] * tiers["bucket_counts"][:, PROFILE]
     key_bytes = entry_bytes * (entry_counts + (entry_counts > 0)) + scale_bytes
-    return float(count_grid_values(tiers).sum(0) @ _GRID_VALUE_BYTES + key_bytes @ tiers["key_count"])
+    return count_grid_bytes(tiers) + float(key_bytes @ tiers["key_count"])
 
 
 def _find_levels(costs: np.ndarray, limits: np.ndarray) -> np.ndarray:
@@ -99,9 +109,7 @@ def _plan_family(
     tiers["max_entry_count"] = np.minimum(entry_counts, split_count)
     reported = np.minimum(8 * tiers["max_entry_count"], row_counts / limits.host_count / _MIN_HOST_ROWS_PER_SPLIT)
     tiers["reported_split_count"] = np.minimum(reported, split_count) * has_slots
-    for grids in (slice(0, COUNTS), slice(COUNTS, None)):
-        sizes = count_grid_values(tiers)[:, grids]
-        tiers["offsets"][:, grids] = sizes.cumsum().reshape(sizes.shape) - sizes
+    assign_offsets(tiers)
     return tiers
 
 

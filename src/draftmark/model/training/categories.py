@@ -46,7 +46,7 @@ def create_category(
     Past `max_bytes`, or if it already `is_truncated`, it lists only NULL and frequent values with `min_count` rows.
     """
     values, counts, codes = _sort_by_frequency(entries, counts)
-    if max_bytes is None or not (is_truncated or len(values) > _MAX_COMPLETE_SIZE or values.nbytes > max_bytes):
+    if max_bytes is None or not (is_truncated or _is_too_large(values, max_bytes)):
         return Category(values, counts, False), codes
     sizes = pc.binary_length(values[:_MAX_TRUNCATED_SIZE]).fill_null(0).to_numpy().cumsum()
     listed_count = min(np.count_nonzero(sizes <= max_bytes), np.count_nonzero(counts >= min_count))
@@ -55,6 +55,25 @@ def create_category(
     entries = pa.concat_arrays([pc.if_else(is_listed, values, UNLISTED_TEXT), pa.array([UNLISTED_TEXT])])
     values, counts, new_codes = _sort_by_frequency(entries, np.append(counts, 1))
     return Category(values, counts, True), new_codes.take(codes, mode="clip")
+
+
+def append_category(base: Category, added: Category, max_bytes: int | None) -> tuple[Category, np.ndarray]:
+    """Return the union, in which the values of `base` keep their codes, and the codes of both categories' values.
+
+    A truncated `base` lists no further value, since its earlier rows have the code of unlisted values.
+    """
+    values, unlisted_code = base.values, -1
+    if base.is_truncated:
+        unlisted_code = values.index(UNLISTED_TEXT).as_py()
+    else:
+        values = pa.concat_arrays([values, added.values.filter(pc.invert(pc.is_in(added.values, values)))])
+    codes = np.append(np.arange(len(base.values), dtype=np.int32), encode_category(added.values, values, unlisted_code))
+    counts = np.bincount(codes, np.append(base.counts, added.counts)).astype(np.int64)
+    return Category(values, counts, base.is_truncated or added.is_truncated or _is_too_large(values, max_bytes)), codes
+
+
+def _is_too_large(values: pa.Array, max_bytes: int | None) -> bool:
+    return max_bytes is not None and (len(values) > _MAX_COMPLETE_SIZE or values.nbytes > max_bytes)
 
 
 def _sort_by_frequency(entries: pa.Array, counts: np.ndarray) -> tuple[pa.Array, np.ndarray, np.ndarray]:

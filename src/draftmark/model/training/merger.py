@@ -10,7 +10,9 @@ from draftmark.model.point_model import PointModel, open_point_model
 from draftmark.model.training.assembly import KeyTotals, assemble_mixture
 from draftmark.model.training.blocks import BlockTotals
 from draftmark.model.training.categories import encode_category
-from draftmark.model.training.plan import FamilyPlan, Plan, TrainingSample
+from draftmark.model.training.checkpoint import Checkpoint, ContentWriter, WindowState
+from draftmark.model.training.plan import FamilyPlan, TrainingSample
+from draftmark.model.training.projection import Projection
 from draftmark.model.training.reports import COMBINED_ROUNDING_SHARE, Report, ReportTotals, decode_blocks
 from draftmark.model.window_model import WindowHeader
 from draftmark.schema import TableSchema
@@ -19,11 +21,12 @@ from draftmark.schema import TableSchema
 class ReportMerger:
     """Thread-safe. Reports may arrive in any order."""
 
-    def __init__(self, schema: TableSchema, plan: Plan, sample: TrainingSample) -> None:
-        self._schema, self._plan, self._sample = schema, plan, sample
+    def __init__(self, schema: TableSchema, state: WindowState, sample: TrainingSample) -> None:
+        plan = state.plan
+        self._schema, self._state, self._plan, self._sample = schema, state, plan, sample
         self._encoding = plan.structure.encoding
         self._totals = ReportTotals(schema, plan)
-        self._has_combined_report = False
+        self._rounding_ratio = plan.rounding_ratio  # The largest of any row.
         self._blocks = BlockTotals(plan)
         self._lock = threading.Lock()
 
@@ -31,15 +34,25 @@ class ReportMerger:
         with self._lock:
             if not report.partition:
                 self._totals.add_report(report)
-            self._has_combined_report |= report.is_combined
+            ratio = self._plan.rounding_ratio * (1 + COMBINED_ROUNDING_SHARE * report.is_combined)
+            self._rounding_ratio = max(self._rounding_ratio, ratio)
         for block_id, block in decode_blocks(self._plan, report):
             self._blocks.add_block(block_id, block)
 
+    def add_earlier_sums(self, projection: Projection) -> None:
+        """Call this before any report is added."""
+        self._totals.add_report(projection.project_totals())
+        self._rounding_ratio = projection.rounding_ratio
+        for block_id, block in projection.project_blocks():
+            self._blocks.add_block(block_id, block)
+
+    def save_checkpoint(self, write_content: ContentWriter) -> Checkpoint:
+        state = replace(self._state, plan=replace(self._plan, rounding_ratio=self._rounding_ratio))
+        return Checkpoint(state, self._totals.create_report(), self._blocks.blocks, write_content)
+
     def build_file(self) -> bytes:
         """Return the model file, and release the sums."""
-        plan, totals = self._plan, self._totals
-        if self._has_combined_report:
-            plan = replace(plan, rounding_ratio=plan.rounding_ratio * (1 + COMBINED_ROUNDING_SHARE))
+        plan, totals = replace(self._plan, rounding_ratio=self._rounding_ratio), self._totals
         outlier_file = np.frombuffer(content, np.uint8) if (content := totals.merge_outliers()) else None
         outliers = None if outlier_file is None else open_point_model(outlier_file)
         key_totals = [

@@ -30,6 +30,13 @@ class FamilyKeys:
         codes = {name: rows.fine_bins[encoding.column_indices[name]] for name in self.key_codes}
         return self.look_up_codes(encoding, codes, key_count) if codes else np.zeros(len(rows.time_bins), np.int32)
 
+    def locate_keys(self, encoding: Encoding, other: "FamilyKeys") -> np.ndarray:
+        """Return the index of each key of `other`, or the number of keys if it is absent."""
+        if not self.key_codes:
+            return np.zeros(1, np.int32)
+        codes = {name: values.astype(np.int64) for name, values in other.key_codes.items()}
+        return self.look_up_codes(encoding, codes, len(self.row_counts))
+
     def look_up_codes(self, encoding: Encoding, row_codes: Mapping[str, np.ndarray], key_count: int) -> np.ndarray:
         """Like `find_keys`, for rows with the given codes in the one or two key columns."""
         first, *others = self.key_codes
@@ -47,6 +54,7 @@ class FamilyPlan(FamilyKeys):
     tiers: np.ndarray
     key_moments: KeyMoments
     exact_key_count: int  # The first keys, whose totals hosts report without rounding.
+    large_key_count: int  # The first keys, which include all whose row counts are inexact as float32.
 
     @property
     def reported_key_count(self) -> int:

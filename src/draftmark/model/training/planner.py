@@ -19,7 +19,7 @@ from draftmark.model.training.plan import (
     TrainingSample,
     count_reported_keys,
 )
-from draftmark.model.training.predictions import estimate_key_moments, fit_predictions
+from draftmark.model.training.predictions import SlotPredictions, estimate_key_moments, fit_predictions
 from draftmark.model.training.row_encoding import PLACEHOLDER_COLUMN, encode_rows, read_numbers, read_times
 from draftmark.model.training.sizing import KEY_BYTES, WindowLimits
 from draftmark.model.training.summaries import MAX_OTHER_FAMILY_SIZE, Summary
@@ -34,6 +34,7 @@ _MIN_RETAINED_SAMPLE_SIZE, _MAX_RETAINED_SAMPLE_SIZE = 60_000, 500_000  # The fi
 # Shares of the budget. Keys and their exact totals are never dropped to fit it, so they can take a window past it.
 _MIN_TIER_SHARE, _EXACT_TOTALS_SHARE = 0.2, 0.25
 _MIN_EXACT_TOTALS_LIMIT_BYTES = 32_000_000
+_EXACT_KEY_GROWTH = 128  # Extensions can multiply the rows by about this, before a key lacks required exact totals.
 _FINE_BIN_BYTES, _TIME_BIN_BYTES = 40, 100
 _FAMILY_BYTES = 8000  # Its tiers, variances and entries in the file's index.
 _MAX_OTHER_FAMILY_COUNT = 24
@@ -49,19 +50,23 @@ def create_plan(
     contexts = [(200 * compute_ranks(times[:DEPENDENCE_SAMPLE_SIZE])).astype(np.int32)]
     contexts += [summary.sample_columns[name].to_numpy()[:DEPENDENCE_SAMPLE_SIZE] for name in schema.group_columns]
     encoding = _complete_encoding(learn_encoding(schema, summary, contexts, limits.bin_budget_bytes), summary)
-    sample, sample_bytes = _encode_sample(encoding, summary.sample, limits.retained_sample_bytes)
+    sample, sample_bytes = encode_sample(encoding, summary.sample, limits.retained_sample_bytes)
     resolved = _find_attributes(summary, schema.group_columns[:2])
     is_filtered = np.array([column.name not in resolved for column in encoding.columns])
     size = min(_STRUCTURE_SAMPLE_SIZE, _MAX_STRUCTURE_PRODUCT_COUNT // len(encoding.columns) ** 2)
     contexts = [labels[:size].copy() for labels in contexts]
     structure = learn_structure(encoding, sample.rows.slice_rows(size), contexts, is_filtered, limits.density_bytes)
-    all_keys = _list_families(schema, summary, encoding, limits.max_pair_count)
+    all_keys = list_families(schema, summary, encoding, limits.max_pair_count)
     families = _plan_families(structure, all_keys, sample, limits, sample_bytes + _count_structure_bytes(structure))
+    predictions = predict_sums(encoding, families, sample)
+    return Plan(structure, families, predictions, limits.rounding_ratio, outlier_limits, limits.partition_count), sample
+
+
+def predict_sums(encoding: Encoding, families: list[FamilyPlan], sample: TrainingSample) -> SlotPredictions:
     predictor = families[min(1, len(families) - 1)]
     keys = predictor.find_keys(encoding, sample.rows, predictor.reported_key_count)
     max_level = max(family.tiers["bin_levels"].max() for family in families)
-    predictions = fit_predictions(encoding, sample.rows, keys, predictor.key_moments.means, max_level + 1)
-    return Plan(structure, families, predictions, limits.rounding_ratio, outlier_limits, limits.partition_count), sample
+    return fit_predictions(encoding, sample.rows, keys, predictor.key_moments.means, max_level + 1)
 
 
 def _complete_encoding(encoding: Encoding, summary: Summary) -> Encoding:
@@ -77,7 +82,7 @@ def _complete_encoding(encoding: Encoding, summary: Summary) -> Encoding:
     return replace(encoding, columns=columns or (ColumnEncoding(PLACEHOLDER_COLUMN, levels, pa.nulls(1, pa.string())),))
 
 
-def _encode_sample(encoding: Encoding, rows: pa.RecordBatch, max_bytes: float) -> tuple[TrainingSample, int]:
+def encode_sample(encoding: Encoding, rows: pa.RecordBatch, max_bytes: float) -> tuple[TrainingSample, int]:
     """Return the sample, and the bytes of the part that the model retains."""
     point_bytes = 8 * (1 + len(encoding.lagged_columns))
     point_bytes += sum(np.min_scalar_type(column.levels.edges[-1]).itemsize for column in encoding.columns)
@@ -110,13 +115,18 @@ def _plan_families(
         tier_bytes = max(limits.budget_bytes - used_bytes - deviation_bytes, _MIN_TIER_SHARE * limits.budget_bytes)
         all_tiers = plan_tiers(structure, sizes, tier_bytes, limits.host_count)
         deviation_bytes = 2 * encoding.weight_count * sum(map(count_reported_keys, all_tiers))
-    families = []
-    for keys, tiers, exact_count in zip(all_keys, all_tiers, exact_counts, strict=True):
-        key_count = count_reported_keys(tiers)
-        row_keys = keys.find_keys(encoding, sample.rows, key_count)
-        moments = estimate_key_moments(row_keys, key_count + 1, sample.rows.weights, encoding.weight_count)
-        families.append(FamilyPlan(**vars(keys), tiers=tiers, key_moments=moments, exact_key_count=exact_count))
-    return families
+    return [create_family_plan(encoding, *item, sample) for item in zip(all_keys, all_tiers, exact_counts, strict=True)]
+
+
+def create_family_plan(
+    encoding: Encoding, keys: FamilyKeys, tiers: np.ndarray, exact_key_count: int, sample: TrainingSample
+) -> FamilyPlan:
+    key_count = count_reported_keys(tiers)
+    row_keys = keys.find_keys(encoding, sample.rows, key_count)
+    moments = estimate_key_moments(row_keys, key_count + 1, sample.rows.weights, encoding.weight_count)
+    large_key_count = int(np.flatnonzero(keys.row_counts >= MAX_FLOAT32_COUNT).max(initial=-1)) + 1
+    key_fields = keys.key_codes, keys.attributes, keys.row_counts, keys.slot_starts, keys.sizes
+    return FamilyPlan(*key_fields, tiers, moments, exact_key_count, large_key_count)
 
 
 def _count_exact_keys(all_keys: list[FamilyKeys], limits: WindowLimits, key_bytes: int) -> list[int]:
@@ -131,12 +141,14 @@ def _count_exact_keys(all_keys: list[FamilyKeys], limits: WindowLimits, key_byte
     counts = []
     for keys in all_keys:
         means = keys.sizes.mean_row_counts
-        is_exact = (means >= min_row_count) & (len(keys.key_codes) < 2) | (2 * means >= MAX_FLOAT32_COUNT)
+        is_exact = (means >= min_row_count) & (len(keys.key_codes) < 2) | (
+            _EXACT_KEY_GROWTH * means >= MAX_FLOAT32_COUNT
+        )
         counts.append(int(keys.sizes.key_counts @ is_exact))
     return counts
 
 
-def _list_families(schema: TableSchema, summary: Summary, encoding: Encoding, max_pair_count: int) -> list[FamilyKeys]:
+def list_families(schema: TableSchema, summary: Summary, encoding: Encoding, max_pair_count: int) -> list[FamilyKeys]:
     """List the whole table, each group column, the pairs of group columns that fit, and the other categories."""
 
     def create_category_family(name: str, priority: float) -> FamilyKeys:

@@ -69,6 +69,10 @@ class ReportTotals:
         self.exact_totals = list(map(np.add, self.exact_totals, report.exact_totals))
         self._outliers += [report.outliers] if report.outliers else []
 
+    def create_report(self) -> Report:
+        """Return the sums as a report without blocks."""
+        return Report(0, self.column_summaries, self.statistics, self.exact_totals, [], self.merge_outliers())
+
     def merge_outliers(self) -> bytes:
         return merge_deltas(self._schema, self._outliers) if self._outliers else b""
 
@@ -178,8 +182,7 @@ def combine_reports(schema: TableSchema, plan: Plan, reports: Sequence[Report], 
     totals = ReportTotals(schema, plan)
     for report in reports:
         totals.add_report(report)
-    fields = totals.column_summaries, totals.statistics, totals.exact_totals
-    return Report(seed, *fields, coded_blocks, totals.merge_outliers(), partition, is_combined=True)
+    return replace(totals.create_report(), seed=seed, coded_blocks=coded_blocks, partition=partition, is_combined=True)
 
 
 def _refine_rounding(plan: Plan) -> Plan:

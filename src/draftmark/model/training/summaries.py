@@ -10,7 +10,7 @@ import pyarrow as pa
 from draftmark.model.batches import Batch, iterate_batches
 from draftmark.model.format.model import count_bytes
 from draftmark.model.simd.lanes import compile_kernel
-from draftmark.model.training.categories import Category, create_category, split_dictionary
+from draftmark.model.training.categories import Category, append_category, create_category, split_dictionary
 from draftmark.model.training.sizing import WindowLimits
 from draftmark.schema import TableSchema
 from draftmark.storage_types import StorageType
@@ -44,6 +44,13 @@ class Summary:
             for name, category in self.categories.items()
         }
         return pa.record_batch(self.sample_columns | decoded)
+
+    @property
+    def sample_rate(self) -> float:
+        return len(self.sample) / self.row_count
+
+    def shuffle_sample(self, seed: int = 0) -> "Summary":
+        return self.select_sample(np.random.default_rng(seed).permutation(len(self.sample)))
 
     def select_sample(self, indices: np.ndarray) -> "Summary":
         return replace(self, sample_columns={name: array.take(indices) for name, array in self.sample_columns.items()})
@@ -135,6 +142,32 @@ def _merge_summaries(
             max(_MIN_LISTED_SHARE * row_count, _MIN_LISTED_ROW_COUNT) if is_final else 2,
         )
         recodings[name] = np.split(codes, np.cumsum([*map(len, counts)])[:-1])
+    return _join_summaries(schema, limits, summaries, categories, recodings)
+
+
+def append_summary(
+    schema: TableSchema, limits: WindowLimits, base: Summary, added: Summary, max_sample_size: int
+) -> Summary:
+    """Return the summary of both, in which `base` keeps its codes. All three samples are in random order."""
+    categories, recodings, summaries = {}, {}, [base, added]
+    for name, category in base.categories.items():
+        max_bytes = _get_dictionary_limit(schema, limits, name)
+        categories[name], codes = append_category(category, added.categories[name], max_bytes)
+        recodings[name] = np.split(codes, [len(category.counts)])
+    rate = min(max_sample_size / (base.row_count + added.row_count), *(each.sample_rate for each in summaries))
+    summaries = [each.select_sample(np.arange(round(rate * each.row_count))) for each in summaries]
+    summary = _join_summaries(schema, limits, summaries, categories, recodings)
+    return summary.shuffle_sample(seed=summary.row_count)
+
+
+def _join_summaries(
+    schema: TableSchema,
+    limits: WindowLimits,
+    summaries: Sequence[Summary],
+    categories: dict[str, Category],
+    recodings: dict[str, list[np.ndarray]],
+) -> Summary:
+    """`recodings` maps the codes of each of `summaries` to those of `categories`."""
 
     def recode_column(name: str, codes: Iterable[np.ndarray]) -> np.ndarray:
         return np.concatenate([recoding.take(item) for recoding, item in zip(recodings[name], codes, strict=True)])
@@ -158,6 +191,7 @@ def _merge_summaries(
         else:
             sample_columns[name] = pa.concat_arrays(arrays)
     nullable_columns = set().union(*(summary.nullable_columns for summary in summaries))
+    row_count = sum(summary.row_count for summary in summaries)
     return Summary(row_count, sample_columns, categories, pairs, dependencies, nullable_columns)
 
 

@@ -1,6 +1,7 @@
 """Learns from the sample the trees whose leaves are the mixture components."""
 
 import heapq
+from dataclasses import replace
 
 import numpy as np
 
@@ -63,6 +64,16 @@ def learn_structure(
         priorities = np.where(is_chosen, 1, _LOW_PRIORITY)
         errors[np.ix_(is_chosen, is_chosen)] /= 4
     return Structure(encoding, layout, scores, feature_columns, feature_values, tuple(trees), time_level)
+
+
+def update_misfits(structure: Structure, sample: EncodedRows) -> Structure:
+    """Return `structure` with the misfits that its trees have on `sample`."""
+    trees, top_bins = [], sample.top_bins
+    for tree in structure.trees:
+        leaves = route_rows(top_bins, structure.feature_columns, structure.feature_values, tree)
+        misfits, _ = _measure_misfits(top_bins, *sort_rows(leaves, len(tree.children)), structure.scores)
+        trees.append(tree._replace(misfits=misfits))
+    return replace(structure, trees=tuple(trees))
 
 
 def count_density_bytes(structure: Structure) -> float:

@@ -5,9 +5,11 @@
    the reports is most of the merger's work, so hosts may instead apply `split_answer`, and other nodes
    `combine_answers` to each partition.
 
-Both rounds must cover the same rows, but may divide them differently among the hosts.
+Both rounds must cover the same rows, but may divide them differently among the hosts. A merger that has the
+checkpoint of the preceding window adds the rows to that window, if they fit its structure.
 """
 
+import logging
 import threading
 from collections.abc import Iterable, Sequence
 
@@ -15,15 +17,20 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from draftmark.model.training.checkpoint import Checkpoint, ContentWriter, WindowState, keep_in_memory
+from draftmark.model.training.extension import StructureMismatchError, describe_origin, plan_extension
 from draftmark.model.training.merger import ReportMerger
 from draftmark.model.training.outliers import choose_outlier_limits, find_outliers
 from draftmark.model.training.plan import Plan
 from draftmark.model.training.planner import create_plan
+from draftmark.model.training.projection import Projection
 from draftmark.model.training.reports import Report, combine_reports, report_rows, split_report
 from draftmark.model.training.sizing import WindowLimits, choose_limits, compute_budget_bytes
 from draftmark.model.training.summaries import Summary, SummaryMerger, summarize_rows
 from draftmark.model.wire.wire_format import compress_message, decompress_message
 from draftmark.schema import TableSchema
+
+logger = logging.getLogger(__name__)
 
 
 class SummaryRequest(msgspec.Struct, tag=True):
@@ -67,6 +74,7 @@ class WindowMerger:
         self._schema, self._limits = schema, limits
         self._summaries = SummaryMerger(schema, limits)
         self._lock = threading.Lock()
+        self.is_extension = False  # The model also has the rows of the `base` of `request_reports`.
 
     def request_summaries(self) -> bytes:
         return compress_message(SummaryRequest(self._schema, self._limits))
@@ -76,18 +84,41 @@ class WindowMerger:
         with self._lock:
             self._summaries.add_summary(summary)
 
-    def request_reports(self) -> bytes:
-        summary = self._summaries.finish(is_final=True)
+    def request_reports(self, base: Checkpoint | None = None, max_extended_bytes: float = 0) -> bytes:
+        summary, plan = self._summaries.finish(is_final=True), None
+        if base:
+            try:
+                plan = self._plan_extension(summary, base, max_extended_bytes)
+            except StructureMismatchError as error:
+                logger.info("table %s starts a new window: %s", self._schema.name, error)
+        self.is_extension = plan is not None
+        return compress_message(ReportRequest(self._schema, (plan or self._plan_window(summary)).strip_for_hosts()))
+
+    def _plan_extension(self, summary: Summary, base: Checkpoint, max_bytes: float) -> Plan:
+        earlier, totals = base.read_state(), base.read_totals()
+        state, sample = plan_extension(
+            self._schema, earlier, totals.statistics[-1], summary.shuffle_sample(), self._limits, max_bytes
+        )
+        self._reports = ReportMerger(self._schema, state, sample)
+        self._reports.add_earlier_sums(Projection(base, totals, earlier.plan, state.plan))
+        return state.plan
+
+    def _plan_window(self, summary: Summary) -> Plan:
         outlier_limits = choose_outlier_limits(summary)
         # In random order, every prefix of the sample is a sample too.
         kept_rows = np.flatnonzero(~find_outliers(summary.sample, outlier_limits))
-        summary = summary.select_sample(np.random.default_rng(0).permutation(kept_rows))
+        summary = summary.select_sample(kept_rows).shuffle_sample()
         plan, sample = create_plan(self._schema, summary, self._limits, outlier_limits)
-        self._reports = ReportMerger(self._schema, plan, sample)
-        return compress_message(ReportRequest(self._schema, plan.strip_for_hosts()))
+        origin = describe_origin(self._schema, self._limits, summary.row_count, plan, sample)
+        self._reports = ReportMerger(self._schema, WindowState(origin, summary, plan), sample)
+        return plan
 
     def add_report(self, message: bytes) -> None:
         self._reports.add_report(decompress_message(message, Report, is_writable=True)[0])
+
+    def save_checkpoint(self, write_content: ContentWriter = keep_in_memory) -> Checkpoint:
+        """Call this after the last report, and before `build_model`."""
+        return self._reports.save_checkpoint(write_content)
 
     def build_model(self) -> bytes:
         """Return the model file."""
