@@ -2,7 +2,7 @@
 
 python experiments/throughput.py
 
-This file needs only the standard library and the `draftmark` command of the same interpreter, so a copy of it also
+This file needs only `create_generator` and the `draftmark` command of the same interpreter, so a copy of it also
 measures other commits.
 """
 
@@ -18,9 +18,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from draftmark.bench.datasets import create_generator
+
 Report = dict[str, Any]
 
 _INGEST_MARGIN_S = 12  # `bench load` starts later than `bench ingest`, because it first generates its queries.
+_DEFAULT_INGEST_BYTES_PER_S = 128_000_000
 _LOAD_PROCESS_COUNT = 6
 _STREAM_PROCESS_COUNT = 3
 
@@ -35,11 +38,11 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     for name, default, help_text in (
         ("nodes", 32, "node processes"),
         ("query-gateways", 11, "gateways that receive queries"),
-        ("ingest-gateways", 3, "gateways that receive rows"),
+        ("ingest-gateways", 3, "gateways that receive rows; with 0, the query gateways do"),
         ("rows", 150_000_000, "rows loaded before the run; about 60 bytes of disk each"),
         ("dataset-rows", 0, "rows in 84 hours of event time; 0 is the value of --rows"),
         ("rate", 400, "queries per second"),
-        ("ingest-rate", 2_000_000, "rows per second during the run"),
+        ("ingest-rate", 0, "rows per second during the run; 0 is 128 MB/s of raw rows, or 2M rows/s of freight"),
         ("duration", 36, "seconds of timed queries"),
         ("warmup", 5, "seconds of untimed queries"),
         ("check", 40, "answers that are checked against exact mode"),
@@ -47,7 +50,6 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     ):
         parser.add_argument(f"--{name}", type=lambda text: int(float(text)), default=default, help=help_text)
     parser.add_argument("--generator", default="freight", help="the data set")
-    parser.add_argument("--table", default="shipments", help="the name of the data set's table")
     parser.add_argument("--mix", help="the query mix, if not the default of `bench load`")
     parser.add_argument("--json", type=Path, help="write the full reports here")
     return parser
@@ -57,6 +59,7 @@ class Benchmark:
     def __init__(self, directory: Path, options: argparse.Namespace) -> None:
         self._directory, self._options = directory, options
         self._row_count = 0
+        self._schema = create_generator(options.generator, options.seed, options.dataset_rows or options.rows).schema
 
     @contextlib.contextmanager
     def run_cluster(self, environment: Mapping[str, str] | None = None) -> Iterator[None]:
@@ -69,7 +72,7 @@ class Benchmark:
             cluster = json.loads((directory / "cluster.json").read_text())
             for role, indices in (
                 ("query", slice(options.query_gateways)),
-                ("ingest", slice(options.query_gateways, None)),
+                ("ingest", slice(-options.ingest_gateways, None)),
             ):
                 (self._directory / role).mkdir(exist_ok=True)
                 content = json.dumps(cluster | {"gateways": cluster["gateways"][indices]})
@@ -81,19 +84,20 @@ class Benchmark:
     def load_table(self) -> Report:
         """Insert the initial rows as fast as possible, and wait until they are trained."""
         report = self._insert_rows(self._options.rows, "--processes", _LOAD_PROCESS_COUNT)
-        run_command("sql", "--directory", self._directory / "query", f"OPTIMIZE TABLE {self._options.table}")
+        run_command("sql", "--directory", self._directory / "query", f"OPTIMIZE TABLE {self._schema.name}")
         return report
 
     def run_traffic(self, fault: str) -> tuple[Report, Report]:
         """Return the reports of the queries and of the concurrent ingest. `fault` starts after a third of the run."""
         options = self._options
-        row_count = options.ingest_rate * (options.warmup + options.duration + _INGEST_MARGIN_S)
+        rows_per_s = options.ingest_rate or _DEFAULT_INGEST_BYTES_PER_S // self._schema.raw_row_bytes
+        row_count = rows_per_s * (options.warmup + options.duration + _INGEST_MARGIN_S)
         arguments = [f"--{name}={getattr(options, name)}" for name in ("rate", "duration", "warmup", "check")]
         arguments += [f"--query-seed={options.seed + self._row_count}", f"--fault={fault}", "--fault-node=1"]
         arguments += [f"--mix={options.mix}"] if options.mix else []
         with ThreadPoolExecutor(1) as pool:
             ingest = pool.submit(
-                self._insert_rows, row_count, "--rate", options.ingest_rate, "--processes", _STREAM_PROCESS_COUNT
+                self._insert_rows, row_count, "--rate", rows_per_s, "--processes", _STREAM_PROCESS_COUNT
             )
             return self._run_bench("load", "query", *arguments), ingest.result()
 
