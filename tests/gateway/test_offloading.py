@@ -13,9 +13,10 @@ from prometheus_client import CollectorRegistry
 
 from draftmark.config import GatewayConfig
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway import offloading
+from draftmark.gateway import offloading, process_load
 from draftmark.gateway.api import QueryRequest, QueryResult, User
-from draftmark.gateway.offloading import LoadTable, QueryOffloader
+from draftmark.gateway.offloading import QueryOffloader
+from draftmark.gateway.process_load import ESTIMATION_LOAD, LoadTable, ProcessLoad
 from draftmark.tasks import cancel_tasks
 from tests.views.harness import COMMON_CONFIG
 
@@ -47,7 +48,8 @@ class FakeGateway:
             process_index=index,
             **COMMON_CONFIG,
         )
-        self.offloader = QueryOffloader(config, table, self._execute_statement, CollectorRegistry())
+        self.load = ProcessLoad(table, index)
+        self.offloader = QueryOffloader(config, self.load, self._execute_statement, CollectorRegistry())
         self.stack = AsyncExitStack()
         self.outcome = RESULT  # None blocks.
         self.calls = []
@@ -70,7 +72,7 @@ class FakeGateway:
 @pytest.fixture
 def open_gateways(monkeypatch):
     monkeypatch.setattr(offloading, "MAX_SILENCE_S", 60.0)
-    monkeypatch.setattr(offloading, "_THREAD_CORE_LOAD", 0.0)
+    monkeypatch.setattr(process_load, "_THREAD_CORE_LOAD", 0.0)
 
     @asynccontextmanager
     async def open_gateways(running_count=2, other_host_id="host"):
@@ -133,6 +135,18 @@ def test_query_runs_again_in_its_own_process(open_gateways, monkeypatch, fault):
             elif fault == "silence":
                 monkeypatch.setattr(offloading, "MAX_SILENCE_S", -1.0)
             assert await query is RESULT
+
+    asyncio.run(run())
+
+
+def test_queries_are_offloaded_only_while_a_single_query_evaluates_models(open_gateways):
+    async def run():
+        async with open_gateways(running_count=1) as (busy, idle):
+            with busy.load.add_load(ESTIMATION_LOAD):
+                await busy.offloader.execute_statement(QUERY, USER)
+            assert (len(busy.calls), len(idle.calls)) == (0, 1)
+            await busy.offloader.execute_statement(QUERY, USER)
+            assert (len(busy.calls), len(idle.calls)) == (1, 1)
 
     asyncio.run(run())
 

@@ -12,6 +12,7 @@ import pytest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairQueue
 from draftmark.gateway.model_executor import ModelExecutor
+from draftmark.gateway.process_load import LoadTable, ProcessLoad
 from draftmark.protocols.result_limit import MIN_STALL_S, ResultHolder, ResultLimit
 from draftmark.query_budget import MAX_QUERY_BYTES, ByteScope, ModelForecast, QueryBudget, charge_bytes, check_budget
 from draftmark.schema import TableSchema
@@ -117,14 +118,14 @@ async def run_model_query(executor, model_set, table_id="1", timeout_s=math.inf)
 
 
 async def test_mispredicted_model_query_leaves_the_event_loop():
-    executor = ModelExecutor()
+    executor = ModelExecutor(ProcessLoad(LoadTable(), 0))
     await run_model_query(executor, FakeModelSet(0))
     assert await run_model_query(executor, FakeModelSet(0)) is threading.current_thread()
     assert await run_model_query(executor, FakeModelSet(0.15)) is not threading.current_thread()
 
 
 async def test_endless_model_queries_block_no_other_and_stop_when_cancelled():
-    executor, endless = ModelExecutor(), FakeModelSet(math.inf)
+    executor, endless = ModelExecutor(ProcessLoad(LoadTable(), 0)), FakeModelSet(math.inf)
     with expect_error(ErrorCode.TIMEOUT):
         await run_model_query(executor, endless, timeout_s=0.05)
     tasks = [asyncio.create_task(run_model_query(executor, endless, f"endless {index}")) for index in range(5)]

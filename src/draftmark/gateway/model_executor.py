@@ -7,6 +7,7 @@ from contextlib import ExitStack, suppress
 
 from draftmark.fair_share import FairExecutor
 from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT
+from draftmark.gateway.process_load import ESTIMATION_LOAD, ProcessLoad
 from draftmark.model.model_set import ModelSet
 from draftmark.query_budget import ByteScope, CpuLimitError, limit_cpu_time
 from draftmark.scan.predicates import collect_columns
@@ -28,7 +29,8 @@ class ModelExecutor:
     A query that exceeds the cost limit of the event loop or of the ordinary threads starts again at the next level.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, load: ProcessLoad) -> None:
+        self._load = load
         self._costs_s: dict[Hashable, float] = {}
         self._ordinary_executor = FairExecutor(3, MIN_PENDING_QUERY_COUNT, "model queries")
         self._expensive_executor = FairExecutor(1, 16, "expensive model queries")
@@ -50,7 +52,10 @@ class ModelExecutor:
         if len(self._costs_s) > _MAX_SHAPE_COUNT:
             self._costs_s.clear()
 
+        loop_thread_id, thread_cost_s = threading.get_ident(), 0.0
+
         def run_query() -> GroupEstimates:
+            nonlocal thread_cost_s
             start_cpu_s = time.thread_time()
             try:
                 with ByteScope():
@@ -61,9 +66,14 @@ class ModelExecutor:
                     )
             finally:
                 cost_s = time.thread_time() - start_cpu_s
+                thread_cost_s += cost_s if threading.get_ident() != loop_thread_id else 0.0
                 self._costs_s[shape] = (cost_s + self._costs_s.get(shape, cost_s)) / 2
 
-        return await self._run_by_cost(run_query, self._costs_s.get(shape, MAX_ORDINARY_COST_S))
+        try:
+            with self._load.add_load(ESTIMATION_LOAD):
+                return await self._run_by_cost(run_query, self._costs_s.get(shape, MAX_ORDINARY_COST_S))
+        finally:
+            self._load.exclude_thread_time(thread_cost_s)
 
     async def _run_by_cost(self, run_query: Callable[[], GroupEstimates], expected_cost_s: float) -> GroupEstimates:
         if expected_cost_s <= MAX_INLINE_COST_S:

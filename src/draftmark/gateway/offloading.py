@@ -5,8 +5,6 @@ Any gateway may answer any query, and checks the user and the watermark itself. 
 
 import asyncio
 import dataclasses
-import math
-import mmap
 import random
 import time
 import zlib
@@ -18,21 +16,19 @@ import pyarrow as pa
 from prometheus_client import CollectorRegistry, Counter
 
 from draftmark.arrow_streams import encode_stream
-from draftmark.config import MAX_GATEWAY_COUNT, GatewayConfig
+from draftmark.config import GatewayConfig
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest, QueryResult, User
+from draftmark.gateway.process_load import OFFLOADED_QUERY_LOAD, QUERY_LOAD, ProcessLoad
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer
 from draftmark.rpc.connection import ErrorBody
 from draftmark.table_sizes import measure_table
 
-MIN_LOAD_DIFFERENCE = 2.0  # A load is in units of one running query.
+MIN_LOAD_DIFFERENCE = 2 * QUERY_LOAD
 MAX_SILENCE_S = 0.15
 MAX_RESULT_BYTES = 8 << 20  # A query with a larger result runs again in the process that has its client.
 
-_OFFLOADED_QUERY_LOAD = 0.5
-_THREAD_CORE_LOAD = 8.0  # Inserts, model loading and large results run in threads, which contend for the GIL.
 _SAMPLE_INTERVAL_S = 0.05
-_LOAD_WINDOW_S = 0.5
 _MAX_OFFLOADED_COUNT = 512
 _MAX_SQL_LENGTH = 16 << 10
 _MAX_TIMEOUT_MS = 1000
@@ -61,34 +57,25 @@ _result_encoder = msgspec.msgpack.Encoder(enc_hook=lambda table: memoryview(enco
 _result_decoder = msgspec.msgpack.Decoder(QueryResult, dec_hook=lambda _, data: pa.ipc.open_stream(data).read_all())
 
 
-class LoadTable:
-    """A row for each `process_index`, in memory that forks share. It has no lock, which a paused process could hold."""
-
-    def __init__(self) -> None:
-        cells = memoryview(mmap.mmap(-1, 4 * 8 * MAX_GATEWAY_COUNT)).cast("d")
-        self.host_hashes, self.ports, self.sample_times_s, self.loads = (cells[index::4] for index in range(4))
-
-
 class QueryOffloader:
     def __init__(
         self,
         config: GatewayConfig,
-        table: LoadTable,
+        load: ProcessLoad,
         execute_locally: Callable[[QueryRequest, User], Awaitable[QueryResult]],
         registry: CollectorRegistry,
     ) -> None:
         self._config = config
-        self._index = config.process_index
-        self._table = table
+        self._index = load.index
+        self._table = load.table
+        self._load = load
         self._execute_locally = execute_locally
         self._counter = Counter("draftmark_offloaded_queries", "Queries sent to another gateway", registry=registry)
         self._client = RpcClient(config.secret)
         self._sibling_indices: list[int] = []
         self._suspected_until_s: dict[int, float] = {}
         self._accepted_tasks: dict[int, asyncio.Task[object] | None] = {}
-        self._running_count = 0
         self._offloaded_count = 0
-        self._thread_core_count = 0.0  # The CPU time per second outside the event loop, as a moving average.
 
     @asynccontextmanager
     async def serve(self) -> AsyncIterator[None]:
@@ -135,11 +122,11 @@ class QueryOffloader:
     async def _offload_query(self, index: int, query: _Query) -> _Outcome:
         address = self._get_address(index)
         self._counter.inc()
-        self._table.loads[index] += 1  # Until that process has received the query and published its load.
+        self._table.loads[index] += QUERY_LOAD  # Until that process has received the query and published its load.
         self._offloaded_count += 1
-        self._publish_load()
         try:
-            return await self._client.call(address, _RUN_QUERY, query, _CALL_TIMEOUT_S)
+            with self._load.add_load(OFFLOADED_QUERY_LOAD):
+                return await self._client.call(address, _RUN_QUERY, query, _CALL_TIMEOUT_S)
         except DraftmarkError:
             self._remove_sibling(index)
             return _Outcome()
@@ -148,16 +135,10 @@ class QueryOffloader:
             raise
         finally:
             self._offloaded_count -= 1
-            self._publish_load()
 
     async def _run_query(self, request: QueryRequest, user: User) -> QueryResult:
-        self._running_count += 1
-        self._publish_load()
-        try:
+        with self._load.add_load(QUERY_LOAD):
             return await self._execute_locally(request, user)
-        finally:
-            self._running_count -= 1
-            self._publish_load()
 
     async def _accept_query(self, query: _Query) -> _Outcome:
         self._accepted_tasks[query.query_id] = asyncio.current_task()
@@ -181,21 +162,11 @@ class QueryOffloader:
     def _get_address(self, index: int) -> str:
         return f"{_LOOPBACK_HOST}:{self._table.ports[index]:.0f}"
 
-    def _publish_load(self) -> None:
-        query_load = self._running_count + _OFFLOADED_QUERY_LOAD * self._offloaded_count
-        self._table.loads[self._index] = query_load + _THREAD_CORE_LOAD * self._thread_core_count
-
     async def _run_samples(self) -> None:
-        sample_time_s, thread_cpu_s = -math.inf, 0.0
         while True:
-            previous_time_s, sample_time_s = sample_time_s, time.monotonic()
-            previous_cpu_s, thread_cpu_s = thread_cpu_s, time.process_time() - time.thread_time()
-            elapsed_s = sample_time_s - previous_time_s
-            core_count = max(thread_cpu_s - previous_cpu_s, 0.0) / elapsed_s
-            self._thread_core_count += (core_count - self._thread_core_count) * min(elapsed_s / _LOAD_WINDOW_S, 1)
-            self._publish_load()
-            self._table.sample_times_s[self._index] = sample_time_s
-            self._update_siblings(sample_time_s)
+            now_s = time.monotonic()
+            self._load.sample_threads(now_s)
+            self._update_siblings(now_s)
             await asyncio.sleep(_SAMPLE_INTERVAL_S)
 
     def _update_siblings(self, now_s: float) -> None:

@@ -25,7 +25,8 @@ from draftmark.gateway.deletion import RowDeleter
 from draftmark.gateway.health import HealthMonitor
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.model_executor import ModelExecutor
-from draftmark.gateway.offloading import LoadTable, QueryOffloader
+from draftmark.gateway.offloading import QueryOffloader
+from draftmark.gateway.process_load import LoadTable, ProcessLoad
 from draftmark.gateway.queries import (
     EXPLAIN_SCHEMA,
     NO_TABLE,
@@ -105,12 +106,11 @@ class GatewayService:
         scanner = ShardScanner(context, self._shard_client)
         planner = ScanPlanner(scanner, self._writer, StatisticsCache(context, self._shard_client))
         refiner = Refiner(planner, self._admission, self.metrics)
-        self._engines = Engines(scanner, planner, ModelExecutor(), refiner, Auditor(context, planner, self.metrics))
+        load = ProcessLoad(load_table or LoadTable(), context.gateway_config.process_index)
+        self._engines = Engines(scanner, planner, ModelExecutor(load), refiner, Auditor(context, planner, self.metrics))
         self._query_runner = QueryRunner(self._view_cache, self._engines, self.metrics)
         self._deleter = RowDeleter(self._catalog, self._view_cache, self._engines)
-        self._offloader = QueryOffloader(
-            context.gateway_config, load_table or LoadTable(), self._execute_locally, self.metrics.registry
-        )
+        self._offloader = QueryOffloader(context.gateway_config, load, self._execute_locally, self.metrics.registry)
 
     @asynccontextmanager
     async def serve(self) -> AsyncIterator[None]:

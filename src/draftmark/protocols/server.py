@@ -12,7 +12,7 @@ import psutil
 
 from draftmark.config import GatewayConfig
 from draftmark.coordinator.context import open_context
-from draftmark.gateway.offloading import LoadTable
+from draftmark.gateway.process_load import LoadTable
 from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
 from draftmark.protocols.http.server import HttpServer

@@ -1,0 +1,61 @@
+"""The load of each gateway process, in memory that the processes of a host share."""
+
+import math
+import mmap
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from draftmark.config import MAX_GATEWAY_COUNT
+
+QUERY_LOAD = 1.0  # Of a query in progress, which may be waiting for the coordinator or for a scan.
+ESTIMATION_LOAD = 2.0  # Added to QUERY_LOAD while the query evaluates models.
+OFFLOADED_QUERY_LOAD = 0.25
+
+_THREAD_CORE_LOAD = 8.0  # Inserts, model loading and large results run in threads, which contend for the GIL.
+_AVERAGING_WINDOW_S = 0.5
+
+
+class LoadTable:
+    """A row for each `process_index`, in memory that forks share. It has no lock, which a paused process could hold."""
+
+    def __init__(self) -> None:
+        cells = memoryview(mmap.mmap(-1, 4 * 8 * MAX_GATEWAY_COUNT)).cast("d")
+        self.host_hashes, self.ports, self.sample_times_s, self.loads = (cells[index::4] for index in range(4))
+
+
+class ProcessLoad:
+    """Publishes the load of this process in row `index` of `table`. Only the event loop may call it."""
+
+    def __init__(self, table: LoadTable, index: int) -> None:
+        self.table = table
+        self.index = index
+        self._query_load = 0.0
+        self._thread_core_count = 0.0  # The CPU time per second outside the event loop, as a moving average.
+        self._sample_time_s = -math.inf
+        self._sampled_cpu_s = 0.0
+
+    @contextmanager
+    def add_load(self, load: float) -> Iterator[None]:
+        self._query_load += load
+        self._publish_load()
+        try:
+            yield
+        finally:
+            self._query_load -= load
+            self._publish_load()
+
+    def exclude_thread_time(self, cpu_s: float) -> None:
+        """Omit `cpu_s` from the moving average, because `add_load` has covered that work."""
+        self._sampled_cpu_s += cpu_s
+
+    def sample_threads(self, now_s: float) -> None:
+        cpu_s, elapsed_s = time.process_time() - time.thread_time(), now_s - self._sample_time_s
+        core_count = (cpu_s - self._sampled_cpu_s) / elapsed_s
+        self._thread_core_count += (core_count - self._thread_core_count) * min(elapsed_s / _AVERAGING_WINDOW_S, 1)
+        self._sampled_cpu_s = cpu_s
+        self._publish_load()
+        self.table.sample_times_s[self.index] = self._sample_time_s = now_s
+
+    def _publish_load(self) -> None:
+        self.table.loads[self.index] = self._query_load + _THREAD_CORE_LOAD * max(self._thread_core_count, 0.0)
