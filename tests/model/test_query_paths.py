@@ -7,8 +7,9 @@ import pytest
 
 from draftmark.model.key_tables import KeyTable
 from draftmark.model.model_set import ModelSet
-from draftmark.model.query import delta_runs, filter_plans
+from draftmark.model.query import delta_runs, filter_plans, key_sums
 from draftmark.model.query.group_ids import build_id_table
+from draftmark.model.query.point_words import encode_points
 from tests.model.model_helpers import (
     SCHEMA,
     STATE_NAMES,
@@ -67,11 +68,16 @@ def test_samples_of_windows_cover_in_place_of_their_mixtures(monkeypatch):
     assert np.mean(miss_shares) < 0.05
 
 
-def test_prepared_sums_of_keys_equal_those_of_a_scan(monkeypatch):
-    models = [sample_model(SCHEMA, generate_rows(tick, 5000), 0.1, tick) for tick in range(3)]
-    prepared = ModelSet(SCHEMA, models)
-    monkeypatch.setattr(delta_runs, "_MAX_KEY_SUM_COUNT", 0)
-    unprepared = ModelSet(SCHEMA, models)
+@pytest.mark.parametrize("limit", [(key_sums, "MAX_KEY_SUM_COUNT"), (delta_runs, "_MIN_SUMMED_KEY_COUNT")])
+def test_sums_of_keys_are_equal_from_each_delta_from_a_scan_and_from_the_run(monkeypatch, limit):
+    def build_model_set():
+        models = [sample_model(SCHEMA, generate_rows(tick, 5000), 0.1, tick) for tick in range(4)]
+        ModelSet(SCHEMA, models[:3])
+        return ModelSet(SCHEMA, models)
+
+    prepared = build_model_set()
+    monkeypatch.setattr(*limit, 0)
+    unprepared = build_model_set()
     for aggregation in draw_aggregations(17, 30):
         assert_groups_close(*(list_groups(each.estimate_groups(aggregation, 0.95)) for each in (prepared, unprepared)))
 
@@ -79,10 +85,12 @@ def test_prepared_sums_of_keys_equal_those_of_a_scan(monkeypatch):
 def test_next_view_sums_only_the_points_of_its_new_delta(monkeypatch):
     models = [sample_model(SCHEMA, generate_rows(tick, 5000), 0.1, tick) for tick in range(3)]
     ModelSet(SCHEMA, models[:2])
-    summed_values = []
-    monkeypatch.setattr(delta_runs, "_sum_by_key", lambda source, *_: summed_values.append(source.values))
+    encoded_models = []
+    monkeypatch.setattr(
+        delta_runs, "encode_points", lambda model, maps: encoded_models.append(model) or encode_points(model, maps)
+    )
     ModelSet(SCHEMA, models)
-    assert summed_values and all(values is models[2].values for values in summed_values)
+    assert encoded_models == models[2:]
 
 
 def test_a_few_late_rows_in_deltas_widen_most_groups_little():

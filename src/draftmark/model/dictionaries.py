@@ -39,12 +39,12 @@ class CodeMap:
     def __init__(self, dictionary: Dictionary, codes: np.ndarray) -> None:
         self.dictionary = dictionary
         self.codes = codes  # The dictionary's code of each of one model's values.
-        self._indices = np.full(codes.max(initial=-1) + 2, -1, np.int32)
-        self._indices[codes] = np.arange(len(codes), dtype=np.int32)
+        self.indices = np.full(codes.max(initial=-1) + 2, -1, np.int32)  # By code: the inverse, or -1.
+        self.indices[codes] = np.arange(len(codes), dtype=np.int32)
 
     def find_indices(self, codes: np.ndarray) -> np.ndarray:
         """Return the model's index of the value with each of `codes`, or -1 if the model lacks it."""
-        return self._indices.take(codes, mode="clip")
+        return self.indices.take(codes, mode="clip")
 
 
 @dataclass(frozen=True)

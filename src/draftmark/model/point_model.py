@@ -3,7 +3,6 @@
 from functools import cached_property
 from typing import Any
 
-import numpy as np
 import pyarrow as pa
 
 from draftmark.model.base_model import Model, ModelHeader
@@ -43,16 +42,11 @@ class PointModel(Model):
 
     @cached_property
     def key_tables(self) -> list[KeyTable]:
-        """Exact points need no keys."""
-        if self.is_exact:
+        """Only the combinations of a sampled model need a table."""
+        if self.is_exact or not len(self.combination_counts):
             return []
-        names, starts = self.schema.group_columns, self.keys.family_starts
-        tables = [KeyTable({}, self.totals[0, :1])]
-        for name, start, stop in zip(names, starts[1:], starts[2:], strict=False):
-            tables.append(KeyTable({name: np.arange(stop - start, dtype=np.int32)}, self.totals[0, start:stop]))
-        if len(self.combination_counts):
-            tables.append(KeyTable(dict(zip(names, self.keys.combinations, strict=True)), self.combination_counts))
-        return tables
+        key_codes = dict(zip(self.schema.group_columns, self.keys.combinations, strict=True))
+        return [KeyTable(key_codes, self.combination_counts)]
 
     def describe_contents(self) -> str:
         if self.is_exact:

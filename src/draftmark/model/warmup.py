@@ -8,7 +8,6 @@ from draftmark.model.cells.sampled_rows import compile_sample_kernels
 from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.query.group_ids import add_digits
-from draftmark.model.query.point_kernel import add_totals
 from draftmark.model.training.window_training import train_window
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import (
@@ -59,8 +58,6 @@ def compile_kernels() -> None:
         for predicate in predicates:
             model_set.estimate_groups(Aggregation(predicate, group_keys, measures, TopGroups(0, 1)), 0.95)
     _compile_code_types()
-    # Only a table with many keys reads the totals of single deltas.
-    add_totals(np.frombuffer(b""), np.zeros(0, np.int64), np.zeros(0, np.int32), 1.0, 0, np.zeros((0, 0, 0)))
     # The parallel compilation skips kernels, and so fails at this query, which needs their results.
     model_set.estimate_groups(Aggregation(filters[0], (), (Measure("percentile", "x"),)), 0.95)
 

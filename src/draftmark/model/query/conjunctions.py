@@ -114,7 +114,7 @@ class Restriction(Generic[_Model]):
             if common != stored:
                 self.ranges[name] = values
         for name, stride in grouping.strides.items():
-            if len(positions := self._list_positions(name)) == 1:
+            if len(positions := self.list_positions(name)) == 1:
                 self.base_id += int(positions[0]) * stride
             else:
                 self.positions[name] = positions
@@ -169,7 +169,7 @@ class Restriction(Generic[_Model]):
         ranges = self.model.value_ranges.get(name)
         return ONLY_NULL if ranges is None else RangeSet(ranges)
 
-    def _list_positions(self, name: str) -> np.ndarray:
+    def list_positions(self, name: str) -> np.ndarray:
         if axis := self.conjunction.grouping.axes.get(name):
             return axis.list_positions(self.get_values(name))
         if name not in self.code_maps:

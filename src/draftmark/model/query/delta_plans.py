@@ -1,65 +1,81 @@
 """One conjunction in one run of point models: the scan of its points, and the keys whose totals calibrate them."""
 
 import math
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from draftmark.model.columns import NULL_VALUE
-from draftmark.model.query.conjunctions import ALL_TIME, Restriction
-from draftmark.model.query.delta_runs import DeltaRun, RunMember
+from draftmark.model.dictionaries import NULL_CODE
+from draftmark.model.query.conjunctions import ALL_TIME, Conjunction, Restriction
+from draftmark.model.query.delta_runs import DeltaRun
 from draftmark.model.query.group_ids import REJECTED, IdTable
+from draftmark.model.query.key_sums import TABLE_CODES, add_key_sums
 from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.point_kernel import add_exact_points
 from draftmark.model.query.point_scan import (
+    COMPARE_CODES,
     COMPARE_VALUES,
-    LOOK_UP_KEY,
-    LOOK_UP_TEXT,
-    NO_KEY,
+    LOOK_UP_CODE,
+    READ_MULTIPLICITIES,
+    READ_VALUES,
+    READ_WORDS,
     SEARCH_VALUE,
+    TOTAL,
     Scan,
     list_points,
+    read_points,
     sum_points,
 )
 from draftmark.model.query.points import Points, wrap_exact_values
+from draftmark.model.query.regions import RangeSet
+from draftmark.model.query.table_index import IndexedModel
 from draftmark.query_budget import check_budget
 from draftmark.storage_types import StorageType
 
-_MAX_COMPARED_RANGE_COUNT = 16  # Up to here, a vector comparison per range is faster than a binary search per point.
+_MAX_COMPARED_RANGE_COUNT = 16  # Up to here, a vector comparison per range is faster than a lookup per point.
 _MAX_OPTIONAL_COMBINATION_COUNT = 50_000  # To read more costs more than the scan, and few of them have a point.
 _GROUP_COST = 8  # Of one possible group, in combinations.
+_MAX_MEMBER_KEY_COUNT = 20_000  # Of keys times members. Past it, a plan of most of a run uses the whole run's sums.
+
+
+class _Matches(NamedTuple):
+    stops: np.ndarray  # [member]: the end of its items in the other arrays.
+    points: np.ndarray
+    ids: np.ndarray
+    time_groups: np.ndarray
 
 
 class _ScanBuilder:
-    def __init__(self, restriction: Restriction[DeltaRun]) -> None:
+    def __init__(self, restriction: Restriction[DeltaRun], categories: Collection[str]) -> None:
         self._restriction, self._schema = restriction, restriction.model.schema
         self._column_indices = restriction.conjunction.grouping.index.column_indices
         self._steps: list[tuple[int, int, int, int, int]] = []
         self._bounds: list[float] = []
         self._digits: list[np.ndarray] = [np.zeros(0, np.int64)]
-
-    def add_category(self, name: str) -> None:
-        column, offset = self._column_indices[name], self._add_digits(self._restriction.get_digits(name))
-        if name in self._schema.group_columns:
-            self._steps.append((LOOK_UP_KEY, column, self._schema.group_columns.index(name), 0, offset))
-        else:
-            self._steps.append((LOOK_UP_TEXT, column, 0, 0, offset))
+        for name in categories:
+            self._add_category(name)
 
     def add_ranges(self, name: str) -> None:
-        edges = [edge for pair in self._restriction.ranges[name].ranges for edge in pair]
+        row, edges = (
+            self._column_indices[name],
+            [edge for pair in self._restriction.ranges[name].ranges for edge in pair],
+        )
         if len(edges) <= 2 * _MAX_COMPARED_RANGE_COUNT:
-            self._add_value_step(COMPARE_VALUES, name, edges, 0)
+            self._add_step(COMPARE_VALUES, row, edges)
         else:
-            self._add_value_step(SEARCH_VALUE, name, edges, self._add_digits(np.resize([REJECTED, 0], len(edges) + 1)))
+            self._add_step(SEARCH_VALUE, row, edges, np.resize([REJECTED, 0], len(edges) + 1))
 
     def add_axis(self, name: str) -> None:
         grouping = self._restriction.conjunction.grouping
-        offset = self._add_digits(grouping.axes[name].positions * grouping.strides[name])
-        self._add_value_step(SEARCH_VALUE, name, grouping.axes[name].edges[1:-1].tolist(), offset)
+        digits = grouping.axes[name].positions * grouping.strides[name]
+        self._add_step(SEARCH_VALUE, self._column_indices[name], grouping.axes[name].edges[1:-1].tolist(), digits)
 
-    def build_scan(self, time_ranges: np.ndarray, time_groups: np.ndarray) -> Scan:
-        return Scan(
+    def build_scan(self, time_ranges: np.ndarray, time_groups: np.ndarray) -> tuple:
+        """Return the fields of a Scan, since numba is slow to dispatch on a named tuple."""
+        scan = Scan(
             self._restriction.base_id,
             self._column_indices.get(self._schema.time_column or "", -1),
             time_ranges,
@@ -68,26 +84,38 @@ class _ScanBuilder:
             np.array(self._bounds, np.float64),
             np.concatenate(self._digits) if len(self._digits) > 2 else self._digits[-1],
         )
+        return tuple(scan)
 
-    def _add_digits(self, digits: np.ndarray) -> int:
-        self._digits.append(digits)
-        return sum(map(len, self._digits)) - len(digits)
+    def _add_category(self, name: str) -> None:
+        restriction, row = self._restriction, self._restriction.model.code_rows[name]
+        needs_lookup = name in restriction.positions
+        if name in restriction.codes:
+            padded = np.concatenate(([False], restriction.conjunction.masks[name], [False]))
+            if len(edges := (padded[1:] != padded[:-1]).nonzero()[0]) <= 2 * _MAX_COMPARED_RANGE_COUNT:
+                self._add_step(COMPARE_CODES, row, edges.tolist())
+            else:
+                needs_lookup = True
+        if needs_lookup:
+            self._add_step(LOOK_UP_CODE, row, [], restriction.get_digits(name))
 
-    def _add_value_step(self, kind: int, name: str, edges: list[float], offset: int) -> None:
+    def _add_step(self, kind: int, row: int, edges: list[float], digits: np.ndarray | None = None) -> None:
         start = len(self._bounds)
         self._bounds += edges
-        self._steps.append((kind, self._column_indices[name], start, len(self._bounds), offset))
+        self._steps.append((kind, row, start, len(self._bounds), sum(map(len, self._digits))))
+        self._digits += [] if digits is None else [digits]
 
 
 class DeltaPlan:
-    def __init__(self, restriction: Restriction[DeltaRun]) -> None:
-        self.restriction, self.run = restriction, restriction.model
+    """`members` are the indices of the models of the run that the plan covers. `segments` overlap their times."""
+
+    def __init__(
+        self, restriction: Restriction[DeltaRun], members: np.ndarray, segments: slice, is_whole: bool
+    ) -> None:
+        self.restriction, self.run, self.members, self.segments = restriction, restriction.model, members, segments
+        self.is_whole = is_whole  # Whether all rows of the selected keys match, and are in one time group.
         self._grouping, self._group_columns = restriction.conjunction.grouping, self.run.schema.group_columns
         self._categories = (restriction.codes.keys() | restriction.positions.keys()) - self._grouping.axes.keys()
-        # A group column with one accepted value, whose key is compared instead of looked up.
-        self._compared_column = next(
-            (name for name in self._group_columns if len(restriction.codes.get(name, ())) == 1), ""
-        )
+        self._sources = self.run.sources.take(members)
 
     @LazyProperty
     def family(self) -> int:
@@ -108,106 +136,156 @@ class DeltaPlan:
         return names if family > len(names) else names[max(family - 1, 0) : family]
 
     @property
-    def has_key_sums(self) -> bool:
-        """Whether the run, or each of its members, has the sums of all points for the keys of `family`."""
-        return len(self.key_columns) < 2 and (bool(self.run.key_sums) or self.run.has_member_sums)
-
-    @property
     def filters_only_keys(self) -> bool:
         """Whether the keys of `family` decide every condition and grouping other than those on time."""
         restriction = self.restriction
         return not restriction.ranges and {*restriction.codes, *restriction.positions}.issubset(self.key_columns)
 
+    @property
+    def prefers_run_sums(self) -> bool:
+        """Whether the other members' rows should join the strata, which widens intervals a little but saves time."""
+        if (
+            self.family not in self.run.key_sums
+            or 2 * self.run.row_counts.take(self.members).sum() <= self.run.row_count
+        ):
+            return False
+        return len(self.selected_keys[0]) * len(self.members) > _MAX_MEMBER_KEY_COUNT
+
     @LazyProperty
-    def matches(self) -> list[tuple[RunMember, np.ndarray, np.ndarray, np.ndarray]]:
-        """Each member with matching points, those points, their ids and their time groups."""
-        matches = []
-        for member, key in self._iterate_members(self._categories):
-            points, ids, time_groups = list_points(member.source, self._scan, key)
-            matches += [(member, points, ids, time_groups)] if len(points) else []
-        return matches
+    def selected_keys(self) -> tuple[np.ndarray, np.ndarray]:
+        """The ids of the keys of `family` that pass, and their shared codes, or for combinations their row counts."""
+        restriction, names = self.restriction, self.key_columns
+        if not names:
+            return np.array([restriction.base_id]), TABLE_CODES
+        if len(names) == 1:
+            codes = restriction.list_positions(names[0])
+            return restriction.get_digits(names[0]).take(codes) + restriction.base_id, codes
+        all_ids, row_counts = [], []
+        for member in self.members.tolist():
+            table = self.run.models[member].key_tables[0]
+            keys, ids = restriction.select_keys(table, self.run.members[member].code_maps)
+            all_ids.append(ids)
+            row_counts.append(table.row_counts.take(keys))
+        return np.concatenate(all_ids), np.concatenate(row_counts)
 
-    def sum_matches(self, table: IdTable, operand: Operand, kinds: np.ndarray, sums: np.ndarray) -> None:
-        summed = self._describe_sum(operand, kinds)
-        for member, key in self._iterate_members(self._categories):
-            sum_points(member.source, self._scan, key, tuple(table), summed, sums)
+    @LazyProperty
+    def max_contributions(self) -> list[float]:
+        """The most that one point adds to each weight of a sampled run."""
+        return self.run.max_contributions.take(self.members, 0).max(0).tolist()
 
-    def sum_key_points(self, strata: IdTable, operand: Operand, kinds: np.ndarray, sums: np.ndarray) -> None:
-        """Add all points of the keys of `family` that pass."""
-        scan = self._start_scan(self.key_columns).build_scan(ALL_TIME.ranges, ALL_TIME.groups)
-        summed = self._describe_sum(operand, kinds)
-        for member, key in self._iterate_members(self.key_columns):
-            sum_points(member.source, scan, key, tuple(strata), summed, sums)
+    @LazyProperty
+    def matches(self) -> _Matches:
+        check_budget()
+        return _Matches(*list_points(self._sources, self._scan))
+
+    def get_values(self, name: str) -> RangeSet:
+        """Return the numbers that the matching rows can have in a numeric or timestamp column."""
+        if (column := self._find_column(name)) < 0:
+            return RangeSet([])
+        summaries = [self.run.models[member].summaries[column] for member in self.members.tolist()]
+        minimum, maximum = min([each.minimum for each in summaries]), max([each.maximum for each in summaries])
+        return self.restriction.get_values(name) & RangeSet([(minimum, math.nextafter(maximum, math.inf))])
+
+    def select_members(self, members: np.ndarray, segments: slice, is_whole: bool = False) -> "DeltaPlan":
+        plan = DeltaPlan(self.restriction, members, segments, is_whole)
+        plan.family = self.family
+        return plan
+
+    def sum_matches(self, table: IdTable, slots: np.ndarray, sums: np.ndarray) -> None:
+        check_budget()
+        sum_points(self._sources, self._scan, tuple(table), slots, sums)
+
+    def sum_strata(self, strata: IdTable, slots: np.ndarray, needs_points: bool, sums: np.ndarray) -> None:
+        """Fill sums[stratum, 0, slot, field] from the selected keys: only TOTAL, unless it `needs_points`."""
+        run, family, (ids, codes) = self.run, self.family, self.selected_keys
+        is_combined, indices = len(self.key_columns) > 1, strata.find_indices(ids)
+        has_sums = needs_points and not is_combined and run.has_member_sums[family]
+        if needs_points and not has_sums:
+            builder = _ScanBuilder(self.restriction, self._categories.intersection(self.key_columns))
+            sum_points(self._sources, builder.build_scan(ALL_TIME.ranges, ALL_TIME.groups), tuple(strata), slots, sums)
+            sums[..., TOTAL] = 0
+        if is_combined:
+            sums[:, 0, 0, TOTAL] = np.bincount(indices, codes, len(sums))
+            return
+        weights = run.weights.find_indices([slot[:2] for slot in slots.tolist()])
+        if family in run.key_sums and len(self.members) == len(run.members):
+            sources, weights = run.key_sums[family].sources, weights.reshape(1, -1)
+        else:
+            sources = (run.member_sums if has_sums else run.totals)[family].take(self.members)
+            weights = run.weight_indices.take(self.members, 0).take(weights, 1)
+        add_key_sums(sources, weights, slots["scale"].copy(), codes, indices, sums.reshape(len(sums), len(slots), -1))
 
     def add_exact_rows(self, table: IdTable, operand: Operand, groups: np.ndarray) -> None:
-        for member, points, ids, time_groups in self.matches:
-            indices, values = table.find_indices(ids), self._read_values(member, operand.column, points) / operand.unit
-            if operand.counts_values:
-                indices[values == NULL_VALUE], values = len(table.ids), np.zeros(len(values))
-            add_exact_points(indices, time_groups, values, groups)
+        indices, values = table.find_indices(self.matches.ids), self._read_values(operand.column) / operand.unit
+        if operand.counts_values:
+            indices[values == NULL_VALUE], values = len(table.ids), np.zeros(len(values))
+        add_exact_points(indices, self.matches.time_groups, values, groups)
 
-    def collect_points(self, table: IdTable, names: Sequence[str]) -> Iterator[Points]:
-        for member, points, ids, time_groups in self.matches:
-            groups = table.find_indices(ids) * np.int64(self._grouping.time_group_count) + time_groups
-            multiplicities = member.model.multiplicities.take(points).astype(np.float64)
-            columns = {name: wrap_exact_values(self._read_values(member, name, points)) for name in names}
-            yield Points(groups, multiplicities, multiplicities * (multiplicities - 1), np.ones(len(points)), columns)
+    def collect_points(self, table: IdTable, names: Sequence[str]) -> Points:
+        stops, points, ids, time_groups = self.matches
+        groups = table.find_indices(ids) * np.int64(self._grouping.time_group_count) + time_groups
+        multiplicities = read_points(self._sources, stops, points, READ_MULTIPLICITIES, 0)
+        columns = {name: wrap_exact_values(self._read_values(name)) for name in names}
+        return Points(groups, multiplicities, multiplicities * (multiplicities - 1), np.ones(len(points)), columns)
 
     @LazyProperty
-    def _scan(self) -> Scan:
-        restriction, builder = self.restriction, self._start_scan(self._categories)
+    def _scan(self) -> tuple:
+        restriction, builder = self.restriction, _ScanBuilder(self.restriction, self._categories)
         for name in restriction.ranges:
             builder.add_ranges(name)
         for name in restriction.positions.keys() - self._categories:
             builder.add_axis(name)
-        conjunction, segments = restriction.conjunction, restriction.segments
-        return builder.build_scan(conjunction.sorted_ranges[segments], conjunction.sorted_groups[segments])
+        conjunction = restriction.conjunction
+        return builder.build_scan(conjunction.sorted_ranges[self.segments], conjunction.sorted_groups[self.segments])
 
     def _are_combinations_cheap(self, names: list[str]) -> bool:
         """Without them, every product of the grouped values is a possible group."""
-        member, positions = self.run.members[0], self.restriction.positions
-        codes = self.restriction.translate_codes(names, member.code_maps)
-        key_count = member.model.key_tables[-1].count_candidates(codes)[0] * len(self.run.members)
+        member, positions = self.members.item(0), self.restriction.positions
+        codes = self.restriction.translate_codes(names, self.run.members[member].code_maps)
+        key_count = self.run.models[member].key_tables[0].count_candidates(codes)[0] * len(self.members)
         product = math.prod(len(positions[name]) for name in names if name in positions)
         return key_count <= max(_MAX_OPTIONAL_COMBINATION_COUNT, _GROUP_COST * product)
 
-    def _start_scan(self, names: Collection[str]) -> _ScanBuilder:
-        builder = _ScanBuilder(self.restriction)
-        for name in self._categories.intersection(names) - {self._compared_column}:
-            builder.add_category(name)
-        return builder
-
-    def _iterate_members(self, names: Collection[str]) -> Iterator[tuple[RunMember, tuple[int, int]]]:
-        """Yield the members that a scan of the categories `names` reads, each with the key that it compares."""
-        name = self._compared_column
-        for member in self.run.members:
-            check_budget()
-            if name not in names:
-                yield member, NO_KEY
-                continue
-            shared_code = self.restriction.code_maps[name].codes.item(self.restriction.codes[name].item(0))
-            if (code := int(member.code_maps[name].find_indices(shared_code))) >= 0:
-                row = self._group_columns.index(name)
-                yield member, (row, member.model.keys.family_starts[row + 1] + code)
-
-    def _describe_sum(self, operand: Operand, kinds: np.ndarray) -> tuple[int, float, np.ndarray]:
-        column = self._find_column(operand.column)
-        return column, 1 / operand.unit, kinds if column >= 0 else kinds[:1]
-
-    def _read_values(self, member: RunMember, name: str | None, points: np.ndarray) -> np.ndarray:
-        """A text is read as its shared code."""
-        if name is None or (column := self._find_column(name)) < 0:
+    def _read_values(self, name: str | None) -> np.ndarray:
+        """Return the values of the matches. A text is read as its shared code."""
+        stops, points, *_ = self.matches
+        if (column := self._find_column(name)) < 0:
             return np.full(len(points), NULL_VALUE)
-        model, values = member.model, member.model.values[column].take(points)
-        if model.summaries[column].type is not StorageType.TEXT:
-            return values
-        if name in self._group_columns:
-            row = self._group_columns.index(name)
-            codes = model.point_keys[row].take(points) - model.keys.family_starts[row + 1]
-        else:
-            codes = np.maximum(values, 0).astype(np.int64)
-        return np.where(values == NULL_VALUE, values, member.code_maps[name].codes.take(codes))
+        if self.run.summaries[column].type is not StorageType.TEXT:
+            return read_points(self._sources, stops, points, READ_VALUES, column)
+        codes = read_points(self._sources, stops, points, READ_WORDS, column)
+        return np.where(codes == NULL_CODE, NULL_VALUE, codes)
 
     def _find_column(self, name: str | None) -> int:
         index = self._grouping.index.column_indices.get(name or "", -1)
         return index if index < len(self.run.summaries) else -1
+
+
+def plan_run(conjunction: Conjunction, indexed: IndexedModel[DeltaRun]) -> list[DeltaPlan]:
+    """Return a plan of the members whose totals are the answer for each time group, and one of the other members."""
+    if (restriction := conjunction.restrict_to(indexed)) is None:
+        return []
+    run, all_members = indexed.model, np.arange(len(indexed.model.members))
+    if restriction.covers_time:
+        plan = DeltaPlan(restriction, all_members, restriction.segments, False)
+        plan.is_whole = not run.is_exact and plan.filters_only_keys
+        return [plan]
+    (lows, highs), first_us, last_us = conjunction.sorted_ranges.T, run.first_times_us, run.last_times_us
+    starts, stops = highs.searchsorted(first_us, "right"), lows.searchsorted(last_us, "right")
+    if not len(members := (starts < stops).nonzero()[0]):
+        return []
+
+    def find_segments(members: np.ndarray) -> slice:
+        return slice(min(starts.take(members).tolist()), max(stops.take(members).tolist()))
+
+    plan = DeltaPlan(restriction, members, find_segments(members), False)
+    if run.is_exact:
+        return [plan]
+    if plan.filters_only_keys:
+        is_whole = (lows.take(starts, mode="clip") <= first_us) & (last_us < highs.take(starts, mode="clip"))
+        whole_groups = np.where(is_whole, conjunction.sorted_groups.take(starts, mode="clip"), -1).take(members)
+        parts = {group: members[whole_groups == group] for group in set(whole_groups.tolist())}
+        if max(parts) >= 0:
+            return [plan.select_members(part, find_segments(part), group >= 0) for group, part in parts.items()]
+    is_widened = len(members) < len(all_members) and plan.prefers_run_sums
+    return [plan.select_members(all_members, plan.segments) if is_widened else plan]

@@ -1,159 +1,124 @@
-"""Runs: point models of one schema that a query plans as one model, so that it does little work for each."""
+"""Runs: point models of one schema that a query plans and scans as one model, so that it does little work for each."""
 
 import weakref
 from collections.abc import Sequence
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.columns import map_value_ranges, merge_summaries
+from draftmark.model.columns import get_time_index, map_value_ranges, merge_summaries
 from draftmark.model.dictionaries import CodeMap
-from draftmark.model.jit import compile_hot_kernel
-from draftmark.model.key_tables import KeyTable
 from draftmark.model.point_model import PointModel
-from draftmark.model.query.point_scan import FIELD_COUNT, TOTAL, PointSource, add_weight
-from draftmark.model.weights import ZERO_WEIGHT, WeightSet, evaluate_weight
+from draftmark.model.query.key_sums import (
+    KEY_SOURCE,
+    MAX_KEY_SUM_COUNT,
+    KeySums,
+    add_key_sums,
+    describe_keys,
+    describe_totals,
+    sum_model_keys,
+)
+from draftmark.model.query.point_scan import FIELD_COUNT, SOURCE
+from draftmark.model.query.point_words import encode_points, map_code_rows
+from draftmark.model.simd.lanes import allocate_aligned
+from draftmark.model.weights import Weight, WeightSet
 
-_MAX_KEY_SUM_COUNT = 2_000_000  # Of weights times keys. Past it, queries sum the points of the keys that they select.
-_MAX_MODEL_SHARE = 0.125  # Of that count, for the sums that each delta keeps: 8 MB.
+_MIN_SUMMED_KEY_COUNT = 30_000  # Of all members together. A query adds up fewer in about 0.1 ms per weight.
 
 CodeMaps = dict[str, CodeMap]
 
 
-@dataclass(frozen=True)
-class KeySums:
-    """The totals of some sampled models, and the sums of all their points, for the table and each group column."""
+class _RunSums(NamedTuple):
+    """The sums of one family over all members of a run, by shared code."""
 
-    models: tuple[weakref.ref, ...]
-    weights: WeightSet
-    code_maps: CodeMaps  # Their codes are in the order of the keys.
-    sums: list[np.ndarray]  # [family][weight, key, field]
-
-
-# By the first model of their run. Most ticks only append a delta to it.
-_latest_key_sums: weakref.WeakKeyDictionary[PointModel, KeySums] = weakref.WeakKeyDictionary()
-# Training replaces the first deltas of a run, after which every gateway process adds up the others again.
-_model_key_sums: weakref.WeakKeyDictionary[PointModel, np.ndarray] = weakref.WeakKeyDictionary()
-
-
-@compile_hot_kernel
-def _sum_by_key(source: PointSource, keys: np.ndarray, weight_table: np.ndarray, sums: np.ndarray) -> None:
-    for weight in range(len(weight_table)):
-        values, kind = source.values[weight_table[weight, 0]], weight_table[weight, 1]
-        for point in range(len(keys)):
-            target, multiplicity = sums[weight, np.uint32(keys[point])], np.float64(source.multiplicities[point])
-            add_weight(
-                target, evaluate_weight(kind, values[point]), multiplicity, multiplicity * (multiplicity - 1), 0.0
-            )
-
-
-@compile_hot_kernel
-def _add_model_sums(
-    model_sums: np.ndarray, weight_indices: np.ndarray, first_key: int, keys: np.ndarray, sums: np.ndarray
-) -> None:
-    for weight, index in enumerate(weight_indices):
-        for position in range(0 if index == ZERO_WEIGHT else len(keys)):
-            source, target = model_sums[index, first_key + position], sums[weight, np.uint32(keys[position])]
-            for field in range(FIELD_COUNT):
-                target[field] += source[field]
-
-
-def _keeps_key_sums(model: PointModel) -> bool:
-    return not model.is_exact and model.totals.size <= _MAX_KEY_SUM_COUNT * _MAX_MODEL_SHARE
-
-
-def _sum_model_keys(model: PointModel, source: PointSource) -> np.ndarray:
-    """Return [weight, key, field] in the order of `model.totals`."""
-    if (sums := _model_key_sums.get(model)) is None:
-        sums = np.zeros((*model.totals.shape, FIELD_COUNT))
-        for point_keys in (np.zeros(len(model.multiplicities)), *model.point_keys[: len(model.schema.group_columns)]):
-            _sum_by_key(source, point_keys.astype(np.int32), model.weights.table, sums)
-        sums[:, :, TOTAL] = model.totals
-        if _keeps_key_sums(model):
-            _model_key_sums[model] = sums
-    return sums
-
-
-def _unite_code_maps(code_maps: Sequence[CodeMap]) -> CodeMap:
-    """The result starts with the codes of the first."""
-    if len(code_maps) == 1:
-        return code_maps[0]
-    is_added = np.zeros(len(code_maps[0].dictionary.values), np.bool_)
-    for code_map in code_maps[1:]:
-        is_added[code_map.codes] = True
-    is_added[code_maps[0].codes] = False
-    return CodeMap(code_maps[0].dictionary, np.append(code_maps[0].codes, is_added.nonzero()[0]).astype(np.int32))
+    members: list[weakref.ref]
+    weights: list[Weight]
+    key_sums: KeySums
 
 
 class RunMember:
+    """What a process derives from a point model, once for all views. It has no reference to the model."""
+
     def __init__(self, model: PointModel, code_maps: CodeMaps) -> None:
-        self.model, self.code_maps = model, code_maps
-        lookups, offset = np.zeros((len(model.summaries), 2), np.int64), 0
-        names, group_columns = [summary.name for summary in model.summaries], model.schema.group_columns
-        for name, code_map in code_maps.items():
-            first_key = model.keys.family_starts[group_columns.index(name) + 1] if name in group_columns else 0
-            lookups[names.index(name)] = offset - first_key, len(code_map.codes) - 1
-            offset += len(code_map.codes)
-        shared_codes = np.concatenate([np.zeros(0, np.int32), *(each.codes for each in code_maps.values())])
-        self.source = PointSource(model.values, model.point_keys, model.multiplicities, shared_codes, lookups)
-        self.key_sums = _sum_model_keys(model, self.source) if _keeps_key_sums(model) else None
+        self.code_maps, self._words = code_maps, encode_points(model, code_maps)
+        addresses = (array.ctypes.data for array in (self._words, model.values, model.multiplicities))
+        self.source = np.array([(*self._words.shape, *addresses)], SOURCE)
+        self.run_sums: dict[int, _RunSums] = {}  # By family, of the latest run that starts with this member.
+        if not model.is_exact:
+            key_maps = [code_maps[name] for name in model.schema.group_columns]
+            self.totals, self.key_sums = describe_totals(model, key_maps), sum_model_keys(model, self.source, key_maps)
+
+
+_members: weakref.WeakKeyDictionary[PointModel, RunMember] = weakref.WeakKeyDictionary()
+
+
+def _prepare_member(model: PointModel, code_maps: CodeMaps) -> RunMember:
+    if (member := _members.get(model)) is None or member.code_maps != code_maps:
+        member = _members[model] = RunMember(model, code_maps)
+    return member
+
+
+def _unite_code_maps(code_maps: Sequence[CodeMap]) -> CodeMap:
+    """The result's codes are ascending."""
+    is_present = np.zeros(max(len(each.indices) for each in code_maps), np.bool_)
+    for code_map in code_maps:
+        is_present[: len(code_map.indices)] |= code_map.indices >= 0
+    return CodeMap(code_maps[0].dictionary, is_present.nonzero()[0].astype(np.int32))
 
 
 class DeltaRun:
-    """The members are all exact or all sampled. `key_sums` and `key_tables` are empty unless it `sums_keys`."""
+    """The models are all exact or all sampled. Arrays of addresses are valid while the run exists."""
 
-    def __init__(self, members: Sequence[RunMember], sums_keys: bool = False) -> None:
-        self.members, first = members, members[0].model
-        self.schema, self.is_exact = first.schema, first.is_exact
-        self.row_count = sum(member.model.row_count for member in members)
-        self.summaries, self.weights, self.value_ranges = first.summaries, first.weights, first.value_ranges
-        if len(members) > 1:
-            parts = [(member.model.summaries, member.model.row_count) for member in members]
-            self.summaries = merge_summaries(self.schema, parts)
-            self.weights, self.value_ranges = WeightSet(self.summaries), map_value_ranges(self.summaries)
-        contributions = [
-            each.model.weights.select_rows(each.model.max_contributions, self.weights.weights) for each in members
-        ]
-        self.max_contributions: list[float] = np.max(contributions, 0).tolist()  # [weight]: of one point.
-        self.truncated_columns = frozenset().union(*(member.model.truncated_columns for member in members))
-        self.has_member_sums = all(member.key_sums is not None for member in members)
-        self.has_combinations = all(len(member.model.combination_counts) for member in members)
-        self.has_key_totals = not any(np.isnan(member.model.totals[-1, -1]) for member in members)
-        known = self._find_key_sums() if sums_keys else None
-        all_maps = [known.code_maps] if known else []
-        all_maps += [member.code_maps for member in members[len(known.models) if known else 0 :]]
+    def __init__(self, models: Sequence[PointModel], all_maps: Sequence[CodeMaps]) -> None:
+        self.models, self.members, first = models, list(map(_prepare_member, models, all_maps)), models[0]
+        self.schema, self.is_exact, self.truncated_columns = first.schema, first.is_exact, first.truncated_columns
+        self.row_counts = np.array([model.row_count for model in models])
+        self.row_count = int(self.row_counts.sum())
+        self.summaries = merge_summaries(self.schema, [(model.summaries, model.row_count) for model in models])
+        self.weights, self.value_ranges = WeightSet(self.summaries), map_value_ranges(self.summaries)
         self.code_maps = {name: _unite_code_maps([each[name] for each in all_maps]) for name in all_maps[0]}
-        self.key_sums: list[np.ndarray] = []
-        self.key_tables: list[KeyTable] = []
-        sizes = [1, *(len(self.code_maps[name].codes) for name in self.schema.group_columns)]
-        if sums_keys and len(self.weights) * sum(sizes) <= _MAX_KEY_SUM_COUNT:
-            self._sum_keys(sizes, known)
+        self.code_rows = map_code_rows(self.schema)
+        self.sources = np.array([member.source[0] for member in self.members], SOURCE)
+        if self.schema.time_column:
+            all_extents = [model.summaries[get_time_index(self.schema)].extents for model in models]
+            self.first_times_us, self.last_times_us = np.array([(each[0][0], each[-1][1]) for each in all_extents]).T
+        if not self.is_exact:
+            self._prepare_keys()
 
-    def _find_key_sums(self) -> KeySums | None:
-        """Return the sums of a prefix of the members, if an earlier run left some with the same codes and weights."""
-        known, code_maps = _latest_key_sums.get(self.members[0].model), self.members[0].code_maps
-        is_usable = (
-            known is not None
-            and [model() for model in known.models] == [member.model for member in self.members[: len(known.models)]]
-            and known.weights.weights == self.weights.weights
-            and all(each.dictionary is code_maps[name].dictionary for name, each in known.code_maps.items())
-        )
-        return known if is_usable else None
+    def _prepare_keys(self) -> None:
+        models, weights = self.models, self.weights.weights
+        self.weight_indices = np.array([model.weights.find_indices(weights) for model in models])  # [member, weight]
+        contributions = [model.weights.select_rows(model.max_contributions, weights) for model in models]
+        self.max_contributions = np.array(contributions)  # [member, weight]: of one point.
+        self.has_combinations = all(len(model.combination_counts) for model in models)
+        self.has_key_totals = not any(np.isnan(model.totals[-1, -1]) for model in models)
+        # KEY_SOURCE [family, member]
+        self.totals = np.array([member.totals for member in self.members], KEY_SOURCE).T
+        self.member_sums = np.array([member.key_sums.sources for member in self.members], KEY_SOURCE).T
+        self.has_member_sums: list[bool] = (self.member_sums["field_count"].min(1) == FIELD_COUNT).tolist()  # [family]
+        run_sums = {}
+        for family, name in enumerate(self.schema.group_columns, 1):
+            code_count = len(self.code_maps[name].indices)
+            key_count = sum(len(member.code_maps[name].codes) for member in self.members)
+            is_useful = key_count >= max(_MIN_SUMMED_KEY_COUNT, 2 * code_count)
+            if is_useful and self.has_member_sums[family] and code_count * len(weights) <= MAX_KEY_SUM_COUNT:
+                run_sums[family] = self._sum_members(family, code_count)
+        self.members[0].run_sums = run_sums
+        self.key_sums = {family: each.key_sums for family, each in run_sums.items()}
 
-    def _sum_keys(self, sizes: list[int], known: KeySums | None) -> None:
-        names = self.schema.group_columns
-        self.key_sums = [np.zeros((len(self.weights), size, FIELD_COUNT)) for size in sizes]
-        for sums, known_sums in zip(self.key_sums, known.sums if known else (), strict=False):
-            sums[:, : known_sums.shape[1]] = known_sums
-        for member in self.members[len(known.models) if known else 0 :]:
-            model, model_sums = member.model, _sum_model_keys(member.model, member.source)
-            weight_indices = model.weights.find_indices(self.weights.weights)
-            all_keys = [self.code_maps[name].find_indices(member.code_maps[name].codes) for name in names]
-            for family, keys in enumerate([np.zeros(1, np.int32), *all_keys]):
-                first_key = int(model.keys.family_starts[family])
-                _add_model_sums(model_sums, weight_indices, first_key, keys, self.key_sums[family])
-        for name, sums in zip((None, *names), self.key_sums, strict=True):
-            key_codes = {} if name is None else {name: np.arange(sums.shape[1], dtype=np.int32)}
-            self.key_tables.append(KeyTable(key_codes, sums[0, :, TOTAL]))
-        references = tuple(weakref.ref(member.model) for member in self.members)
-        _latest_key_sums[self.members[0].model] = KeySums(references, self.weights, self.code_maps, self.key_sums)
+    def _sum_members(self, family: int, code_count: int) -> _RunSums:
+        """Most ticks only append a member to the previous view's run."""
+        references, weights = list(map(weakref.ref, self.members)), self.weights.weights
+        sources, indices = self.member_sums[family].copy(), self.weight_indices.copy()
+        known = self.members[0].run_sums.get(family)
+        if known and known.members == references[: len(known.members)] and known.weights == weights:
+            if len(known.members) == len(references):
+                return known
+            sources, indices = sources[len(known.members) - 1 :], indices[len(known.members) - 1 :]
+            sources[0], indices[0] = known.key_sums.sources[0], range(len(weights))
+        codes, sums = np.arange(code_count, dtype=np.int32), allocate_aligned((len(weights), code_count, FIELD_COUNT))
+        for weight, own_sums in enumerate(sums):
+            add_key_sums(
+                sources, indices.take([weight], 1), np.ones(1), codes, codes, own_sums.reshape(code_count, 1, -1)
+            )
+        return _RunSums(references, weights, KeySums(np.array([describe_keys(codes, sums)], KEY_SOURCE), [codes, sums]))

@@ -72,6 +72,8 @@ class Evaluation:
         self.table = build_id_table(ids, grouping.id_count)
         check_group_count(len(self.table.ids) * grouping.time_group_count)
         self.listed = np.zeros(1, np.int64)
+        summed = (each for each in aggregation.measures if each.filter == NO_FILTER and self.is_summed(each))
+        self._plan.expect_columns(list(dict.fromkeys(each.column for each in summed if each.column)))
         if (top := aggregation.top_groups) and self._can_prune_groups(top, aggregation.measures[top.measure_index]):
             self._find_top_groups(top, aggregation.measures)
         else:
@@ -105,7 +107,7 @@ class Evaluation:
                 return own_pass
         if self._latest_pass:
             charge_bytes(-self._latest_pass[1].groups.nbytes, "the groups")
-        operand = plan.create_operand(column) if column else Operand()
+        operand = plan.get_operand(column) if column else Operand()
         self._latest_pass = measure_filter, self._run_pass(plan, operand)
         return self._latest_pass[1]
 
@@ -135,7 +137,7 @@ class Evaluation:
         for measure in measures:
             is_candidate = measure.function in ("sum", "avg") and measure.filter == NO_FILTER
             if is_candidate and measure.column and self._plan.has_measure(measure.column):
-                return self._plan.create_operand(measure.column)
+                return self._plan.get_operand(measure.column)
         return Operand()
 
     def _can_prune_groups(self, top: TopGroups, measure: Measure) -> bool:

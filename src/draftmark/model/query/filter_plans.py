@@ -12,15 +12,13 @@ from draftmark.model.columns import NULL_VALUE
 from draftmark.model.dictionaries import NULL_CODE
 from draftmark.model.integer_values import bound_rounding
 from draftmark.model.query.conjunctions import Conjunction
-from draftmark.model.query.delta_plans import DeltaPlan
-from draftmark.model.query.delta_runs import DeltaRun
+from draftmark.model.query.delta_plans import DeltaPlan, plan_run
 from draftmark.model.query.group_ids import IdTable
 from draftmark.model.query.grouping import Grouping, check_group_count
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.points import Points, concatenate_points
-from draftmark.model.query.pools import SamplePool, WindowPool, pool_deltas
+from draftmark.model.query.pools import DeltaPool, SamplePool, WindowPool
 from draftmark.model.query.regions import ALL_NUMBERS, Box, RangeSet, intersect_boxes
-from draftmark.model.query.table_index import IndexedModel
 from draftmark.model.query.window_plans import WindowPlan
 from draftmark.query_budget import charge_bytes, check_budget
 from draftmark.sql.aggregation import Predicate
@@ -30,26 +28,8 @@ from draftmark.storage_types import StorageType
 _MAX_FILTER_COUNT = 8
 _MAX_PART_COUNT = 1024
 _MAX_UNIT_RATIO = 2.0**400  # Of a column's largest value to the unit, so that no sum of squares overflows.
+_MAX_KEPT_CELL_COUNT, _MAX_KEPT_COLUMN_COUNT = 50_000, 4
 _POINT_BYTES = 200  # For each column of a collected point, with the copies that an aggregate makes.
-
-
-def _plan_run(
-    conjunction: Conjunction, run: IndexedModel[DeltaRun], parts: list[IndexedModel[DeltaRun]]
-) -> list[DeltaPlan]:
-    """Plan a run as one model, unless the time range omits most of its rows, or the totals of a part are exact."""
-    if (restriction := conjunction.restrict_to(run)) is None:
-        return []
-    plan = DeltaPlan(restriction)
-    if restriction.covers_time or not parts:
-        return [plan]
-    row_count, has_whole_part = 0, False
-    for part in parts:
-        segments, covers_time = conjunction.find_segments(part.model)
-        row_count += part.model.row_count * (segments.start < segments.stop)
-        has_whole_part |= covers_time
-    if 2 * row_count > run.model.row_count and not (has_whole_part and plan.filters_only_keys):
-        return [plan]
-    return [DeltaPlan(each) for part in parts if (each := conjunction.restrict_to(part))]
 
 
 class FilterPlan:
@@ -66,6 +46,7 @@ class FilterPlan:
         self.pools: list[SamplePool] = []
         self.exact_deltas: list[DeltaPlan] = []
         self._part_count = 0
+        self._operands: dict[str, Operand] = {}
         self._index.check_listed_texts(predicate, grouping.strides)
         for box in boxes:
             check_budget()
@@ -82,20 +63,32 @@ class FilterPlan:
         return ids + self.list_exact_ids()
 
     def list_exact_ids(self) -> list[np.ndarray]:
-        return [ids for plan in self.exact_deltas for _, _, ids, _ in plan.matches]
+        return [plan.matches.ids for plan in self.exact_deltas]
 
     def find_value_range(self, name: str, includes_exact_rows: bool = True) -> tuple[float, float]:
         """Return limits on the matching values of a numeric or timestamp column, or (0, 0) if there are none."""
         deltas = [plan for plan in self.deltas if includes_exact_rows or not plan.run.is_exact]
-        plans: list[WindowPlan | DeltaPlan] = [*self.windows, *deltas]
-        ranges = [pair for plan in plans for pair in (plan.restriction.get_values(name) & ALL_NUMBERS).ranges]
+        ranges = [pair for plan in self.windows for pair in (plan.restriction.get_values(name) & ALL_NUMBERS).ranges]
+        ranges += [pair for plan in deltas for pair in plan.get_values(name).ranges]
         if not ranges:
             return 0.0, 0.0
         maximum = math.nextafter(max(high for _, high in ranges), -math.inf)
         is_integer = self._index.summaries[name].type is not StorageType.DOUBLE
         return min(ranges)[0], float(math.floor(maximum)) if is_integer else maximum
 
-    def create_operand(self, name: str) -> Operand:
+    def expect_columns(self, names: Sequence[str]) -> None:
+        """Make each pool sum the columns `names` in its first scan and keep the sums, if they are small."""
+        if 0 < sum(pool.ids.size for pool in self.pools) * self._grouping.time_group_count <= _MAX_KEPT_CELL_COUNT:
+            operands = [self.get_operand(name) for name in names[:_MAX_KEPT_COLUMN_COUNT]]
+            for pool in self.pools:
+                pool.expected_operands = [Operand(), *operands]
+
+    def get_operand(self, name: str) -> Operand:
+        if name not in self._operands:
+            self._operands[name] = self._create_operand(name)
+        return self._operands[name]
+
+    def _create_operand(self, name: str) -> Operand:
         (minimum, maximum), summary = self.find_value_range(name), self._index.summaries[name]
         units = (plan.model.mixture.structure.encoding.measure_units.get(name) for plan in self.windows)
         if summary.type is not StorageType.DOUBLE:
@@ -130,11 +123,11 @@ class FilterPlan:
         """Return the matching points, and the most rows that a point can stand for, or 0 if all rows are points."""
         parts = []
         window_parts = (plan.collect_points(table, names) for plan in self.windows)
-        for part in chain(window_parts, *(plan.collect_points(table, names) for plan in self.deltas)):
+        for part in chain(window_parts, (plan.collect_points(table, names) for plan in self.deltas)):
             charge_bytes(_POINT_BYTES * len(names) * len(part.groups), "the sampled rows")
             parts.append(part)
         multiplicities = [1 / plan.model.mixture.sample.rate for plan in self.windows if not plan.has_exact_bins(names)]
-        multiplicities += [plan.run.max_contributions[0] for plan in self.deltas]
+        multiplicities += [plan.max_contributions[0] for plan in self.deltas if not plan.run.is_exact]
         return concatenate_points(parts, names), max(multiplicities, default=0.0)
 
     def _allocate_groups(self, table: IdTable) -> np.ndarray:
@@ -148,12 +141,12 @@ class FilterPlan:
         return {name: ALL_NUMBERS if dictionary is None else np.arange(len(dictionary)) != NULL_CODE}
 
     def _plan_deltas(self, conjunction: Conjunction) -> None:
-        plans = [plan for run, parts in self._index.delta_runs for plan in _plan_run(conjunction, run, parts)]
-        exact_plans = [plan for plan in plans if plan.run.is_exact and plan.matches]
+        plans = [plan for run in self._index.delta_runs for plan in plan_run(conjunction, run)]
+        exact_plans = [plan for plan in plans if plan.run.is_exact and len(plan.matches.ids)]
         sampled_plans = [plan for plan in plans if not plan.run.is_exact]
         self.deltas += exact_plans + sampled_plans
         self.exact_deltas += exact_plans
-        self.pools += pool_deltas(sampled_plans)
+        self.pools += map(DeltaPool, sampled_plans)
 
     def _plan_windows(self, conjunction: Conjunction) -> None:
         for window in self._index.windows:

@@ -86,24 +86,6 @@ def add_exact_count(row_count: float, index: int, groups: np.ndarray) -> None:
     _add_estimate(groups[index], sums, row_count, sums, sums)
 
 
-@compile_hot_kernel
-def add_totals(
-    totals: np.ndarray, keys: np.ndarray, indices: np.ndarray, scale: float, slot: int, strata: np.ndarray
-) -> None:
-    for position in range(len(keys)):
-        strata[np.uint32(indices[position]), slot, TOTAL] += scale * totals[np.uint64(keys[position])]
-
-
-@compile_hot_kernel
-def add_key_sums(
-    sums: np.ndarray, keys: np.ndarray, indices: np.ndarray, scale: float, slot: int, strata: np.ndarray
-) -> None:
-    for position in range(len(keys)):
-        source, target = sums[np.uint64(keys[position])], strata[np.uint32(indices[position]), slot]
-        for field, factor in enumerate((scale, scale * scale, scale, scale)):
-            target[field] += factor * source[field]
-
-
 @compile_helper
 def _estimate_ratio(pool: Pool, cell: _Cell, kind: Record) -> _Ratio:
     if kind.slot < 0:
@@ -189,7 +171,6 @@ def _add_cell(pool: Pool, cell: _Cell, counts_values: bool, group: Record) -> No
 @compile_helper
 def _measure_priors(pool: Pool, sums: np.ndarray, priors: np.ndarray) -> None:
     """Fill priors[combination, index in pool.time_groups, slot, field]."""
-    unlisted = len(sums) - 1
     for kind_index in range(len(pool.kinds)):
         kind, divisor = pool.kinds[kind_index], _TINY
         if kind.slot < (kind_index != ONE):
@@ -198,12 +179,10 @@ def _measure_priors(pool: Pool, sums: np.ndarray, priors: np.ndarray) -> None:
             divisor += pool.strata[stratum, kind.slot * kind.has_totals, SAMPLED]
         for combination in range(len(priors)):
             for index, time_group in enumerate(pool.time_groups):
-                sampled = sums[unlisted, time_group, kind.slot, SAMPLED] / len(priors)
-                squares = sums[unlisted, time_group, kind.slot, SQUARES] / len(priors)
-                for group in pool.group_indices[combination]:
-                    if group != unlisted:
-                        sampled += sums[np.uint32(group), time_group, kind.slot, SAMPLED]
-                        squares += sums[np.uint32(group), time_group, kind.slot, SQUARES]
+                sampled = squares = 0.0
+                for cell in range(combination * len(pool.strata), (combination + 1) * len(pool.strata)):
+                    sampled += sums[np.uint64(cell), time_group, kind.slot, SAMPLED]
+                    squares += sums[np.uint64(cell), time_group, kind.slot, SQUARES]
                 prior, contribution = priors[combination, index, kind.slot], kind.max_contribution
                 prior[_SHARE], prior[_MAX_SHARE] = sampled / divisor, (sampled + 3 * contribution) / (divisor + 1)
                 prior[_POINT_SIZE] = (squares + contribution**2) / (sampled + contribution + _TINY)
@@ -211,12 +190,13 @@ def _measure_priors(pool: Pool, sums: np.ndarray, priors: np.ndarray) -> None:
 
 @compile_hot_kernel
 def add_sample_estimates(
-    pool: Pool, sums: np.ndarray, counts_values: bool, priors: np.ndarray, groups: np.ndarray
+    fields: tuple, sums: np.ndarray, counts_values: bool, priors: np.ndarray, groups: np.ndarray
 ) -> None:
-    """Estimate each group of each stratum, sampled or not, from `sums` [group, time group, slot, field].
+    """Estimate each group of the Pool of `fields` from sums[flat index of `group_indices`, time group, slot, field].
 
     A group with few points leans toward the ratio of all strata, for which `priors` is scratch space.
     """
+    pool = Pool(*fields)
     _measure_priors(pool, sums, priors)
     rate = 1 / pool.kinds[ONE].max_contribution
     for combination in range(len(pool.group_indices)):
@@ -228,5 +208,6 @@ def add_sample_estimates(
                     _CONCENTRATION_FACTOR * own_priors[0, _MAX_SHARE] * row_count, _MIN_PSEUDO_POINT_ROW_COUNT
                 )
                 pseudo_point_count = _PSEUDO_POINT_COUNT * min(hidden_count * rate, 1.0) ** 2
-                cell = _Cell(sums[group, time_group], pool.strata[stratum], own_priors, pseudo_point_count)
+                own_sums = sums[combination * len(pool.strata) + stratum, time_group]
+                cell = _Cell(own_sums, pool.strata[stratum], own_priors, pseudo_point_count)
                 _add_cell(pool, cell, counts_values, groups[group, time_group])

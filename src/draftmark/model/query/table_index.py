@@ -14,7 +14,7 @@ from draftmark.model.columns import merge_summaries
 from draftmark.model.dictionaries import CodeMap, share_dictionary
 from draftmark.model.integer_values import MAX_EXACT_INTEGER, ROUNDING_STEP, is_rounding_safe, merge_extents
 from draftmark.model.point_model import PointModel
-from draftmark.model.query.delta_runs import DeltaRun, RunMember
+from draftmark.model.query.delta_runs import DeltaRun
 from draftmark.model.query.regions import Box, split_predicate
 from draftmark.model.window_model import WindowModel
 from draftmark.scan.predicates import match_values
@@ -60,21 +60,14 @@ def _is_listed(condition: RangeCondition | TextCondition, model: Model) -> bool:
     return condition.operator == "in" and not pc.is_in(operands, model.dictionaries[condition.column]).false_count
 
 
-def _build_runs(members: Sequence[RunMember]) -> list[tuple[IndexedModel[DeltaRun], list[IndexedModel[DeltaRun]]]]:
-    """Return the longest runs. One of several sampled models comes with a run of each of them."""
-
-    def index_run(run: DeltaRun) -> IndexedModel[DeltaRun]:
-        return IndexedModel(run, run.code_maps)
-
-    member_lists: dict[tuple, list[RunMember]] = {}
-    for member in members:
-        model = member.model
-        member_lists.setdefault((model.is_exact, len(model.summaries), model.schema.group_columns), []).append(member)
-    runs = []
-    for (is_exact, *_), own_members in member_lists.items():
-        parts = [] if is_exact or len(own_members) == 1 else [index_run(DeltaRun([each])) for each in own_members]
-        runs.append((index_run(DeltaRun(own_members, sums_keys=not is_exact)), parts))
-    return runs
+def _build_runs(code_maps: dict[Model, dict[str, CodeMap]]) -> list[IndexedModel[DeltaRun]]:
+    model_lists: dict[tuple, list[PointModel]] = {}
+    for model in code_maps:
+        if isinstance(model, PointModel):
+            key = model.is_exact, len(model.summaries), model.schema.group_columns, model.truncated_columns
+            model_lists.setdefault(key, []).append(model)
+    runs = [DeltaRun(models, [code_maps[model] for model in models]) for models in model_lists.values()]
+    return [IndexedModel(run, run.code_maps) for run in runs]
 
 
 class TableIndex:
@@ -93,8 +86,7 @@ class TableIndex:
                 self._share_dictionary(summary.name, summary.type, code_maps)
         self.windows = [IndexedModel(each, code_maps[each]) for each in models if isinstance(each, WindowModel)]
         self.windows.sort(key=lambda window: -window.model.row_count)
-        members = [RunMember(each, code_maps[each]) for each in models if isinstance(each, PointModel)]
-        self.delta_runs = _build_runs(members)
+        self.delta_runs = _build_runs(code_maps)
         self._truncating_models: dict[str, list[Model]] = {}  # By text column.
         for model in models:
             model.code_maps = code_maps[model]
