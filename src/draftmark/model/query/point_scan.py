@@ -6,11 +6,21 @@ import numpy as np
 
 from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
 from draftmark.model.query.group_ids import add_digit, find_index
-from draftmark.model.query.point_vectors import MASK_BITS, compare_words, count_bits, store_offsets, view_array
-from draftmark.model.query.point_words import decode_magnitude, encode_number, read_weights
+from draftmark.model.query.point_vectors import (
+    MASK_BITS,
+    VECTOR_SIZE,
+    compare_words,
+    count_bits,
+    gather_items,
+    scatter_fields,
+    store_offsets,
+    view_array,
+)
+from draftmark.model.query.point_words import decode_magnitude, decode_weights, encode_number
 from draftmark.model.query.search import count_below, count_not_above
+from draftmark.model.simd.lanes import prefetch
 from draftmark.model.simd.pointers import add_tuple
-from draftmark.model.weights import POSITIVE, evaluate_weight
+from draftmark.model.weights import NEGATIVE, NOT_NULL, POSITIVE, evaluate_weight
 
 # Over a group's points: the Horvitz-Thompson sum of a weight, the estimate of its variance, that of its covariance with
 # the count, and the plain sum. In place of the last, a stratum has its exact total.
@@ -46,10 +56,13 @@ class _Source(NamedTuple):
 
 class _Block(NamedTuple):
     masks: np.ndarray  # [(all steps, the current step), point // MASK_BITS]
-    points: np.ndarray
+    points: np.ndarray  # This and the others have an item for each match.
+    words: np.ndarray
     ids: np.ndarray
+    offsets: np.ndarray
     multiplicities: np.ndarray
     weights: np.ndarray
+    ones: np.ndarray
 
 
 @compile_helper
@@ -94,6 +107,8 @@ def _compare_block(source: _Source, scan: Scan, start: int, stop: int, masks: np
         kind, row, union = scan.steps[step, 0], scan.steps[step, 1], 0
         if kind > COMPARE_VALUES:
             break
+        for offset in range(_BLOCK_SIZE, 2 * _BLOCK_SIZE, _WORDS_PER_CACHE_LINE):
+            prefetch(source.words[row], start + offset)
         for position in range(scan.steps[step, 2], scan.steps[step, 3], 2):
             if kind == COMPARE_VALUES:
                 _compare_values(source, row, (start, stop), scan.bounds[position:], masks)
@@ -110,12 +125,22 @@ def _compare_block(source: _Source, scan: Scan, start: int, stop: int, masks: np
 
 
 @compile_helper
-def _add_step_digits(source: _Source, scan: Scan, step: np.ndarray, points: np.ndarray, ids: np.ndarray) -> None:
-    kind, digits = step[0], scan.digits[step[4] :]
+def _gather_words(row: np.ndarray, count: int, block: _Block) -> None:
+    """Copy the 32-bit items of the matches from `row` to `block.words`, and start loading the next block's."""
+    gather_items(row, block.points, count, block.words)
+    if count * _WORDS_PER_CACHE_LINE > _BLOCK_SIZE:
+        for offset in range(_BLOCK_SIZE, 2 * _BLOCK_SIZE, _WORDS_PER_CACHE_LINE):
+            prefetch(row, block.points[0] + offset)
+
+
+@compile_helper
+def _add_step_digits(source: _Source, scan: Scan, step: np.ndarray, count: int, block: _Block) -> None:
+    kind, digits, points, ids = step[0], scan.digits[step[4] :], block.points, block.ids[:count]
     if kind == LOOK_UP_CODE:
-        codes = source.words[step[1]]
+        _gather_words(source.words[step[1]], count, block)
+        gather_items(digits, block.words, count, block.offsets)
         for index in range(len(ids)):
-            ids[index] = add_digit(ids[index], digits[np.uint32(codes[points[index]])])
+            ids[index] = add_digit(ids[index], block.offsets[index])
     elif kind == SEARCH_VALUE:
         values, bounds = source.values[step[1]], scan.bounds[step[2] : step[3]]
         for index in range(len(ids)):
@@ -137,7 +162,7 @@ def _select_block(source: _Source, scan: Scan, start: int, stop: int, block: _Bl
     for index in range(count):
         ids[index] = scan.base_id
     for step in range(len(scan.steps)):
-        _add_step_digits(source, scan, scan.steps[step], points, ids[:count])
+        _add_step_digits(source, scan, scan.steps[step], count, block)
     union = match_count = 0
     for index in range(count if len(scan.digits) else 0):
         union |= ids[index]
@@ -168,59 +193,120 @@ def add_weight(sums: np.ndarray, weight: float, row_count: float, variance: floa
 
 
 @compile_helper
-def _compute_fields(weight: float, multiplicity: float) -> tuple[float, float, float, float]:
-    product = weight * multiplicity * (multiplicity - 1)
-    return weight * multiplicity, weight * product, product, weight
+def _add_to_group(weights: np.ndarray, multiplicities: np.ndarray, count: int, sums: np.ndarray) -> None:
+    """Add `count` points to sums[field] from registers, since additions to one address would wait for each other."""
+    sampled = squares = products = observed = 0.0
+    for index in range(count):
+        weight, multiplicity = weights[index], multiplicities[index]
+        product = weight * multiplicity * (multiplicity - 1)
+        sampled, squares = sampled + weight * multiplicity, squares + weight * product
+        products, observed = products + product, observed + weight
+    add_tuple(sums, 0, (sampled, squares, products, observed))
+
+
+@compile_helper
+def _add_to_groups(weights: np.ndarray, block: _Block, offsets: np.ndarray, count: int, sums: np.ndarray) -> None:
+    """Add each of `count` points to the fields at its flat offset into `sums`."""
+    vector_stop = count - count % VECTOR_SIZE
+    for index in range(0, vector_stop, VECTOR_SIZE):
+        scatter_fields(sums, offsets, weights, block.multiplicities, index)
+    for index in range(vector_stop, count):
+        weight, multiplicity = weights[np.uint64(index)], block.multiplicities[np.uint64(index)]
+        product = weight * multiplicity * (multiplicity - 1)
+        add_tuple(sums, offsets[np.uint64(index)], (weight * multiplicity, weight * product, product, weight))
+
+
+@compile_helper
+def _read_multiplicities(source: _Source, count: int, block: _Block) -> None:
+    _gather_words(source.multiplicities, count, block)
+    for index in range(count):
+        block.multiplicities[index] = np.int32(block.words[index]).view(np.float32)
 
 
 @compile_hot_kernel
-def _sum_block(source: _Source, block: _Block, count: int, slots: np.ndarray, offset: int, sums: np.ndarray) -> None:
-    """Add `count` points to [slot, field] at the flat `offset` of `sums`, or if that is negative at `block.ids`."""
-    points, multiplicities, weights = block.points[:count], block.multiplicities, block.weights
-    for index in range(count):
-        multiplicities[index], weights[index] = source.multiplicities[points[index]], 1.0
-    for slot in range(len(slots)):
-        if slot:
-            read_weights(source.words, points, slots[slot], weights)
-        if offset < 0:
-            for index in range(count):
-                add_tuple(
-                    sums, block.ids[index] + slot * FIELD_COUNT, _compute_fields(weights[index], multiplicities[index])
-                )
-            continue
-        sampled = squares = products = observed = 0.0  # Additions to one address would wait for each other.
+def _sum_one_group(source: _Source, block: _Block, count: int, slots: np.ndarray, sums: np.ndarray) -> None:
+    _read_multiplicities(source, count, block)
+    _add_to_group(block.ones, block.multiplicities, count, sums[0])
+    for slot in range(1, len(slots)):
+        if slot == 1 or slots[slot]["row"] != slots[slot - 1]["row"]:
+            _gather_words(source.words[slots[slot]["row"]], count, block)
+        decode_weights(block.words[:count], slots[slot], block.weights)
+        _add_to_group(block.weights, block.multiplicities, count, sums[slot])
+
+
+@compile_hot_kernel
+def _sum_groups(source: _Source, block: _Block, count: int, slots: np.ndarray, sums: np.ndarray) -> None:
+    """`block.ids` are flat offsets into `sums`. A point adds to one slot per column: NOT_NULL if it is NULL."""
+    _read_multiplicities(source, count, block)
+    _add_to_groups(block.ones, block, block.ids, count, sums)
+    slot, words, ids, offsets, weights = 1, block.words, block.ids, block.offsets, block.weights
+    while slot < len(slots):
+        row, null_word = slots[slot]["row"], slots[slot]["null_word"]
+        null_offset = positive_offset = negative_offset = slot * FIELD_COUNT
+        null_weight = positive_scale = negative_scale = 0.0
+        while slot < len(slots) and slots[slot]["row"] == row:
+            if slots[slot]["kind"] == POSITIVE:
+                positive_offset, positive_scale = slot * FIELD_COUNT, slots[slot]["scale"]
+            elif slots[slot]["kind"] == NEGATIVE:
+                negative_offset, negative_scale = slot * FIELD_COUNT, slots[slot]["scale"]
+            else:
+                null_weight = 1.0
+            slot += 1
+        _gather_words(source.words[row], count, block)
         for index in range(count):
-            fields = _compute_fields(weights[index], multiplicities[index])
-            sampled, squares = sampled + fields[SAMPLED], squares + fields[SQUARES]
-            products, observed = products + fields[PRODUCTS], observed + fields[OBSERVED]
-        add_tuple(sums, offset + slot * FIELD_COUNT, (sampled, squares, products, observed))
+            word = np.int64(words[index])
+            weight = decode_magnitude(abs(word)) * (negative_scale if word < 0 else positive_scale)
+            weights[index] = null_weight if word == null_word else weight
+        for index in range(count):
+            offset = negative_offset if words[index] < 0 else positive_offset
+            offsets[index] = ids[index] + (null_offset if words[index] == null_word else offset)
+        _add_to_groups(weights, block, offsets, count, sums)
+
+
+@compile_helper
+def _complement_nulls(slots: np.ndarray, sums: np.ndarray) -> None:
+    """Replace the sums of NULLs in sums[group, slot, field] with those of the values."""
+    for slot in range(len(slots)):
+        for group in range(len(sums) if slots[slot]["kind"] == NOT_NULL else 0):
+            has_value = sums[group, 0, OBSERVED] > sums[group, slot, OBSERVED]
+            for field in range(FIELD_COUNT):
+                sums[group, slot, field] = has_value * max(sums[group, 0, field] - sums[group, slot, field], 0.0)
 
 
 @compile_kernel
 def _allocate_block() -> _Block:
-    masks, points = np.empty((2, _BLOCK_SIZE // MASK_BITS), np.int64), np.empty(_BLOCK_SIZE + 8, np.uint32)
-    return _Block(masks, points, np.empty(_BLOCK_SIZE, np.int64), np.empty(_BLOCK_SIZE), np.empty(_BLOCK_SIZE))
+    size, masks = _BLOCK_SIZE + 3 * VECTOR_SIZE, np.empty((2, _BLOCK_SIZE // MASK_BITS), np.int64)
+    points, integers, doubles = np.empty(size, np.uint32), np.empty((2, size), np.int64), np.ones((3, size))
+    return _Block(masks, points, np.empty(size, np.int32), integers[0], integers[1], doubles[0], doubles[1], doubles[2])
 
 
 @compile_kernel
 def sum_points(sources: np.ndarray, fields: tuple, table: tuple, slots: np.ndarray, sums: np.ndarray) -> None:
-    """Add the matches of the Scan of `fields` to sums[index in the IdTable `table`, time group, slot, field].
+    """Sum the matches of the Scan of `fields` into the zeroed sums[index in `table`, time group, slot, field].
 
-    The first of `slots` counts rows.
+    `table` is an IdTable. The first of `slots` counts rows, and the others are ordered by column and kind.
     """
     block, scan, (listed_ids, entries, is_dense) = _allocate_block(), Scan(*fields), table
     size, is_one_group = len(slots) * FIELD_COUNT, len(listed_ids) == 1 and len(scan.digits) == 0
+    ids, words, stride = block.ids, block.words, np.uint32(sums.shape[1] * size)
     for member in range(len(sources)):
         source = _open_source(sources[member])
         for segment, time_group in enumerate(scan.time_groups):
             start, stop = _find_span(source, scan, segment)
             for first in range(start, stop, _BLOCK_SIZE):
                 count = _select_block(source, scan, first, stop, block)
-                for index in range(0 if is_one_group else count):
-                    group = find_index(listed_ids, entries, is_dense, block.ids[index])
-                    block.ids[index] = (group * sums.shape[1] + time_group) * size
-                if count:
-                    _sum_block(source, block, count, slots, time_group * size if is_one_group else -1, sums)
+                if count and is_one_group:
+                    _sum_one_group(source, block, count, slots, sums[0, time_group])
+                elif count:
+                    gather_items(entries, ids, count * is_dense, words)
+                    for index in range(0 if is_dense else count):
+                        words[index] = find_index(listed_ids, entries, is_dense, ids[index]) + 1
+                    for index in range(count):
+                        group = min(np.uint32(words[index] - 1), np.uint32(len(listed_ids)))
+                        ids[index] = np.int64(group * stride) + time_group * size
+                    _sum_groups(source, block, count, slots, sums)
+    if not is_one_group:
+        _complement_nulls(slots, sums.reshape(-1, len(slots), FIELD_COUNT))
 
 
 @compile_kernel
@@ -228,24 +314,19 @@ def sum_points_by_key(sources: np.ndarray, keys: np.ndarray, slots: np.ndarray, 
     """Add all points of the only source to sums[slot, key, field], for each of keys[family, point], and to key 0."""
     block, source = _allocate_block(), _open_source(sources[0])
     for slot in range(len(slots)):
-        block.weights[:] = 1.0
-        sampled = squares = products = 0.0
         for first in range(0, len(source.multiplicities), _BLOCK_SIZE):
-            multiplicities, own_sums = source.multiplicities[first : first + _BLOCK_SIZE], sums[slot]
-            for index in range(len(multiplicities)):
-                block.points[index] = first + index
+            multiplicities = source.multiplicities[first : first + _BLOCK_SIZE]
+            count = len(multiplicities)
+            for index in range(count):
+                block.multiplicities[index] = multiplicities[index]
             if slot:
-                read_weights(source.words, block.points[: len(multiplicities)], slots[slot], block.weights)
-            for index in range(len(multiplicities)):
-                fields = _compute_fields(block.weights[index], np.float64(multiplicities[index]))
-                sampled, squares = sampled + fields[SAMPLED], squares + fields[SQUARES]
-                products += fields[PRODUCTS]
+                decode_weights(source.words[slots[slot]["row"]][first : first + count], slots[slot], block.weights)
+            _add_to_group(block.weights, block.multiplicities, count, sums[slot, 0])
             for family in range(len(keys)):
-                own_keys = keys[family, first:]
-                for index in range(len(multiplicities)):
-                    fields = _compute_fields(block.weights[index], np.float64(multiplicities[index]))
-                    add_tuple(own_sums, own_keys[index] * FIELD_COUNT, fields)
-        add_tuple(sums[slot], 0, (sampled, squares, products, 0.0))
+                own_keys = keys[family][first:]
+                for index in range(count):
+                    block.offsets[index] = own_keys[index] * FIELD_COUNT
+                _add_to_groups(block.weights, block, block.offsets, count, sums[slot])
 
 
 @compile_kernel

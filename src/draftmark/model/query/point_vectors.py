@@ -2,26 +2,33 @@
 
 from typing import Any
 
+import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
+from draftmark.model.jit import compile_helper
 from draftmark.model.simd.lanes import compile_intrinsic
 
 MASK_BITS = 64
+VECTOR_SIZE = 8
 
 _INT32 = ir.IntType(32)
 
 
-def _broadcast_value(builder: Any, value: Any, lane_count: int) -> Any:
-    vector_type = ir.VectorType(_INT32, lane_count)
-    vector = builder.insert_element(vector_type(None), builder.trunc(value, _INT32), _INT32(0))
-    return builder.shuffle_vector(vector, vector, vector_type(None))
+def _broadcast_value(builder: Any, value: Any, lane_count: int, item_type: Any = _INT32) -> Any:
+    vector_type = ir.VectorType(item_type, lane_count)
+    vector = builder.insert_element(vector_type(None), builder.trunc(value, item_type), _INT32(0))
+    return builder.shuffle_vector(vector, vector, ir.VectorType(_INT32, lane_count)(None))
 
 
-def _locate_vector(context: Any, builder: Any, array_type: Any, array: Any, index: Any, lane_count: int) -> Any:
+def _locate_vector(
+    context: Any, builder: Any, array_type: Any, array: Any, index: Any, lane_count: int = VECTOR_SIZE
+) -> Any:
+    """Return the address of the items of `array` from `index` on, as a vector of integers."""
     data = context.make_array(array_type)(context, builder, array).data
-    return builder.bitcast(builder.gep(data, [index]), ir.VectorType(_INT32, lane_count).as_pointer())
+    vector_type = ir.VectorType(ir.IntType(array_type.dtype.bitwidth), lane_count)
+    return builder.bitcast(builder.gep(data, [index]), vector_type.as_pointer())
 
 
 @compile_intrinsic
@@ -56,12 +63,12 @@ def compare_words(typing_context: Any, words: Any, index: Any, first: Any, last:
 
 @compile_intrinsic
 def store_offsets(typing_context: Any, target: Any, index: Any, table: Any, table_index: Any, base: Any) -> Any:
-    """Write `base` plus each of 8 items of `table` to `target`. Both have 32-bit items and flat indices."""
+    """Write `base` plus each of VECTOR_SIZE items of `table` to `target`. Both have 32-bit items and flat indices."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        offsets = builder.load(_locate_vector(context, builder, table, arguments[2], arguments[3], 8), align=4)
-        address = _locate_vector(context, builder, target, arguments[0], arguments[1], 8)
-        builder.store(builder.add(offsets, _broadcast_value(builder, arguments[4], 8)), address, align=4)
+        offsets = builder.load(_locate_vector(context, builder, table, arguments[2], arguments[3]), align=4)
+        address = _locate_vector(context, builder, target, arguments[0], arguments[1])
+        builder.store(builder.add(offsets, _broadcast_value(builder, arguments[4], VECTOR_SIZE)), address, align=4)
 
     return types.void(target, types.int64, table, types.int64, types.int64), generate_code
 
@@ -72,3 +79,62 @@ def count_bits(typing_context: Any, mask: Any) -> Any:
         return builder.ctpop(arguments[0])
 
     return types.int64(types.int64), generate_code
+
+
+@compile_intrinsic
+def _gather_vector(typing_context: Any, source: Any, indices: Any, position: Any, count: Any, target: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        address_type = ir.VectorType(ir.IntType(64), VECTOR_SIZE)
+        item_type = ir.VectorType(ir.IntType(source.dtype.bitwidth), VECTOR_SIZE)
+        offsets = builder.load(_locate_vector(context, builder, indices, arguments[1], arguments[2]), align=4)
+        offsets = builder.mul(builder.zext(offsets, address_type), address_type(source.dtype.bitwidth // 8))
+        base = builder.ptrtoint(context.make_array(source)(context, builder, arguments[0]).data, address_type.element)
+        addresses = builder.add(offsets, _broadcast_value(builder, base, VECTOR_SIZE, address_type.element))
+        lanes = ir.VectorType(_INT32, VECTOR_SIZE)(list(range(VECTOR_SIZE)))
+        mask = builder.icmp_signed("<", lanes, _broadcast_value(builder, arguments[3], VECTOR_SIZE))
+        pointers = builder.inttoptr(addresses, ir.VectorType(cgutils.voidptr_t, VECTOR_SIZE))
+        operands = [pointers, _INT32(4), mask, item_type(None)]
+        function_type = ir.FunctionType(item_type, [operand.type for operand in operands])
+        name = f"llvm.masked.gather.v{VECTOR_SIZE}{item_type.element}.v{VECTOR_SIZE}p0"
+        items = builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), operands)
+        builder.store(items, _locate_vector(context, builder, target, arguments[4], arguments[2]), align=4)
+
+    return types.void(source, indices, types.int64, types.int64, target), generate_code
+
+
+@compile_helper
+def gather_items(source: np.ndarray, indices: np.ndarray, count: int, target: np.ndarray) -> None:
+    """Set target[:count] to source[indices[:count]], and the rest of its last vector to 0. Item sizes are equal."""
+    for position in range(0, count, VECTOR_SIZE):
+        _gather_vector(source, indices, position, count - position, target)
+
+
+@compile_intrinsic
+def scatter_fields(typing_context: Any, sums: Any, offsets: Any, weights: Any, multiplicities: Any, index: Any) -> Any:
+    """For VECTOR_SIZE points from `index` on, add (w m, w w v, w v, w) at their flat offsets, where v = m (m - 1)."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        doubles, size = ir.VectorType(ir.DoubleType(), VECTOR_SIZE), VECTOR_SIZE
+
+        def load_doubles(position: int) -> Any:
+            address = _locate_vector(context, builder, signature.args[position], arguments[position], arguments[4])
+            return builder.bitcast(builder.load(address, align=8), doubles)
+
+        def shuffle_lanes(first: Any, second: Any, lanes: list[int]) -> Any:
+            return builder.shuffle_vector(first, second, ir.VectorType(_INT32, len(lanes))(lanes))
+
+        weight, multiplicity = load_doubles(2), load_doubles(3)
+        sampled = builder.fmul(weight, multiplicity)
+        products = builder.fmul(sampled, builder.fsub(multiplicity, doubles(1.0)))
+        squares = builder.fmul(products, weight)
+        target, positions = (context.make_array(signature.args[i])(context, builder, arguments[i]).data for i in (0, 1))
+        for parity in range(2):
+            lanes = [half + lane for lane in range(parity, size, 2) for half in (0, size)]
+            first_pairs, last_pairs = shuffle_lanes(sampled, squares, lanes), shuffle_lanes(products, weight, lanes)
+            for lane in range(0, size, 2):
+                fields = shuffle_lanes(first_pairs, last_pairs, [lane, lane + 1, size + lane, size + lane + 1])
+                position = builder.gep(positions, [builder.add(arguments[4], arguments[4].type(lane + parity))])
+                address = builder.bitcast(builder.gep(target, [builder.load(position)]), fields.type.as_pointer())
+                builder.store(builder.fadd(builder.load(address, align=8), fields), address, align=8)
+
+    return types.void(sums, offsets, weights, multiplicities, types.int64), generate_code

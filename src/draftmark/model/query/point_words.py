@@ -35,19 +35,18 @@ def decode_magnitude(word: int) -> float:
 
 
 @compile_helper
-def read_weights(words: np.ndarray, points: np.ndarray, slot: np.void, weights: np.ndarray) -> None:
-    """Write the weight of the SLOT `slot` for each of `points`. Its kind is not ONE."""
-    row, null_word, scale = words[slot["row"]], slot["null_word"], slot["scale"]
-    if slot["kind"] == POSITIVE:
-        for index in range(len(points)):
-            weights[index] = scale * decode_magnitude(row[points[index]])
-    elif slot["kind"] == NOT_NULL:
-        for index in range(len(points)):
-            weights[index] = row[points[index]] != null_word
+def decode_weights(words: np.ndarray, slot: np.void, weights: np.ndarray) -> None:
+    """Write the weight of the SLOT `slot` for each of `words`. Its kind is not ONE."""
+    null_word, scale = slot["null_word"], slot["scale"]
+    if slot["kind"] == NOT_NULL:
+        for index in range(len(words)):
+            weights[index] = 0.0 if words[index] == null_word else 1.0
+    elif slot["kind"] == POSITIVE:
+        for index in range(len(words)):
+            weights[index] = scale * decode_magnitude(words[index])
     else:
-        for index in range(len(points)):
-            word = row[points[index]]
-            weights[index] = scale * decode_magnitude(-word * (word != null_word))
+        for index in range(len(words)):
+            weights[index] = scale * decode_magnitude(0 if words[index] == null_word else -words[index])
 
 
 @compile_hot_kernel
