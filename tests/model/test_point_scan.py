@@ -1,5 +1,9 @@
 """The scan of points agrees with a scan of rows, for every way in which it selects and adds them."""
 
+import math
+
+import numpy as np
+import pyarrow as pa
 import pytest
 
 from draftmark.model.model_set import ModelSet
@@ -41,7 +45,7 @@ GROUP_KEYS = [
 ]
 
 
-@pytest.mark.parametrize("row_count", [1, 63, 511, 512, 513, 2000])
+@pytest.mark.parametrize("row_count", [1, 63, 511, 512, 513, 1024, 1025, 2000])
 def test_exact_points_give_the_exact_answer(row_count):
     rows = generate_rows(row_count, row_count)
     model_set = ModelSet(SCHEMA, [sample_model(SCHEMA, rows, 1.0)])
@@ -49,3 +53,29 @@ def test_exact_points_give_the_exact_answer(row_count):
         groups = list_groups(model_set.estimate_groups(aggregation, 0.95))
         estimates = {key: [estimate for estimate, _, _ in cells] for key, cells in groups.items()}
         assert_groups_close(estimates, compute_truth(SCHEMA, rows, aggregation))
+
+
+def test_a_sample_of_almost_all_rows_gives_almost_the_exact_answer():
+    rows = generate_rows(5, 3000)
+    model_set = ModelSet(SCHEMA, [sample_model(SCHEMA, part, 1 - 2e-7) for part in (rows[:1100], rows[1100:])])
+    measures = (*MEASURES, Measure("count", "margin"), Measure("count", "status"), Measure("sum", "depot"))
+    for aggregation in (Aggregation(predicate, keys, measures) for predicate in PREDICATES for keys in GROUP_KEYS):
+        groups = list_groups(model_set.estimate_groups(aggregation, 0.95, widening=1e12))
+        for key, expected in compute_truth(SCHEMA, rows, aggregation).items():
+            lows = [low for _, low, _ in groups[key]]  # The hard limit is the sum of the matching points.
+            assert [lows[index] or 0 for index in (0, 2, 3, 4, 5)] == [
+                expected[index] or 0 for index in (0, 2, 3, 4, 5)
+            ]
+
+
+def test_filters_distinguish_numbers_with_equal_words():
+    centers = [-1e300, -3.0, -0.1, -0.0, 0.0, 0.1, 3.0, 1e300]
+    numbers = [math.nextafter(center, direction) for center in centers for direction in (-math.inf, center, math.inf)]
+    rows = generate_rows(1, 8 * len(numbers))
+    rows = rows.set_column(rows.column_names.index("margin"), "margin", pa.array(np.tile(numbers, 8)))
+    model_set = ModelSet(SCHEMA, [sample_model(SCHEMA, rows, 1.0)])
+    for bound in numbers:
+        for pair in ((bound, None), (None, bound), (bound, math.nextafter(bound, math.inf))):
+            aggregation = Aggregation(RangeCondition("margin", (pair,)), (), MEASURES[:1])
+            (expected,) = compute_truth(SCHEMA, rows, aggregation)[()]
+            assert model_set.estimate_groups(aggregation, 0.95).measures[0].estimate.to_pylist() == [expected]
