@@ -79,8 +79,8 @@ designed. It still failed: p99 was 601 ms, and the windows grew to 40.
 
 - **Merges are too slow on one core.** The controller's loss discarded the running ones, and `OPTIMIZE TABLE` then held its
   inputs for 429 s. One merge finished during the load. Jobs do not resume after a failover.
-- **p99 was 5 s while links were cut,** with 34 refusals and a timeout. The first run also had refusals then. The cause is
-  not known.
+- **p99 was 5 s while links were cut,** with 34 refusals and a timeout. The first run also had refusals then. See
+  [below](#the-refusals-during-the-cut).
 - **Memory has no margin.** No node was killed, but one server used 3.9 GB. Reports for different queues run at once, and
   nothing limits their sum. One process also showed a resident peak of 4.1 GB at the restart, while its server used
   under 2 GB; it probably mapped a model file once per reader.
@@ -90,6 +90,21 @@ designed. It still failed: p99 was 601 ms, and the windows grew to 40.
 - In the second run's backfill, one insert took 45 s, and in the third run the controller changed without an injected
   fault. Neither is explained.
 - Not measured: higher query rates on this commit, `'key'`, other tables, and 1,800 client connections.
+
+### The refusals during the cut
+
+The wrong guess was a slow detour. The fourth run's records point to one gateway host instead:
+
+- The detours were in use within 4 s. Latency rose only after 14 s, and recovered 9 s after the links healed.
+- From 20 to 28 s, all 198 queries of over 2 s went to one of the eight gateway hosts. It logged no detour.
+- That host fell behind while it reported about 4 of its 8 cores as busy. The hypervisor probably took the rest, but the
+  samples had no steal time. They have it now.
+- From 21 s on, it received about 150 MB, against 15 to 30 MB on the other hosts.
+
+The last item was a feedback loop. The model cache timed a whole read, download included, to detect a slow disk. On a
+slow host that timeout expired, and each of the eight processes then downloaded and decoded every file by itself for 10 s.
+Only disk accesses time out now, and the download lock's timeout grows with the file. The load client also keeps sending a
+slow host its full share, so one such host sets the p99.
 
 ## 1,000 nodes, with version 0.2.0
 

@@ -9,7 +9,6 @@ import time
 import weakref
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
@@ -21,7 +20,6 @@ from draftmark.gateway.served_view import LoadedManifest, TableModels
 from draftmark.model.base_model import Model
 from draftmark.model.model_set import open_model
 from draftmark.schema import TableSchema
-from draftmark.storage.hedging import run_hedged
 from draftmark.storage.host_slots import hold_slot
 from draftmark.storage.model_files import FileReference, ModelFileStore
 from draftmark.storage.model_transfer import FileDownload
@@ -32,11 +30,11 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 FILE_GRACE_PERIOD_S = 30.0
-_DOWNLOAD_LOCK_TIMEOUT_S = 0.5
+_DOWNLOAD_LOCK_TIMEOUT_S = 0.5  # For a file of no size.
 _MAX_PARALLEL_DOWNLOAD_COUNT = 16
 _THREAD_COUNT = 4
 _MIN_LARGE_BYTES = 4 << 20
-_CACHE_TIMEOUT_S = 0.7  # For a file of no size. After it, the file is downloaded to memory.
+_CACHE_TIMEOUT_S = 0.7  # For one disk access to a file of no size. After it, the file stays in memory.
 _MIN_CACHE_BYTES_PER_S = 10_000_000
 _CACHE_BYPASS_S = 10.0
 _MIN_SPREAD_FILE_BYTES = 32 << 20  # All gateway hosts fetch at once, so one holder would limit a larger file.
@@ -48,6 +46,15 @@ class _Workers:
     def __init__(self) -> None:
         self.download_slots = asyncio.Semaphore(_MAX_PARALLEL_DOWNLOAD_COUNT)
         self.executor = ThreadPoolExecutor(_THREAD_COUNT, "model-cache")
+        self._disk_executor = ThreadPoolExecutor(_THREAD_COUNT, "model-disk")
+
+    async def access_disk(self, timeout_s: float | None, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
+        async with asyncio.timeout(timeout_s):
+            return await asyncio.get_running_loop().run_in_executor(self._disk_executor, function, *arguments)
+
+    def close(self) -> None:
+        self.executor.shutdown(wait=False)
+        self._disk_executor.shutdown(wait=False)
 
 
 class ModelCache:
@@ -70,13 +77,12 @@ class ModelCache:
         self._table_loads: set[asyncio.Task[None]] = set()
         self._table_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
         self._small_workers, self._large_workers = _Workers(), _Workers()
-        self._disk_executor = ThreadPoolExecutor(_THREAD_COUNT, "model-disk")
         self._bypass_until_s = 0.0
 
     async def close(self) -> None:
         await cancel_tasks([*self._table_loads, *self._loads.values()])
-        for executor in (self._small_workers.executor, self._large_workers.executor, self._disk_executor):
-            executor.shutdown(wait=False)
+        self._small_workers.close()
+        self._large_workers.close()
 
     def has_model(self, digest: str) -> bool:
         return digest in self._models
@@ -122,8 +128,9 @@ class ModelCache:
         }
 
     async def delete_unused_files(self, manifests: Collection[LoadedManifest]) -> None:
+        digests = _collect_digests(manifests)
         with contextlib.suppress(OSError):
-            await self._access_disk(self._store.retain_files, _collect_digests(manifests), FILE_GRACE_PERIOD_S)
+            await self._large_workers.access_disk(None, self._store.retain_files, digests, FILE_GRACE_PERIOD_S)
 
     async def _load_table(
         self, loaded: LoadedManifest, table_id: str, schema: TableSchema | None, digests: tuple[str, ...]
@@ -168,30 +175,29 @@ class ModelCache:
         return self._large_workers if size_bytes >= _MIN_LARGE_BYTES else self._small_workers
 
     async def _read_file(self, reference: FileReference) -> memoryview:
-        """The manifests and deltas on which the watermark depends stay in memory while the cache is slow."""
-        if reference.size_bytes >= _MIN_SPREAD_FILE_BYTES:
-            return await self._read_through_cache(reference)
-        if (started_at_s := time.monotonic()) < self._bypass_until_s:
-            attempts = [self._download_file, self._read_through_cache]
-        else:
-            attempts = [self._read_through_cache, self._download_file]
-        timeout_s = _CACHE_TIMEOUT_S + reference.size_bytes / _MIN_CACHE_BYTES_PER_S
-        content = await run_hedged([partial(attempt, reference) for attempt in attempts], timeout_s)
-        if started_at_s >= self._bypass_until_s and time.monotonic() - started_at_s > timeout_s:
-            self._bypass_until_s = time.monotonic() + _CACHE_BYPASS_S
-        return content
+        """The manifests and deltas on which the watermark depends stay in memory while the disk is slow.
 
-    async def _read_through_cache(self, reference: FileReference) -> memoryview:
-        digest, content = reference.digest, None
+        Only disk accesses time out. If a slow download did, every process of an overloaded host would repeat it.
+        """
+        digest, content, timeout_s = reference.digest, None, None
+        transfer_s = reference.size_bytes / _MIN_CACHE_BYTES_PER_S
+        if reference.size_bytes < _MIN_SPREAD_FILE_BYTES:
+            timeout_s = _CACHE_TIMEOUT_S + transfer_s
+            if time.monotonic() < self._bypass_until_s:
+                with contextlib.suppress(DraftmarkError):
+                    return await self._download_file(reference)
+        workers = self._get_workers(reference.size_bytes)
         try:
-            async with hold_slot(self._store.get_path(digest), 1, _DOWNLOAD_LOCK_TIMEOUT_S):
-                if (cached := await self._access_disk(self._store.map_file, digest)) is not None:
+            async with hold_slot(self._store.get_path(digest), 1, _DOWNLOAD_LOCK_TIMEOUT_S + transfer_s, timeout_s):
+                if (cached := await workers.access_disk(timeout_s, self._store.map_file, digest)) is not None:
                     return cached
                 content = await self._download_file(reference)
-                await self._access_disk(self._store.write_file, digest, content)
-                return await self._access_disk(self._store.map_file, digest, False) or content
+                await workers.access_disk(timeout_s, self._store.write_file, digest, content)
+                return await workers.access_disk(timeout_s, self._store.map_file, digest, False) or content
         except OSError as error:
-            logger.warning("keeping model file %s in memory, because the cache failed: %s", digest, error)
+            if isinstance(error, TimeoutError):
+                self._bypass_until_s = time.monotonic() + _CACHE_BYPASS_S
+            logger.warning("keeping model file %s in memory, because the cache failed: %r", digest, error)
             return content or await self._download_file(reference)
 
     async def _download_file(self, reference: FileReference) -> memoryview:
@@ -203,9 +209,6 @@ class ModelCache:
         self.fetched_bytes += len(content)
         self.fetched_wire_bytes += download.wire_bytes
         return content
-
-    async def _access_disk(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
-        return await asyncio.get_running_loop().run_in_executor(self._disk_executor, function, *arguments)
 
 
 def _open_resident_model(content: memoryview) -> Model:

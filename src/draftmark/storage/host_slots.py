@@ -21,7 +21,10 @@ _EXECUTOR = ThreadPoolExecutor(1, "host-slots")
 
 
 @contextlib.asynccontextmanager
-async def hold_slot(path_prefix: Path, slot_count: int, heartbeat_timeout_s: float) -> AsyncIterator[None]:
+async def hold_slot(
+    path_prefix: Path, slot_count: int, heartbeat_timeout_s: float, disk_timeout_s: float | None = None
+) -> AsyncIterator[None]:
+    """Raise TimeoutError if one access to the lock files exceeds `disk_timeout_s`. Waiting for a slot has no limit."""
     slot: tuple[Path, int] | None = None
 
     def acquire_slot() -> bool:
@@ -38,7 +41,7 @@ async def hold_slot(path_prefix: Path, slot_count: int, heartbeat_timeout_s: flo
     with contextlib.ExitStack() as stack:
         stack.callback(_EXECUTOR.submit, release_slot)
         poll_interval_s = 0.005
-        while not await asyncio.wrap_future(_EXECUTOR.submit(acquire_slot)):
+        while not await asyncio.wait_for(asyncio.wrap_future(_EXECUTOR.submit(acquire_slot)), disk_timeout_s):
             await asyncio.sleep(poll_interval_s * random.uniform(0.5, 1.0))
             poll_interval_s = min(1.5 * poll_interval_s, _MAX_POLL_INTERVAL_S)
         assert slot is not None
