@@ -21,8 +21,15 @@ which an overloaded cluster or gateway does not do.
 Early polls are not staggered: the preferred follower may lack the last entry, and the other one would then start 0.44 s later.
 The compare-and-swap picks one of the two. In the simulator, writes resume within 1.5 s in one new epoch, at eight phases of the heartbeat.
 
-Reports stop above 64 nodes. That bound is a guess, not a measurement. At 500 nodes a tick takes over a second, so each waiting gateway
+At first, reports stopped above 64 nodes. That bound was a guess, not a measurement. At 500 nodes a tick takes over a second, so each waiting gateway
 would send 4,000 pings a second, and a wrong change of controller costs seconds ([scale.md](scale.md)).
+
+| Option for large clusters | Result |
+|---|---|
+| Ping all nodes at a bounded rate | Not built. At 512 pings a second, finding one node of 1,000 takes 3 s, like the ordinary timeouts. |
+| Ask the controller for which nodes it waits | Chosen. The gateway pings those, the controller, and a fixed sample that shows whether most nodes answer. |
+
+A report goes to the pinged nodes, the controller's candidates and the silent primaries' followers. A test covers it with 70 nodes.
 
 ## Measurements
 

@@ -18,6 +18,7 @@ from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import ClusterSettings, EpochRecord, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import silence_monitor
+from draftmark.rpc import Empty
 from draftmark.storage.model_transfer import SuspectNodes
 from draftmark.tasks import gather_or_cancel
 from tests.waiting import wait_until
@@ -193,6 +194,29 @@ async def test_only_a_silent_minority_is_reported_and_only_while_a_query_waits(f
         await register_node(context)
         await wait_until(lambda: reported_ids)
     assert reported_ids == {"node-2"}
+
+
+@run_with_fleet(controller_timeout_s=60)
+async def test_large_cluster_reports_an_awaited_primary_to_its_followers_without_pinging_every_node(fleet):
+    await fleet.add_nodes(70)
+    await wait_until(lambda: fleet.terms and len(fleet.topology.nodes) == 70)
+    members = tuple(sorted(fleet.contexts)[index] for index in (61, 62, 64))
+    epoch = encode_record(EpochRecord(0, 1, members[0], members))
+    await fleet.coordinator.commit_transaction({}, {records.get_epoch_key(0): epoch})
+    primary, *followers = (fleet.contexts[node_id] for node_id in members)
+    controller, observer = fleet.contexts[next(iter(fleet.terms))], fleet.contexts["node-50"]
+
+    async def ignore_ping(_):
+        await asyncio.Future()
+
+    primary.rpc_server.register(PING_NODE, ignore_ping)
+    monitor = silence_monitor.SilenceMonitor(observer, lambda: 1)
+    await observer.topology.refresh()
+    assert monitor._select_watched_nodes().isdisjoint(members)
+    for coroutine in (monitor.run(), controller.rpc_client.call(primary.address, PING_NODE, Empty(), 600)):
+        fleet.callback(asyncio.create_task(coroutine).cancel)
+    await wait_until(lambda: all(members[0] in follower.silent_nodes for follower in followers))
+    assert len(observer.rpc_client._connections) < 60
 
 
 @run_with_fleet(controller_timeout_s=1.0)

@@ -14,7 +14,7 @@ from draftmark.coordinator.embedded import EmbeddedCoordinator
 from draftmark.coordinator.etcd import EtcdCoordinator
 from draftmark.coordinator.records import NodeRecord, encode_record, get_node_key
 from draftmark.coordinator.relay import watch_relay
-from draftmark.coordinator.silent_nodes import REPORT_SILENT_NODES, SilentNodes
+from draftmark.coordinator.silent_nodes import LIST_AWAITED_NODES, REPORT_SILENT_NODES, SilentNodes
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer, format_address
@@ -120,7 +120,12 @@ async def register_node(context: ProcessContext) -> None:
     async def answer_ping(_: Empty) -> str:
         return config.node_id
 
+    async def list_awaited_nodes(max_count: int) -> list[str]:
+        nodes = map(topology.find_node, context.rpc_client.list_awaited_peers()[:max_count])
+        return [node.node_id for node in nodes if node is not None]
+
     context.rpc_server.register(PING_NODE, answer_ping)
+    context.rpc_server.register(LIST_AWAITED_NODES, list_awaited_nodes)
     context.rpc_server.register(REPORT_SILENT_NODES, context.silent_nodes.record_report)
 
 

@@ -7,6 +7,8 @@ from draftmark.rpc import Empty, Method
 from draftmark.tasks import Signal
 
 REPORT_SILENT_NODES = Method("report_silent_nodes", tuple[str, ...], Empty)
+# Takes a limit, and returns the ids of the nodes to which the callee has a pending call, the longest silent first.
+LIST_AWAITED_NODES = Method("list_awaited_nodes", int, list[str])
 REPORT_LIFETIME_S = 1.0
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import hmac
 import itertools
+import math
 import ssl
 import time
 from collections.abc import Callable
@@ -44,13 +45,13 @@ class _ClientConnection(Connection):
         self.pending_calls: dict[int, asyncio.Future[Message]] = {}
         self.liveness_probe_ids: set[int] = set()  # The pending calls whose own timeout judges a silent peer.
         self.idle_check_count = 0
+        self.unconfirmed_since_s: float | None = None  # The first write after the last byte from the peer.
         self._address = address
         self._caller_kind = caller_kind
         self._probe_count = 0  # Since the last byte from the peer; a local pause adds only one.
         self._probed_at_s = 0.0
         self._server_nonce: bytes | None = None
         self._has_started = False
-        self._has_unconfirmed_message = False  # One was written after the last byte from the peer.
         self._connect_task = asyncio.create_task(
             self._connect_in_slot(*parse_address(address), ssl_context, connect_slots)
         )
@@ -85,11 +86,12 @@ class _ClientConnection(Connection):
             future.set_result(message)
 
     def write_message(self, message: Message) -> None:
-        self._has_unconfirmed_message = True
+        if self.unconfirmed_since_s is None:
+            self.unconfirmed_since_s = time.monotonic()
         super().write_message(message)
 
     def buffer_updated(self, nbytes: int) -> None:
-        self._has_unconfirmed_message = False
+        self.unconfirmed_since_s = None
         self._probe_count = 0
         super().buffer_updated(nbytes)
 
@@ -110,7 +112,7 @@ class _ClientConnection(Connection):
     def check_liveness(self) -> None:
         is_busy = bool(self.pending_calls or self.queue.size_bytes)
         # An unused connection is not pinged: a gateway has one to every node, and uses most of them rarely.
-        if is_busy or self._has_unconfirmed_message or not self.is_authenticated:
+        if is_busy or self.unconfirmed_since_s is not None or not self.is_authenticated:
             self.silent_check_count += self._has_started
         self.idle_check_count = 0 if is_busy else self.idle_check_count + 1
         if not self.is_authenticated:
@@ -214,6 +216,15 @@ class RpcClient:
         """Ping the peer, and return whether it has ignored that for 0.75 s. Call it every PROBE_INTERVAL_S."""
         connection = self._connections.get(self.detours.relays.get(address, address))
         return connection is not None and connection.probe_silence()
+
+    def list_awaited_peers(self) -> list[str]:
+        """Return the addresses that have a pending call, the longest silent first."""
+        silent_since_s = {
+            address: connection.unconfirmed_since_s or math.inf
+            for address, connection in self._connections.items()
+            if connection.pending_calls
+        }
+        return sorted(silent_since_s, key=silent_since_s.__getitem__)
 
     def close_connection(self, address: str, reason: str) -> None:
         if (connection := self._connections.get(address)) is not None:
