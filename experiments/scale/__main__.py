@@ -111,15 +111,24 @@ def ingest_rows(
 @click.option("--warmup-s", default=5.0)
 @click.option("--ingest-rate", default=0.0, help="Rows per second by which --row-count grows.")
 @click.option("--query-seed", default=1, help="Give each run its own, so that no query is repeated.")
+@click.option("--connections", default=0, help="The minimum of all hosts together.")
 @click.pass_obj
 def send_queries(
-    settings: Settings, urls: str, row_count: float, rate: float, ingest_rate: float, query_seed: int, **options: Any
+    settings: Settings,
+    urls: str,
+    row_count: float,
+    rate: float,
+    ingest_rate: float,
+    query_seed: int,
+    connections: int,
+    **options: Any,
 ) -> None:
     """Send the standard mix open-loop."""
     seed = query_seed * 1000 + settings.host_index
     rate /= settings.host_count
     plan = LoadPlan(settings.dataset, int(row_count), rate, query_seed=seed, checked_answer_count=0, **options)
-    settings.write_records("queries", workload.run_queries(settings.create_target(urls), plan, ingest_rate))
+    records = workload.run_queries(settings.create_target(urls), plan, ingest_rate, connections / settings.host_count)
+    settings.write_records("queries", records)
 
 
 @main.command("score")

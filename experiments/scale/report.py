@@ -27,7 +27,9 @@ _BATCHES = """
 _ROLES = """
     SELECT role, count(*) AS hosts, sum(core_count)::INT AS cores, sum(process_count)::INT AS processes,
         sum(server_cpu_s / span_s) AS server_cores, sum(busy_cpu_s / span_s) AS busy_cores,
-        max(busy_cpu_s / span_s) AS max_host_cores, sum(sent_bytes / span_s) / 1e6 AS sent_mb_per_s,
+        max(busy_cpu_s / span_s) AS max_host_cores,
+        100 * max(steal_cpu_s / span_s / core_count) AS max_steal_percent,
+        sum(sent_bytes / span_s) / 1e6 AS sent_mb_per_s,
         sum(received_bytes / span_s) / 1e6 AS received_mb_per_s, max(memory_bytes) / 1e9 AS max_memory_gb,
         max(peak_rss_bytes) / 1e9 AS peak_rss_gb
     FROM (

@@ -27,6 +27,7 @@ def read_host_sample(role: str, server: psutil.Process, interface: str) -> Recor
             "core_count": psutil.cpu_count(),
             "server_cpu_s": server_cpu_s,
             "busy_cpu_s": host_times.user + host_times.nice + host_times.system + host_times.softirq,
+            "steal_cpu_s": host_times.steal,
             "sent_bytes": network.bytes_sent,
             "received_bytes": network.bytes_recv,
             "memory_bytes": memory.total - memory.available,

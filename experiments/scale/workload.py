@@ -115,10 +115,11 @@ def _build_moving_schedule(plan: LoadPlan, rows_per_s: float) -> tuple[list[Quer
     return queries, schedule
 
 
-def run_queries(target: Target, plan: LoadPlan, rows_per_s: float) -> Records:
+def run_queries(target: Target, plan: LoadPlan, rows_per_s: float, connection_count: float) -> Records:
     """Send the plan's queries open-loop, and return one record for each, the warm-up included."""
     queries, schedule = _build_moving_schedule(plan, rows_per_s)
-    process_count = math.ceil(plan.queries_per_s / _QUERIES_PER_S_PER_PROCESS)
+    # Each process keeps at least one connection to every URL.
+    process_count = math.ceil(max(plan.queries_per_s / _QUERIES_PER_S_PER_PROCESS, connection_count / len(target.urls)))
     with start_workers(process_count) as submit_task:
         futures = [
             submit_task(send_queries, target, schedule[index::process_count], plan.mode)
