@@ -5,14 +5,23 @@ import asyncio
 import msgspec
 
 from draftmark.cluster import admin
-from draftmark.controller import file_audit, handover, training_policy
+from draftmark.controller import deltas, file_audit, handover, training_policy
 from draftmark.controller.health import assess_training, count_dependent_files
+from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.ingest.messages import DROP_ROWS, DropRowsRequest
 from draftmark.model import container
 from draftmark.replication.client import ShardClient
 from draftmark.replication.override import force_recovery
-from tests.views.harness import TIMEOUT_S, count_modelled_rows, run_scenario, wait_for_row_count, wait_until
+from draftmark.storage import model_transfer
+from tests.views.harness import (
+    TIMEOUT_S,
+    InProcessCluster,
+    count_modelled_rows,
+    run_scenario,
+    wait_for_row_count,
+    wait_until,
+)
 from tests.views.test_publishing import count_stored_rows
 
 
@@ -105,3 +114,68 @@ def test_model_files_survive_the_replacement_of_every_node(tmp_path, monkeypatch
             assert len({path.parts[-3] for path in cluster.find_copies(digest)} & new_ids) >= 2
 
     run_scenario(tmp_path, scenario)
+
+
+async def read_view_record(cluster):
+    return decode_view((await cluster.coordinator.read_entry(VIEW_KEY)).value, ViewRecord)
+
+
+def test_manifest_has_a_copy_outside_the_replicas_of_any_shard(tmp_path):
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+
+        async def has_four_copies():
+            await cluster.acquire_view(await cluster.insert_rows(schema, 1))
+            reference = (await read_view_record(cluster)).manifest
+            return len(set(reference.holders)) == len(cluster.find_copies(reference.digest)) == 4
+
+        await wait_until(has_four_copies)
+
+    run_scenario(tmp_path, scenario, node_count=5)
+
+
+def test_gateway_restores_the_manifest_when_every_copy_and_a_shard_are_lost(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        before = await cluster.acquire_view(await cluster.insert_rows(schema, 500))
+        monkeypatch.setattr(deltas, "LAG_TIMEOUT_S", 1.0)
+        lost_ids = cluster.context.topology.shards[0].replicas[:2]
+        await cluster.stop_nodes(*cluster.node_ids)
+        record = await read_view_record(cluster)
+        for path in cluster.find_copies(record.manifest.digest):
+            path.unlink()
+        for node_id in set(cluster.node_ids).difference(lost_ids):
+            cluster.start_node(node_id)
+        after = await cluster.acquire_view(record.tick + 1)
+        assert (after.status, count_modelled_rows(after, schema)) == ("partial", 500)
+        assert (await wait_until(cluster.read_manifest)).lagging_shards[0] >= before.tick
+
+    run_scenario(tmp_path, scenario, node_count=5)
+
+
+def test_audit_adds_a_host_when_all_copies_share_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(file_audit, "AUDIT_INTERVAL_S", 0.3)
+
+    def list_first_host(nodes, *_):
+        return [node.node_id for node in nodes if node.host_id == "server-0"]
+
+    async def scenario():
+        async with InProcessCluster(tmp_path, node_count=4, nodes_per_host=2) as cluster:
+            schema = await cluster.create_table()
+
+            async def count_hosts():
+                (file,) = (await cluster.read_manifest()).iterate_files()
+                holders = {path.parts[-3] for path in cluster.find_copies(file.digest)}.intersection(file.holders)
+                return len({cluster.context.topology.nodes[node_id].host_id for node_id in holders})
+
+            async def has_two_hosts():
+                return await count_hosts() == 2
+
+            with monkeypatch.context() as patch:
+                patch.setattr(model_transfer, "order_holders", list_first_host)
+                await cluster.insert_rows(schema, 50)
+                await cluster.views.optimize_table(schema, TIMEOUT_S)
+                assert await count_hosts() == 1
+            await wait_until(has_two_hosts)
+
+    asyncio.run(scenario())

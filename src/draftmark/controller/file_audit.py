@@ -91,10 +91,18 @@ class FileAuditor:
 
     async def _audit_files(self, files: list[FileReference], includes_all_nodes: bool) -> None:
         copies = await self._find_copies(files, includes_all_nodes, is_exhaustive=True)
-        active_ids = {node.node_id for node in self._context.topology.nodes.values() if not node.is_draining}
-        required_count = min(MIN_COPY_COUNT, len(active_ids - self._unreachable_since_s.keys()))
+        nodes = self._context.topology.nodes
+        active_ids = {node.node_id for node in nodes.values() if not node.is_draining}
+        reachable_ids = active_ids - self._unreachable_since_s.keys()
+        min_node_count = min(MIN_COPY_COUNT, len(reachable_ids))
+        min_host_count = min(MIN_COPY_COUNT, len({nodes[node_id].host_id for node_id in reachable_ids}))
         now_s = time.monotonic()
         active_ids -= {key for key, since_s in self._unreachable_since_s.items() if now_s - since_s > ABSENCE_TIMEOUT_S}
+
+        def has_enough_copies(holders: Collection[str]) -> bool:
+            host_ids = [nodes[node_id].host_id for node_id in active_ids.intersection(holders)]
+            return len(host_ids) >= min_node_count and len(set(host_ids)) >= min_host_count
+
         for file in files:
             holders = [
                 node_id for node_id in copies[file.digest] if file.holders or node_id not in self._unreachable_since_s
@@ -105,11 +113,12 @@ class FileAuditor:
                 if file.holders:
                     logger.error("every copy of model file %s is lost; rebuilding it from rows", file.digest)
                     self._changes[file.digest] = found
-            elif len(active_ids.intersection(holders)) < required_count:
-                if file.digest not in self._repairs and len(self._repairs) < _MAX_QUEUED_REPAIR_COUNT:
-                    self._repairs[file.digest] = asyncio.create_task(self._repair_file(found, active_ids))
-            elif len(active_ids.intersection(holders, file.holders)) < required_count:
+            elif has_enough_copies(set(holders).intersection(file.holders)):
+                continue
+            elif has_enough_copies(found.holders):
                 self._changes[file.digest] = found
+            elif file.digest not in self._repairs and len(self._repairs) < _MAX_QUEUED_REPAIR_COUNT:
+                self._repairs[file.digest] = asyncio.create_task(self._repair_file(found, active_ids))
 
     async def _repair_file(self, file: FileReference, active_ids: set[str]) -> None:
         try:

@@ -15,7 +15,7 @@ from draftmark.controller.election import Term
 from draftmark.controller.file_audit import FileAuditor
 from draftmark.controller.liveness import LivenessMonitor
 from draftmark.controller.model_messages import POLL_CONTROLLER, POLL_INTERVAL_S, ControllerReport, GatewayReport
-from draftmark.controller.recovery import TableRecords, recount_rows
+from draftmark.controller.recovery import OFFER_MANIFEST, TableRecords, recount_rows
 from draftmark.controller.retention import RowReclaimer
 from draftmark.controller.table_updater import TableUpdater
 from draftmark.controller.view import (
@@ -33,8 +33,9 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.client import ShardClient
+from draftmark.rpc import Empty
 from draftmark.schema import TableSchema
-from draftmark.storage.model_files import FileReference
+from draftmark.storage.model_files import FileReference, compute_digest
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
 from draftmark.tasks import Signal, gather_or_cancel
 
@@ -71,6 +72,8 @@ class Publisher:
         self._staged: tuple[Manifest, FileReference] | None = None
         self._published: tuple[Manifest, FileReference] | None = None
         self._published_tick = 0
+        self._loading_digest = ""
+        self._offered_manifest: Manifest | None = None  # The one with `_loading_digest`, once a gateway has sent it.
         self._revisions: dict[str, int] = {}
         self._issued_tick = 0
         self._issued_at_s = time.monotonic()
@@ -78,6 +81,7 @@ class Publisher:
     async def run(self) -> None:
         """Publish views until cancelled."""
         self._context.rpc_server.register(POLL_CONTROLLER, self._answer_gateway)
+        self._context.rpc_server.register(OFFER_MANIFEST, self._accept_manifest)
         try:
             while True:
                 with _log_retryable_errors():
@@ -96,6 +100,7 @@ class Publisher:
             )
         finally:
             self._context.rpc_server.register(POLL_CONTROLLER, _refuse_gateway)
+            self._context.rpc_server.unregister(OFFER_MANIFEST)
             self._shard_client.close()
             await self._updater.close()
             await self._collector.close()
@@ -129,13 +134,20 @@ class Publisher:
             return
         record = decode_view(entry.value, ViewRecord)
         self._revisions[VIEW_KEY] = entry.revision
+        if self._loading_digest != record.manifest.digest:
+            self._loading_digest, self._offered_manifest = record.manifest.digest, None
+        if self._offered_manifest is not None:
+            logger.warning("no node serves the manifest; restored it from a gateway")
+            self._tick, self._manifest = record.tick, self._offered_manifest
+            return
         try:
             content = await FileDownload(self._context, record.manifest).fetch_content()
         except DraftmarkError:
             if await self._auditor.has_copy(record.manifest):
                 raise
             recovered = await self._recover_manifest()
-            if await self._auditor.has_copy(record.manifest):  # A holder started while recovery waited for shards.
+            # A copy may have appeared while recovery waited for shards.
+            if await self._auditor.has_copy(record.manifest) or self._offered_manifest is not None:
                 raise
             logger.error("every copy of the manifest is lost; rebuilding all models from rows")
             self._tick, self._manifest = recovered
@@ -143,6 +155,11 @@ class Publisher:
         self._tick, self._manifest = record.tick, decode_manifest(content)
         self._staged = self._published = (self._manifest, record.manifest)
         self._published_tick = record.tick
+
+    async def _accept_manifest(self, content: bytes) -> Empty:
+        if not self._tick and compute_digest(content) == self._loading_digest:
+            self._offered_manifest = decode_manifest(memoryview(content))
+        return Empty()
 
     async def _recover_manifest(self) -> tuple[int, Manifest]:
         """List each table's retained rows as one model without a file, which the trainer then rebuilds."""

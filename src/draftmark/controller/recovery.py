@@ -20,9 +20,12 @@ from draftmark.coordinator.base import MAX_TRANSACTION_KEY_COUNT
 from draftmark.coordinator.records import decode_record, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.client import ShardClient
+from draftmark.rpc import Empty, Method
 from draftmark.schema import TableSchema
 from draftmark.tasks import gather_or_cancel
 
+# A gateway sends its encoded manifest to a controller that has none.
+OFFER_MANIFEST = Method("offer_manifest", bytes, Empty)
 # Each is followed by a table id.
 RETENTION_PREFIX = "retention/"  # TableView.retained_tick
 COARSENING_PREFIX = "coarsening/"  # TableView.coarsening

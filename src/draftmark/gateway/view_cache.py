@@ -12,7 +12,8 @@ from dataclasses import dataclass
 from typing import Literal
 
 from draftmark.controller.model_messages import ControllerReport, GatewayReport
-from draftmark.controller.view import VIEW_KEY, ModelKind, ViewRecord, decode_view
+from draftmark.controller.recovery import OFFER_MANIFEST
+from draftmark.controller.view import VIEW_KEY, ModelKind, ViewRecord, decode_view, encode_view
 from draftmark.coordinator.base import Entry
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, decode_record
@@ -251,6 +252,8 @@ class ViewCache:
         if response.staged_manifest is not None:
             self._staged = response.staged_manifest
             self._has_work.set()
+        elif self._loaded is not None and (controller := self._context.topology.controller) is not None:
+            self._context.rpc_client.send(controller.address, OFFER_MANIFEST, encode_view(self._loaded.manifest))
         for table_id, (failed_tick, error) in response.optimize_errors.items():
             for demand in self._demands:
                 if demand.optimized_table_id == table_id and demand.tick <= failed_tick:

@@ -194,9 +194,10 @@ class FileDistributor:
         return await self._create_copies(source, [], memoryview(content), copy_count)
 
     async def repair_file(self, reference: FileReference, active_ids: Collection[str]) -> FileReference:
-        """Add copies of a file. Of its holders, only those in `active_ids` count and remain."""
-        kept = [key for key in reference.holders if key in active_ids and key in self._context.topology.nodes]
-        return await self._create_copies(reference, kept, None, TARGET_COPY_COUNT)
+        """Add copies of a file. Of its holders, only one per host among `active_ids` counts and remains."""
+        nodes = self._context.topology.nodes
+        kept = {nodes[key].host_id: key for key in reference.holders if key in active_ids and key in nodes}
+        return await self._create_copies(reference, list(kept.values()), None, TARGET_COPY_COUNT)
 
     async def _create_copies(
         self, source: FileReference, holders: list[str], content: memoryview | None, copy_count: int
