@@ -46,6 +46,8 @@ def test_the_suite_names_the_table_and_class_that_miss_and_the_job_that_fails(tm
         "attack_sentinels": True,
     }
     assert {row["query_class"] for row in report["classes significantly below their rate"]} == {"parity"}
+    zero_width_misses = [miss for miss in report["misses"] if miss["low"] == miss["high"] != miss["truth"]]
+    assert {miss["table"] for miss in zero_width_misses} == {"attack_dependence"}
     worst_tables = {row["figure"]: row["settled_table"] for row in report["worst table of each figure"]}
     assert worst_tables["query_cover_95"] == worst_tables["zero_width_misses"] == "attack_dependence"
     assert [(job["table"], "training failed" in job["error"]) for job in report["failed jobs"]] == [
@@ -60,7 +62,7 @@ def test_a_cluster_is_scored_at_its_watermarks_while_streaming_and_settled(clust
     for row in report["coverage"]:
         assert row["queries"] - row["refused"] > 100
         assert row["query_cover_95"] >= 95
-        assert (row["missing"], row["zero_width_misses"]) == (0, 0)
+        assert (row["missing"], row["zero_width_misses"]) == (0, 0), str(report["misses"])
 
 
 @pytest.mark.parametrize(

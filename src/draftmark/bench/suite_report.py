@@ -18,7 +18,7 @@ from draftmark.bench.significance import run_coverage_tests, select_failed_tests
 from draftmark.bench.summary import summarize_cells
 from draftmark.errors import ErrorCode
 
-DETAIL_SECTIONS = ("by class and size band", "coverage tests")
+DETAIL_SECTIONS = ("by class and size band", "coverage tests", "misses")
 # These tables and the stress mix are judged only on coverage, gross misses and marking.
 _COVERAGE_ONLY_TABLES = (*ATTACK_TABLES, "flights")
 _REQUIRED_COVERAGE = {"cover_95": 95, "query_cover_95": 95, "cover_99": 99, "query_cover_99": 99}
@@ -27,6 +27,7 @@ _MARKING_FIGURES = ("empty_unmarked", "wrongly_marked", "marked_10k")
 _ACCURACY_FIGURES = ("within_2", "query_within_2", "certified", "query_certified")
 _MIN_ROW_COUNTS = {"10k": 10_000, "100k": 100_000}
 _MAX_MESSAGE_LENGTH = 150
+_MAX_LISTED_MISS_COUNT = 20  # Of each run.
 
 
 class Run(NamedTuple):
@@ -60,6 +61,7 @@ def summarize_runs(runs: Sequence[Run]) -> dict[str, Rows]:
         "by class and size band": summarize_cells(cells, ("mix", "query_class", "size_band"), 0),
         "coverage tests": run_coverage_tests(cells, ("mix", "query_class")),
         "refusals": [{"count": count, "code": code, "error": error} for (code, error), count in refusals.most_common()],
+        "misses": [{"seed": run.dataset.seed, **cell} for run in runs for cell in _list_misses(run.cells_path)],
         "coverage": [coverage],
         "accuracy": _summarize_accuracy(cells),
         "accuracy under two filters": _summarize_accuracy(cells.filter(pc.field("filter_count") == 2)),
@@ -72,6 +74,14 @@ def _read_cells(path: Path, run_index: int) -> pa.Table:
     """Return a run's cells, with query indices that no other run has."""
     cells = pyarrow.parquet.read_table(path).drop_columns(["sql", "key"])
     return cells.set_column(0, "query_index", pc.add(cells["query_index"].cast(pa.int64()), run_index << 32))
+
+
+def _list_misses(path: Path) -> Rows:
+    """Return the first cells that are missing, that miss with zero width, or that are large and gross misses."""
+    is_gross = pc.field("is_gross_miss") & (pc.field("row_count") >= _MIN_ROW_COUNTS["10k"])
+    is_listed = is_gross | pc.field("is_zero_width_miss") | pc.field("is_missing")
+    names = ["sql", "confidence", "key", "value_index", "row_count", "truth", "estimate", "low", "high"]
+    return pyarrow.parquet.read_table(path, columns=names, filters=is_listed)[:_MAX_LISTED_MISS_COUNT].to_pylist()
 
 
 def _summarize_accuracy(cells: pa.Table) -> Rows:
