@@ -83,3 +83,18 @@ The property test found that a sampled sum's hard limit lacked the rounding beyo
 
 A first guard failed on one sample with 89%, although the estimator was right: all queries of a class share the errors
 of their sample. Rates of samples are now tested over 30 independent ones.
+
+## Percentiles of tied values
+
+A sampled 90th percentile of integers was 17 [17, 17] for a truth of 18. Both bounds of the rank fell among equal values, so an
+ordinary 5% miss looked like an exact answer.
+
+| Option | Result |
+|---|---|
+| Always widen to the adjacent values | A median that 99% of the rows share would never be certified. |
+| Where the bounds are equal, bound the rank by 7 standard deviations | Chosen. In the test, 300 groups with an even split all get width, and 100 with a share of 99% keep none. |
+
+A cluster test also had one zero-width miss, on `shipments_3` with 100,000 rows, and its report did not name the cell. It did not
+recur in about 25 runs of that test's workload, 36 on other seeds, or 68 retrainings. The likely cause is its 99th percentile of
+`piece_count`, whose intervals ranged from [24, 26] to [26, 28] around a truth of 26, but that is unconfirmed. The report now
+lists such cells.
