@@ -3,13 +3,15 @@
 from functools import cache
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from draftmark.model.key_tables import KeyTable
 from draftmark.model.model_set import ModelSet
-from draftmark.model.query import delta_runs, filter_plans, key_sums
+from draftmark.model.query import delta_plans, delta_runs, filter_plans, key_sums
 from draftmark.model.query.group_ids import build_id_table
 from draftmark.model.query.point_words import encode_points
+from draftmark.sql.aggregation import Aggregation, ColumnKey, Measure, RangeCondition
 from tests.model.model_helpers import (
     SCHEMA,
     STATE_NAMES,
@@ -80,6 +82,26 @@ def test_sums_of_keys_are_equal_from_each_delta_from_a_scan_and_from_the_run(mon
     unprepared = build_model_set()
     for aggregation in draw_aggregations(17, 30):
         assert_groups_close(*(list_groups(each.estimate_groups(aggregation, 0.95)) for each in (prepared, unprepared)))
+
+
+@pytest.mark.parametrize("group_keys", [(), (ColumnKey("lane"),)])
+def test_subtracting_excluded_points_equals_summing_the_matches(monkeypatch, group_keys):
+    parts = [generate_rows(tick, 5000) for tick in range(3)]
+    rows = pa.concat_tables(parts)
+    model_set = ModelSet(SCHEMA, [sample_model(SCHEMA, part, 0.1, tick) for tick, part in enumerate(parts)])
+    time_range = tuple(map(int, np.quantile(rows["ts"].cast(pa.int64()), [0.1, 0.8])))
+    measures = (Measure("count"), Measure("count", "margin"), Measure("sum", "margin"), Measure("sum", "pieces"))
+    aggregation = Aggregation(RangeCondition("ts", (time_range,)), group_keys, measures)
+
+    def list_estimates():
+        groups = list_groups(model_set.estimate_groups(aggregation, 0.95))
+        return {key: [estimate for estimate, _, _ in cells] for key, cells in groups.items()}
+
+    expected = list_estimates()
+    monkeypatch.setattr(delta_plans, "_MIN_SAVED_POINT_COUNT", 0)
+    monkeypatch.delattr(delta_plans.DeltaPlan, "sum_matches")
+    assert_groups_close(list_estimates(), expected)
+    assert list_misses(model_set, rows, aggregation, widening=1e12)[0] == []
 
 
 def test_next_view_sums_only_the_points_of_its_new_delta(monkeypatch):

@@ -81,7 +81,7 @@ def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is
     if predicate_name not in ("three_filters", "two_boxes", "one_depot") and measure_index == 1:
         assert None in estimates.values()
     if predicate_name == "all" and measure_index in (0, 3):
-        assert len(pruned) < len(complete) / 2
+        assert len(pruned) < min(len(complete) / 2, 2 * TOP_COUNT)
 
 
 @pytest.mark.parametrize("predicate_name", ["one_filter", "three_filters", "mostly_null"])

@@ -37,6 +37,7 @@ from draftmark.storage_types import StorageType
 
 _MAX_COMPARED_RANGE_COUNT = 16  # Up to here, a vector comparison per range is faster than a lookup per point.
 _MAX_OPTIONAL_COMBINATION_COUNT = 50_000  # To read more costs more than the scan, and few of them have a point.
+_MIN_SAVED_POINT_COUNT = 20_000  # Subtracting the excluded points weakens the lower hard limits a little.
 _GROUP_COST = 8  # Of one possible group, in combinations.
 _MAX_MEMBER_KEY_COUNT = 20_000  # Of keys times members. Past it, a plan of most of a run uses the whole run's sums.
 
@@ -151,6 +152,18 @@ class DeltaPlan:
             return False
         return len(self.selected_keys[0]) * len(self.members) > _MAX_MEMBER_KEY_COUNT
 
+    @property
+    def excludes_few_points(self) -> bool:
+        """Whether each group is a stratum within one time range, which holds most points, so the others are cheaper."""
+        if self._grouping.time_group_count > 1 or self.segments.stop - self.segments.start > 1 or self.is_whole:
+            return False
+        if not (self.filters_only_keys and len(self.key_columns) < 2 and self.run.has_member_sums[self.family]):
+            return False
+        low, high = self.restriction.conjunction.sorted_ranges[self.segments.start].tolist()
+        times = self.run.median_times_us.take(self.members)
+        saved_counts = np.where((low <= times) & (times < high), 1, -1) * self._sources["point_count"]
+        return saved_counts.sum() > _MIN_SAVED_POINT_COUNT
+
     @LazyProperty
     def selected_keys(self) -> tuple[np.ndarray, np.ndarray]:
         """The ids of the keys of `family` that pass, and their shared codes, or for combinations their row counts."""
@@ -194,6 +207,13 @@ class DeltaPlan:
     def sum_matches(self, table: IdTable, slots: np.ndarray, sums: np.ndarray) -> None:
         check_budget()
         sum_points(self._sources, self._scan, tuple(table), slots, sums)
+
+    def sum_excluded_points(self, table: IdTable, slots: np.ndarray, sums: np.ndarray) -> None:
+        """Sum the points of the selected keys that lie outside the only segment."""
+        edges = ALL_TIME.ranges.repeat(2)
+        edges[1:3] = self.restriction.conjunction.sorted_ranges[self.segments.start]
+        scan = _ScanBuilder(self.restriction, self._categories).build_scan(edges.reshape(2, 2), np.zeros(2, np.int64))
+        sum_points(self._sources, scan, tuple(table), slots, sums)
 
     def sum_strata(self, strata: IdTable, slots: np.ndarray, needs_points: bool, sums: np.ndarray) -> None:
         """Fill sums[stratum, 0, slot, field] from the selected keys: only TOTAL, unless it `needs_points`."""

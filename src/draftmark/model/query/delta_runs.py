@@ -82,6 +82,8 @@ class DeltaRun:
         if self.schema.time_column:
             all_extents = [model.summaries[get_time_index(self.schema)].extents for model in models]
             self.first_times_us, self.last_times_us = np.array([(each[0][0], each[-1][1]) for each in all_extents]).T
+            all_times = [model.values[get_time_index(self.schema)] for model in models]
+            self.median_times_us = np.array([times[len(times) // 2] if len(times) else 0.0 for times in all_times])
         if not self.is_exact:
             self._prepare_keys()
 

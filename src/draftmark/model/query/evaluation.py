@@ -1,6 +1,7 @@
 """The evaluation of one aggregation: its groups, and the passes over the models that its measures need."""
 
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +15,7 @@ from draftmark.model.query.group_ids import build_id_table
 from draftmark.model.query.grouping import Grouping, check_group_count
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.table_index import TableIndex
-from draftmark.model.query.top_groups import compute_limits, guess_threshold
+from draftmark.model.query.top_groups import compute_limits, find_contenders, guess_threshold
 from draftmark.query_budget import ByteScope, charge_bytes
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, Aggregation, And, Measure, Predicate, TopGroups
 from draftmark.sql.execution.cell_limit import check_cell_count
@@ -39,9 +40,12 @@ class Pass:
     groups: np.ndarray  # GROUP
     listed: np.ndarray
     is_integer: bool
+    known_results: dict[int, np.ndarray] = field(default_factory=dict)  # By aggregate, for all `groups`.
 
     def bound_aggregate(self, aggregate: int, settings: Settings) -> np.ndarray:
         """Return [(estimate, low, high), group]."""
+        if aggregate in self.known_results:
+            return self.known_results[aggregate].take(self.listed, 1)
         _, unit, minimum, maximum, _ = self.operand
         confidence, widening, constants = settings
         value_range, step = (minimum / unit, maximum / unit), self.is_integer / unit
@@ -52,8 +56,8 @@ class Pass:
     def find_certain_groups(self, moment: int) -> np.ndarray:
         return find_certain_groups(self.groups, moment).take(self.listed)
 
-    def get_moment(self, field: str, moment: int) -> np.ndarray:
-        return self.groups[field][:, moment][self.listed]
+    def get_moment(self, name: str, moment: int) -> np.ndarray:
+        return self.groups[name][:, moment][self.listed]
 
 
 class Evaluation:
@@ -72,8 +76,7 @@ class Evaluation:
         self.table = build_id_table(ids, grouping.id_count)
         check_group_count(len(self.table.ids) * grouping.time_group_count)
         self.listed = np.zeros(1, np.int64)
-        summed = (each for each in aggregation.measures if each.filter == NO_FILTER and self.is_summed(each))
-        self._plan.expect_columns(list(dict.fromkeys(each.column for each in summed if each.column)))
+        self._plan.expect_operands(self._iterate_operands(aggregation.measures))
         if (top := aggregation.top_groups) and self._can_prune_groups(top, aggregation.measures[top.measure_index]):
             self._find_top_groups(top, aggregation.measures)
         else:
@@ -84,7 +87,8 @@ class Evaluation:
             self.may_be_empty = ~self._first_pass.find_certain_groups(COUNT)
         check_group_count(len(self.listed), MAX_GROUP_COUNT)
         check_cell_count(len(self.listed), len(aggregation.measures))
-        indices, self.time_groups = np.divmod(self.listed, grouping.time_group_count)
+        indices = self.listed // grouping.time_group_count  # Unlike np.divmod, this is vectorized.
+        self.time_groups = self.listed - indices * grouping.time_group_count
         self.ids = self.table.ids.take(indices)
         self.keys = grouping.decode_keys(self.ids, self.time_groups)
 
@@ -93,7 +97,7 @@ class Evaluation:
         if measure_filter == NO_FILTER:
             return self._plan
         if self._latest_plan[0] != measure_filter:
-            self._latest_plan = measure_filter, self._create_plan(measure_filter, None)
+            self._latest_plan = measure_filter, self._create_plan(measure_filter)
         return self._latest_plan[1]
 
     def sum_column(self, measure_filter: Predicate, column: str | None) -> Pass:
@@ -116,7 +120,9 @@ class Evaluation:
         if column is None or not self.get_plan(measure_filter).matches_null(column):
             return self.sum_column(measure_filter, None)
         with ByteScope():
-            return self._run_pass(self._create_plan(measure_filter, column), Operand(column, counts_values=True))
+            return self._run_pass(
+                self.get_plan(measure_filter).plan_value_count(column), Operand(column, counts_values=True)
+            )
 
     def is_summed(self, measure: Measure) -> bool:
         """Return whether `measure` comes from a pass over its column. Mixtures have no sums of a group column."""
@@ -124,9 +130,18 @@ class Evaluation:
             measure.column in self.index.dictionaries and self.get_plan(measure.filter).mixtures
         )
 
-    def _create_plan(self, measure_filter: Predicate, counted_column: str | None) -> FilterPlan:
+    def _create_plan(self, measure_filter: Predicate) -> FilterPlan:
         predicate = And((self._predicate, measure_filter))
-        return FilterPlan(self.grouping, predicate, self.index.split_predicate(predicate), counted_column)
+        return FilterPlan(self.grouping, predicate, self.index.split_predicate(predicate))
+
+    def _iterate_operands(self, measures: tuple[Measure, ...]) -> Iterator[Operand]:
+        """Yield the operands of the passes that the `measures` without a filter need."""
+        for measure in measures:
+            if measure.column and measure.filter == NO_FILTER:
+                if self.is_summed(measure):
+                    yield self._plan.get_operand(measure.column)
+                elif self._plan.matches_null(measure.column):
+                    yield Operand(measure.column, counts_values=True)
 
     def _run_pass(self, plan: FilterPlan, operand: Operand) -> Pass:
         is_integer = not operand.column or self.index.summaries[operand.column].type is not StorageType.DOUBLE
@@ -149,22 +164,31 @@ class Evaluation:
         return measure.function == "count"
 
     def _find_top_groups(self, top: TopGroups, measures: tuple[Measure, ...]) -> None:
-        """Reduce `table` to the ids whose upper limit reaches the top groups' lower bounds, and run the first pass."""
+        """Run the first pass on the ids whose hard limit reaches the top groups. Keep only contenders in `table`."""
         measure, full_table, top_count = measures[top.measure_index], self.table, top.group_count
         operand, is_sum = self._choose_first_operand((measure, *measures)), measure.function == "sum"
+        aggregate = SUM_AGGREGATE if is_sum else COUNT_AGGREGATE
         limits = compute_limits(self._plan, self.table, operand if is_sum else Operand())
-        threshold = guess_threshold(self._plan, limits, top_count) / self.grouping.time_group_count
+        threshold = guess_threshold(self._plan, limits, top_count, operand if is_sum else Operand())
+        threshold /= self.grouping.time_group_count
         while True:
             kept_ids = full_table.ids[limits >= threshold]
             is_worthwhile = 2 * len(kept_ids) < len(limits)  # Otherwise, avoid the risk of a second round.
             self.table = build_id_table([kept_ids], self.grouping.id_count) if is_worthwhile else full_table
             self._first_pass = self._run_pass(self._plan, operand)
-            if not is_worthwhile:
-                return
             ranked = self._first_pass if is_sum else self.count_values(NO_FILTER, measure.column)
-            ranked.listed = find_certain_groups(ranked.groups, VALID if is_sum else COUNT).nonzero()[0]
-            lows = ranked.bound_aggregate(SUM_AGGREGATE if is_sum else COUNT_AGGREGATE, self.settings)[1]
+            ranked.listed = np.arange(len(ranked.groups))
+            result = ranked.bound_aggregate(aggregate, self.settings)
+            is_certain = ranked.find_certain_groups(VALID if is_sum else COUNT)
+            lows = result[1][is_certain]
             threshold = np.partition(lows, -top_count)[-top_count] if len(lows) >= top_count else -np.inf
             if np.count_nonzero(limits >= threshold) <= len(self.table.ids):
-                return
+                break
             threshold -= 0.05 * abs(threshold)  # The next round's bounds differ a little, since groups share evidence.
+        if len(lows) >= top_count:
+            indices = find_contenders(result, is_certain, threshold, top_count, self.grouping.time_group_count)
+            self.table = build_id_table([self.table.ids.take(indices)], self.grouping.id_count)
+            time_groups = np.arange(self.grouping.time_group_count)
+            groups = np.add.outer(indices * len(time_groups), time_groups).ravel()
+            self._first_pass.groups = self._first_pass.groups.take(groups)
+            ranked.known_results[aggregate] = result.take(groups, 1)

@@ -1,8 +1,9 @@
 """One predicate in all models: which of them can match it, and how each adds its rows to the groups."""
 
+import copy
 import math
-from collections.abc import Sequence
-from itertools import chain
+from collections.abc import Iterable, Sequence
+from itertools import chain, islice
 
 import numpy as np
 
@@ -33,11 +34,7 @@ _POINT_BYTES = 200  # For each column of a collected point, with the copies that
 
 
 class FilterPlan:
-    """With a `counted_column`, the plan serves only to count that column's values."""
-
-    def __init__(
-        self, grouping: Grouping, predicate: Predicate, boxes: list[Box], counted_column: str | None = None
-    ) -> None:
+    def __init__(self, grouping: Grouping, predicate: Predicate, boxes: list[Box]) -> None:
         self.boxes, self._grouping, self._index = boxes, grouping, grouping.index
         self.windows: list[WindowPlan] = []
         self.deltas: list[DeltaPlan] = []
@@ -52,10 +49,18 @@ class FilterPlan:
             check_budget()
             conjunction = Conjunction(grouping, box)
             self._plan_deltas(conjunction)
-            if counted_column is None:
-                self._plan_windows(conjunction)
-            elif window_box := intersect_boxes(box, self._exclude_null(counted_column)):
-                self._plan_windows(Conjunction(grouping, window_box))
+            self._plan_windows(conjunction)
+
+    def plan_value_count(self, name: str) -> "FilterPlan":
+        """Return a plan that serves only to count the values of the column `name`. It shares this one's deltas."""
+        plan = copy.copy(self)
+        plan.windows, plan.mixtures, plan._part_count = [], [], 0
+        plan.pools = [pool for pool in self.pools if isinstance(pool, DeltaPool)]
+        for box in self.boxes if self.windows else ():
+            check_budget()
+            if window_box := intersect_boxes(box, self._exclude_null(name)):
+                plan._plan_windows(Conjunction(self._grouping, window_box))
+        return plan
 
     def list_ids(self) -> list[np.ndarray]:
         """Return the ids of all groups that may have a row."""
@@ -76,12 +81,12 @@ class FilterPlan:
         is_integer = self._index.summaries[name].type is not StorageType.DOUBLE
         return min(ranges)[0], float(math.floor(maximum)) if is_integer else maximum
 
-    def expect_columns(self, names: Sequence[str]) -> None:
-        """Make each pool sum the columns `names` in its first scan and keep the sums, if they are small."""
+    def expect_operands(self, operands: Iterable[Operand]) -> None:
+        """Make each pool sum the first `operands` in one scan and keep the sums, if they are small."""
         if 0 < sum(pool.ids.size for pool in self.pools) * self._grouping.time_group_count <= _MAX_KEPT_CELL_COUNT:
-            operands = [self.get_operand(name) for name in names[:_MAX_KEPT_COLUMN_COUNT]]
+            expected_operands = [Operand(), *islice(dict.fromkeys(operands), _MAX_KEPT_COLUMN_COUNT)]
             for pool in self.pools:
-                pool.expected_operands = [Operand(), *operands]
+                pool.expected_operands = expected_operands
 
     def get_operand(self, name: str) -> Operand:
         if name not in self._operands:

@@ -22,6 +22,7 @@ _LIMIT_DEVIATION_COUNT = 1.9  # No standard deviation need exceed the distance t
 # If strata expect x matching points each, under 5% of them hide over 20x. Pseudo-points of 6x cover that.
 _CONCENTRATION_FACTOR = 6.0
 _MIN_PSEUDO_POINT_ROW_COUNT = 1.5
+_CANCELLATION_SHARE = 1e-11  # A smaller difference of two sums is their rounding error.
 _TINY = 1e-300
 
 # One for each kind of weights.py. `slot` indexes the sums; it is -1 for a weight that is zero. Without totals, the
@@ -84,6 +85,39 @@ def add_exact_points(indices: np.ndarray, time_groups: np.ndarray, values: np.nd
 def add_exact_count(row_count: float, index: int, groups: np.ndarray) -> None:
     sums = row_count, row_count, row_count
     _add_estimate(groups[index], sums, row_count, sums, sums)
+
+
+@compile_helper
+def _get_total(stratum: np.ndarray, kind: Record) -> float:
+    return stratum[kind.slot, TOTAL] if kind.slot >= 0 else 0.0
+
+
+@compile_hot_kernel
+def add_whole_strata(fields: tuple, counts_values: bool, groups: np.ndarray) -> None:
+    """Add the totals of the Pool of `fields`, which `is_whole` and has totals of every kind."""
+    pool = Pool(*fields)
+    for index, group in enumerate(pool.group_indices[0]):
+        if group < len(groups) - 1:
+            stratum, kinds = pool.strata[index], pool.kinds
+            plus, minus = _get_total(stratum, kinds[POSITIVE]), _get_total(stratum, kinds[NEGATIVE])
+            valid_count = _get_total(stratum, kinds[NOT_NULL])
+            sums = valid_count if counts_values else stratum[0, TOTAL], valid_count, plus - minus
+            _add_estimate(groups[group, pool.time_groups[0]], sums, plus + minus, sums, sums)
+
+
+@compile_hot_kernel
+def subtract_from_strata(strata: np.ndarray, sums: np.ndarray) -> None:
+    """Replace the sums[item, field] of some points with those of the other points of `strata`, which has that shape.
+
+    Strata lack OBSERVED, so it becomes its lower bound by the Cauchy-Schwarz inequality.
+    """
+    for item in range(len(sums)):
+        sampled = strata[item, SAMPLED] - sums[item, SAMPLED]
+        rounding = _CANCELLATION_SHARE * (strata[item, SAMPLED] + strata[item, PRODUCTS])
+        for field in range(OBSERVED):
+            sums[item, field] = max(strata[item, field] - sums[item, field], 0.0) if sampled > rounding else 0.0
+        low = max(sampled - rounding, 0.0)
+        sums[item, OBSERVED] = low * (low / (abs(sampled) + sums[item, PRODUCTS] + rounding + _TINY))
 
 
 @compile_helper

@@ -11,8 +11,8 @@ from draftmark.model.query.delta_plans import DeltaPlan
 from draftmark.model.query.group_ids import IdTable, build_id_table
 from draftmark.model.query.grouping import check_group_count
 from draftmark.model.query.operands import Operand
-from draftmark.model.query.point_kernel import KIND, Pool, add_sample_estimates
-from draftmark.model.query.point_scan import FIELD_COUNT, TOTAL
+from draftmark.model.query.point_kernel import KIND, Pool, add_sample_estimates, add_whole_strata, subtract_from_strata
+from draftmark.model.query.point_scan import FIELD_COUNT, SAMPLED, TOTAL
 from draftmark.model.query.point_words import SLOT, describe_slot
 from draftmark.model.query.window_plans import WindowPlan
 from draftmark.model.simd.lanes import allocate_aligned
@@ -45,7 +45,7 @@ def _list_max_values(operand: Operand) -> tuple[float, ...]:
 
 class _Sums(NamedTuple):
     kinds: dict[Operand, list[_Kind]]
-    cells: np.ndarray  # [flat index of `ids`, time group, slot, field]: of the matching points.
+    cells: np.ndarray  # [flat index of `ids`, time group, slot, field]: of the matching points, if they are needed.
     strata: np.ndarray  # [stratum, 0, slot, field]. Both arrays end with an unused item.
 
 
@@ -78,6 +78,9 @@ class SamplePool:
             indices = table.find_indices(self._cells.ids).reshape(self.ids.shape)
             strata = strata[:-1].reshape(-1, *strata.shape[2:])
             pool = Pool(strata, indices, self._time_groups, np.array(kinds[operand], KIND), self._is_whole)
+            if not cells.size:
+                add_whole_strata(tuple(pool), operand.counts_values, groups)
+                return
             priors = np.zeros((len(self.ids), len(self._time_groups), *strata.shape[1:]))
             add_sample_estimates(tuple(pool), cells, operand.counts_values, priors, groups)
 
@@ -89,6 +92,16 @@ class SamplePool:
         is_exact = kind.has_totals and kind.slot >= 0
         return operand.unit * (totals[:, kind.slot] if is_exact else totals[:, ONE] * kind.max_value)
 
+    def estimate_total(self, operand: Operand) -> float:
+        """Return the rough total of all groups, of the count or the sum that `limit_strata` limits."""
+        with ByteScope():
+            kinds, cells, strata = self._get_sums(operand, needs_points=True)
+        kind = kinds[operand][ONE if operand.column is None else POSITIVE]
+        sums = (
+            strata[:-1, :, kind.slot, TOTAL] if self._is_whole and kind.has_totals else cells[:, :, kind.slot, SAMPLED]
+        )
+        return operand.unit * sums.sum() * (kind.slot >= 0)
+
     def _get_sums(self, operand: Operand, needs_points: bool) -> _Sums:
         if operand not in self.expected_operands:
             return self._compute_sums([operand], needs_points)
@@ -96,8 +109,8 @@ class SamplePool:
             self._kept_sums = self._compute_sums(list(dict.fromkeys([operand, *self.expected_operands])), True)
         return self._kept_sums
 
-    def _allocate_sums(self, kinds: dict[Operand, list[_Kind]], slot_count: int) -> _Sums:
-        cells = _allocate_sums(self._cells, self._grouping.time_group_count, slot_count)
+    def _allocate_sums(self, kinds: dict[Operand, list[_Kind]], slot_count: int, needs_points: bool) -> _Sums:
+        cells = _allocate_sums(self._cells, self._grouping.time_group_count * needs_points, slot_count)
         return _Sums(kinds, cells, _allocate_sums(self._strata, 1, slot_count))
 
     def _compute_sums(self, operands: Sequence[Operand], needs_points: bool) -> _Sums:
@@ -110,8 +123,8 @@ class DeltaPool(SamplePool):
         super().__init__(plan.restriction, plan.segments, plan.selected_keys[0], plan.key_columns, plan.is_whole)
         self._plan = plan
 
-    def _describe_kinds(self, operand: Operand, slots: list[tuple]) -> list[_Kind]:
-        """Append the SLOT of each kind that needs one to `slots`."""
+    def _describe_kinds(self, operand: Operand, slots: dict[tuple, int]) -> list[_Kind]:
+        """Add the SLOT of each kind that needs one to `slots`, with its index."""
         run, column = self._plan.run, self._grouping.index.column_indices.get(operand.column or "", 0)
         has_totals = self._plan.family == 0 or (len(self._plan.key_columns) == 1 and run.has_key_totals)
         weights, kinds = [COUNT_WEIGHT, (column, NOT_NULL), (column, POSITIVE), (column, NEGATIVE)], []
@@ -123,18 +136,22 @@ class DeltaPool(SamplePool):
             contribution = self._plan.max_contributions[index]
             if len(kinds) >= POSITIVE:
                 contribution = min(contribution / operand.unit, kinds[ONE].max_contribution * max_value)
-            kinds.append(_Kind(len(slots) if index else 0, has_totals or not index, contribution, max_value))
-            slots += [describe_slot(run.schema, weight, operand.unit)] if index else []
+            slot = slots.setdefault(describe_slot(run.schema, weight, operand.unit), len(slots)) if index else 0
+            kinds.append(_Kind(slot, has_totals or not index, contribution, max_value))
         return kinds
 
     def _compute_sums(self, operands: Sequence[Operand], needs_points: bool) -> _Sums:
-        slot_list: list[tuple] = [describe_slot(self._plan.run.schema, COUNT_WEIGHT)]
-        kinds = {operand: self._describe_kinds(operand, slot_list) for operand in operands}
+        slot_indices: dict[tuple, int] = {describe_slot(self._plan.run.schema, COUNT_WEIGHT): 0}
+        operands = sorted(operands, key=lambda operand: operand.column or "")
+        kinds = {operand: self._describe_kinds(operand, slot_indices) for operand in operands}
         needs_points &= not (self._is_whole and all(kind.has_totals for each in kinds.values() for kind in each))
-        slots, sums = np.array(slot_list, SLOT), self._allocate_sums(kinds, len(slot_list))
-        if needs_points:
-            self._plan.sum_matches(self._cells, slots, sums.cells)
+        slots, sums = np.array(list(slot_indices), SLOT), self._allocate_sums(kinds, len(slot_indices), needs_points)
         self._plan.sum_strata(self._strata, slots, needs_points, sums.strata)
+        if needs_points and self._plan.excludes_few_points:
+            self._plan.sum_excluded_points(self._cells, slots, sums.cells)
+            subtract_from_strata(sums.strata.reshape(-1, FIELD_COUNT), sums.cells.reshape(-1, FIELD_COUNT))
+        elif needs_points:
+            self._plan.sum_matches(self._cells, slots, sums.cells)
         return sums
 
 
@@ -157,7 +174,7 @@ class WindowPool(SamplePool):
             for kind, max_value in enumerate(_list_max_values(operand))
         ]
         summed_kinds = np.array([kind for kind, each in enumerate(kinds) if each.slot >= 0])
-        sums = self._allocate_sums({operand: kinds}, len(summed_kinds))
+        sums = self._allocate_sums({operand: kinds}, len(summed_kinds), needs_points)
         if needs_points:
             plan.sample.sum_points(self._cells, operand, summed_kinds, sums.cells)
             plan.select_key_sample().sum_points(self._strata, operand, summed_kinds, sums.strata)
