@@ -8,6 +8,7 @@ from draftmark.model.cells.sampled_rows import compile_sample_kernels
 from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.query.group_ids import add_digits
+from draftmark.model.query.point_kernel import subtract_from_strata
 from draftmark.model.training.window_training import train_window
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import (
@@ -58,6 +59,7 @@ def compile_kernels() -> None:
         for predicate in predicates:
             model_set.estimate_groups(Aggregation(predicate, group_keys, measures, TopGroups(0, 1)), 0.95)
     _compile_code_types()
+    subtract_from_strata(np.zeros((0, 0)), np.zeros((0, 0)))  # Only large deltas need it.
     # The parallel compilation skips kernels, and so fails at this query, which needs their results.
     model_set.estimate_groups(Aggregation(filters[0], (), (Measure("percentile", "x"),)), 0.95)
 
