@@ -94,10 +94,12 @@ def test_subtracting_excluded_points_equals_summing_the_matches(monkeypatch, gro
     aggregation = Aggregation(RangeCondition("ts", (time_range,)), group_keys, measures)
 
     def list_estimates():
+        """Estimates of small groups can lie at their lower hard limits, which differ."""
         groups = list_groups(model_set.estimate_groups(aggregation, 0.95))
-        return {key: [estimate for estimate, _, _ in cells] for key, cells in groups.items()}
+        return {key: [estimate for estimate, _, _ in cells] for key, cells in groups.items() if cells[0][0] > 100}
 
     expected = list_estimates()
+    assert len(expected) >= (10 if group_keys else 1)
     monkeypatch.setattr(delta_plans, "_MIN_SAVED_POINT_COUNT", 0)
     monkeypatch.delattr(delta_plans.DeltaPlan, "sum_matches")
     assert_groups_close(list_estimates(), expected)

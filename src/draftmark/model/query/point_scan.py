@@ -33,7 +33,7 @@ COMPARE_CODES, COMPARE_VALUES, LOOK_UP_CODE, SEARCH_VALUE = range(4)
 # One point model. The last three fields are the addresses of contiguous arrays, which the caller keeps alive.
 SOURCE = np.dtype([(name, "i8") for name in ("row_count", "point_count", "words", "values", "multiplicities")])
 
-_BLOCK_SIZE = 1024
+_BLOCK_SIZE = 512
 _WORDS_PER_CACHE_LINE = 16
 _BIT_OFFSETS = np.array([sorted(range(8), key=lambda bit: ~byte >> bit & 1) for byte in range(256)], np.uint32)
 
