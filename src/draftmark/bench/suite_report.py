@@ -18,7 +18,7 @@ from draftmark.bench.significance import run_coverage_tests, select_failed_tests
 from draftmark.bench.summary import summarize_cells
 from draftmark.errors import ErrorCode
 
-DETAIL_SECTIONS = ("by class and size band", "coverage tests", "misses")
+DETAIL_SECTIONS = ("by class and size band", "coverage tests")
 # These tables and the stress mix are judged only on coverage, gross misses and marking.
 _COVERAGE_ONLY_TABLES = (*ATTACK_TABLES, "flights")
 _REQUIRED_COVERAGE = {"cover_95": 95, "query_cover_95": 95, "cover_99": 99, "query_cover_99": 99}
