@@ -89,6 +89,12 @@ def test_rows_that_do_not_fit_the_structure_get_their_own_window(name, convert):
     assert not merger.is_extension and open_model(merger.build_model()).row_count == len(rows)
 
 
+def test_ascending_column_predicts_drift():
+    rows = generate_step(0).sort_by("ts")
+    assert train_rows(replace_column(rows, "pieces", pa.array(range(len(rows))))).is_drifting
+    assert not train_rows(rows).is_drifting
+
+
 def test_checkpoint_serves_repeated_jobs_but_no_other_group_columns():
     checkpoint, rows = train_rows(generate_step(0)).save_checkpoint(), generate_step(1)
     assert train_rows(rows, checkpoint).build_model() == train_rows(rows, checkpoint).build_model()

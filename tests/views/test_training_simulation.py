@@ -134,7 +134,7 @@ def test_extensions_retrain_each_of_a_trillion_rows_once():
 
 def test_window_is_extended_while_one_of_its_shards_lags():
     table = SimulatedTable(extension_rate=1)
-    for lagging_ids in [()] * 7 + [(0,)] * 22:
+    for lagging_ids in [()] * 3 + [(0,)] * 10:
         table.advance_tick(1_333_333, lagging_ids=lagging_ids)
     table.check_partition()
     assert [model.kind for model in table.view.models] == [ModelKind.WINDOW, ModelKind.DELTA]

@@ -14,7 +14,7 @@ _TARGET_SHARE = 0.6
 _RETRAINING_SHARE = 0.75
 _MAX_WINDOW_SHARE = 0.25
 _OVERSIZE_RATIO = 1.2  # Less than _RETRAINING_SHARE / _TARGET_SHARE, so that an excess implies an oversized window.
-_MAX_EXTENDED_RATIO = 2  # Of a window's bytes to its origin's. Gateways fetch the whole window after each extension.
+_MAX_EXTENDED_RATIO = 1.6  # Of a window's bytes to its origin's. Gateways fetch the whole file after each extension.
 
 
 def compute_extended_bytes(schema: TableSchema, origin_row_count: int, row_count: int) -> int:

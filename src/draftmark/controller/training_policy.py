@@ -10,8 +10,10 @@ from typing import NamedTuple
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, join_ranges
 
 FIRST_LEVEL_INTERVAL_US = 10_000_000
-# A window costs a query as much as 10M rows in deltas, so a fast table collects its deltas for longer.
-FAST_FIRST_LEVEL_INTERVAL_US = 14_000_000
+# Deltas limit the accuracy of a fast table, so it gets the short interval. It gets the long one if a job has large
+# fixed costs: on many hosts, or if each job adds a window because the table drifts.
+SHORT_FIRST_LEVEL_INTERVAL_US, LONG_FIRST_LEVEL_INTERVAL_US = 6_000_000, 14_000_000
+MAX_EXTENSION_DELAY_RATIO = 3  # Deltas wait this many intervals for the window of the earlier ones, to extend it.
 MIN_FAST_ROW_COUNT = 5_000_000
 # Every host's messages have a fixed size per window, so on many hosts the first level waits for rows, up to a limit.
 FIRST_LEVEL_ROWS_PER_HOST = 250_000
@@ -43,7 +45,7 @@ MAX_EXTENSION_GROWTH = 6.5
 MIN_EXTENSION_SHARE = 0.25  # Of the origin's rows. Fewer do not justify sending the window to the gateways again.
 # A window with so large an origin is never retrained. It is extended to MAX_SETTLE_ROW_COUNT, or to the following
 # share of the rows before it.
-MIN_FINAL_ORIGIN_ROW_COUNT = 700_000_000
+MIN_FINAL_ORIGIN_ROW_COUNT = 500_000_000
 FINAL_WINDOW_SHARE = 0.5
 
 Run = tuple[ModelRecord, ...]
@@ -172,18 +174,26 @@ class TrainingPolicy:
     def _plan_first_level(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
         for run in self._find_trainable_runs(busy, lambda model: model.kind is ModelKind.DELTA):
             for group in self._split_run(run, JobKind.FIRST_LEVEL):
-                is_full = _count_rows(group) >= FIRST_LEVEL_ROWS_PER_HOST * self.host_count
-                delay_us = max(FIRST_LEVEL_INTERVAL_US, 0 if is_full else MAX_FIRST_LEVEL_US_PER_HOST * self.host_count)
-                if _count_rows(group) >= MIN_FAST_ROW_COUNT:
-                    delay_us = max(delay_us, FAST_FIRST_LEVEL_INTERVAL_US)
+                delay_us = self._compute_first_level_interval(_count_rows(group))
                 # The start of a coalesced delta, unlike its end, keeps the age of its oldest rows.
                 age_us = self.cut.tick - group[0].rows.start.tick
                 is_final, previous = group[-1] is not self.models[-1], self._find_previous(group)
                 if not is_final and previous and previous.kind is ModelKind.DELTA and group[0] is run[0]:
-                    delay_us *= 2  # Wait for the window of the earlier deltas, in order to extend it.
+                    delay_us *= MAX_EXTENSION_DELAY_RATIO
                 if age_us >= delay_us and (is_final or _count_rows(group) > self.max_exact_row_count):
                     base = self._find_base(group, busy)
                     yield TrainingJob(JobKind.FIRST_LEVEL, group, ModelKind.WINDOW, base)
+
+    def _compute_first_level_interval(self, row_count: int) -> int:
+        if row_count < FIRST_LEVEL_ROWS_PER_HOST * self.host_count:
+            return max(FIRST_LEVEL_INTERVAL_US, MAX_FIRST_LEVEL_US_PER_HOST * self.host_count)
+        if row_count < MIN_FAST_ROW_COUNT:
+            return FIRST_LEVEL_INTERVAL_US
+        windows = [model for model in self.models if model.kind is ModelKind.WINDOW]
+        is_extending = any(model.origin and model.origin.row_count < model.rows.row_count for model in windows)
+        is_starting = len(windows) <= 2 and all(model.origin for model in windows)
+        is_cheap = self.host_count <= GROWTH_REFERENCE_HOST_COUNT and (is_extending or is_starting)
+        return SHORT_FIRST_LEVEL_INTERVAL_US if is_cheap else LONG_FIRST_LEVEL_INTERVAL_US
 
     def _plan_outgrown(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
         """Retrain the windows that have outgrown their origins: into the window before them, or with a new origin."""

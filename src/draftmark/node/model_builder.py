@@ -91,7 +91,7 @@ class ModelBuilder:
         base_checkpoint = self._checkpoints.use_checkpoint(base.digest) if base else None
         with self._reserve_memory(request, max(max_bytes, base.max_bytes if base else 0)) as limits:
             merger = await self._train_window(request, base_checkpoint, *limits)
-            if request.kind is ModelKind.WINDOW:
+            if request.kind is ModelKind.WINDOW and not merger.is_drifting:
                 checkpoint = await self._compute(request, self._checkpoints.write_checkpoint, merger)
             content = await self._compute(request, merger.build_model)
         base = base if merger.is_extension else None

@@ -26,7 +26,7 @@ class Origin:
     limits: WindowLimits
     row_count: int
     sample_size: int
-    tiers: dict[tuple[str, ...], np.ndarray]  # By the key columns of each family.
+    grid_bytes: float
     component_bucket_count: int
     bin_shares: np.ndarray  # [column, top bin]: of the sampled rows.
 

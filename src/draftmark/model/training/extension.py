@@ -9,27 +9,30 @@ from dataclasses import replace
 import numpy as np
 
 from draftmark.model.format.bins import FineBins, create_levels
-from draftmark.model.format.model import PROFILE
 from draftmark.model.format.structure import ColumnEncoding, Encoding, Structure
 from draftmark.model.training.binning import learn_encoding
-from draftmark.model.training.budget import assign_offsets, count_grid_bytes
+from draftmark.model.training.budget import count_grid_bytes
 from draftmark.model.training.checkpoint import Origin, WindowState
+from draftmark.model.training.drift import (
+    CHECKED_SAMPLE_SIZE,
+    MAX_MISFIT_SHARE,
+    compute_bin_shares,
+    find_drifted_column,
+)
 from draftmark.model.training.outliers import find_outliers
 from draftmark.model.training.plan import MAX_FLOAT32_COUNT, FamilyKeys, FamilyPlan, Plan, TrainingSample
 from draftmark.model.training.planner import create_family_plan, encode_sample, list_families, predict_sums
-from draftmark.model.training.row_encoding import EncodedRows, encode_rows, read_times
+from draftmark.model.training.row_encoding import encode_rows, read_times
 from draftmark.model.training.sizing import WindowLimits
 from draftmark.model.training.summaries import Summary, append_summary
-from draftmark.model.training.time_extension import EarlierTimes
+from draftmark.model.training.time_extension import EarlierTimes, find_time_levels, fit_time_levels
 from draftmark.model.training.trees import update_misfits
 from draftmark.schema import TableSchema
 
-_CHECKED_SAMPLE_SIZE = 200_000
-_MAX_MISFIT_SHARE = 0.1  # Of the new rows: those in bins or keys that have far more rows than they were made for.
-_MAX_BIN_RATIO, _MAX_TIME_BIN_RATIO, _MAX_KEY_RATIO = 2, 16, 8
+_MAX_TIME_BIN_RATIO, _MAX_KEY_RATIO = 16, 8
 _MIN_MISFIT_KEY_ROW_COUNT = 1000
 _MAX_OUTLIER_VALUE_COUNT = 10_000_000
-_BUCKET_FACTORS = 2 ** np.arange(6, -1.1, -0.125)  # Of a grid's bucket count, relative to the origin's.
+_MIN_BUCKET_FACTOR = 0.5  # Of the bucket counts of a grid, relative to the fewest that an origin can have.
 
 
 class StructureMismatchError(Exception):
@@ -45,9 +48,9 @@ def describe_origin(
         limits,
         row_count,
         len(sample.times),
-        {tuple(family.key_codes): family.tiers for family in plan.families},
+        sum(count_grid_bytes(family.tiers) for family in plan.families),
         encoding.time_levels.sizes[plan.structure.component_time_level],
-        _compute_bin_shares(encoding, sample.rows.slice_rows(_CHECKED_SAMPLE_SIZE)),
+        compute_bin_shares(encoding, sample.rows.top_bins[:CHECKED_SAMPLE_SIZE]),
     )
 
 
@@ -70,7 +73,7 @@ def plan_extension(
     byte_growth = min(max_bytes / origin.limits.budget_bytes, summary.row_count / origin.row_count)
     sample, _ = encode_sample(encoding, summary.sample, byte_growth * origin.limits.retained_sample_bytes)
     finest_levels = earlier_times.find_finest_levels(encoding)
-    time_level = _find_time_levels(encoding, np.array(1.5 * origin.component_bucket_count))
+    time_level = find_time_levels(encoding, np.array(1.5 * origin.component_bucket_count))
     time_level = min(time_level, finest_levels[structure.component_time_level])
     structure = update_misfits(replace(structure, encoding=encoding, component_time_level=int(time_level)), sample.rows)
     earlier_families = {tuple(family.key_codes): family for family in base.plan.families}
@@ -78,7 +81,12 @@ def plan_extension(
         _extend_family(encoding, earlier_families.get(tuple(keys.key_codes)), keys, base.summary, added.row_count)
         for keys in list_families(schema, summary, encoding, origin.limits.max_pair_count)
     ]
-    _fit_time_levels(encoding, families, origin, finest_levels, byte_growth)
+    all_tiers = [family.tiers for family in families]
+    max_levels = [finest_levels[tiers["time_levels"]] for tiers in all_tiers]
+    added_bytes = (byte_growth - 1) * (origin.limits.budget_bytes - origin.limits.retained_sample_bytes)
+    min_factor = _MIN_BUCKET_FACTOR / origin.limits.expected_growth
+    if not fit_time_levels(encoding, all_tiers, max_levels, origin.grid_bytes + added_bytes, min_factor):
+        raise StructureMismatchError("the keys exceed the byte limit")
     families = [_update_moments(structure, each, earlier_families[tuple(each.key_codes)], sample) for each in families]
     plan = replace(
         base.plan,
@@ -99,14 +107,9 @@ def _check_values(schema: TableSchema, base: WindowState, added: Summary) -> Sum
         raise StructureMismatchError(f"the columns {sorted(names)} have their first NULL")
     is_outlier = find_outliers(added.sample, base.plan.outlier_limits)
     value_count = (base.summary.row_count + added.row_count) * len(schema.columns)
-    if is_outlier.mean() > min(_MAX_MISFIT_SHARE, _MAX_OUTLIER_VALUE_COUNT / value_count):
+    if is_outlier.mean() > min(MAX_MISFIT_SHARE, _MAX_OUTLIER_VALUE_COUNT / value_count):
         raise StructureMismatchError(f"{is_outlier.mean():.3%} of the rows are outliers")
     return added.select_sample(np.flatnonzero(~is_outlier))
-
-
-def _compute_bin_shares(encoding: Encoding, rows: EncodedRows) -> np.ndarray:
-    size = encoding.bin_parents.shape[2]
-    return np.array([np.bincount(bins, minlength=size) for bins in rows.top_bins.T]) / len(rows.top_bins)
 
 
 def _extend_column(column: ColumnEncoding, summary: Summary) -> ColumnEncoding:
@@ -122,33 +125,33 @@ def _extend_encoding(
     base: WindowState, earlier_times: EarlierTimes, summary: Summary, added: Summary
 ) -> tuple[Encoding, float]:
     """Return the encoding of `summary`, and WindowState.time_doublings."""
-    schema, added_sample = base.origin.schema, added.sample[:_CHECKED_SAMPLE_SIZE]
+    schema, added_sample = base.origin.schema, added.sample[:CHECKED_SAMPLE_SIZE]
+    encoding = base.plan.structure.encoding
+    encoding = replace(encoding, columns=tuple(_extend_column(column, summary) for column in encoding.columns))
+    if name := find_drifted_column(encoding, encode_rows(encoding, added_sample).top_bins, base.origin.bin_shares):
+        raise StructureMismatchError(f'the values of column "{name}" have drifted')
     times, added_times = (read_times(rows, schema.time_column) for rows in (summary.sample, added_sample))
-    contexts = [np.zeros(min(len(times), _CHECKED_SAMPLE_SIZE), np.int32)]
+    contexts = [np.zeros(min(len(times), CHECKED_SAMPLE_SIZE), np.int32)]
     learned = learn_encoding(schema, summary, contexts, base.origin.limits.bin_budget_bytes)
     outside_share = earlier_times.find_outside(added_times).mean() * added.row_count / summary.row_count
     time_doublings = base.time_doublings - float(np.log2(1 - outside_share))
-    encoding = earlier_times.extend_levels(learned, round(time_doublings) - round(base.time_doublings))
-    encoding = replace(encoding, columns=tuple(_extend_column(column, summary) for column in encoding.columns))
+    level_shift = round(time_doublings) - round(base.time_doublings)
+    encoding = replace(earlier_times.extend_levels(learned, level_shift), columns=encoding.columns)
 
     def count_bin_rows(bounds: np.ndarray) -> np.ndarray:
-        counts = np.bincount(np.searchsorted(bounds, times[:_CHECKED_SAMPLE_SIZE], "right"), minlength=len(bounds) + 1)
+        counts = np.bincount(np.searchsorted(bounds, times[:CHECKED_SAMPLE_SIZE], "right"), minlength=len(bounds) + 1)
         return 1 + counts[np.searchsorted(bounds, added_times, "right")]
 
     time_bin_ratios = count_bin_rows(encoding.time_bounds) / count_bin_rows(learned.time_bounds)
-    if np.mean(time_bin_ratios > _MAX_TIME_BIN_RATIO) > _MAX_MISFIT_SHARE:
+    if np.mean(time_bin_ratios > _MAX_TIME_BIN_RATIO) > MAX_MISFIT_SHARE:
         raise StructureMismatchError("the times are concentrated in earlier buckets")
-    shares = _compute_bin_shares(encoding, encode_rows(encoding, added_sample))
-    excesses = (shares - _MAX_BIN_RATIO * base.origin.bin_shares).clip(0).sum(1)
-    if excesses.max() > _MAX_MISFIT_SHARE:
-        raise StructureMismatchError(f'the values of column "{encoding.columns[excesses.argmax()].name}" have drifted')
     return encoding, time_doublings
 
 
 def _extend_family(
     encoding: Encoding, earlier: FamilyPlan | None, keys: FamilyKeys, base: Summary, added_row_count: int
 ) -> FamilyPlan:
-    """Return `earlier` with all `keys`. Its time levels and key moments are still the earlier ones."""
+    """Return `earlier` with all `keys`. Its time levels and key moments are yet to be chosen."""
     if earlier is None or earlier.attributes.keys() != keys.attributes.keys():
         raise StructureMismatchError(f"the dependencies of the columns {list(keys.key_codes)} have changed")
     sizes, tier_count = earlier.sizes, len(earlier.tiers)
@@ -163,11 +166,12 @@ def _extend_family(
     is_misfit = added_counts > np.maximum(_MAX_KEY_RATIO * expected_counts[key_tiers], _MIN_MISFIT_KEY_ROW_COUNT)
     is_exact = (earlier.tiers["first_key"] < earlier.exact_key_count)[key_tiers]
     is_too_large = keys.row_counts[~is_exact].max(initial=0) >= MAX_FLOAT32_COUNT
-    if is_too_large or added_counts @ is_misfit > _MAX_MISFIT_SHARE * added_row_count:
+    if is_too_large or added_counts @ is_misfit > MAX_MISFIT_SHARE * added_row_count:
         raise StructureMismatchError(f"keys of the columns {list(keys.key_codes)} have outgrown their tiers")
     order, tiers = np.lexsort([*reversed(keys.key_codes.values()), key_tiers]), earlier.tiers.copy()
     key_counts = np.bincount(key_tiers, minlength=tier_count)
     tiers["key_count"], tiers["first_key"] = key_counts, key_counts.cumsum() - key_counts
+    tiers["bucket_counts"] = earlier.planned_bucket_counts
     return replace(
         earlier,
         key_codes={name: codes[order] for name, codes in keys.key_codes.items()},
@@ -179,36 +183,13 @@ def _extend_family(
     )
 
 
-def _find_time_levels(encoding: Encoding, max_bucket_counts: np.ndarray) -> np.ndarray:
-    """Return the first of the levels with the most buckets within each limit."""
-    sizes = encoding.time_levels.sizes
-    return np.searchsorted(sizes, sizes[np.searchsorted(sizes, max_bucket_counts.clip(1), "right") - 1])
-
-
-def _fit_time_levels(
-    encoding: Encoding, families: list[FamilyPlan], origin: Origin, finest_levels: np.ndarray, byte_growth: float
-) -> None:
-    """Give the tiers of `families` the finest time levels that the earlier sums have, and that the bytes allow."""
-    origin_tiers = [origin.tiers[tuple(family.key_codes)] for family in families]
-    max_levels = [finest_levels[family.tiers["time_levels"][:, :PROFILE]] for family in families]
-    for factor in _BUCKET_FACTORS:
-        for family, first_tiers, limits in zip(families, origin_tiers, max_levels, strict=True):
-            tiers, bucket_counts = family.tiers, first_tiers["bucket_counts"][:, :PROFILE]
-            levels = _find_time_levels(encoding, np.minimum(factor * bucket_counts, encoding.time_levels.sizes[limits]))
-            tiers["time_levels"][:, :PROFILE] = levels
-            tiers["bucket_counts"][:, :PROFILE] = encoding.time_levels.sizes[levels] * (bucket_counts > 0)
-            assign_offsets(tiers)
-        size_bytes = sum(count_grid_bytes(family.tiers) for family in families)
-        if size_bytes <= byte_growth * sum(map(count_grid_bytes, origin_tiers)):
-            return
-    raise StructureMismatchError("the keys exceed the byte limit")
-
-
 def _update_moments(
     structure: Structure, family: FamilyPlan, earlier: FamilyPlan, sample: TrainingSample
 ) -> FamilyPlan:
     """A key keeps its deviations, which set the rounding of all its reports."""
-    family = create_family_plan(structure.encoding, family, family.tiers, family.exact_key_count, sample)
+    family = create_family_plan(
+        structure.encoding, family, family.tiers, family.planned_bucket_counts, family.exact_key_count, sample
+    )
     positions = family.locate_keys(structure.encoding, earlier)[: earlier.reported_key_count]
     family.key_moments.deviations[positions] = earlier.key_moments.deviations[: len(positions)]
     return family

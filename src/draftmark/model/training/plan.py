@@ -52,6 +52,7 @@ class FamilyKeys:
 @dataclass(frozen=True)
 class FamilyPlan(FamilyKeys):
     tiers: np.ndarray
+    planned_bucket_counts: np.ndarray  # [tier, grid]: once the window has its expected growth.
     key_moments: KeyMoments
     exact_key_count: int  # The first keys, whose totals hosts report without rounding.
     large_key_count: int  # The first keys, which include all whose row counts are inexact as float32.

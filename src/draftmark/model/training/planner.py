@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
@@ -9,8 +10,9 @@ from draftmark.model.format.bins import BIN_LEVEL_COUNT, create_levels
 from draftmark.model.format.model import count_bytes
 from draftmark.model.format.structure import ColumnEncoding, Encoding, Structure
 from draftmark.model.training.binning import compute_ranks, learn_encoding
-from draftmark.model.training.budget import FamilySizes, plan_tiers
+from draftmark.model.training.budget import FamilySizes, count_grid_bytes, plan_tiers
 from draftmark.model.training.categories import UNLISTED_TEXT
+from draftmark.model.training.drift import predict_drift
 from draftmark.model.training.plan import (
     MAX_FLOAT32_COUNT,
     FamilyKeys,
@@ -23,6 +25,7 @@ from draftmark.model.training.predictions import SlotPredictions, estimate_key_m
 from draftmark.model.training.row_encoding import PLACEHOLDER_COLUMN, encode_rows, read_numbers, read_times
 from draftmark.model.training.sizing import KEY_BYTES, WindowLimits
 from draftmark.model.training.summaries import MAX_OTHER_FAMILY_SIZE, Summary
+from draftmark.model.training.time_extension import fit_time_levels
 from draftmark.model.training.trees import count_density_bytes, learn_structure
 from draftmark.schema import TableSchema
 
@@ -35,6 +38,7 @@ _MIN_RETAINED_SAMPLE_SIZE, _MAX_RETAINED_SAMPLE_SIZE = 60_000, 500_000  # The fi
 _MIN_TIER_SHARE, _EXACT_TOTALS_SHARE = 0.2, 0.25
 _MIN_EXACT_TOTALS_LIMIT_BYTES = 32_000_000
 _EXACT_KEY_GROWTH = 128  # Extensions can multiply the rows by about this, before a key lacks required exact totals.
+_GROWN_BYTES_EXPONENT = 0.5  # An extended window's bytes grow with about this power of its rows.
 _FINE_BIN_BYTES, _TIME_BIN_BYTES = 40, 100
 _FAMILY_BYTES = 8000  # Its tiers, variances and entries in the file's index.
 _MAX_OTHER_FAMILY_COUNT = 24
@@ -51,6 +55,8 @@ def create_plan(
     contexts += [summary.sample_columns[name].to_numpy()[:DEPENDENCE_SAMPLE_SIZE] for name in schema.group_columns]
     encoding = _complete_encoding(learn_encoding(schema, summary, contexts, limits.bin_budget_bytes), summary)
     sample, sample_bytes = encode_sample(encoding, summary.sample, limits.retained_sample_bytes)
+    if limits.expected_growth > 1 and predict_drift(encoding, sample):
+        limits = msgspec.structs.replace(limits, expected_growth=1)
     resolved = _find_attributes(summary, schema.group_columns[:2])
     is_filtered = np.array([column.name not in resolved for column in encoding.columns])
     size = min(_STRUCTURE_SAMPLE_SIZE, _MAX_STRUCTURE_PRODUCT_COUNT // len(encoding.columns) ** 2)
@@ -113,20 +119,48 @@ def _plan_families(
     deviation_bytes = 0
     for _ in range(2):  # The first pass tells how many keys store their rounding deviations.
         tier_bytes = max(limits.budget_bytes - used_bytes - deviation_bytes, _MIN_TIER_SHARE * limits.budget_bytes)
-        all_tiers = plan_tiers(structure, sizes, tier_bytes, limits.host_count)
+        all_tiers, planned_counts = _plan_growing_tiers(structure, sizes, tier_bytes, limits)
         deviation_bytes = 2 * encoding.weight_count * sum(map(count_reported_keys, all_tiers))
-    return [create_family_plan(encoding, *item, sample) for item in zip(all_keys, all_tiers, exact_counts, strict=True)]
+    items = zip(all_keys, all_tiers, planned_counts, exact_counts, strict=True)
+    return [create_family_plan(encoding, *item, sample) for item in items]
+
+
+def _plan_growing_tiers(
+    structure: Structure, sizes: list[FamilySizes], max_bytes: float, limits: WindowLimits
+) -> tuple[list[np.ndarray], list[np.ndarray]]:
+    """Return each family's tiers and planned bucket counts.
+
+    Extensions can add time buckets but no bins, so keys get the bins of the grown window, and for now fewer buckets.
+    """
+    growth = limits.expected_growth
+    sizes = [replace(item, mean_row_counts=growth * item.mean_row_counts) for item in sizes]
+    for ratio in np.arange(growth**_GROWN_BYTES_EXPONENT, 1, -0.15):
+        added_bytes = (ratio - 1) * limits.budget_bytes
+        all_tiers = plan_tiers(structure, sizes, max_bytes + added_bytes, growth * limits.host_count)
+        bucket_counts, levels = (
+            [tiers[name].copy() for tiers in all_tiers] for name in ("bucket_counts", "time_levels")
+        )
+        grid_bytes = sum(map(count_grid_bytes, all_tiers)) - added_bytes
+        if fit_time_levels(structure.encoding, all_tiers, levels, grid_bytes, 1 / growth):
+            return all_tiers, bucket_counts
+    all_tiers = plan_tiers(structure, sizes, max_bytes, growth * limits.host_count)
+    return all_tiers, [tiers["bucket_counts"].copy() for tiers in all_tiers]
 
 
 def create_family_plan(
-    encoding: Encoding, keys: FamilyKeys, tiers: np.ndarray, exact_key_count: int, sample: TrainingSample
+    encoding: Encoding,
+    keys: FamilyKeys,
+    tiers: np.ndarray,
+    planned_bucket_counts: np.ndarray,
+    exact_key_count: int,
+    sample: TrainingSample,
 ) -> FamilyPlan:
     key_count = count_reported_keys(tiers)
     row_keys = keys.find_keys(encoding, sample.rows, key_count)
     moments = estimate_key_moments(row_keys, key_count + 1, sample.rows.weights, encoding.weight_count)
     large_key_count = int(np.flatnonzero(keys.row_counts >= MAX_FLOAT32_COUNT).max(initial=-1)) + 1
     key_fields = keys.key_codes, keys.attributes, keys.row_counts, keys.slot_starts, keys.sizes
-    return FamilyPlan(*key_fields, tiers, moments, exact_key_count, large_key_count)
+    return FamilyPlan(*key_fields, tiers, planned_bucket_counts, moments, exact_key_count, large_key_count)
 
 
 def _count_exact_keys(all_keys: list[FamilyKeys], limits: WindowLimits, key_bytes: int) -> list[int]:

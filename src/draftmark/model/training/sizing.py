@@ -10,6 +10,7 @@ MAX_WINDOW_BYTES = 450_000_000  # It bounds the memory of the merger and of each
 _SETTLED_SHARE, _BACKGROUND_SHARE = 0.0385, 0.023  # Of the raw bytes.
 _FULL_SHARE_ROW_COUNT = 100_000_000  # A larger window's bytes grow with the next power of its rows.
 _LARGE_WINDOW_EXPONENT = 0.4
+_EXPECTED_GROWTH = 2  # Not on many hosts, where the bins of small keys cost the most traffic.
 _SMALL_WINDOW_SHARE, _SMALL_WINDOW_BYTES, _MIN_WINDOW_BYTES = 0.25, 4_000_000, 256_000
 
 # A report takes about 4% of the model's bytes, whatever its rows. So a model is limited to a ratio of one host's raw
@@ -58,6 +59,7 @@ class WindowLimits(msgspec.Struct, frozen=True):
     rounding_ratio: float  # The variance of rounding in reports, relative to that of sampling.
     max_exact_total_bytes: float  # In the report of one host.
     partition_count: int  # Of each report. With more than one, a different node adds each partition of all reports.
+    expected_growth: int  # Of the rows, by extensions.
 
 
 def choose_limits(
@@ -86,6 +88,7 @@ def choose_limits(
         _FINE_ROUNDING_RATIO if has_few_hosts else _COARSE_ROUNDING_RATIO,
         float("inf") if has_few_hosts else _EXACT_TOTALS_TRAFFIC_SHARE * host_bytes,
         _count_partitions(budget_bytes, host_count),
+        _EXPECTED_GROWTH if has_few_hosts and not is_settled else 1,
     )
 
 

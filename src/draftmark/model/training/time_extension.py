@@ -1,11 +1,45 @@
 """The time buckets of an extended window. Each is a union of the earlier buckets, wherever those have rows."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
 
 from draftmark.model.format.bins import FineBins, create_levels
+from draftmark.model.format.model import PROFILE
 from draftmark.model.format.structure import Encoding
+from draftmark.model.training.budget import assign_offsets, count_grid_bytes
+
+_BUCKET_FACTORS = 2 ** np.arange(6, -6, -0.125)
+
+
+def find_time_levels(encoding: Encoding, max_bucket_counts: np.ndarray) -> np.ndarray:
+    """Return the first of the levels with the most buckets within each limit."""
+    sizes = encoding.time_levels.sizes
+    return np.searchsorted(sizes, sizes[np.searchsorted(sizes, max_bucket_counts.clip(1), "right") - 1])
+
+
+def fit_time_levels(
+    encoding: Encoding,
+    all_tiers: Sequence[np.ndarray],
+    max_levels: Sequence[np.ndarray],
+    max_bytes: float,
+    min_factor: float,
+) -> bool:
+    """Scale the bucket counts of `all_tiers` in place, by the largest factor for which their grids fit `max_bytes`.
+
+    `max_levels` is [family][tier, grid]. Return False if they do not fit at `min_factor`.
+    """
+    sizes, all_counts = encoding.time_levels.sizes, [tiers["bucket_counts"][:, :PROFILE].copy() for tiers in all_tiers]
+    for factor in _BUCKET_FACTORS[min_factor <= _BUCKET_FACTORS]:
+        for tiers, bucket_counts, limits in zip(all_tiers, all_counts, max_levels, strict=True):
+            levels = find_time_levels(encoding, np.minimum(factor * bucket_counts, sizes[limits[:, :PROFILE]]))
+            tiers["time_levels"][:, :PROFILE] = levels
+            tiers["bucket_counts"][:, :PROFILE] = sizes[levels] * (bucket_counts > 0)
+            assign_offsets(tiers)
+        if sum(map(count_grid_bytes, all_tiers)) <= max_bytes:
+            return True
+    return False
 
 
 def get_level_bounds(encoding: Encoding, level: int) -> np.ndarray:

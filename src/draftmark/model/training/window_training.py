@@ -18,6 +18,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.training.checkpoint import Checkpoint, ContentWriter, WindowState, keep_in_memory
+from draftmark.model.training.drift import predict_drift
 from draftmark.model.training.extension import StructureMismatchError, describe_origin, plan_extension
 from draftmark.model.training.merger import ReportMerger
 from draftmark.model.training.outliers import choose_outlier_limits, find_outliers
@@ -74,6 +75,7 @@ class WindowMerger:
         self._schema, self._limits = schema, limits
         self._summaries = SummaryMerger(schema, limits)
         self._lock = threading.Lock()
+        self.is_drifting = False  # Later rows are not expected to fit the structure.
         self.is_extension = False  # The model also has the rows of the `base` of `request_reports`.
 
     def request_summaries(self) -> bytes:
@@ -109,6 +111,7 @@ class WindowMerger:
         kept_rows = np.flatnonzero(~find_outliers(summary.sample, outlier_limits))
         summary = summary.select_sample(kept_rows).shuffle_sample()
         plan, sample = create_plan(self._schema, summary, self._limits, outlier_limits)
+        self.is_drifting = predict_drift(plan.structure.encoding, sample)
         origin = describe_origin(self._schema, self._limits, summary.row_count, plan, sample)
         self._reports = ReportMerger(self._schema, WindowState(origin, summary, plan), sample)
         return plan
