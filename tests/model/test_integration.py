@@ -7,13 +7,18 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from draftmark.model.cells.filters import compute_range_shares, prepare_filters
+from draftmark.model.cells.constants import DEFAULT_CONSTANTS
+from draftmark.model.cells.filters import compute_range_shares, create_conditions, prepare_filters
 from draftmark.model.cells.groups import GROUP, ScaledMeasure
 from draftmark.model.cells.integration import integrate_splits
-from draftmark.model.cells.parts import add_cells
-from draftmark.model.cells.sampled_rows import add_sampled_rows, select_sampled_rows
-from draftmark.model.cells.time_groups import TimeSegments, select_all_time
+from draftmark.model.cells.packed_mixture import pack_mixture
+from draftmark.model.cells.parts import Part, add_cells
+from draftmark.model.cells.row_masks import clear_rows, mark_rows
+from draftmark.model.cells.time_groups import select_all_time
 from draftmark.model.format.model import CORRELATION_SCALE, COUNT, HISTOGRAM_SCALE, MOMENT_COUNT, SQUARE
+from draftmark.model.query.group_ids import build_id_table
+from draftmark.model.query.sampled_rows import RowDigits, RowSelection, add_selected_rows, list_sampled_rows
+from draftmark.model.simd.structs import PackedStructs
 from tests.model.awkward_tables import convert_hours
 from tests.model.model_helpers import draw_zipf, encode_text, infer_table, train_model
 
@@ -99,10 +104,12 @@ def rake_subsets(subset_shares, marginals):
     return shares[-1]
 
 
-def estimate_counts(model, family, pass_shares):
-    keys = np.arange(len(family.marginals.row_counts))
+def estimate_counts(model, pass_shares):
+    keys = np.arange(len(model.families[1].marginals.row_counts))
     groups = np.zeros((len(keys), 1), GROUP)
-    add_cells(model, family, keys, pass_shares, select_all_time(model), ScaledMeasure(None), keys, groups)
+    packed, conditions = pack_mixture(model), create_conditions(pass_shares)
+    part = Part(1, keys, keys.astype(np.int32), conditions, mark_rows(packed, conditions), select_all_time(packed), 0.0)
+    add_cells(packed, part, ScaledMeasure(), PackedStructs([DEFAULT_CONSTANTS]), groups)
     return groups["sums"][:, 0, COUNT]
 
 
@@ -110,10 +117,11 @@ def estimate_counts(model, family, pass_shares):
 def test_split_values_give_the_moments_of_any_component_weights(names):
     model = build_mixture()
     pass_shares = compute_pass_shares(model, names)
-    prepared = prepare_filters(model, "y", pass_shares, 1.0)
-    measure, *columns = prepared.filters.columns
+    measure = model.structure.encoding.column_indices["y"]
+    pass_shares = dict(sorted(pass_shares.items(), key=lambda item: item[0] != measure))
+    prepared = prepare_filters(pack_mixture(model), measure, create_conditions(pass_shares), 1.0)
     for density, weights in zip(model.densities, model.families[1].component_weights, strict=True):
-        values = integrate_subsets(model, density, {column: pass_shares[column] for column in columns}, measure)
+        values = integrate_subsets(model, density, pass_shares, measure)
         split_values = integrate_splits(density, model.structure.layout, prepared.factors)
         for start, stop in [(0, 0), *zip(weights.starts, weights.starts[1:], strict=False)]:
             splits, excesses = weights.splits[start:stop], weights.excesses[start:stop]
@@ -126,7 +134,7 @@ def test_calibrated_counts_lie_between_those_of_the_raked_trees(names):
     model = build_mixture()
     family, pass_shares = model.families[1], compute_pass_shares(model, names)
     row_counts, measure = family.marginals.row_counts, model.structure.encoding.column_indices["y"]
-    marginals = np.array([estimate_counts(model, family, dict([item])) / row_counts for item in pass_shares.items()])
+    marginals = np.array([estimate_counts(model, dict([item])) / row_counts for item in pass_shares.items()])
     expected = np.empty((len(model.densities), len(row_counts)))
     for tree, (density, weights) in enumerate(zip(model.densities, family.component_weights, strict=True)):
         values = integrate_subsets(model, density, pass_shares, measure)[:, COUNT]
@@ -135,7 +143,7 @@ def test_calibrated_counts_lie_between_those_of_the_raked_trees(names):
             excesses = dict(zip(weights.splits[entries], weights.excesses[entries], strict=True))
             subset_shares = values @ compute_component_weights(density, excesses)
             expected[tree, key] = row_count * rake_subsets(subset_shares, marginals[:, key])
-    counts = estimate_counts(model, family, pass_shares)
+    counts = estimate_counts(model, pass_shares)
     assert counts == pytest.approx(counts.clip(expected.min(0), expected.max(0)), rel=1e-3)
 
 
@@ -144,10 +152,12 @@ def test_sampled_rows_add_their_weighted_moments(names):
     model = build_mixture()
     sample, encoding, pass_shares = model.sample, model.structure.encoding, compute_pass_shares(model, names)
     ranges = sample.times[np.array([[3, 5], [5, 1001], [2007, 2007], [4000, len(sample.times) - 1]])]
-    selected = select_sampled_rows(model, pass_shares, TimeSegments(ranges, np.array([0, 1, 1, 2]), 3), None)
-    groups, bins = np.zeros((4, 3), GROUP), model.fine_bins[encoding.column_indices["y"]]
-    measure = ScaledMeasure("y", encoding.measure_units["y"])
-    add_sampled_rows(model, selected, sample.columns["account"][selected.rows], measure, groups)
+    packed, conditions, indices = pack_mixture(model), create_conditions(pass_shares), encoding.column_indices
+    bounds, accounts = sample.times.searchsorted(ranges), np.arange(4)
+    selection = RowSelection(mark_rows(packed, conditions), conditions, bounds, np.array([0, 1, 1, 2]))
+    groups, bins = np.zeros((4, 3), GROUP), model.fine_bins[indices["y"]]
+    digits = RowDigits(0, np.array([indices["account"]]), np.array([0, 4]), accounts)
+    add_selected_rows(packed, selection, digits, build_id_table([accounts], 4), ScaledMeasure(indices["y"]), groups)
     weights = np.ones(len(sample.times))
     for column, shares in pass_shares.items():
         weights *= shares[sample.columns[encoding.columns[column].name]]
@@ -159,3 +169,22 @@ def test_sampled_rows_add_their_weighted_moments(names):
         group, expected = groups[account, time_group], moments @ (weights * is_member) / sample.rate
         assert group["sampled"][:SQUARE] == pytest.approx(expected, rel=1e-5)
         assert group["certain_counts"][COUNT] == np.count_nonzero(weights * is_member == 1)
+
+
+@pytest.mark.parametrize("run_length", [1, 7, 400])
+@pytest.mark.parametrize("ranges", [[(-np.inf, 0.5)], [(0.25, 0.5), (0.75, np.inf)]])
+def test_masks_list_the_rows_and_weights_of_any_runs_of_bins(run_length, ranges):
+    model, random, pass_shares = build_mixture(), np.random.default_rng(2), {}
+    values = random.choice([-np.inf, 0.0, 0.25, 0.5, 0.75], len(model.sample.times))
+    expected = np.sum([(low <= values) & (values < high) for low, high in ranges], 0, np.float32)
+    for name in ("x", "z"):
+        column = model.structure.encoding.column_indices[name]
+        size = len(model.fine_bins[column].counts)
+        pass_shares[column] = np.float32([0.5, 1, 0, 1, 0.25])[np.arange(size) // run_length % 5]
+        expected *= pass_shares[column][model.sample.columns[name]]
+    packed, conditions = pack_mixture(model), create_conditions(pass_shares)
+    mask, bounds = mark_rows(packed, conditions), np.array([[0, 70], [70, 128], [128, len(values)]])
+    clear_rows(np.frombuffer(values.tobytes()), np.array(ranges), mask)
+    rows, weights, _ = list_sampled_rows(packed, RowSelection(mask, conditions, bounds, np.arange(3)))
+    assert rows.tolist() == expected.nonzero()[0].tolist()
+    assert weights.tolist() == expected[rows].tolist()

@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.column_types import ColumnType
-from draftmark.model.cells.sampled_rows import compile_sample_kernels
+from draftmark.model.cells.row_masks import clear_rows
 from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.query.group_ids import add_digits
@@ -60,6 +60,7 @@ def compile_kernels() -> None:
             model_set.estimate_groups(Aggregation(predicate, group_keys, measures, TopGroups(0, 1)), 0.95)
     _compile_code_types()
     subtract_from_strata(np.zeros((0, 0)), np.zeros((0, 0)))  # Only large deltas need it.
+    clear_rows(np.frombuffer(b""), np.zeros((0, 2)), np.zeros((0, 2), np.uint64))  # For a lagged column.
     # The parallel compilation skips kernels, and so fails at this query, which needs their results.
     model_set.estimate_groups(Aggregation(filters[0], (), (Measure("percentile", "x"),)), 0.95)
 
@@ -68,7 +69,5 @@ def _compile_code_types() -> None:
     """Models store codes in the smallest type that holds them."""
     for dtype in (np.uint8, np.uint16, np.uint32, np.int32):
         codes = np.frombuffer(b"", dtype)
-        if dtype is not np.int32:
-            compile_sample_kernels(codes)
         for indices in (np.zeros(0, np.int64), np.zeros(0, np.uint32)):
             add_digits(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.int32), codes, indices)

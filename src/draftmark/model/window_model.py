@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.base_model import Model, ModelHeader
+from draftmark.model.cells.packed_mixture import PackedMixture, pack_mixture
 from draftmark.model.container import unpack_arrays
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import Model as Mixture
@@ -36,6 +37,10 @@ class WindowModel(Model):
     @cached_property
     def dictionaries(self) -> dict[str, pa.Array]:
         return self.mixture.structure.encoding.dictionaries
+
+    @cached_property
+    def packed_mixture(self) -> PackedMixture:
+        return pack_mixture(self.mixture)
 
     @cached_property
     def key_tables(self) -> list[KeyTable]:

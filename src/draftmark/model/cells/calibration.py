@@ -55,11 +55,13 @@ def calibrate_keys(
     keys: np.ndarray,
     pass_counts: np.ndarray,
     integrals: tuple[Integral, Integral],
-    tree_count: int,
     key_groups: np.ndarray,
     groups: np.ndarray,
 ) -> None:
-    """Add the cells of `keys` to `groups[key_groups[key], time group]`, from the first `tree_count` of `integrals`."""
+    """Add the cells of `keys` to `groups[key_groups[key], time group]`, unless their `pass_counts` are negative."""
+    if not len(keys):
+        return
+    tree_count = 1 + (integrals[0].tree != integrals[1].tree)
     size, weights = len(request.filters.columns), request.filters.weights
     moments = [moment for moment in range(SQUARE) if moment == COUNT or weights[moment]]
     features = [(0, moment, TOTALS) for moment in moments]
@@ -69,12 +71,14 @@ def calibrate_keys(
         max_bucket_count = max(max_bucket_count, tier.bucket_counts[COUNTS])
     key_values, table_patterns = (
         np.empty((2, shape[0] * shape[1])),
-        np.empty((2, len(integrals[0].time_values), *shape)),
+        np.empty((2, len(integrals[0].time_values) + 1, *shape)),
     )
     for tree in range(tree_count):
-        target = table_patterns[tree].ravel()
-        for index, value in enumerate(integrals[tree].time_values.ravel()):
-            target[index] = value
+        _, split_values, time_values, _ = integrals[tree]
+        for row in range(len(time_values) + 1):
+            for index in range(split_values.shape[1]):
+                value = time_values[row, index] if row < len(time_values) else split_values[0, index]
+                table_patterns[tree, row, index // MOMENT_COUNT, index % MOMENT_COUNT] = value
     workspace = _Workspace(
         np.array(features),
         np.empty((SERIES + 1, size, MOMENT_COUNT, max_bucket_count | 7), np.float32),
@@ -117,6 +121,8 @@ def _calibrate_keys(
             _convert_to_patterns(patterns[time_group], patterns[-1], time_group == len(patterns) - 1, min_variance, 0.0)
     _measure_dependence_changes(time_slice.means, work)
     for position, key in enumerate(keys):
+        if pass_counts[position] < 0:
+            continue
         while key >= tiers[tier_index].first_key + tiers[tier_index].key_count:
             tier_index += 1
         tier = tiers[tier_index]
@@ -126,9 +132,8 @@ def _calibrate_keys(
         entry_count = _MIN_ENTRY_COUNT + int(pass_counts[position] / _ROWS_PER_ENTRY) * (size > 2 or not has_sums)
         read_marginals(request, tier, key, work.sums, work.tables, work.overall)
         for tree in range(tree_count):
-            integrate_key(
-                integrals[tree].weights, key, entry_count, integrals[tree].split_values, work.key_values[tree]
-            )
+            weights = request.component_weights[integrals[tree].tree]
+            integrate_key(weights, key, entry_count, integrals[tree].split_values, work.key_values[tree])
             for index in range(size):
                 work.row_variances[index] = compute_mean_and_variance(work.key_patterns[tree, 1 << index >> 1])[1]
             min_ratio = _MIN_VARIANCE_RATIO * work.row_variances[0] / table_variance

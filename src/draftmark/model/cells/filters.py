@@ -1,10 +1,12 @@
 """Translates the conditions on encoded columns into the share of each bin that passes."""
 
+from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.format.bins import FineBins, Levels
+from draftmark.model.cells.packed_mixture import PackedMixture
+from draftmark.model.format.bins import BIN_LEVEL_COUNT, FineBins, Levels
 from draftmark.model.format.model import (
     COUNT,
     DRIFT_BUCKET_COUNTS,
@@ -15,9 +17,8 @@ from draftmark.model.format.model import (
     SUM,
     VALID,
     Marginals,
-    Model,
 )
-from draftmark.model.simd.lanes import TINY, compile_kernel, decode_float16
+from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel, decode_float16
 
 FILTER_BIN = np.dtype(
     [
@@ -38,7 +39,14 @@ PASS_SHARE, FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PROFILE_EDGE, PROFILE_SLOPE, _CU
 
 _MIN_CUT_SHARE = 0.02
 _MIN_CUT_RISK = 0.09  # A fine bin may have only a few distinct values.
-_NO_SHARES = np.empty(0, np.float32)
+
+
+class Conditions(NamedTuple):
+    """The passing share of each fine bin of some columns. A share is 0 or 1 only if that is certain."""
+
+    columns: np.ndarray
+    starts: np.ndarray  # [index in `columns` + 1], into `shares`.
+    shares: np.ndarray  # float32
 
 
 class Filters(NamedTuple):
@@ -67,6 +75,29 @@ class PreparedFilters(NamedTuple):
     cuts: np.ndarray  # [filter, field]
 
 
+def concatenate_columns(arrays: dict[int, np.ndarray], dtype: type) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Return the keys of `arrays`, the start of each and the end of the last, and their concatenation."""
+    starts = np.array([0, *accumulate(map(len, arrays.values()))])
+    return np.array([*arrays], np.int64), starts, np.concatenate([np.empty(0, dtype), *arrays.values()])
+
+
+def create_conditions(pass_shares: dict[int, np.ndarray]) -> Conditions:
+    return Conditions(*concatenate_columns(pass_shares, np.float32))
+
+
+@compile_kernel
+def get_shares(conditions: Conditions, index: int) -> np.ndarray:
+    return conditions.shares[conditions.starts[index] : conditions.starts[index + 1]]
+
+
+@compile_kernel
+def count_passing_rows(model: PackedMixture, column: int, shares: np.ndarray) -> float:
+    counts, row_count = model.columns[column].bins.counts, 0.0
+    for index in range(len(shares)):
+        row_count += counts[index] * shares[index]
+    return row_count
+
+
 def compute_range_shares(bins: FineBins, ranges: np.ndarray) -> np.ndarray:
     """Return the share of each fine bin in the half-open `ranges`. A range from minus infinity includes NULL."""
     step = float(bins.minima.dtype.kind == "i")
@@ -91,65 +122,67 @@ def _compute_range_shares(minima: np.ndarray, maxima: np.ndarray, step: float, r
     return shares
 
 
-def prepare_filters(
-    model: Model, measure: str | None, pass_shares: dict[int, np.ndarray], time_share: float
-) -> PreparedFilters:
-    """`pass_shares` has the share of each fine bin, by column index. A time group has `time_share` of the rows."""
-    encoding, layout, table = model.structure.encoding, model.structure.layout, model.families[0].marginals
-    measure_column = -1 if measure is None else encoding.column_indices[measure]
-    weights = (0, 0, 0) if measure is None else encoding.measure_weights[measure]
-    # The measure's column comes first, so that its filter and its moments are adjacent among the integrated values.
-    first_column = next(iter(pass_shares), 0) if measure is None else measure_column
-    columns = list(dict.fromkeys([first_column, *pass_shares]))
-    filter_columns = [column for column in columns if column in pass_shares]
-    all_levels = [encoding.columns[column].levels for column in filter_columns]
-    bins = np.empty((len(all_levels), max((len(levels.edges) for levels in all_levels), default=0)), FILTER_BIN)
-    drifts = model.bin_drifts[sum(size * time_share < 2 for size in DRIFT_BUCKET_COUNTS[:-1])]
-    functions, cuts = [], np.empty((len(filter_columns), _CUT_FIELD_COUNT))
-    for column in columns:
-        levels, statistics = encoding.columns[column].levels, model.fine_bins[column]
-        moments, shares = (statistics.counts, statistics.sums, statistics.squares), pass_shares.get(column, _NO_SHARES)
-        sums, variance = _sum_bins(levels, moments, shares, table, column, weights, column == measure_column)
-        level, moment_count = layout.levels[column], MOMENT_COUNT if column == first_column else 1
-        start, stop = levels.starts[level : level + 2]
-        functions.append(_average_functions(sums[start : stop - 1], moment_count, len(shares) > 0, layout.scores))
-        if len(shares):
-            index, cut_levels = filter_columns.index(column), (level, table.tiers["bin_levels"][0, PROFILE])
-            _write_filter_bins(levels, sums, column == measure_column, drifts[column], bins[index])
-            _measure_cuts(levels, sums, variance, cut_levels, cuts[index])
-    own_shares = pass_shares.get(measure_column)
-    value_range = _find_value_range(model, measure, True)
-    filters = Filters(
-        weights,
-        np.array([measure_column, *filter_columns]),
-        np.array([encoding.columns[column].dictionary is not None for column in filter_columns], bool),
-        bins,
-        np.array([levels.starts for levels in all_levels], np.int64, ndmin=2),
-        value_range,
-        value_range if own_shares is None else _find_value_range(model, measure, own_shares[1:] > 0),
-        weights[VALID] > 0 and (own_shares is None or bool(own_shares[0])),
-        min(cuts[:, PASS_SHARE].tolist(), default=1.0),
-    )
-    functions.reverse()
-    factors = Factors(np.array(columns[::-1]), np.concatenate(functions), np.array([len(item) for item in functions]))
+@compile_kernel
+def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, time_share: float) -> PreparedFilters:
+    """A time group has `time_share` of the rows. A condition on the column `measure` must be the first.
+
+    That order makes the measure's filter and its moments adjacent among the integrated values.
+    """
+    layout, table, filter_count = model.layout, model.families[0].marginals, len(conditions.columns)
+    weights, no_shares = model.columns[measure].weights if measure >= 0 else (0, 0, 0), conditions.shares[:0]
+    has_own_filter = filter_count > 0 and conditions.columns[0] == measure
+    first_index = 0 if has_own_filter or (filter_count and measure < 0) else -1  # -1 is a factor without a filter.
+    columns, is_category = np.empty(filter_count + 1, np.int64), np.empty(filter_count, np.int64)
+    level_starts, max_bin_count = np.empty((filter_count, BIN_LEVEL_COUNT + 1), np.int64), 0
+    for index, column in enumerate(conditions.columns):
+        columns[index + 1], is_category[index] = column, model.columns[column].is_category
+        max_bin_count = max(max_bin_count, len(model.columns[column].levels.edges))
+        for position, start in enumerate(model.columns[column].levels.starts):
+            level_starts[index, position] = start
+    columns[0], drift_index, min_share = measure, 0, 1.0
+    for size in DRIFT_BUCKET_COUNTS[:-1]:
+        drift_index += size * time_share < 2
+    bins, cuts = np.empty((filter_count, max_bin_count), FILTER_BIN), np.empty((filter_count, _CUT_FIELD_COUNT))
+    stop = 2 * filter_count + (MOMENT_COUNT if first_index else 2 * MOMENT_COUNT - 2)
+    functions, factor_count = np.zeros((stop, layout.scores.shape[1])), filter_count - first_index
+    factors = Factors(np.empty(factor_count, np.int64), functions, np.empty(factor_count, np.int64))
+    for index in range(first_index, filter_count):
+        column, shares = max(columns[index + 1], 0), get_shares(conditions, index) if index >= 0 else no_shares
+        levels, level, is_measure = model.columns[column].levels, np.int64(layout.levels[column]), column == measure
+        sums, variance = _sum_bins(levels, model.columns[column].bins, shares, table, column, weights, is_measure)
+        moment_count, position = MOMENT_COUNT if index == first_index else 1, filter_count - 1 - index
+        start, histogram_sums = stop - moment_count * (1 + (index >= 0)), sums[levels.starts[level] :]
+        _average_functions(histogram_sums[: levels.sizes[level]], moment_count, functions[start:stop])
+        factors.columns[position], factors.function_counts[position], stop = column, stop - start, start
+        if index >= 0:
+            _write_filter_bins(levels, sums, is_measure, model.bin_drifts[drift_index, column], bins[index])
+            _measure_cuts(levels, sums, variance, (level, table.tiers[0].bin_levels[PROFILE]), cuts[index])
+            min_share = min(min_share, cuts[index, PASS_SHARE])
+    own_shares = get_shares(conditions, first_index) if has_own_filter else no_shares
+    ranges = _find_value_range(model, measure, no_shares), _find_value_range(model, measure, own_shares)
+    passes_null = weights[VALID] > 0 and (not has_own_filter or own_shares[0] > 0)
+    filters = Filters(weights, columns, is_category, bins, level_starts, ranges[0], ranges[1], passes_null, min_share)
     return PreparedFilters(filters, factors, cuts)
 
 
-def _find_value_range(model: Model, measure: str | None, is_selected: np.ndarray | bool) -> tuple[float, float]:
-    """Return the range of `measure` in its unit, over the selected fine bins from 1 on; (1, -1) if they are empty."""
-    if measure is None:
+@compile_inline
+def _find_value_range(model: PackedMixture, measure: int, shares: np.ndarray) -> tuple[float, float]:
+    """Return the range of `measure` in the fine bins that have `shares`, or in all without any; (1, -1) if empty."""
+    if measure < 0:
         return 1.0, 1.0
-    encoding = model.structure.encoding
-    bins, unit = model.fine_bins[encoding.column_indices[measure]], encoding.measure_units[measure]
-    if not len(indices := ((bins.counts[1:] > 0) & is_selected).nonzero()[0]):
-        return 1.0, -1.0
-    return float(bins.minima[1 + indices[0]]) / unit, float(bins.maxima[1 + indices[-1]]) / unit
+    bins = model.columns[measure].bins
+    first, last = 1, len(bins.counts) - 1
+    while first <= last and (bins.counts[first] == 0 or (len(shares) > 0 and shares[first] == 0)):
+        first += 1
+    while first <= last and (bins.counts[last] == 0 or (len(shares) > 0 and shares[last] == 0)):
+        last -= 1
+    return (bins.minima[first], bins.maxima[last]) if first <= last else (1.0, -1.0)
 
 
 @compile_kernel
 def _sum_bins(
     levels: Levels,
-    fine_moments: tuple[np.ndarray, np.ndarray, np.ndarray],
+    bins: FineBins,
     shares: np.ndarray,
     table: Marginals,
     column: int,
@@ -160,7 +193,8 @@ def _sum_bins(
 
     Within a bin of the table's profile, the measure's mean is taken as constant unless `column` is the measure.
     """
-    (counts, totals, squares), (edges, starts, _), tier = fine_moments, levels, table.tiers[0]
+    counts, totals, squares = bins.counts, bins.sums, bins.squares
+    edges, starts, tier = levels.edges, levels.starts, table.tiers[0]
     sums, parents, variance = np.zeros((len(edges), 2, MOMENT_COUNT)), starts[:-1].copy(), 0.0
     for top_bin in range(starts[-2], starts[-1] - 1):
         for level in range(len(parents)):
@@ -191,18 +225,16 @@ def _sum_bins(
     return sums, variance
 
 
-@compile_kernel
-def _average_functions(sums: np.ndarray, moment_count: int, has_filter: bool, scores: np.ndarray) -> np.ndarray:
-    """Return [function, histogram bin]: the means of the moments, and then of the moments of the passing rows."""
-    functions = np.zeros((moment_count * (1 + has_filter), scores.shape[1]))
+@compile_inline
+def _average_functions(sums: np.ndarray, moment_count: int, functions: np.ndarray) -> None:
+    """Write [function, histogram bin]: the means of the moments, and then of the moments of the passing rows."""
     for index in range(len(sums)):
         for function in range(len(functions)):
             total = sums[index, function // moment_count, function % moment_count]
             functions[function, index] = total / (sums[index, 0, COUNT] + TINY) if function else 1
-    return functions
 
 
-@compile_kernel
+@compile_inline
 def _write_filter_bins(
     levels: Levels, sums: np.ndarray, is_measure: bool, drifts: np.ndarray, bins: np.ndarray
 ) -> None:
@@ -225,7 +257,7 @@ def _write_filter_bins(
         item.drift = np.sqrt(variance) / (DRIFT_SCALE * count * share * (1 - share)) if variance else 0.0
 
 
-@compile_kernel
+@compile_inline
 def _measure_cuts(
     levels: Levels, sums: np.ndarray, variance: float, cut_levels: tuple[int, int], cuts: np.ndarray
 ) -> None:

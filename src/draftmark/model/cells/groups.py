@@ -34,8 +34,8 @@ GROUP = np.dtype(
 
 
 class ScaledMeasure(NamedTuple):
-    column: str | None  # None counts rows.
-    unit: float = 1.0  # Of the sums in a GROUP. A power of two keeps them exact.
+    column: int = -1  # An index into the model's columns, or -1 to count rows.
+    scale: float = 1.0  # The model's unit of the column, divided by that of the sums in a GROUP.
 
 
 @compile_inline

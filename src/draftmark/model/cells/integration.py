@@ -16,9 +16,9 @@ from draftmark.model.simd.matrices import multiply_rows, multiply_sparse
 class Integral(NamedTuple):
     """A value is the mean of "passes every filter of a subset" times a moment of the measure: [subset, moment]."""
 
-    weights: ComponentWeights
+    tree: int
     split_values: np.ndarray  # [split, value], from `integrate_splits`.
-    time_values: np.ndarray  # [time group + 1, value]: the table's. The last row, over all time, may be the only one.
+    time_values: np.ndarray  # [time group, value]: the table's. Without rows, those of all time apply.
     misfit: float
 
 
@@ -112,10 +112,9 @@ def integrate_time_groups(
         sums = multiply_rows(multiply_sparse(overlaps, excesses), columns)
     else:
         sums = multiply_sparse(overlaps, multiply_rows(excesses, columns))
-    values = np.zeros((group_count + 1, len(columns)))
+    values = np.zeros((group_count, len(columns)))
     for group, value in np.ndindex(values.shape):
-        is_known = group < group_count and sums[group, 0] > 0
-        values[group, value] = sums[group, value] / sums[group, 0] if is_known else split_values[0, value]
+        values[group, value] = sums[group, value] / sums[group, 0] if sums[group, 0] > 0 else split_values[0, value]
     return values
 
 

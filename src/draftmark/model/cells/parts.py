@@ -1,213 +1,173 @@
 """Estimates the cells of one conjunction on the keys of one family: the entry point for one mixture model."""
 
-import math
-from itertools import combinations
+from typing import NamedTuple
 
 import numpy as np
 
 from draftmark.model.cells.calibration import calibrate_keys
-from draftmark.model.cells.constants import DEFAULT_CONSTANTS, ErrorConstants
-from draftmark.model.cells.filters import FINE_BIN_DEVIATION, PROFILE_EDGE, PreparedFilters, prepare_filters
+from draftmark.model.cells.constants import ErrorConstants
+from draftmark.model.cells.filters import FINE_BIN_DEVIATION, PROFILE_EDGE, Conditions, Factors, prepare_filters
 from draftmark.model.cells.groups import GROUP, ScaledMeasure, add_estimate, add_triple, compute_mean_and_variance
 from draftmark.model.cells.integration import Integral, integrate_splits, integrate_time_groups
+from draftmark.model.cells.packed_mixture import PackedMixture
 from draftmark.model.cells.request import Request, SharedErrors
-from draftmark.model.cells.scaling import KeyMixtures, scale_keys
-from draftmark.model.cells.shared_errors import check_mixture, compute_bin_variances, compute_time_variances
+from draftmark.model.cells.scaling import scale_keys
+from draftmark.model.cells.shared_errors import check_mixture, compute_bin_variances, compute_time_variance
 from draftmark.model.cells.table_trends import compute_table_trends
 from draftmark.model.cells.time_groups import ROWS, TimeGroups, select_all_time
-from draftmark.model.format.model import COUNT, MOMENT_COUNT, SUM, VALID, Family, Model
-from draftmark.model.simd.lanes import TINY, compile_kernel
+from draftmark.model.format.model import COUNT, MOMENT_COUNT, SUM, VALID
+from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
+from draftmark.model.simd.structs import borrow_struct, keep_alive
 
 _CALIBRATION_LIMITS = (48, 2500)  # See scale_keys.
 _MAX_TARGETED_KEY_COUNTS = (8, 128)  # If they are most of the family, and if not.
 _PERSISTENCE = 0.7  # See Request. It is divided among the keys of a group, whose errors are independent.
-_MIN_UNSAMPLED_TIME_SHARE = 0.1
 _MIN_CHECKED_EDGE = 0.03  # With one filter, the table's profile answers for all but this share of the passing rows.
 _MEASURE_IMPORTANCE = 0.2  # In the choice of trees, relative to a filter.
-_OUTER_VALUES = np.array([*range(MOMENT_COUNT), *range(-MOMENT_COUNT, 0)])  # The empty and the full subset.
 
 
-def add_cells(
-    model: Model,
-    family: Family,
-    keys: np.ndarray,
-    pass_shares: dict[int, np.ndarray],
-    time_groups: TimeGroups,
-    measure: ScaledMeasure,
-    key_groups: np.ndarray,
-    groups: np.ndarray,
-    constants: ErrorConstants = DEFAULT_CONSTANTS,
-) -> bool:
-    """Add the cells of the ascending `keys` to the GROUP array `groups[key_groups[position of key], time group]`.
-
-    `pass_shares` has the float32 passing share of each fine bin, by column index, for the conditions that the keys do
-    not resolve. A share is 0 or 1 only if that is certain. Return whether the caller must add the sampled rows too.
-    """
-    pass_counts = {column: model.fine_bins[column].counts @ shares for column, shares in pass_shares.items()}
-    if not (len(keys) and all(pass_counts.values()) and time_groups.sums[:, ROWS].any()):
-        return True
-    row_count, key_groups = model.time_grid.row_counts[0], key_groups.astype(np.int32, copy=False)
-    pass_shares = {column: shares for column, shares in pass_shares.items() if pass_counts[column] < row_count}
-    # Without a filter, only the buckets at the ends of a time group are uncertain.
-    is_long = time_groups.is_whole or time_groups.sums[:, ROWS].max() > _MIN_UNSAMPLED_TIME_SHARE * row_count
-    dimension_count = len(family.key_codes) + (len(time_groups.sums) > 1)
-    uses_sample = bool(pass_counts or dimension_count > 1 or time_groups.is_periodic or not is_long)
-    sample_weight = uses_sample / model.sample.rate
-    if time_groups.is_whole and not pass_shares:
-        exact_count = keys.searchsorted(family.exact_totals.shape[1])
-        _add_exact_cells(model, family, keys[:exact_count], measure, sample_weight, key_groups, groups)
-        keys, key_groups = keys[exact_count:], key_groups[exact_count:]
-    if len(keys):
-        part = _Part(model, family, pass_shares, time_groups, measure, constants)
-        part.add_cells(keys, sample_weight, key_groups, groups)
-    return uses_sample
-
-
-def _compute_variance(moments: list[float]) -> float:
-    return compute_mean_and_variance.py_func(moments)[1]
-
-
-def _get_scale(model: Model, measure: ScaledMeasure) -> float:
-    return 1.0 if measure.column is None else model.structure.encoding.measure_units[measure.column] / measure.unit
-
-
-def _add_exact_cells(
-    model: Model,
-    family: Family,
-    keys: np.ndarray,
-    measure: ScaledMeasure,
-    sample_weight: float,
-    key_groups: np.ndarray,
-    groups: np.ndarray,
-) -> None:
-    encoding, weights, variance = model.structure.encoding, (0, 0, 0), 0.0
-    if measure.column is not None:
-        bins = model.fine_bins[encoding.column_indices[measure.column]]
-        weights, count = encoding.measure_weights[measure.column], bins.counts[1:].sum() + TINY
-        variance = abs(bins.squares.sum() / count - (bins.sums.sum() / count) ** 2)
-    scale = _get_scale(model, measure)
-    _add_exact_totals(family.exact_totals, keys, weights, scale, variance, sample_weight, key_groups, groups)
+class Part(NamedTuple):
+    family: int
+    keys: np.ndarray  # Ascending.
+    key_groups: np.ndarray  # int32 [position in `keys`]
+    conditions: Conditions  # Those that the keys do not resolve, in the order that `prepare_filters` needs.
+    mask: np.ndarray  # Of the sampled rows that pass `conditions`.
+    time_groups: TimeGroups
+    sample_weight: float  # As in Request.
 
 
 @compile_kernel
-def _add_exact_totals(
-    totals: np.ndarray,
-    keys: np.ndarray,
-    weights: tuple[int, int, int],
-    scale: float,
-    row_variance: float,
-    sample_weight: float,
-    key_groups: np.ndarray,
-    groups: np.ndarray,
-) -> None:
-    for position, key in enumerate(keys):
+def add_exact_cells(model: PackedMixture, part: Part, measure: ScaledMeasure, groups: np.ndarray) -> None:
+    """As `add_cells`, for keys that have exact totals, without conditions and over all time."""
+    totals, weights, row_variance, scale = model.families[part.family].exact_totals, (0, 0, 0), 0.0, measure.scale
+    if measure.column >= 0:
+        weights, row_variance = model.columns[measure.column].weights, model.columns[measure.column].variance
+    for position, key in enumerate(part.keys):
         sums = totals[weights[COUNT], key], totals[weights[VALID], key], scale * totals[weights[SUM], key]
-        group = groups[key_groups[position], 0]
+        group = groups[part.key_groups[position], 0]
         square = sums[SUM] ** 2 / (sums[VALID] + TINY) + sums[VALID] * row_variance * scale**2
-        add_estimate(group, (*sums, square), sample_weight)
+        add_estimate(group, (*sums, square), part.sample_weight)
         add_triple(group.lows, sums)
         add_triple(group.highs, sums)
 
 
-class _Part:
-    def __init__(
-        self,
-        model: Model,
-        family: Family,
-        pass_shares: dict[int, np.ndarray],
-        time_groups: TimeGroups,
-        measure: ScaledMeasure,
-        constants: ErrorConstants,
-    ) -> None:
-        self._model, self._family, self._pass_shares = model, family, pass_shares
-        self._time_groups, self._measure, self._constants = time_groups, measure, constants
-        time_share = time_groups.sums[:, ROWS].max() / model.time_grid.row_counts[0]
-        self._prepared = prepare_filters(model, measure.column, pass_shares, time_share)
-        self._columns = self._prepared.filters.columns[measure.column is None :].tolist()
-        # With one filter, the marginals determine the answer, and the mixture only its variance.
-        self._trees = _rank_trees(model, self._prepared)[: 2 if len(pass_shares) > 1 else 1]
-        layout, factors = model.structure.layout, self._prepared.factors
-        self._split_values = [integrate_splits(model.densities[tree], layout, factors) for tree in self._trees]
-
-    def add_cells(self, keys: np.ndarray, sample_weight: float, key_groups: np.ndarray, groups: np.ndarray) -> None:
-        family = self._family
-        is_selection = 2 * len(keys) < len(family.marginals.row_counts)
-        is_targeted = groups.shape[1] == 1 and len(keys) <= _MAX_TARGETED_KEY_COUNTS[is_selection]
-        persistence = _PERSISTENCE * np.count_nonzero(np.bincount(key_groups)) / len(keys)
-        request = self._create_request(sample_weight, float(persistence), is_targeted)
-        outer_values = self._split_values[0].take(_OUTER_VALUES, 1)
-        mixtures = KeyMixtures(family.component_weights[self._trees[0]], outer_values)
-        pass_counts = scale_keys(request, keys, mixtures, _CALIBRATION_LIMITS, key_groups, groups)
-        if len(large := (pass_counts >= 0).nonzero()[0]):
-            self._calibrate_keys(request, family, keys[large], pass_counts[large], key_groups[large], groups)
-
-    def _create_request(self, sample_weight: float, persistence: float, is_targeted: bool) -> Request:
-        model, time_groups, constants, filters = self._model, self._time_groups, self._constants, self._prepared.filters
-        table, marginals = model.families[0].marginals, self._family.marginals
-        key_columns = [model.structure.encoding.column_indices[name] for name in self._family.key_codes]
-        values = self._split_values[0][0].tolist()
-        request = Request(
-            marginals,
-            self._family.exact_totals,
+@compile_kernel
+def add_cells(
+    model: PackedMixture, part: Part, measure: ScaledMeasure, constants: ErrorConstants, groups: np.ndarray
+) -> None:
+    """Add the cells of `part` to the GROUP array `groups[part.key_groups[position of key], time group]`."""
+    family, table, time_groups = model.families[part.family], model.families[0], borrow_struct(part.time_groups)
+    time_share = 0.0
+    for time_group in range(len(time_groups.sums)):
+        time_share = max(time_share, time_groups.sums[time_group, ROWS] / model.time_grid.row_counts[0])
+    if not time_share:
+        return
+    prepared = prepare_filters(model, measure.column, part.conditions, time_share)
+    filters, columns, cuts = borrow_struct(prepared.filters), prepared.filters.columns, prepared.cuts
+    first = second = _integrate_best_tree(model, prepared.factors, columns, time_groups, np.int64(-1))
+    # With one filter, the marginals determine the answer, and the mixture only its variance.
+    if len(cuts) > 1 and len(model.misfits) > 1:
+        second = _integrate_best_tree(model, prepared.factors, columns, time_groups, first.tree)
+    values, passing = first.split_values[0], first.split_values[0][-MOMENT_COUNT:]
+    variance, passing_variance = compute_mean_and_variance(values)[1], compute_mean_and_variance(passing)[1]
+    trends = compute_table_trends(table.marginals, family.marginals, model.time_grid, filters, time_groups, variance)
+    all_time, count_variances = select_all_time(model), np.zeros(len(time_groups.sums))
+    request = borrow_struct(  # Its first use is the check of the whole table.
+        Request(
+            table.marginals,
+            table.component_weights,
+            family.exact_totals,
             model.time_grid,
             filters,
-            time_groups,
-            compute_table_trends(table, marginals, model.time_grid, filters, time_groups, _compute_variance(values)),
-            SharedErrors(np.zeros(1), 0.0, 0.0),
+            borrow_struct(all_time),
+            trends,
+            SharedErrors(count_variances, 0.0, 0.0),
             constants,
             model.cluster_sizes,
             model.rounding_ratio,
-            sample_weight,
-            _get_scale(model, self._measure),
-            min(math.hypot(*self._family.dependence[self._columns]), 1.0),
-            persistence,
-            is_targeted,
+            part.sample_weight,
+            measure.scale,
+            min(np.sqrt(_sum_squares(family.dependence, columns)), 1.0),
+            _PERSISTENCE * _count_groups(part.key_groups, np.zeros(len(groups), np.bool_)) / len(part.keys),
+            _is_targeted(len(part.keys), len(family.marginals.row_counts), groups.shape[1]),
         )
-        passing = abs(values[-MOMENT_COUNT]), _compute_variance(values[-MOMENT_COUNT:])
-        bin_variances = compute_bin_variances(model, self._prepared, *passing, _compute_variance(values), constants)
-        count_variance, mean_variance = np.add(bin_variances, self._check_mixture(request))
-        variances = compute_time_variances(model, time_groups, self._columns + key_columns, constants)
-        fine_bin_variance = math.hypot(*self._prepared.cuts[:, FINE_BIN_DEVIATION]) ** 2
-        errors = SharedErrors(variances + count_variance, float(mean_variance), fine_bin_variance)
-        return request._replace(shared_errors=errors)
-
-    def _check_mixture(self, request: Request) -> tuple[float, float]:
-        model, cuts = self._model, self._prepared.cuts
-        if len(cuts) < 2 and (len(set(self._columns)) < 2 or cuts[0, PROFILE_EDGE] < _MIN_CHECKED_EDGE):
-            return 0.0, 0.0
-        table, groups = model.families[0], np.zeros((1, 1), GROUP)
-        request = request._replace(marginals=table.marginals, time_groups=select_all_time(model))
-        self._calibrate_keys(request, table, np.zeros(1, np.int64), np.full(1, 1e6), np.zeros(1, np.int32), groups)
-        return check_mixture(model, self._pass_shares, self._measure, groups[0, 0], self._constants)
-
-    def _calibrate_keys(
-        self,
-        request: Request,
-        family: Family,
-        keys: np.ndarray,
-        pass_counts: np.ndarray,
-        key_groups: np.ndarray,
-        groups: np.ndarray,
-    ) -> None:
-        model, time_groups, integrals = self._model, request.time_groups, []
-        for tree, values in zip(self._trees, self._split_values, strict=True):
-            if len(self._pass_shares) > 1 and not time_groups.is_whole:
-                level = model.structure.component_time_level
-                time_values = integrate_time_groups(model.densities[tree], model.time_grid, level, time_groups, values)
-            else:
-                time_values = values[:1].astype(np.float64)
-            misfit = _compute_misfit(model, self._prepared, tree)
-            integrals.append(Integral(family.component_weights[tree], values, time_values, misfit))
-        calibrate_keys(request, keys, pass_counts, (integrals[0], integrals[-1]), len(integrals), key_groups, groups)
+    )
+    count_variance, mean_variance = compute_bin_variances(
+        model, columns, cuts, abs(passing[COUNT]), passing_variance, variance, constants
+    )
+    if len(cuts) > 1 or (
+        len(cuts) > 0 and 0 <= columns[0] != columns[1] and cuts[0, PROFILE_EDGE] >= _MIN_CHECKED_EDGE
+    ):
+        whole, integrals = np.zeros((1, 1), GROUP), (_omit_time_values(first), _omit_time_values(second))
+        calibrate_keys(request, np.zeros(1, np.int64), np.full(1, 1e6), integrals, np.zeros(1, np.int32), whole)
+        errors = check_mixture(model, part.conditions, part.mask, measure, whole[0, 0], constants)
+        count_variance, mean_variance = count_variance + errors[0], mean_variance + errors[1]
+    lags, fine_bin_variance = time_groups.lag_dependence, 0.0
+    dependence = min(np.sqrt(_sum_squares(lags, columns) + _sum_squares(lags, family.key_columns)), 1.0)
+    for time_group in range(len(count_variances)):
+        time_variance = compute_time_variance(time_groups, time_group, dependence, model.sample_rate, constants)
+        count_variances[time_group] = count_variance + time_variance
+    for index in range(len(cuts)):
+        fine_bin_variance += cuts[index, FINE_BIN_DEVIATION] ** 2
+    request.marginals, request.component_weights = family.marginals, family.component_weights
+    request.time_groups = time_groups
+    request.shared_errors.mean_variance, request.shared_errors.fine_bin_variance = mean_variance, fine_bin_variance
+    pass_counts = scale_keys(request, part.keys, first, _CALIBRATION_LIMITS, part.key_groups, groups)
+    calibrate_keys(request, part.keys[: len(pass_counts)], pass_counts, (first, second), part.key_groups, groups)
+    keep_alive((prepared, trends, all_time, count_variances))
 
 
-def _compute_misfit(model: Model, prepared: PreparedFilters, tree: int) -> float:
-    """Return the squared dependence among the query's columns that the components of `tree` omit."""
-    measure, *columns = prepared.filters.columns.tolist()
-    importances = ({measure: _MEASURE_IMPORTANCE} if measure >= 0 else {}) | dict.fromkeys(columns, 1.0)
-    misfits = model.structure.trees[tree].misfits
-    return 2.0 * sum(importances[a] * importances[b] * misfits.item(a, b) for a, b in combinations(importances, 2))
+@compile_kernel
+def _omit_time_values(integral: Integral) -> Integral:
+    return Integral(integral.tree, integral.split_values, integral.time_values[:0], integral.misfit)
 
 
-def _rank_trees(model: Model, prepared: PreparedFilters) -> list[int]:
-    return sorted(range(len(model.densities)), key=lambda tree: _compute_misfit(model, prepared, tree))
+@compile_inline
+def _is_targeted(key_count: int, family_key_count: int, time_group_count: int) -> bool:
+    return time_group_count == 1 and key_count <= _MAX_TARGETED_KEY_COUNTS[int(2 * key_count < family_key_count)]
+
+
+@compile_inline
+def _sum_squares(values: np.ndarray, indices: np.ndarray) -> float:
+    """Return the sum of the squares of `values[indices]`, without the indices that are out of bounds."""
+    total = 0.0
+    for index in indices:
+        total += values[index] ** 2 if 0 <= index < len(values) else 0.0
+    return total
+
+
+@compile_inline
+def _count_groups(key_groups: np.ndarray, is_seen: np.ndarray) -> int:
+    group_count = 0
+    for group in key_groups:
+        group_count += not is_seen[group]
+        is_seen[group] = True
+    return group_count
+
+
+@compile_inline
+def _compute_misfit(misfits: np.ndarray, columns: np.ndarray) -> float:
+    """Return the squared dependence among the `columns` of Filters that the components of a tree omit."""
+    misfit, has_own_filter = 0.0, len(columns) > 1 and columns[0] == columns[1]
+    for index in range(columns[0] < 0 or has_own_filter, len(columns)):
+        for other in columns[index + 1 :]:
+            misfit += 2 * (1 if index else _MEASURE_IMPORTANCE) * misfits[columns[index], other]
+    return misfit
+
+
+@compile_kernel
+def _integrate_best_tree(
+    model: PackedMixture, factors: Factors, columns: np.ndarray, time_groups: TimeGroups, excluded_tree: int
+) -> Integral:
+    tree, min_misfit = 0, np.inf
+    for other in range(len(model.misfits)):
+        misfit = _compute_misfit(model.misfits[other], columns)
+        if misfit < min_misfit and other != excluded_tree:
+            tree, min_misfit = other, misfit
+    density, level = model.densities[tree], model.component_time_level
+    values = integrate_splits(density, model.layout, factors)
+    if len(columns) > 2 and not time_groups.is_whole:
+        return Integral(
+            tree, values, integrate_time_groups(density, model.time_grid, level, time_groups, values), min_misfit
+        )
+    return Integral(tree, values, np.empty((0, values.shape[1])), min_misfit)

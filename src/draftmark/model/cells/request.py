@@ -9,7 +9,7 @@ from draftmark.model.cells.filters import Filters
 from draftmark.model.cells.table_trends import TableTrends
 from draftmark.model.cells.time_groups import TimeGroups
 from draftmark.model.format.bins import TimeGrid
-from draftmark.model.format.model import Marginals
+from draftmark.model.format.model import ComponentWeights, Marginals
 
 
 class SharedErrors(NamedTuple):
@@ -24,6 +24,7 @@ class Request(NamedTuple):
     """One conjunction of conditions, and one measure, on one family."""
 
     marginals: Marginals
+    component_weights: list[ComponentWeights]  # [tree]
     exact_totals: np.ndarray  # As in Family.
     grid: TimeGrid
     filters: Filters

@@ -7,7 +7,7 @@ import numpy as np
 from draftmark.model.cells.cell import Cell, add_cell
 from draftmark.model.cells.grid_access import find_position
 from draftmark.model.cells.groups import Triple, compute_mean_and_variance, compute_row_squares
-from draftmark.model.cells.integration import integrate_key
+from draftmark.model.cells.integration import Integral, integrate_key
 from draftmark.model.cells.marginals import OVERALL, clear_overall, get_count_limits, sum_profile
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.small_keys import KeyRates, PassRate, add_small_keys, compute_excess_variance
@@ -25,7 +25,7 @@ _MIN_KEY_DEPENDENCE = 0.02
 _RARE_SHARE = 0.03
 
 
-class KeyMixtures(NamedTuple):
+class _KeyMixtures(NamedTuple):
     weights: ComponentWeights
     split_values: np.ndarray  # As in Integral, with only the empty and the full subset of the filters.
 
@@ -44,7 +44,7 @@ class _Workspace(NamedTuple):
 def scale_keys(
     request: Request,
     keys: np.ndarray,
-    mixtures: KeyMixtures,
+    integral: Integral,
     calibration_limits: tuple[int, int],
     key_groups: np.ndarray,
     groups: np.ndarray,
@@ -52,8 +52,15 @@ def scale_keys(
     """Add the cells of `keys` to `groups[key_groups[key], time group]`, except for the keys that are worth calibrating.
 
     Those are the first `calibration_limits[0]` keys, and any with `calibration_limits[1]` passing rows in a cell.
-    Return for them the expected passing rows of a cell, and -1 for the others.
+    Return for them the expected passing rows of a cell, and -1 for the others before the last of them.
     """
+    values = integral.split_values
+    outer_values = np.empty((len(values), 2 * MOMENT_COUNT), np.float32)
+    for split in range(len(values)):
+        for moment in range(MOMENT_COUNT):
+            outer_values[split, moment] = values[split, moment]
+            outer_values[split, MOMENT_COUNT + moment] = values[split, moment - MOMENT_COUNT]
+    mixtures = _KeyMixtures(request.component_weights[integral.tree], outer_values)
     time_slice = allocate_time_slice(request.grid.parents.shape[1], 1)
     arrays = np.empty(2 * MOMENT_COUNT), np.zeros((4, 3)), np.zeros(1, OVERALL)
     work = _Workspace(
@@ -62,11 +69,14 @@ def scale_keys(
     pass_counts = np.full(len(keys), -1.0)
     _follow_table(request, mixtures, work)
     _scale_keys(request, keys, mixtures, calibration_limits, key_groups, groups, work, pass_counts)
-    return pass_counts
+    stop = len(keys)
+    while stop and pass_counts[stop - 1] < 0:
+        stop -= 1
+    return pass_counts[:stop]
 
 
 @compile_inline
-def _follow_table(request: Request, mixtures: KeyMixtures, work: _Workspace) -> None:
+def _follow_table(request: Request, mixtures: _KeyMixtures, work: _Workspace) -> None:
     """Write the last three fields of `work`. Each filter's change in time is taken as independent of the others'."""
     groups, overall_share = request.time_groups, min(abs(mixtures.split_values[0, MOMENT_COUNT]) + 1e-9, 1)
     for group in range(len(groups.sums)):
@@ -90,7 +100,7 @@ def _follow_table(request: Request, mixtures: KeyMixtures, work: _Workspace) -> 
 def _scale_keys(
     request: Request,
     keys: np.ndarray,
-    mixtures: KeyMixtures,
+    mixtures: _KeyMixtures,
     calibration_limits: tuple[int, int],
     key_groups: np.ndarray,
     groups: np.ndarray,
@@ -131,7 +141,7 @@ def _scale_keys(
 
 @compile_inline
 def _compute_key_rates(
-    request: Request, tier: Record, key: int, mixtures: KeyMixtures, has_profile: bool, work: _Workspace
+    request: Request, tier: Record, key: int, mixtures: _KeyMixtures, has_profile: bool, work: _Workspace
 ) -> KeyRates:
     """A `key` of -1 stands for the table."""
     values, overall, row_count = work.values, work.overall[0], request.marginals.row_counts[key] + TINY

@@ -1,18 +1,16 @@
 """The errors that all cells of a request share: those of cut fine bins, of lags, and of the mixture as a whole."""
 
-import math
-
 import numpy as np
 
 from draftmark.model.cells.constants import ErrorConstants
-from draftmark.model.cells.filters import FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PASS_SHARE, PROFILE_SLOPE, PreparedFilters
-from draftmark.model.cells.grid_access import find_position
+from draftmark.model.cells.filters import FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PASS_SHARE, PROFILE_SLOPE, Conditions
 from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, ScaledMeasure
+from draftmark.model.cells.packed_mixture import PackedMixture
 from draftmark.model.cells.residuals import estimate_squared_error
-from draftmark.model.cells.sampled_rows import list_passing_rows, read_sampled_measure, weigh_rows
+from draftmark.model.cells.row_masks import ROW_PADDING, list_rows, read_bin
 from draftmark.model.cells.time_groups import CUT_VARIANCE, LAG_RISK, LAG_VARIANCE, ROWS, TimeGroups
-from draftmark.model.format.model import COUNT, SUM, VALID, Model
-from draftmark.model.simd.lanes import TINY, Record, compile_kernel
+from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
+from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
 
 _VALUES_PER_FINE_BIN = 10  # The means of single values vary so many times more than those of fine bins.
 _MANY_FILTERS_TRUST = 0.55
@@ -20,22 +18,24 @@ _BLOCK_SIZE = 256
 _MAX_CHECKED_ROW_COUNT = 25_000  # Of passing rows.
 
 
-def compute_time_variances(
-    model: Model, time_groups: TimeGroups, columns: list[int], constants: ErrorConstants
-) -> np.ndarray:
-    """Return the relative variance of each time group's rows. `columns` are the others that the query uses."""
-    sums, rate = time_groups.sums, model.sample.rate
-    variances = constants.time_bin**2 * sums[:, CUT_VARIANCE]
+@compile_inline
+def compute_time_variance(
+    time_groups: TimeGroups, group: int, dependence: float, rate: float, constants: ErrorConstants
+) -> float:
+    """Return the relative variance of a time group's rows. `dependence` is that of the lags on the query's columns."""
+    sums = time_groups.sums[group]
+    variance = constants.time_bin**2 * sums[CUT_VARIANCE]
     if len(time_groups.lag_dependence):
-        dependence = min(math.hypot(*time_groups.lag_dependence[columns]), 1)
-        variances += (constants.lag * dependence * sums[:, LAG_RISK]) ** 2
-        variances += constants.noise**2 * (sums[:, LAG_VARIANCE] + 1 / rate) / rate
-    return variances / (sums[:, ROWS] + 1e-9) ** 2
+        variance += (constants.lag * dependence * sums[LAG_RISK]) ** 2
+        variance += constants.noise**2 * (sums[LAG_VARIANCE] + 1 / rate) / rate
+    return variance / (sums[ROWS] + 1e-9) ** 2
 
 
+@compile_inline
 def compute_bin_variances(
-    model: Model,
-    prepared: PreparedFilters,
+    model: PackedMixture,
+    columns: np.ndarray,
+    all_cuts: np.ndarray,
     share: float,
     row_variance: float,
     table_variance: float,
@@ -43,47 +43,62 @@ def compute_bin_variances(
 ) -> tuple[float, float]:
     """Return the relative variances of the count and of the mean that arise within the bins that the filters cut.
 
+    `columns` are those of Filters, and `all_cuts` those of PreparedFilters.
     `share` of the table's rows pass all filters. Their values have `row_variance`, and all values `table_variance`.
     """
-    count_variance, mean_variance, (measure, *columns) = 0.0, 0.0, prepared.filters.columns.tolist()
-    for column, cuts in zip(columns, prepared.cuts.tolist(), strict=True):
-        explained, within_bins = model.fine_dependence[column]
-        dependence = (explained / (within_bins + cuts[PASS_SHARE] ** 2 * (1 - within_bins) + TINY)).tolist()
-        odds = max(cuts[PASS_SHARE] / (share + TINY) - 1, 0)
-        square = odds * min(sum(dependence[other] for other in columns), 1)
+    count_variance, mean_variance, measure = 0.0, 0.0, columns[0]
+    for index, column in enumerate(columns[1:]):
+        cuts, explained, within_bins = (
+            all_cuts[index],
+            model.fine_dependence[column, 0],
+            model.fine_dependence[column, 1],
+        )
+        measure_dependence = filter_dependence = 0.0
+        for position, other in enumerate(columns):
+            dependence = explained[other] / (
+                within_bins[other] + cuts[PASS_SHARE] ** 2 * (1 - within_bins[other]) + TINY
+            )
+            if position:
+                filter_dependence += dependence
+            else:
+                measure_dependence = dependence
+        square = max(cuts[PASS_SHARE] / (share + TINY) - 1, 0) * min(filter_dependence, 1)
         scale = (constants.fine_dependence * cuts[HISTOGRAM_EDGE]) ** 2
         count_variance += (constants.fine_bin * cuts[FINE_BIN_DEVIATION]) ** 2 + scale * square
         # The rows at the bound may be those of an identifier, whose values are unlike the other passing rows'.
-        spread = explained.item(measure) * table_variance / row_variance
-        mean_variance += scale * max(dependence[measure], spread)
+        spread = explained[measure] * table_variance / row_variance
+        mean_variance += scale * max(measure_dependence, spread)
         mean_variance += (constants.fine_bin * cuts[FINE_BIN_DEVIATION]) ** 2 * _VALUES_PER_FINE_BIN * spread
         mean_variance += (column != measure) * (constants.bin_slope * cuts[PROFILE_SLOPE]) ** 2 / row_variance
     return count_variance, mean_variance
 
 
+@compile_kernel
 def check_mixture(
-    model: Model, pass_shares: dict[int, np.ndarray], measure: ScaledMeasure, table: Record, constants: ErrorConstants
+    model: PackedMixture,
+    conditions: Conditions,
+    mask: np.ndarray,
+    measure: ScaledMeasure,
+    table: Record,
+    constants: ErrorConstants,
 ) -> tuple[float, float]:
-    """Compare `table`, the GROUP of all passing rows of any key and time, with the sample.
+    """Compare `table`, the GROUP of all passing rows of any key and time, with the sampled rows in `mask`.
 
     Return the relative variances of the count and of the mean that the differences suggest.
     """
-    size, row_count = len(model.sample.times), model.time_grid.row_counts[0]
-    count, valid_count, total, square = (table["sums"] + TINY).tolist()
-    stride = int(count * model.sample.rate / _MAX_CHECKED_ROW_COUNT) + 1
-    bounds = np.minimum(np.add.outer(np.arange(0, size, stride * _BLOCK_SIZE), (0, _BLOCK_SIZE)), size)
-    rows, blocks = list_passing_rows(model, pass_shares, bounds, np.arange(len(bounds)))
-    variances, mean = table["variances"] + table["biases"] ** 2, total / valid_count
-    rate = ((len(bounds) - 1) * _BLOCK_SIZE + bounds[-1, 1] - bounds[-1, 0]) / row_count
-    (bins, moments), weights = read_sampled_measure(model, measure, 1.0), weigh_rows(model, pass_shares, rows)
-    sums, noises = _sum_blocks(bins.take(rows).astype(np.uint16), weights, blocks, len(bounds), moments, mean)
-    # The rows of a filter that follows time can all fall between two blocks.
-    time_variance = model.families[0].marginals.time_variances[0, list(pass_shares)].max()
+    count, valid_count, row_count = table.sums[COUNT] + TINY, table.sums[VALID] + TINY, model.time_grid.row_counts[0]
+    mean, square = (table.sums[SUM] + TINY) / valid_count, table.sums[SQUARE] + TINY
+    stride, time_variance = int(count * model.sample_rate / _MAX_CHECKED_ROW_COUNT) + 1, 0.0
+    size, sums, noises = _sum_blocks(model, conditions, mask, measure, stride, mean)
+    rate = size / row_count
+    for column in conditions.columns:  # The rows of a filter that follows time can all fall between two blocks.
+        time_variance = max(time_variance, model.families[0].marginals.time_variances[0, column])
     noise = max(noises[COUNT], (sums[COUNT] + rate * count) / 2 * (1 - count / row_count))
     noise += 1 + (stride > 1) * _BLOCK_SIZE**2 * time_variance
     # Training measures the dependence of pairs only, so with more filters a residual is likelier to be real.
-    trust = 1 if len(pass_shares) <= 2 else _MANY_FILTERS_TRUST
-    error = estimate_squared_error(sums[COUNT] / rate - count, trust * (variances[COUNT_AGGREGATE] + noise / rate**2))
+    trust = 1 if len(conditions.columns) <= 2 else _MANY_FILTERS_TRUST
+    variance = table.variances[COUNT_AGGREGATE] + table.biases[COUNT_AGGREGATE] ** 2
+    error = estimate_squared_error(sums[COUNT] / rate - count, trust * (variance + noise / rate**2))
     # The trees were learned from a sample too, and know nothing of a region in which it has few rows.
     min_size = constants.untested / trust**2.5
     untested = (min_size / (min_size + rate * count)) ** 2
@@ -92,29 +107,34 @@ def check_mixture(
         return count_variance, untested
     row_variance = abs(square / valid_count - mean**2) + TINY
     noise = max(noises[SUM] / sums[VALID], row_variance) / sums[VALID]
-    error = estimate_squared_error(sums[SUM] / sums[VALID], variances[AVG_AGGREGATE] / valid_count**2 + noise)
+    variance = table.variances[AVG_AGGREGATE] + table.biases[AVG_AGGREGATE] ** 2
+    error = estimate_squared_error(sums[SUM] / sums[VALID], variance / valid_count**2 + noise)
     return count_variance, untested + constants.mixture_check**2 * error / row_variance
 
 
 @compile_kernel
 def _sum_blocks(
-    bins: np.ndarray, weights: np.ndarray, blocks: np.ndarray, block_count: int, moments: np.ndarray, mean: float
-) -> tuple[np.ndarray, np.ndarray]:
-    """Return the sums of the rows, the values and the values less `mean`, and their variances.
+    model: PackedMixture, conditions: Conditions, mask: np.ndarray, measure: ScaledMeasure, stride: int, mean: float
+) -> tuple[int, np.ndarray, np.ndarray]:
+    """Return the size of every `stride`-th block; the sums of rows, values and values less `mean`; and their variances.
 
-    The rows' `blocks` are in time order, and the variances come from their successive differences.
+    The blocks are in time order, and the variances come from their successive differences.
     """
-    stop, has_values = np.int64(0), len(moments) > 1
-    sums, noises, previous = np.zeros(3), np.zeros(3), np.zeros(3)
-    for block in range(block_count):
-        start, stop = stop, find_position(blocks, stop, min(stop + _BLOCK_SIZE, len(blocks)), block + 1)
-        count, valid_count, total = 0.0, 0.0, 0.0
-        for index in range(np.uint64(start), np.uint64(stop)):
-            fine_bin = np.uint64(bins[index] * has_values)
-            count, valid_count = count + weights[index], valid_count + weights[index] * (fine_bin > 0)
-            total += weights[index] * moments[fine_bin, 0, SUM]
-        for moment, value in enumerate((count, valid_count, total - mean * valid_count)):
+    rows, weights = np.empty(_BLOCK_SIZE + ROW_PADDING, np.uint32), np.empty(_BLOCK_SIZE + ROW_PADDING, np.float32)
+    size, sums, noises, previous = 0, np.zeros(3), np.zeros(3), np.zeros(3)
+    column = model.columns[max(measure.column, 0)]
+    bins, item_size, moments = column.sampled_bins, column.item_size, column.row_moments
+    for first in range(0, len(model.sample_times), stride * _BLOCK_SIZE):
+        stop, count, valid_count, total = min(first + _BLOCK_SIZE, len(model.sample_times)), 0.0, 0.0, 0.0
+        for index in range(list_rows(model, mask, conditions, first, stop, rows, weights)):
+            count += weights[index]
+            if measure.column >= 0:
+                fine_bin = read_bin(bins, item_size, np.int64(rows[index]))
+                valid_count += weights[index] * moments[fine_bin, VALID]
+                total += weights[index] * moments[fine_bin, SUM]
+        for moment, value in enumerate((count, valid_count, total * measure.scale - mean * valid_count)):
             sums[moment] += value
-            noises[moment] += (block > 0) * (value - previous[moment]) ** 2 / 2
+            noises[moment] += (first > 0) * (value - previous[moment]) ** 2 / 2
             previous[moment] = value
-    return sums, noises
+        size += stop - first
+    return size, sums, noises

@@ -1,15 +1,15 @@
 """Translates conditions and a grouping on time into the selected share of each time bucket."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
 from draftmark.model.cells.grid_access import find_position
+from draftmark.model.cells.packed_mixture import PackedMixture
 from draftmark.model.cells.residuals import estimate_squared_error
-from draftmark.model.format.bins import FineBins, TimeGrid
-from draftmark.model.format.model import Model
+from draftmark.model.cells.row_masks import count_rows
+from draftmark.model.format.bins import FineBins
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
 
 # The columns of TimeGroups.sums.
@@ -51,43 +51,20 @@ def cut_segments(ranges: np.ndarray, edges: np.ndarray, bucket_groups: np.ndarra
     return TimeSegments(points[indices[order, None] + (0, 1)], groups[order], group_count)
 
 
-def select_all_time(model: Model) -> TimeGroups:
-    starts, sums = np.zeros((1, 2), np.int64), np.array([[model.time_grid.row_counts[0], 0, 0, 0]])
+@compile_kernel
+def select_all_time(model: PackedMixture) -> TimeGroups:
+    starts, sums = np.zeros((1, 2), np.int64), np.zeros((1, 4))
+    sums[0, ROWS] = model.time_grid.row_counts[0]
     return TimeGroups(starts, np.empty(0, np.uint16), np.empty(0), starts, sums, False, True, np.empty(0))
 
 
-def locate_time_groups(
-    model: Model, segments: TimeSegments, lag_mask: np.ndarray | None, lagged_columns: Sequence[str]
-) -> TimeGroups:
-    """`lag_mask` marks the sampled rows that pass the conditions on `lagged_columns`, which weight each fine bin."""
-    if lag_mask is None and segments.group_count == len(segments.ranges) == 1:
-        low, high = segments.ranges[0]
-        if low <= model.time_bins.minima.min() and model.time_bins.maxima.max() < high:
-            return select_all_time(model)
-    dependence = np.empty(0)
-    lag_shares, starts = np.ones(len(model.time_bins.counts)), model.sample.bin_starts
-    if lag_mask is not None:
-        squares = (model.lag_dependence[name] ** 2 for name in lagged_columns)
-        dependence = np.sqrt(sum(squares, np.zeros(len(model.fine_bins))))
-        passing_counts = _count_marked_rows(lag_mask, starts)
-        fallbacks = lag_mask.take(starts[:-1], mode="clip")
-        lag_shares = ((passing_counts + 1e-3 * fallbacks) / (np.diff(starts) + 1e-3)).clip(1e-7, 1 - 1e-7)
-    bins = model.time_grid, model.time_bins, model.structure.encoding.time_bounds, model.time_roughness
-    arrays = _share_buckets(
-        *bins, model.sample.times, starts, segments.ranges, segments.groups, segments.group_count, lag_shares
-    )
-    return TimeGroups._make((*arrays, len(segments.groups) > 2 * segments.group_count, False, dependence))
-
-
-@compile_kernel
-def _count_marked_rows(mask: np.ndarray, starts: np.ndarray) -> np.ndarray:
-    counts = np.empty(len(starts) - 1)
-    for index in range(len(counts)):
-        count = 0
-        for row in range(np.uint64(starts[index]), np.uint64(starts[index + 1])):
-            count += mask[row]
-        counts[index] = count
-    return counts
+@compile_inline
+def _compute_lag_share(model: PackedMixture, lag_mask: np.ndarray, index: int) -> float:
+    """Return the share of the fine time bin `index` in `lag_mask`. Without a sampled row, the next one decides."""
+    first, stop = model.sample_starts[index], model.sample_starts[index + 1]
+    nearest = min(first, len(model.sample_times) - 1)
+    count = count_rows(lag_mask, first, stop) + 1e-3 * count_rows(lag_mask, nearest, nearest + 1)
+    return min(max(count / (stop - first + 1e-3), 1e-7), 1 - 1e-7)
 
 
 @compile_inline
@@ -131,26 +108,35 @@ def _correct_share(
 
 
 @compile_kernel
-def _share_buckets(
-    grid: TimeGrid,
-    bins: FineBins,
-    bounds: np.ndarray,
-    roughness: float,
-    sample_times: np.ndarray,
-    sample_starts: np.ndarray,
+def locate_time_groups(
+    model: PackedMixture,
     ranges: np.ndarray,
     groups: np.ndarray,
     group_count: int,
-    lag_shares: np.ndarray,
-) -> tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray, np.ndarray]:
-    first_bins, last_bins = np.searchsorted(bounds, ranges[:, 0], "right"), np.searchsorted(bounds, ranges[:, 1])
-    level_count, entry_count = len(grid.parents), 0
-    capacity = level_count * (last_bins - first_bins + 1).sum()
+    lag_mask: np.ndarray,
+    lag_dependence: np.ndarray,
+) -> TimeGroups:
+    """Translate the fields of TimeSegments. With a `lag_dependence`, the rows in `lag_mask` weight each fine bin."""
+    grid, bins, bounds, roughness = model.time_grid, model.time_bins, model.time_bounds, model.time_roughness
+    sample_times, sample_starts = model.sample_times, model.sample_starts
+    first_bins, last_bins = np.empty(len(ranges), np.int64), np.empty(len(ranges), np.int64)
+    level_count, entry_count, capacity, min_bin, max_bin = len(grid.parents), 0, 0, len(bounds), 0
+    for segment in range(len(ranges)):
+        first_bins[segment] = first = find_position(bounds, np.int64(0), len(bounds), ranges[segment, 0] + 1)
+        last_bins[segment] = last = find_position(bounds, np.int64(0), len(bounds), ranges[segment, 1])
+        capacity, min_bin, max_bin = (
+            capacity + level_count * (last - first + 1),
+            min(min_bin, first),
+            max(max_bin, last),
+        )
     starts, spans = np.zeros((level_count, group_count + 1), np.int64), np.zeros((level_count, 2), np.int64)
     buckets, rows, sums = np.empty(capacity, np.uint16), np.empty(capacity), np.zeros((group_count, 4))
     for segment, group in enumerate(groups):
         for index in range(first_bins[segment], last_bins[segment] + 1):
-            count, lag_share = bins.counts[index], lag_shares[index]
+            count, lag_share = (
+                bins.counts[index],
+                _compute_lag_share(model, lag_mask, index) if len(lag_dependence) else 1.0,
+            )
             share = _compute_share(bins.minima[index], bins.maxima[index], ranges[segment, 0], ranges[segment, 1])
             if 0 < share < 1:
                 times = sample_times[sample_starts[index] : sample_starts[index + 1]]
@@ -181,7 +167,10 @@ def _share_buckets(
                     entry_count += 1
             starts[level, group + 1] = entry_count
     for level in range(level_count if entry_count else 0):
-        spans[level] = grid.parents[level, first_bins.min()] + 0, grid.parents[level, last_bins.max()] + 1
+        spans[level, 0], spans[level, 1] = grid.parents[level, min_bin], grid.parents[level, max_bin] + 1
         for entry in range(starts[level, 0], starts[level, -1]):
             rows[entry] = min(rows[entry] / grid.row_counts[grid.starts[level] + buckets[entry]], 1)
-    return starts, buckets[:entry_count], rows[:entry_count], spans, sums
+    is_periodic = len(groups) > 2 * group_count
+    return TimeGroups(
+        starts, buckets[:entry_count], rows[:entry_count], spans, sums, is_periodic, False, lag_dependence
+    )

@@ -1,16 +1,17 @@
 """One conjunction in one window: its keys, and a part for each value of the columns that they do not determine."""
 
+import functools
 from collections.abc import Collection, Iterator, Sequence
 from itertools import product
+from typing import Any
 
 import numpy as np
 
 from draftmark.model.cells.constants import ErrorConstants
-from draftmark.model.cells.filters import compute_range_shares
+from draftmark.model.cells.filters import create_conditions
 from draftmark.model.cells.groups import ScaledMeasure
-from draftmark.model.cells.parts import add_cells
-from draftmark.model.cells.sampled_rows import add_sampled_rows
-from draftmark.model.cells.time_groups import TimeGroups, locate_time_groups, select_all_time
+from draftmark.model.cells.parts import Part, add_cells, add_exact_cells
+from draftmark.model.cells.time_groups import ROWS, TimeGroups, locate_time_groups, select_all_time
 from draftmark.model.columns import LOWEST_NUMBER
 from draftmark.model.query.conjunctions import ALL_TIME, Restriction
 from draftmark.model.query.group_ids import IdTable
@@ -20,11 +21,19 @@ from draftmark.model.query.point_kernel import add_exact_count
 from draftmark.model.query.points import Points
 from draftmark.model.query.regions import RangeSet
 from draftmark.model.query.selection import select_family
-from draftmark.model.query.window_samples import WindowFilters, WindowSample, describe_bins
+from draftmark.model.query.window_filters import WindowFilters
+from draftmark.model.query.window_samples import WindowSample, describe_bins
+from draftmark.model.simd.structs import PackedStructs
 from draftmark.model.window_model import WindowModel
 from draftmark.query_budget import check_budget
 
-_NO_FILTERS = WindowFilters({}, (), None)
+_MIN_UNSAMPLED_TIME_SHARE = 0.1
+_NO_MASK = np.empty((0, 2), np.uint64)
+
+
+@functools.lru_cache(1)
+def _pack_constants(constants: ErrorConstants) -> Any:
+    return PackedStructs([ErrorConstants(*map(float, constants))])
 
 
 def _has_cut_bins(filters: WindowFilters) -> bool:
@@ -35,22 +44,23 @@ class WindowPlan:
     def __init__(self, restriction: Restriction[WindowModel]) -> None:
         self.restriction, self.model = restriction, restriction.model
         self._encoding = self.model.mixture.structure.encoding
-        family, self.keys, self.key_ids, self.part_count = select_family(restriction)
-        self.family, self.key_table = self.model.mixture.families[family], self.model.key_tables[family]
+        self._family_index, self.keys, self.key_ids, self.part_count = select_family(restriction)
+        self.family = self.model.mixture.families[self._family_index]
+        self.key_table = self.model.key_tables[self._family_index]
         names = restriction.codes.keys() | restriction.ranges.keys() | restriction.positions.keys()
         self.filtered_columns = names - self.key_table.attributes.keys()
         self.matches_whole_keys = restriction.covers_time and not self.filtered_columns
 
     @LazyProperty
     def sample(self) -> WindowSample:
-        restriction, filters = self.restriction, self._add_conditions(self._filters, self.key_table.attributes)
+        restriction, filters = self.restriction, self._create_filters(self.key_table.attributes, self._filters)
         return WindowSample(restriction, filters, restriction.conjunction.segments, restriction.positions)
 
     def select_key_sample(self) -> WindowSample:
         """Return all sampled rows of the selected keys."""
         names = self.key_table.attributes
         grouped_columns = self.restriction.positions.keys() & names.keys()
-        return WindowSample(self.restriction, self._add_conditions(_NO_FILTERS, names), ALL_TIME, grouped_columns)
+        return WindowSample(self.restriction, self._create_filters(names), ALL_TIME, grouped_columns)
 
     def list_ids(self) -> np.ndarray:
         """Return [part, key]."""
@@ -59,9 +69,12 @@ class WindowPlan:
         return np.add.outer(self.restriction.list_id_offsets(self.key_table.attributes), self.key_ids)
 
     def add_estimates(self, table: IdTable, operand: Operand, groups: np.ndarray, constants: ErrorConstants) -> None:
-        mixture, ids = self.model.mixture, self.key_ids
-        measure = ScaledMeasure(None if operand.counts_values else operand.column, operand.unit)
-        if measure.column is None and self._add_bin_counts(table, groups):
+        measure, ids = ScaledMeasure(), self.key_ids
+        if (name := operand.column) and not operand.counts_values:
+            measure = ScaledMeasure(
+                self._encoding.column_indices[name], self._encoding.measure_units[name] / operand.unit
+            )
+        elif self._add_bin_counts(table, groups):
             return
         uses_sample = False
         for offset, filters in self._iterate_parts():
@@ -70,7 +83,7 @@ class WindowPlan:
                 keys, indices = keys.take(listed), indices.take(listed)
             uses_sample |= self._add_part(keys, filters, measure, indices, groups, constants)
         if uses_sample:
-            add_sampled_rows(mixture, self.sample.selected, table.find_indices(self.sample.ids), measure, groups)
+            self.sample.add_evidence(table, measure, groups)
 
     def _add_bin_counts(self, table: IdTable, groups: np.ndarray) -> bool:
         """Add exact counts and return True, if each part is a set of whole fine bins of one column."""
@@ -78,10 +91,9 @@ class WindowPlan:
             return False
         row_counts = {}
         for offset, filters in self._iterate_parts():
-            if filters.lagged_columns or _has_cut_bins(filters):
+            if filters.lag_ranges or _has_cut_bins(filters):
                 return False
-            ((column, shares),) = filters.pass_shares.items()
-            row_counts[self.restriction.base_id + offset] = self.model.mixture.fine_bins[column].counts @ shares
+            (row_counts[self.restriction.base_id + offset],) = filters.pass_counts.values()
         indices = table.find_indices(np.array(list(row_counts))) * groups.shape[1] + self.restriction.first_time_group
         for index, row_count in zip(indices.tolist(), row_counts.values(), strict=True):
             add_exact_count(row_count, index, groups.reshape(-1))
@@ -96,18 +108,40 @@ class WindowPlan:
         groups: np.ndarray,
         constants: ErrorConstants,
     ) -> bool:
-        mixture = self.model.mixture
-        if self.restriction.covers_time and filters.lag_mask is None:
-            time_groups = select_all_time(mixture)
-            if groups.shape[1] > 1:
-                indices, groups = indices * groups.shape[1] + self.restriction.first_time_group, groups.reshape(-1, 1)
-        else:
-            time_groups = (
-                self._time_groups if filters.lag_mask is self._filters.lag_mask else self._locate_times(filters)
-            )
-        return add_cells(
-            mixture, self.family, keys, filters.pass_shares, time_groups, measure, indices, groups, constants
+        """Return whether the sampled rows must be added too."""
+        model, pass_counts, row_count = (
+            self.model.packed_mixture,
+            filters.pass_counts,
+            self.model.mixture.time_grid.row_counts.item(0),
         )
+        if not (len(keys) and all(pass_counts.values())):
+            return True
+        time_groups = (
+            self._locate_times(filters)
+            if filters.own_lag_ranges and filters is not self._filters
+            else self._time_groups
+        )
+        if time_groups.is_whole and groups.shape[1] > 1:
+            indices, groups = indices * groups.shape[1] + self.restriction.first_time_group, groups.reshape(-1, 1)
+        # Without a filter, only the buckets at the ends of a time group are uncertain.
+        uses_sample = bool(pass_counts) or len(self.family.key_codes) + (groups.shape[1] > 1) > 1
+        if not (uses_sample or time_groups.is_whole):
+            is_short = time_groups.sums[:, ROWS].max().item() <= _MIN_UNSAMPLED_TIME_SHARE * row_count
+            uses_sample = time_groups.is_periodic or is_short
+        columns = [column for column, pass_count in pass_counts.items() if pass_count < row_count]
+        columns.sort(key=measure.column.__ne__)
+        conditions, mask = filters.conditions, filters.mask if columns else _NO_MASK
+        if columns != list(pass_counts):
+            conditions = create_conditions({column: filters.pass_shares[column] for column in columns})
+        sample_weight = uses_sample / self.model.mixture.sample.rate
+        part = Part(self._family_index, keys, indices, conditions, mask, time_groups, sample_weight)
+        if time_groups.is_whole and not columns:
+            stop = keys.searchsorted(self.family.exact_totals.shape[1])
+            add_exact_cells(model, part._replace(keys=keys[:stop]), measure, groups)
+            part = part._replace(keys=keys[stop:], key_groups=indices[stop:])
+        if len(part.keys):
+            add_cells(model, part, measure, _pack_constants(constants), groups)
+        return uses_sample
 
     def has_sums(self, name: str) -> bool:
         """Return whether the mixture sums the column, and a matching row may have a value in it."""
@@ -139,15 +173,21 @@ class WindowPlan:
     @LazyProperty
     def _filters(self) -> WindowFilters:
         """The conditions that the keys do not resolve."""
-        return self._add_conditions(_NO_FILTERS, self.filtered_columns)
+        return self._create_filters(self.filtered_columns)
 
     @LazyProperty
     def _time_groups(self) -> TimeGroups:
         return self._locate_times(self._filters)
 
     def _locate_times(self, filters: WindowFilters) -> TimeGroups:
-        segments = self.restriction.conjunction.segments
-        return locate_time_groups(self.model.mixture, segments, filters.lag_mask, filters.lagged_columns)
+        model, segments = self.model.packed_mixture, self.restriction.conjunction.segments
+        lag_mask, dependence = _NO_MASK, np.empty(0)
+        if filters.lag_ranges:
+            squares = [self.model.mixture.lag_dependence[name] ** 2 for name in filters.lag_ranges]
+            lag_mask, dependence = filters.lag_mask, np.sqrt(sum(squares), dtype=np.float64)
+        elif self.restriction.covers_time:
+            return select_all_time(model)
+        return locate_time_groups(model, segments.ranges, segments.groups, segments.group_count, lag_mask, dependence)
 
     def _iterate_parts(self) -> Iterator[tuple[int, WindowFilters]]:
         """Yield each part's digits and filters."""
@@ -155,36 +195,16 @@ class WindowPlan:
         names = [name for name in restriction.positions if name in self.filtered_columns]
         for positions in product(*(restriction.positions[name].tolist() for name in names)):
             check_budget()
-            offset, filters = 0, self._filters
+            offset = 0
+            values: dict[str, np.ndarray | RangeSet] = {}
             for name, position in zip(names, positions, strict=True):
                 offset += position * grouping.strides[name]
                 if axis := grouping.axes.get(name):
-                    filters = self._add_ranges(filters, name, axis.get_values(position) & restriction.get_values(name))
+                    values[name] = axis.get_values(position) & restriction.get_values(name)
                 else:
-                    filters = self._add_codes(filters, name, restriction.code_maps[name].find_indices(position))
-            yield offset, filters
+                    values[name] = restriction.code_maps[name].find_indices(np.array([position]))
+            yield offset, WindowFilters(self.model, values, self._filters) if values else self._filters
 
-    def _add_conditions(self, filters: WindowFilters, names: Collection[str]) -> WindowFilters:
-        for name, codes in self.restriction.codes.items():
-            filters = self._add_codes(filters, name, codes) if name in names else filters
-        for name, values in self.restriction.ranges.items():
-            filters = self._add_ranges(filters, name, values) if name in names else filters
-        return filters
-
-    def _add_codes(self, filters: WindowFilters, name: str, codes: np.ndarray) -> WindowFilters:
-        shares = np.zeros(len(self.model.dictionaries[name]), np.float32)
-        shares[codes] = 1
-        return WindowFilters(filters.pass_shares | {self._encoding.column_indices[name]: shares}, *filters[1:])
-
-    def _add_ranges(self, filters: WindowFilters, name: str, values: RangeSet) -> WindowFilters:
-        ranges = np.array(values.ranges, np.float64)
-        if name in self._encoding.column_indices:
-            shares = compute_range_shares(self.model.number_bins[name], ranges)
-            return WindowFilters(filters.pass_shares | {self._encoding.column_indices[name]: shares}, *filters[1:])
-        column = self.model.mixture.sample.columns[name]
-        if len(ranges) == 1:
-            mask = (column >= ranges[0, 0]) & (column < ranges[0, 1])
-        else:
-            mask = ranges.ravel().searchsorted(column, "right") % 2 == 1
-        names = tuple(dict.fromkeys((*filters.lagged_columns, name)))
-        return WindowFilters(filters.pass_shares, names, mask if filters.lag_mask is None else mask & filters.lag_mask)
+    def _create_filters(self, names: Collection[str], parent: WindowFilters | None = None) -> WindowFilters:
+        values = self.restriction.codes | self.restriction.ranges
+        return WindowFilters(self.model, {name: values[name] for name in values if name in names}, parent)

@@ -1,32 +1,36 @@
 """The rows of a window's sample that may match a conjunction, and their groups."""
 
 from collections.abc import Collection, Sequence
-from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from draftmark.model.cells.groups import COUNT_AGGREGATE, SUM_AGGREGATE
-from draftmark.model.cells.sampled_rows import select_sampled_rows
+from draftmark.model.cells.filters import concatenate_columns
+from draftmark.model.cells.groups import COUNT_AGGREGATE, SUM_AGGREGATE, ScaledMeasure
+from draftmark.model.cells.row_masks import PASSING
 from draftmark.model.cells.time_groups import TimeSegments
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.dictionaries import NULL_CODE
 from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.query.conjunctions import Restriction
 from draftmark.model.query.group_ids import IdTable, add_digits
+from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.point_scan import sum_values
 from draftmark.model.query.points import Points, PointValues, spread_fractions, wrap_exact_values
+from draftmark.model.query.sampled_rows import (
+    RowDigits,
+    RowSelection,
+    SampledRows,
+    add_sampled_rows,
+    add_selected_rows,
+    list_sampled_rows,
+)
+from draftmark.model.query.window_filters import WindowFilters
 from draftmark.model.window_model import WindowModel
 
 _CUT_BIN_BIAS = 0.3  # The standard deviation, per row in a cut bin.
 _ALMOST_CERTAIN = np.float32(0.999)
-
-
-class WindowFilters(NamedTuple):
-    pass_shares: dict[int, np.ndarray]  # Of each fine bin, by column index.
-    lagged_columns: tuple[str, ...]
-    lag_mask: np.ndarray | None  # The sampled rows that pass the conditions on `lagged_columns`.
 
 
 @np.errstate(all="ignore")  # Empty bins have no values, and the squares of the largest doubles overflow.
@@ -46,8 +50,6 @@ def describe_bins(model: WindowModel, name: str) -> PointValues:
 
 
 class WindowSample:
-    """`ids` has the digits of `grouped_columns` for each of the `selected` rows."""
-
     def __init__(
         self,
         restriction: Restriction[WindowModel],
@@ -57,17 +59,51 @@ class WindowSample:
     ) -> None:
         self._model, self._sample = restriction.model, restriction.model.mixture.sample
         self._time_group_count, self._code_maps = segments.group_count, restriction.code_maps
-        self.selected = select_sampled_rows(self._model.mixture, filters.pass_shares, segments, filters.lag_mask)
-        self.ids, grouping = np.full(len(self.selected.rows), restriction.base_id), restriction.conjunction.grouping
-        for name in grouped_columns:
+        self._restriction, self._grouped_columns = restriction, grouped_columns
+        bounds = self._sample.times.searchsorted(segments.ranges)
+        edges = bounds.ravel().tolist()
+        mask = filters.mark_rows(min(edges), max(edges))
+        if filters.lag_ranges:
+            mask = mask.copy()
+            mask[:, PASSING] &= filters.lag_mask[:, PASSING]
+        self._selection = RowSelection(mask, filters.conditions, bounds, segments.groups)
+        # Listing the ids of a numeric axis changes the weights of `selected`.
+        self._ids = (
+            None if restriction.conjunction.grouping.axes.keys().isdisjoint(grouped_columns) else self._list_ids()
+        )
+
+    @LazyProperty
+    def selected(self) -> SampledRows:
+        return list_sampled_rows(self._model.packed_mixture, self._selection)
+
+    def _list_ids(self) -> np.ndarray:
+        """Return the digits of the grouped columns for each of the `selected` rows."""
+        restriction = self._restriction
+        ids, grouping = np.full(len(self.selected.rows), restriction.base_id), restriction.conjunction.grouping
+        for name in self._grouped_columns:
             if axis := grouping.axes.get(name):
                 values = self.read_values(name)
-                self.ids += grouping.strides[name] * axis.find_positions(self._spread_values(values))
+                ids += grouping.strides[name] * axis.find_positions(self._spread_values(values))
                 is_cut = axis.edges.searchsorted(values.lows, "right") != axis.edges.searchsorted(values.highs, "right")
                 self.selected.weights[is_cut] *= _ALMOST_CERTAIN
             else:
                 digits, codes = restriction.get_digits(name), restriction.code_maps[name].codes
-                add_digits(self.ids, digits, codes, self._sample.columns[name], self.selected.rows)
+                add_digits(ids, digits, codes, self._sample.columns[name], self.selected.rows)
+        return ids
+
+    def add_evidence(self, table: IdTable, measure: ScaledMeasure, groups: np.ndarray) -> None:
+        """Add the rows to the sample's fields of the GROUP array `groups[index in table, time group]`."""
+        model, restriction = self._model.packed_mixture, self._restriction
+        if self._ids is not None:
+            add_sampled_rows(model, *self.selected[:2], self._find_groups(table), measure, groups)
+            return
+        indices = self._model.mixture.structure.encoding.column_indices
+        digits = {
+            indices[name]: restriction.get_digits(name).take(self._code_maps[name].codes)
+            for name in self._grouped_columns
+        }
+        row_digits = RowDigits(restriction.base_id, *concatenate_columns(digits, np.int64))
+        add_selected_rows(model, self._selection, row_digits, table, measure, groups)
 
     def read_values(self, name: str | None) -> PointValues:
         encoding, rows = self._model.mixture.structure.encoding, self.selected.rows
@@ -113,7 +149,8 @@ class WindowSample:
         return Points(groups, *counts, {name: self.read_values(name) for name in names})
 
     def _find_groups(self, table: IdTable) -> np.ndarray:
-        return table.find_indices(self.ids) * np.int64(self._time_group_count) + self.selected.time_groups
+        ids = self._list_ids() if self._ids is None else self._ids
+        return table.find_indices(ids) * np.int64(self._time_group_count) + self.selected.time_groups
 
     def _spread_values(self, values: PointValues) -> np.ndarray:
         """Return values that are evenly distributed within each bin."""

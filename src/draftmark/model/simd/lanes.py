@@ -15,7 +15,7 @@ LANE_COUNT = 8
 CACHE_LINE_BYTES = 64
 
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "fastmath": {"reassoc", "contract", "nsz"}}
-compile_kernel = create_kernel_decorator(**_OPTIONS)
+compile_kernel = create_kernel_decorator(no_cfunc_wrapper=True, **_OPTIONS)
 # These cannot allocate, and so count no references.
 _INLINE_OPTIONS: Any = _OPTIONS | {"_nrt": False, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
 compile_inline: Any = numba.njit(forceinline=True, **_INLINE_OPTIONS)
@@ -28,6 +28,12 @@ def allocate_aligned(shape: tuple[int, ...], dtype: Any = np.float64) -> np.ndar
     size_bytes = math.prod(shape) * np.dtype(dtype).itemsize
     memory = np.zeros(size_bytes + CACHE_LINE_BYTES, np.uint8)
     return np.ndarray(shape, dtype, memory, -memory.__array_interface__["data"][0] % CACHE_LINE_BYTES)
+
+
+def broadcast_value(builder: Any, value: Any, lane_count: int) -> Any:
+    """Return an LLVM vector with the scalar `value` in each lane."""
+    vector = builder.insert_element(ir.VectorType(value.type, lane_count)(None), value, ir.IntType(32)(0))
+    return builder.shuffle_vector(vector, vector, ir.VectorType(ir.IntType(32), lane_count)(None))
 
 
 @compile_intrinsic
@@ -67,9 +73,7 @@ def add_lanes(typing_context: Any, target: Any, target_index: Any, source: Any, 
             data = context.make_array(signature.args[position])(context, builder, arguments[position]).data
             return builder.bitcast(builder.gep(data, [arguments[position + 1]]), vector_type.as_pointer())
 
-        scales = floats(None)
-        for lane in range(LANE_COUNT):
-            scales = builder.insert_element(scales, arguments[4], ir.IntType(32)(lane))
+        scales = broadcast_value(builder, arguments[4], LANE_COUNT)
         addend = builder.fpext(builder.fmul(builder.load(get_address(2, floats), align=4), scales), sums)
         address = get_address(0, sums)
         builder.store(builder.fadd(builder.load(address, align=4), addend), address, align=4)

@@ -1,0 +1,131 @@
+"""Adds the rows of a model's sample to their groups."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from draftmark.model.cells.filters import Conditions
+from draftmark.model.cells.groups import GROUP, ScaledMeasure
+from draftmark.model.cells.packed_mixture import PackedMixture
+from draftmark.model.cells.row_masks import ROW_PADDING, count_rows, list_rows, read_bin
+from draftmark.model.format.model import SQUARE, SUM, VALID
+from draftmark.model.query.group_ids import IdTable, find_index
+from draftmark.model.simd.lanes import LANE_COUNT, compile_inline, compile_kernel, prefetch
+from draftmark.model.simd.pointers import add_tuple
+
+_BLOCK_SIZE = 2048
+_PREFETCH_DISTANCE = 16
+_FIELD_COUNT = GROUP.itemsize // 8
+_SAMPLED_FIELD = _FIELD_COUNT - LANE_COUNT
+
+
+class RowSelection(NamedTuple):
+    mask: np.ndarray
+    conditions: Conditions  # As in `list_rows`.
+    bounds: np.ndarray  # [time segment, (first row, last row + 1)]
+    time_groups: np.ndarray  # [time segment]
+
+
+class SampledRows(NamedTuple):
+    rows: np.ndarray  # Indices into the sample.
+    weights: np.ndarray  # [row in `rows`]: the probability that it passes, which is below 1 in a cut fine bin.
+    time_groups: np.ndarray
+
+
+class RowDigits(NamedTuple):
+    """A row's id is `base_id` plus `digits[starts[index] + its fine bin]` for each index of `columns`."""
+
+    base_id: int
+    columns: np.ndarray
+    starts: np.ndarray
+    digits: np.ndarray
+
+
+@compile_kernel
+def list_sampled_rows(model: PackedMixture, selection: RowSelection) -> SampledRows:
+    (mask, conditions, bounds, groups), size, count = selection, ROW_PADDING, 0
+    for segment in range(len(bounds)):
+        size += count_rows(mask, bounds[segment, 0], bounds[segment, 1])
+    rows, weights, time_groups = np.empty(size, np.uint32), np.empty(size, np.float32), np.empty(size, np.uint32)
+    for segment in range(len(bounds)):
+        first, stop, start = bounds[segment, 0], bounds[segment, 1], count
+        count += list_rows(model, mask, conditions, first, stop, rows[start:], weights[start:])
+        for position in range(np.uint64(start), np.uint64(count)):
+            time_groups[position] = groups[segment]
+    return SampledRows(rows[:count], weights[:count], time_groups[:count])
+
+
+@compile_kernel
+def add_selected_rows(
+    model: PackedMixture,
+    selection: RowSelection,
+    row_digits: RowDigits,
+    table: IdTable,
+    measure: ScaledMeasure,
+    groups: np.ndarray,
+) -> None:
+    """Add each selected row to `groups[index of its id in table, time group]`, in blocks that stay in the L1 cache."""
+    (mask, conditions, bounds, time_groups), size = selection, _BLOCK_SIZE + ROW_PADDING
+    rows, weights, targets = np.empty(size, np.uint32), np.empty(size, np.float32), np.empty(size, np.int64)
+    for segment, time_group in enumerate(time_groups):
+        for first in range(bounds[segment, 0], bounds[segment, 1], _BLOCK_SIZE):
+            stop = min(first + _BLOCK_SIZE, bounds[segment, 1])
+            row_count = list_rows(model, mask, conditions, first, stop, rows, weights)
+            own_targets = targets[: row_count if len(row_digits.columns) else 1]
+            _find_targets(model, rows, row_digits, table, time_group, groups.shape[1], own_targets)
+            add_sampled_rows(model, rows[:row_count], weights, own_targets, measure, groups)
+
+
+@compile_inline
+def _find_targets(
+    model: PackedMixture,
+    rows: np.ndarray,
+    row_digits: RowDigits,
+    table: IdTable,
+    time_group: int,
+    time_group_count: int,
+    targets: np.ndarray,
+) -> None:
+    for position in range(len(targets)):
+        targets[position] = row_digits.base_id
+    for index, column in enumerate(row_digits.columns):
+        bins, item_size = model.columns[column].sampled_bins, model.columns[column].item_size
+        digits = row_digits.digits[row_digits.starts[index] :]
+        for position in range(len(targets)):
+            targets[position] += digits[read_bin(bins, item_size, np.int64(rows[position]))]
+    ids, slots, is_dense = table.ids, table.slots, table.is_dense
+    for position in range(len(targets)):
+        targets[position] = find_index(ids, slots, is_dense, targets[position]) * time_group_count + time_group
+
+
+@compile_kernel
+def add_sampled_rows(
+    model: PackedMixture,
+    rows: np.ndarray,
+    weights: np.ndarray,
+    targets: np.ndarray,
+    measure: ScaledMeasure,
+    groups: np.ndarray,
+) -> None:
+    """Add `rows` to the flat indices `targets` of `groups`. A single target is that of all rows."""
+    fields, scale, multiplicity = groups[0, 0].sums[:], measure.scale, 1 / model.sample_rate
+    column, has_measure = model.columns[max(measure.column, 0)], measure.column >= 0
+    bins, item_size, moments, is_shared = column.sampled_bins, column.item_size, column.row_moments, len(targets) == 1
+    count = valid_count = total = square = certain_count = certain_valid_count = 0.0
+    for position in range(len(rows)):
+        weight = np.float64(weights[position])
+        count, certain_count = count + weight, certain_count + (weight == 1)
+        if has_measure:
+            fine_bin = read_bin(bins, item_size, np.int64(rows[position]))
+            valid_count += weight * moments[fine_bin, VALID]
+            certain_valid_count += moments[fine_bin, VALID] if weight == 1 else 0.0
+            total, square = total + weight * moments[fine_bin, SUM], square + weight * moments[fine_bin, SQUARE]
+        if is_shared and position + 1 < len(rows):
+            continue
+        prefetch(fields, targets[min(position + _PREFETCH_DISTANCE, len(targets) - 1)] * _FIELD_COUNT + _SAMPLED_FIELD)
+        target, factor = targets[0 if is_shared else position] * _FIELD_COUNT + _SAMPLED_FIELD, multiplicity * scale
+        add_tuple(
+            fields, target, (count * multiplicity, valid_count * multiplicity, total * factor, square * factor * scale)
+        )
+        add_tuple(fields, target + SQUARE + 1, (certain_count, certain_valid_count))
+        count = valid_count = total = square = certain_count = certain_valid_count = 0.0
