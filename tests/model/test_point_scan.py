@@ -79,3 +79,12 @@ def test_filters_distinguish_numbers_with_equal_words():
             aggregation = Aggregation(RangeCondition("margin", (pair,)), (), MEASURES[:1])
             (expected,) = compute_truth(SCHEMA, rows, aggregation)[()]
             assert model_set.estimate_groups(aggregation, 0.95).measures[0].estimate.to_pylist() == [expected]
+
+
+@pytest.mark.parametrize("sample_rate", [0.2, 1.0])
+def test_a_model_counts_each_time_it_occurs_in_a_view(sample_rate):
+    model = sample_model(SCHEMA, generate_rows(1, 100), sample_rate)
+    for copy_count in (1, 2, 3):
+        for keys in GROUP_KEYS[:2]:
+            estimates = ModelSet(SCHEMA, [model] * copy_count).estimate_groups(Aggregation(And(), keys, MEASURES), 0.95)
+            assert sum(estimates.measures[0].estimate.to_pylist()) == 100 * copy_count

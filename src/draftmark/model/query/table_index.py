@@ -60,9 +60,10 @@ def _is_listed(condition: RangeCondition | TextCondition, model: Model) -> bool:
     return condition.operator == "in" and not pc.is_in(operands, model.dictionaries[condition.column]).false_count
 
 
-def _build_runs(code_maps: dict[Model, dict[str, CodeMap]]) -> list[IndexedModel[DeltaRun]]:
+def _build_runs(models: Sequence[Model], code_maps: dict[Model, dict[str, CodeMap]]) -> list[IndexedModel[DeltaRun]]:
+    """Ticks with identical rows share a file, so a model can occur in `models` several times."""
     model_lists: dict[tuple, list[PointModel]] = {}
-    for model in code_maps:
+    for model in models:
         if isinstance(model, PointModel):
             key = model.is_exact, len(model.summaries), model.schema.group_columns, model.truncated_columns
             model_lists.setdefault(key, []).append(model)
@@ -86,7 +87,7 @@ class TableIndex:
                 self._share_dictionary(summary.name, summary.type, code_maps)
         self.windows = [IndexedModel(each, code_maps[each]) for each in models if isinstance(each, WindowModel)]
         self.windows.sort(key=lambda window: -window.model.row_count)
-        self.delta_runs = _build_runs(code_maps)
+        self.delta_runs = _build_runs(models, code_maps)
         self._truncating_models: dict[str, list[Model]] = {}  # By text column.
         for model in models:
             model.code_maps = code_maps[model]
