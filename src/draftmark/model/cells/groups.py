@@ -24,7 +24,7 @@ GROUP = np.dtype(
         ("weighted_variances", "f8", 2),
         ("weighted_biases", "f8", 2),
         ("independent_variances", "f8", AGGREGATE_COUNT),  # The part of `variances` that no sample checks.
-        # A sampled row adds one vector to the last four fields.
+        # A sampled row adds to the next two fields, which must be adjacent.
         ("sampled", "f8", MOMENT_COUNT),  # As `sums`, with the samples' estimates in place of the mixtures'.
         ("certain_counts", "f8", 2),  # The sampled rows that certainly pass, and those of them that have a value.
         ("sample_variance", "f8"),  # Of sampled[COUNT], if the cells' counts are right.

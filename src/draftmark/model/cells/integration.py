@@ -7,10 +7,17 @@ import numpy as np
 from draftmark.model.cells.filters import Factors
 from draftmark.model.cells.time_groups import TimeGroups
 from draftmark.model.format.bins import TimeGrid
-from draftmark.model.format.model import CORRELATION_SCALE, HISTOGRAM_SCALE, ComponentWeights, Density
+from draftmark.model.format.model import CORRELATION_SCALE, HISTOGRAM_SCALE, MOMENT_COUNT, ComponentWeights, Density
 from draftmark.model.format.structure import HistogramLayout
-from draftmark.model.simd.lanes import LANE_COUNT, add_lanes, compile_inline, compile_kernel, decode_float16
-from draftmark.model.simd.matrices import multiply_rows, multiply_sparse
+from draftmark.model.simd.lanes import (
+    LANE_COUNT,
+    add_half_lanes,
+    add_lanes,
+    compile_inline,
+    compile_kernel,
+    decode_float16,
+)
+from draftmark.model.simd.matrices import multiply_sparse
 
 
 class Integral(NamedTuple):
@@ -56,19 +63,23 @@ def integrate_splits(density: Density, layout: HistogramLayout, factors: Factors
 @compile_kernel
 def _merge_components(density: Density, values: np.ndarray) -> np.ndarray:
     """Average siblings up the tree from `values[value, component]`, and return their differences."""
-    means, indices = np.empty(values.shape[::-1], np.float32), (np.cumsum(density.children == 0) - 1).astype(np.uint32)
-    for component in range(len(means)):
-        for value in range(len(values)):
-            means[component, value] = values[value, component]
-    differences = np.empty_like(means)
+    size, component = len(values), np.uint64(0)
+    means, differences = np.empty((values.shape[1], size), np.float32), np.zeros((values.shape[1], size), np.float32)
+    offsets = np.empty(len(density.children), np.int64)  # Of each node's row of `means`.
+    for node, child in enumerate(density.children):
+        offsets[node], component = component * np.uint64(size), component + np.uint64(child == 0)
+    for value in range(size):
+        for row in range(len(means)):
+            means[row, value] = values[value, row]
     for split in range(len(means) - 1, 0, -1):
-        left, right, share = indices[2 * split - 1], indices[2 * split], density.left_shares[split - 1]
-        indices[density.split_nodes[split - 1]] = right
-        for value in range(len(values)):
-            differences[split, value] = means[left, value] - means[right, value]
-        for value in range(len(values)):
-            means[right, value] += share * differences[split, value]
-    differences[0] = means[indices[0]]
+        left, right, share = offsets[2 * split - 1], offsets[2 * split], density.left_shares[split - 1]
+        offsets[density.split_nodes[split - 1]] = right
+        for lane in range(0, size, MOMENT_COUNT):
+            add_half_lanes(differences, split * size + lane, means, left + lane, 1)
+            add_half_lanes(differences, split * size + lane, means, right + lane, -1)
+            add_half_lanes(means, right + lane, differences, split * size + lane, share)
+    for lane in range(0, size, MOMENT_COUNT):
+        add_half_lanes(differences, lane, means, offsets[0] + lane, 1)
     return differences
 
 
@@ -81,8 +92,12 @@ def _integrate_column(
     means = np.zeros((len(functions), len(centers)), np.float32)
     slopes = np.zeros_like(means)
     for function in range(len(functions)):
-        offset = 1.0 * (2 * (functions[function, : len(histograms)] == 1).sum() > len(histograms))
-        means[function] = offset  # The bins at this value need no work.
+        one_count, deviations = 0, density.deviations[column]
+        for index in range(len(histograms)):
+            one_count += functions[function, index] == 1
+        offset = 1.0 * (2 * one_count > len(histograms))  # The bins at this value need no work.
+        for component in range(len(centers)):
+            means[function, component] = offset
         for index in range(len(histograms)):
             value, score = (
                 np.float32(functions[function, index] - offset) / HISTOGRAM_SCALE,
@@ -93,8 +108,20 @@ def _integrate_column(
                 means[function, component] += term
                 slopes[function, component] += np.float32(0) if np.isnan(score) else term * (score - centers[component])
         for component in range(len(centers)):
-            slopes[function, component] /= density.deviations[column, component]
+            slopes[function, component] /= deviations[component]
     return means, slopes
+
+
+@compile_kernel
+def _multiply_lanes(excesses: np.ndarray, split_values: np.ndarray) -> np.ndarray:
+    """Return `excesses @ split_values`, whose row length is a multiple of LANE_COUNT."""
+    size = split_values.shape[1]
+    product = np.zeros((len(excesses), size), np.float32)
+    for split in range(len(split_values)):
+        for row in range(len(excesses)):
+            for lane in range(0, size, LANE_COUNT):
+                add_lanes(product, row * size + lane, split_values, split * size + lane, excesses[row, split])
+    return product
 
 
 @compile_kernel
@@ -102,17 +129,17 @@ def integrate_time_groups(
     density: Density, grid: TimeGrid, level: int, groups: TimeGroups, split_values: np.ndarray
 ) -> np.ndarray:
     """Return Integral.time_values. `level` is that of the density's time buckets."""
-    group_count, (first, stop), columns = len(groups.sums), groups.spans[level], split_values.T.copy()
+    group_count, (first, stop) = len(groups.sums), groups.spans[level]
     overlaps, excesses = np.zeros((group_count, stop - first), np.float32), density.time_excesses[first:stop]
     for group in range(group_count):
         for entry in range(groups.starts[level, group], groups.starts[level, group + 1]):
             bucket = groups.buckets[entry]
             overlaps[group, bucket - first] += groups.shares[entry] * grid.row_counts[grid.starts[level] + bucket]
     if group_count < stop - first:
-        sums = multiply_rows(multiply_sparse(overlaps, excesses), columns)
+        sums = _multiply_lanes(multiply_sparse(overlaps, excesses), split_values)
     else:
-        sums = multiply_sparse(overlaps, multiply_rows(excesses, columns))
-    values = np.zeros((group_count, len(columns)))
+        sums = multiply_sparse(overlaps, _multiply_lanes(excesses, split_values))
+    values = np.zeros((group_count, split_values.shape[1]))
     for group, value in np.ndindex(values.shape):
         values[group, value] = sums[group, value] / sums[group, 0] if sums[group, 0] > 0 else split_values[0, value]
     return values

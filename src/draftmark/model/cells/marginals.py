@@ -13,7 +13,7 @@ from draftmark.model.cells.grid_access import (
 from draftmark.model.cells.groups import add_triple
 from draftmark.model.cells.request import Request
 from draftmark.model.format.model import COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, SUM, TOTALS
-from draftmark.model.simd.lanes import TINY, Record, compile_inline
+from draftmark.model.simd.lanes import TINY, Record, compile_inline, prefetch
 
 # The grid COUNTS has these in place of a filter's other moments: the rows of the coarse bins that pass entirely, the
 # rows of those that it cuts, and the sum of n * s * (1 - s) over the bins that it cuts at the share s.
@@ -66,7 +66,11 @@ def read_marginals(
             for moment in range(tables.shape[2]):
                 tables[grid, index, moment][first:stop] = 0
         first_slot, position = marginals.slot_starts[level, filters.columns[index]], np.int64(0)
-        for slot in range(first_slot, marginals.slot_starts[level, filters.columns[index] + 1]):
+        stop_slot = marginals.slot_starts[level, filters.columns[index] + 1]
+        for slot in range(first_slot, stop_slot * has_buckets):
+            if bins[slot - first_slot].passing_means[COUNT]:
+                _prefetch_slot(request, tier, key, slot, moment_count)
+        for slot in range(first_slot, stop_slot):
             # The profile, which has finer bins but no time buckets, divides a cut coarse bin.
             failing_count, high = item.max_failing_count, np.int64(bins[slot - first_slot + 1].edge)
             position = sum_profile(request, tier, key, index, position, high, moment_count, sums, item)
@@ -76,6 +80,15 @@ def read_marginals(
             if has_buckets and sums[0, COUNT]:
                 is_cut = item.max_failing_count > failing_count
                 _add_slot(request, tier, key, index, slot, is_cut, moment_count, sums, tables)
+
+
+@compile_inline
+def _prefetch_slot(request: Request, tier: Record, key: int, slot: int, moment_count: int) -> None:
+    """The key's buckets of each slot and weight are in different cache lines."""
+    for moment in range(-1, moment_count):
+        grid = np.int64(COUNTS if moment < 0 else SERIES)
+        offset = locate_values(tier, grid, key, request.filters.weights[max(moment, 0)], slot)
+        prefetch(request.marginals.slot_sums, offset + _find_span(request, tier, grid)[0])
 
 
 @compile_inline

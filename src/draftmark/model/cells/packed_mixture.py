@@ -15,9 +15,9 @@ class PackedColumn(NamedTuple):
     levels: Levels
     bins: FineBins  # Of float64. A measure's are in its unit.
     is_category: int
-    weights: tuple[int, int, int]  # As in Encoding.measure_weights. It and the next two describe only a measure.
+    weights: tuple[int, int, int]  # As in Encoding.measure_weights. It and the next describe only a measure.
     variance: float
-    row_moments: np.ndarray  # float32 [fine bin, moment]: the means.
+    row_moments: np.ndarray  # float32 [fine bin, moment]: the means. Without a measure, only those of NULL.
     sampled_bins: np.ndarray  # The bytes of the sampled rows' fine bins.
     item_size: int  # Of one of those.
 
@@ -89,7 +89,7 @@ def pack_mixture(model: Model) -> Any:
 
 def _pack_column(model: Model, index: int) -> PackedColumn:
     encoding, bins = model.structure.encoding, FineBins(*(np.asarray(each, float) for each in model.fine_bins[index]))
-    column, variance, row_moments = encoding.columns[index], 0.0, np.empty((0, MOMENT_COUNT))
+    column, variance, row_moments = encoding.columns[index], 0.0, np.eye(1, MOMENT_COUNT)
     if unit := encoding.measure_units.get(column.name):
         with np.errstate(over="ignore"):  # An empty bin's limits are the extremes of their type.
             bins = bins._replace(minima=bins.minima / unit, maxima=bins.maxima / unit)

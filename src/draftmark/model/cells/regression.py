@@ -66,13 +66,20 @@ def sum_supersets(table: np.ndarray, sign: int) -> None:
 @compile_inline
 def rake_patterns(table: np.ndarray, means: np.ndarray, scales: np.ndarray) -> None:
     """Write the marginals of the patterns to `means[MIXTURE]`. Then scale them to the exact counts, as subsets."""
-    scales[:], means[MIXTURE] = 1 / sum(table[:, COUNT]), 0
+    total = 0.0
     for pattern in range(len(table)):
-        for index in range(means.shape[1]):
-            for moment in range(MOMENT_COUNT):
-                means[MIXTURE, index, moment] += (
-                    (2 * pattern + 1 >> index & 1) * scales[pattern] * table[pattern, moment]
-                )
+        total += table[pattern, COUNT]
+    for index in range(means.shape[1]):
+        count = valid_count = value_sum = square = 0.0
+        for pattern in range(len(table)):
+            if 2 * pattern + 1 >> index & 1:
+                count, valid_count = count + table[pattern, COUNT], valid_count + table[pattern, VALID]
+                value_sum, square = value_sum + table[pattern, SUM], square + table[pattern, SQUARE]
+        marginal, inverse = means[MIXTURE, index], 1 / total
+        marginal[COUNT], marginal[VALID] = count * inverse, valid_count * inverse
+        marginal[SUM], marginal[SQUARE] = value_sum * inverse, square * inverse
+    for pattern in range(len(table)):
+        scales[pattern] = 1 / total
     for _ in range(_RAKING_ITERATION_COUNT if len(table) > 2 else 1):
         for bit in range(means.shape[1] - 1):
             share, passing, failing = min(max(means[COUNTS, bit + 1, COUNT], 1e-7), 1 - 1e-7), TINY, TINY

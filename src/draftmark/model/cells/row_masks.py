@@ -9,7 +9,7 @@ from draftmark.model.cells.filters import Conditions, get_shares
 from draftmark.model.cells.grid_access import find_position
 from draftmark.model.cells.packed_mixture import PackedColumn, PackedMixture
 from draftmark.model.simd.bits import WORD_BITS, count_bits, count_trailing_zeros, match_range
-from draftmark.model.simd.lanes import compile_inline, compile_kernel
+from draftmark.model.simd.lanes import CACHE_LINE_BYTES, compile_inline, compile_kernel, prefetch
 from draftmark.model.simd.pointers import load_element
 
 # The planes: the rows that may pass every condition, and those in a fine bin that a condition cuts.
@@ -18,6 +18,7 @@ PASSING, CUT = range(2)
 ROW_PADDING = 4  # The items that `list_rows` may write past the last row.
 
 _MAX_RUN_COUNT = 24  # With more runs of passing bins, a lookup per row is faster than a comparison per run.
+_PREFETCH_WORD_COUNT = 24
 _ALL_BITS, _ONE = np.uint64(2**64 - 1), np.uint64(1)
 
 
@@ -83,6 +84,8 @@ def _apply_condition(column: PackedColumn, shares: np.ndarray, mask: np.ndarray)
     vector_count = len(bins) // (item_size * WORD_BITS) * (run_count <= _MAX_RUN_COUNT)
     for word in range(len(mask)):
         candidates, passing, cut = mask[word, PASSING], np.uint64(0), np.uint64(0)
+        for line in range(item_size if candidates else 0):
+            prefetch(bins, ((word + _PREFETCH_WORD_COUNT) * item_size + line) * CACHE_LINE_BYTES)
         for run in range(run_count if candidates and word < vector_count else 0):
             low, high = runs[run, 0], runs[run, 1]
             if item_size == 2:

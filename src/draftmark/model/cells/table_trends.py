@@ -103,11 +103,12 @@ def _compare_parts(
     rates: np.ndarray,
 ) -> None:
     """Write the `rates` of `series` for every cut entry, from its `sums` at the time level `source`."""
+    shares = groups.shares
     for level in range(len(elasticities)):
         for group in range(len(groups.sums)):
             start, stop = groups.starts[source, group], groups.starts[source, group + 1]
-            for entry in range(groups.starts[level, group], groups.starts[level, group + 1]):
-                if groups.shares[entry] >= WHOLE_SHARE:
+            for entry in range(np.uint64(groups.starts[level, group]), np.uint64(groups.starts[level, group + 1])):
+                if shares[entry] >= WHOLE_SHARE:
                     continue
                 rates[entry, series, 0] = rates[entry, series, 1] = 0.5
                 if level >= source:

@@ -10,6 +10,7 @@ from draftmark.model.cells.packed_mixture import PackedMixture
 from draftmark.model.cells.residuals import estimate_squared_error
 from draftmark.model.cells.row_masks import count_rows
 from draftmark.model.format.bins import FineBins
+from draftmark.model.format.model import COUNTS, SERIES, TOTALS
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
 
 # The columns of TimeGroups.sums.
@@ -56,6 +57,17 @@ def select_all_time(model: PackedMixture) -> TimeGroups:
     starts, sums = np.zeros((1, 2), np.int64), np.zeros((1, 4))
     sums[0, ROWS] = model.time_grid.row_counts[0]
     return TimeGroups(starts, np.empty(0, np.uint16), np.empty(0), starts, sums, False, True, np.empty(0))
+
+
+@compile_inline
+def _find_used_levels(model: PackedMixture, family: int) -> int:
+    """Return a bit for each time level of the family's grids, of the table's trends and of the components."""
+    table_levels, tiers = model.families[0].marginals.tiers[0].time_levels, model.families[family].marginals.tiers
+    levels = 1 | 1 << model.component_time_level | 1 << table_levels[TOTALS] | 1 << table_levels[COUNTS]
+    for index in range(len(tiers)):
+        for grid in range(SERIES + 1):
+            levels |= 1 << max(tiers[index].time_levels[grid], 0)
+    return levels
 
 
 @compile_inline
@@ -110,13 +122,17 @@ def _correct_share(
 @compile_kernel
 def locate_time_groups(
     model: PackedMixture,
+    family: int,
     ranges: np.ndarray,
     groups: np.ndarray,
     group_count: int,
     lag_mask: np.ndarray,
     lag_dependence: np.ndarray,
 ) -> TimeGroups:
-    """Translate the fields of TimeSegments. With a `lag_dependence`, the rows in `lag_mask` weight each fine bin."""
+    """Translate the fields of TimeSegments. With a `lag_dependence`, the rows in `lag_mask` weight each fine bin.
+
+    Only the levels that the cells of `family` read get entries.
+    """
     grid, bins, bounds, roughness = model.time_grid, model.time_bins, model.time_bounds, model.time_roughness
     sample_times, sample_starts = model.sample_times, model.sample_starts
     first_bins, last_bins = np.empty(len(ranges), np.int64), np.empty(len(ranges), np.int64)
@@ -155,21 +171,31 @@ def locate_time_groups(
         starts[-1, group + 1] = entry_count
     for group in range(group_count):
         starts[-1, group + 1] = max(starts[-1, group + 1], starts[-1, group])
+    source, used_levels = level_count - 1, _find_used_levels(model, family)
     for level in range(level_count - 2, -1, -1):
-        starts[level, 0] = entry_count
+        if not used_levels >> level & 1:
+            continue
+        starts[level, 0], parents, source_bins = (
+            entry_count,
+            grid.parents[level],
+            grid.first_bins[grid.starts[source] :],
+        )
         for group in range(group_count):
-            for entry in range(starts[level + 1, group], starts[level + 1, group + 1]):
-                bucket = grid.parents[level, grid.first_bins[grid.starts[level + 1] + buckets[entry]]]
-                if entry_count > starts[level, group] and buckets[entry_count - 1] == bucket:
-                    rows[entry_count - 1] += rows[entry]
-                else:
-                    buckets[entry_count], rows[entry_count] = bucket, rows[entry]
-                    entry_count += 1
+            previous_bucket, total = -1, 0.0
+            for entry in range(np.uint64(starts[source, group]), np.uint64(starts[source, group + 1])):
+                bucket = parents[np.uint64(source_bins[buckets[entry]])]
+                entry_count += bucket != previous_bucket
+                total, previous_bucket = total * (bucket == previous_bucket) + rows[entry], bucket
+                buckets[np.uint64(entry_count - 1)], rows[np.uint64(entry_count - 1)] = bucket, total
             starts[level, group + 1] = entry_count
+        source = level
+    for group in range(0 if used_levels >> level_count - 1 else group_count):
+        starts[-1, group + 1] = 0
     for level in range(level_count if entry_count else 0):
         spans[level, 0], spans[level, 1] = grid.parents[level, min_bin], grid.parents[level, max_bin] + 1
-        for entry in range(starts[level, 0], starts[level, -1]):
-            rows[entry] = min(rows[entry] / grid.row_counts[grid.starts[level] + buckets[entry]], 1)
+        row_counts = grid.row_counts[grid.starts[level] :]
+        for entry in range(np.uint64(starts[level, 0]), np.uint64(starts[level, -1])):
+            rows[entry] = 1 if rows[entry] >= row_counts[buckets[entry]] else rows[entry] / row_counts[buckets[entry]]
     is_periodic = len(groups) > 2 * group_count
     return TimeGroups(
         starts, buckets[:entry_count], rows[:entry_count], spans, sums, is_periodic, False, lag_dependence

@@ -8,15 +8,14 @@ from draftmark.model.cells.filters import Conditions
 from draftmark.model.cells.groups import GROUP, ScaledMeasure
 from draftmark.model.cells.packed_mixture import PackedMixture
 from draftmark.model.cells.row_masks import ROW_PADDING, count_rows, list_rows, read_bin
-from draftmark.model.format.model import SQUARE, SUM, VALID
+from draftmark.model.format.model import COUNT, MOMENT_COUNT, SQUARE, SUM, VALID
 from draftmark.model.query.group_ids import IdTable, find_index
-from draftmark.model.simd.lanes import LANE_COUNT, compile_inline, compile_kernel, prefetch
-from draftmark.model.simd.pointers import add_tuple
+from draftmark.model.simd.lanes import compile_inline, compile_kernel, prefetch
+from draftmark.model.simd.pointers import add_scaled_row, add_tuple
 
 _BLOCK_SIZE = 2048
 _PREFETCH_DISTANCE = 16
 _FIELD_COUNT = GROUP.itemsize // 8
-_SAMPLED_FIELD = _FIELD_COUNT - LANE_COUNT
 
 
 class RowSelection(NamedTuple):
@@ -108,24 +107,25 @@ def add_sampled_rows(
     groups: np.ndarray,
 ) -> None:
     """Add `rows` to the flat indices `targets` of `groups`. A single target is that of all rows."""
-    fields, scale, multiplicity = groups[0, 0].sums[:], measure.scale, 1 / model.sample_rate
     column, has_measure = model.columns[max(measure.column, 0)], measure.column >= 0
-    bins, item_size, moments, is_shared = column.sampled_bins, column.item_size, column.row_moments, len(targets) == 1
-    count = valid_count = total = square = certain_count = certain_valid_count = 0.0
-    for position in range(len(rows)):
-        weight = np.float64(weights[position])
-        count, certain_count = count + weight, certain_count + (weight == 1)
-        if has_measure:
-            fine_bin = read_bin(bins, item_size, np.int64(rows[position]))
+    bins, item_size, moments = column.sampled_bins, column.item_size, column.row_moments
+    fields, multiplicity = groups[0, 0].sampled[:], 1 / model.sample_rate
+    scales = multiplicity, multiplicity, multiplicity * measure.scale, multiplicity * measure.scale**2
+    if len(targets) > 1:
+        for position in range(len(rows)):
+            prefetch(fields, targets[np.uint64(min(position + _PREFETCH_DISTANCE, len(rows) - 1))] * _FIELD_COUNT)
+            fine_bin = read_bin(bins, item_size, np.int64(rows[position])) if has_measure else np.uint64(0)
+            target, weight = targets[position] * _FIELD_COUNT, weights[position]
+            add_scaled_row(fields, target, moments, fine_bin, weight, scales)
+            add_scaled_row(fields, target + MOMENT_COUNT, moments, 2 * np.int64(fine_bin), weight == 1, (1.0, 1.0))
+    elif len(rows):
+        count = valid_count = total = square = certain_count = certain_valid_count = 0.0
+        for position in range(len(rows)):
+            count, certain_count = count + weights[position], certain_count + (weights[position] == 1)
+        for position in range(len(rows) * has_measure):
+            fine_bin, weight = read_bin(bins, item_size, np.int64(rows[position])), weights[position]
             valid_count += weight * moments[fine_bin, VALID]
             certain_valid_count += moments[fine_bin, VALID] if weight == 1 else 0.0
             total, square = total + weight * moments[fine_bin, SUM], square + weight * moments[fine_bin, SQUARE]
-        if is_shared and position + 1 < len(rows):
-            continue
-        prefetch(fields, targets[min(position + _PREFETCH_DISTANCE, len(targets) - 1)] * _FIELD_COUNT + _SAMPLED_FIELD)
-        target, factor = targets[0 if is_shared else position] * _FIELD_COUNT + _SAMPLED_FIELD, multiplicity * scale
-        add_tuple(
-            fields, target, (count * multiplicity, valid_count * multiplicity, total * factor, square * factor * scale)
-        )
-        add_tuple(fields, target + SQUARE + 1, (certain_count, certain_valid_count))
-        count = valid_count = total = square = certain_count = certain_valid_count = 0.0
+        sums = count * scales[COUNT], valid_count * scales[VALID], total * scales[SUM], square * scales[SQUARE]
+        add_tuple(fields, targets[0] * _FIELD_COUNT, (*sums, certain_count, certain_valid_count))

@@ -187,7 +187,9 @@ class WindowPlan:
             lag_mask, dependence = filters.lag_mask, np.sqrt(sum(squares), dtype=np.float64)
         elif self.restriction.covers_time:
             return select_all_time(model)
-        return locate_time_groups(model, segments.ranges, segments.groups, segments.group_count, lag_mask, dependence)
+        return locate_time_groups(
+            model, self._family_index, segments.ranges, segments.groups, segments.group_count, lag_mask, dependence
+        )
 
     def _iterate_parts(self) -> Iterator[tuple[int, WindowFilters]]:
         """Yield each part's digits and filters."""
