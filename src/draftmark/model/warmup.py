@@ -62,7 +62,7 @@ def compile_kernels() -> None:
     subtract_from_strata(np.zeros((0, 0)), np.zeros((0, 0)))  # Only large deltas need it.
     clear_rows(np.frombuffer(b""), np.zeros((0, 2)), np.zeros((0, 2), np.uint64))  # For a lagged column.
     # The parallel compilation skips kernels, and so fails at this query, which needs their results.
-    model_set.estimate_groups(Aggregation(filters[0], (), (Measure("percentile", "x"),)), 0.95)
+    model_set.estimate_groups(Aggregation(filters[0], (), (Measure("percentile", "x"), Measure("max", "x"))), 0.95)
 
 
 def _compile_code_types() -> None:

@@ -7,6 +7,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from draftmark.model.query.lazy import LazyProperty
+from draftmark.model.query.point_ranks import select_ranks, thin_points
 from draftmark.model.query.points import Points, PointValues
 from draftmark.sorting import sort_by_key
 
@@ -30,29 +32,30 @@ class Distribution:
     def sum_by_group(self, addends: np.ndarray) -> np.ndarray:
         return np.bincount(self.points.groups, addends, len(self.minima)).astype(np.float64)
 
+    @LazyProperty
+    def row_counts(self) -> np.ndarray:
+        return self.sum_by_group(self.points.row_counts)
+
+    @LazyProperty
+    def group_order(self) -> tuple[np.ndarray, np.ndarray]:
+        return sort_by_key(self.points.groups.astype(np.int32), len(self.minima))
+
 
 def _find_ranks(distribution: Distribution, values: np.ndarray, ranks: np.ndarray) -> np.ndarray:
     """Return each group's value at a fractional rank from 0 on, or the group's limit beyond its points."""
-    points, row_counts = distribution.points, distribution.sum_by_group(distribution.points.row_counts)
-    order = values.argsort()
-    group_order, starts = sort_by_key(points.groups.take(order).astype(np.int32), len(ranks))
-    order = order.take(group_order)
-    ends, values = np.append(0, points.row_counts.take(order).cumsum()), np.append(values.take(order), 0)
-
-    def read_rank(whole_ranks: np.ndarray) -> np.ndarray:
-        indices = ends[1:].searchsorted(ends.take(starts[:-1]) + whole_ranks + 0.5)
-        found = values.take(np.maximum(np.minimum(indices, starts[1:] - 1), starts[:-1]))
-        found = np.where(whole_ranks >= row_counts, distribution.maxima, found)
-        return np.where(whole_ranks < 0, distribution.minima, found)
-
-    below, above, fractions = read_rank(np.floor(ranks)), read_rank(np.ceil(ranks)), ranks % 1
+    whole_ranks, fractions = np.array([np.floor(ranks), np.ceil(ranks)]), ranks % 1
+    order, starts = distribution.group_order
+    values, weights = (np.asarray(each.take(order), np.float64) for each in (values, distribution.points.row_counts))
+    found = select_ranks(starts, values, weights, ranks)
+    found = np.where(whole_ranks >= distribution.row_counts, distribution.maxima, found)
+    below, above = np.where(whole_ranks < 0, distribution.minima, found)
     return np.where(below == above, below, below * (1 - fractions) + above * fractions)
 
 
 def bound_percentiles(distribution: Distribution, fraction: float) -> np.ndarray:
     """Bound the rank of percentile_cont(fraction), and read the values at those bounds (Woodruff's interval)."""
     points, multiplicities = distribution.points, distribution.multiplicities
-    row_counts = distribution.sum_by_group(points.row_counts)
+    row_counts = distribution.row_counts
     variances = distribution.sum_by_group(points.variances) + 2 * multiplicities**2
     ranks = fraction * np.maximum(row_counts - 1, 0)
 
@@ -79,11 +82,14 @@ def bound_maxima(distribution: Distribution) -> np.ndarray:
     # In the ranks of the whole column, the unsampled rows reach one spacing of the points past the largest one.
     reference, counts = distribution.reference
     shares = (counts.cumsum() - counts / 2) / counts.sum()
-    row_counts = distribution.sum_by_group(points.row_counts)
-    rank_sums = distribution.sum_by_group(points.row_counts * np.interp(values.means, reference, shares))
+    row_counts = distribution.row_counts
+    indices, weights = thin_points(points.groups, len(largest))
+    weights *= points.row_counts.take(indices)
+    groups, point_ranks = points.groups.take(indices), np.interp(values.means.take(indices), reference, shares)
+    rank_sums, weight_sums = (np.bincount(groups, each, len(largest)) for each in (weights * point_ranks, weights))
     top_ranks, multiplicities = np.interp(largest, reference, shares), np.maximum(distribution.multiplicities, 1)
     divisors = np.maximum(row_counts, 1)
-    spacings = 2 * (top_ranks - rank_sums / divisors) * multiplicities / divisors
+    spacings = 2 * (top_ranks - rank_sums / np.maximum(weight_sums, 1)) * multiplicities / divisors
     is_extrapolated = (multiplicities > 1) & (1 - top_ranks < _MAX_EXTRAPOLATED_SPACING_COUNT * spacings)
     ranks = np.where(row_counts > 0, 1 - spacings / multiplicities, 1 - 1 / (1 + multiplicities / 2))
     extrapolated = np.maximum(np.interp(ranks, shares, reference), largest)
@@ -117,7 +123,7 @@ def bound_deviations(distribution: Distribution) -> np.ndarray:
     """The sample standard deviation. The upper bound allows for unsampled rows from the whole column's tails."""
     points, values, scale = distribution.points, distribution.values, distribution.noise_scale
     spans, multiplicities = distribution.maxima - distribution.minima, distribution.multiplicities
-    row_counts = distribution.sum_by_group(points.row_counts)
+    row_counts = distribution.row_counts
     divisors = np.maximum(row_counts - 1, 1)
     means = distribution.sum_by_group(points.row_counts * values.means) / np.maximum(row_counts, 1e-9)
     squares = (values.means - means.take(points.groups)) ** 2
@@ -136,7 +142,7 @@ def bound_deviations(distribution: Distribution) -> np.ndarray:
 def bound_means(distribution: Distribution) -> np.ndarray:
     """The values must be exact."""
     points, values, scale = distribution.points, distribution.values.means, distribution.noise_scale
-    minima, maxima, row_counts = distribution.minima, distribution.maxima, distribution.sum_by_group(points.row_counts)
+    minima, maxima, row_counts = distribution.minima, distribution.maxima, distribution.row_counts
     divisors = np.maximum(row_counts, 1e-9)
     means = np.where(
         row_counts > 0, distribution.sum_by_group(points.row_counts * values) / divisors, minima / 2 + maxima / 2

@@ -22,7 +22,8 @@ from draftmark.sql.aggregation import Measure
 from draftmark.storage_types import StorageType
 
 _NOISE_MARGIN = 1.1  # Variances are themselves estimates, and the promise is a floor on coverage, not an average.
-_UNIFORM_REFERENCE_SIZE = 4096
+_REFERENCE_SIZE = 4096
+_TAIL_SHARE = 0.005
 
 
 def compute_noise_scale(settings: Settings) -> float:
@@ -31,10 +32,12 @@ def compute_noise_scale(settings: Settings) -> float:
 
 def index_listed_groups(evaluation: Evaluation, points: Points, is_kept: np.ndarray) -> Points:
     """Return the points of `is_kept` that have a listed group, with the group's index among those."""
-    indices = np.full((len(evaluation.table.ids) + 1) * evaluation.grouping.time_group_count, -1)
-    indices[evaluation.listed] = np.arange(len(evaluation.listed))
-    points = points._replace(groups=indices.take(points.groups))
-    is_kept = is_kept & (points.groups >= 0)
+    listed = evaluation.listed
+    if len(listed) and listed[-1] >= len(listed):
+        indices = np.full((len(evaluation.table.ids) + 1) * evaluation.grouping.time_group_count, len(listed))
+        indices[listed] = np.arange(len(listed))
+        points = points._replace(groups=indices.take(points.groups))
+    is_kept = is_kept & (points.groups < len(listed))
     return points if is_kept.all() else points.take(is_kept.nonzero()[0])
 
 
@@ -52,6 +55,18 @@ def _limit_values(evaluation: Evaluation, plan: FilterPlan, name: str) -> np.nda
     return limits.take(positions, 1).clip(*value_range)
 
 
+def _summarize_points(values: np.ndarray, counts: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return the ascending values and their row counts. Of many points, only both tails are kept whole."""
+    if (step := len(values) // _REFERENCE_SIZE) > 1:
+        low, high = np.quantile(values[::step], [_TAIL_SHARE, 1 - _TAIL_SHARE], method="nearest")
+        weights = ((values < low) | (values > high)).astype(np.int64)
+        weights[::step] = np.where(weights[::step], 1, step)
+        indices = (weights > 0).nonzero()[0]
+        values, counts = values.take(indices), counts.take(indices) * weights.take(indices)
+    order = values.argsort()
+    return values.take(order), counts.take(order)
+
+
 def _choose_reference(
     evaluation: Evaluation, plan: FilterPlan, name: str, points: Points
 ) -> tuple[np.ndarray, np.ndarray]:
@@ -61,9 +76,8 @@ def _choose_reference(
         values, counts = describe_bins(plan.windows[0].model, name).means, bins.counts
         return values[values != NULL_VALUE], counts[values != NULL_VALUE]
     if len(values) and evaluation.index.summaries[name].type is not StorageType.TIMESTAMP:
-        order = values.argsort()
-        return values.take(order), counts.take(order)
-    (minimum, maximum), fractions = plan.find_value_range(name), np.linspace(0, 1, _UNIFORM_REFERENCE_SIZE)
+        return _summarize_points(values, counts)
+    (minimum, maximum), fractions = plan.find_value_range(name), np.linspace(0, 1, _REFERENCE_SIZE)
     return minimum * (1 - fractions) + maximum * fractions, np.ones(len(fractions))
 
 

@@ -17,7 +17,7 @@ from draftmark.model.query.point_vectors import (
     view_array,
 )
 from draftmark.model.query.point_words import decode_magnitude, decode_weights, encode_number
-from draftmark.model.query.search import count_below, count_not_above
+from draftmark.model.query.search import count_below
 from draftmark.model.simd.lanes import prefetch
 from draftmark.model.simd.pointers import add_tuple
 from draftmark.model.weights import NEGATIVE, NOT_NULL, POSITIVE, evaluate_weight
@@ -134,17 +134,31 @@ def _gather_words(row: np.ndarray, count: int, block: _Block) -> None:
 
 
 @compile_helper
+def _search_values(values: np.ndarray, edges: np.ndarray, count: int, block: _Block) -> None:
+    """Set `block.words` to the number of `edges` that are at most each match's value. All searches advance together."""
+    positions, own_values, probes, length = block.words, block.multiplicities, block.weights, len(edges) + 1
+    gather_items(values, block.points, count, own_values)
+    for index in range(count):
+        positions[index] = 0
+    while length > 1:
+        half = length >> 1
+        gather_items(edges[half - 1 :], positions, count, probes)
+        for index in range(count):
+            positions[index] += half if probes[index] <= own_values[index] else 0
+        length -= half
+
+
+@compile_helper
 def _add_step_digits(source: _Source, scan: Scan, step: np.ndarray, count: int, block: _Block) -> None:
-    kind, digits, points, ids = step[0], scan.digits[step[4] :], block.points, block.ids[:count]
-    if kind == LOOK_UP_CODE:
+    if step[0] == LOOK_UP_CODE:
         _gather_words(source.words[step[1]], count, block)
-        gather_items(digits, block.words, count, block.offsets)
-        for index in range(len(ids)):
-            ids[index] = add_digit(ids[index], block.offsets[index])
-    elif kind == SEARCH_VALUE:
-        values, bounds = source.values[step[1]], scan.bounds[step[2] : step[3]]
-        for index in range(len(ids)):
-            ids[index] = add_digit(ids[index], digits[count_not_above(bounds, values[points[index]])])
+    elif step[0] == SEARCH_VALUE:
+        _search_values(source.values[step[1]], scan.bounds[step[2] : step[3]], count, block)
+    else:
+        return
+    gather_items(scan.digits[step[4] :], block.words, count, block.offsets)
+    for index in range(count):
+        block.ids[index] = add_digit(block.ids[index], block.offsets[index])
 
 
 @compile_hot_kernel
