@@ -53,3 +53,28 @@ about 35.
 
 So for a client that already spreads its requests, neither a gain nor a cost shows. This tail is probably refinement, which
 may take 200 ms while a process is under 40% busy. Lowering that would cost certified answers, so it stays.
+
+## Counting a query that evaluates models
+
+With mixture models, nearly half of the estimation ran in threads. Such a query had a load of 1, so the next one stayed in its
+process and contended for the GIL, while the average of thread CPU kept that process's load high after it had become idle. A query
+now counts 3 while it evaluates models, its thread's time is left out of the average, and a forwarded query counts 0.25.
+
+Six nodes, four gateways, the basic mix at 100 queries/s beside 500,000 rows/s, 20 s. Three alternating rounds at a host load
+of 6 to 31; other work disturbed the first two runs.
+
+| Variant | p99, ms | CPU per query, ms |
+|---|---|---|
+| Evaluation not counted | 412, 108, 116 | 23.7, 20.0, 21.2 |
+| Counted (kept) | 348, 101, 121 | 23.3, 18.8, 25.3 |
+| Counted, on the loop up to 12 ms instead of 25 | 156, 105, 98 | 23.7, 24.6, 23.2 |
+| Counted, on the loop up to 50 ms | 114, 93, 112 | 20.8, 20.2, 22.8 |
+
+**No gain shows by itself** with four processes. With 16, `experiments/throughput.py --seed 53` at cca27ba had a p99 of 375, 276
+and 424 ms and 24 to 26 ms of CPU a query, beside 252, 130 and 117 ms and 11 to 12 ms for 0.2.0. That is below the earlier 472 to
+1,105 ms, but the same commit also extends windows instead of adding them.
+
+At 25 ms a query, 400 queries/s need 10 cores, so a local cluster now has a gateway per two cores, up to 16, instead of 8.
+
+A profile of 5c372b4 under the four-gateway load: estimation 56% of the samples, inserts 8%, building model sets 3%, finishing 3%,
+parsing and planning 2%, encoding and sending 1%. A cache of bound plans would thus save little, and was not built.
