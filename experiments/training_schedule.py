@@ -12,7 +12,9 @@ import msgspec
 import numpy as np
 
 from draftmark.bench.datasets import create_generator
+from draftmark.bench.simulated_cluster import create_result
 from draftmark.controller import training_policy
+from draftmark.controller.model_budget import compute_extended_bytes
 from draftmark.controller.training_policy import JobKind, TrainingJob, TrainingPolicy
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.model.training.sizing import compute_budget_bytes
@@ -36,9 +38,10 @@ class Cluster:
     core_count: int  # Shared equally by the running jobs.
     fixed_job_s: float
     model_bytes_per_s: float  # Of the merger and the transfers.
+    host_count: int = 1
 
 
-CLUSTERS = {"host": Cluster(16, 2.5, 30e6), "large": Cluster(100, 0.0, 4e6), "production": Cluster(1000, 0.0, 3e6)}
+CLUSTERS = {"host": Cluster(16, 2.5, 30e6), "large": Cluster(100, 0.0, 4e6), "production": Cluster(1000, 0.0, 3e6, 500)}
 
 
 @dataclass
@@ -54,8 +57,8 @@ def _interpolate_by_rows(points, row_count):
     return float(np.interp(np.log(row_count), np.log(row_counts), values))
 
 
-def _create_record(rows, kind, size_bytes):
-    return ModelRecord(rows, kind, FileReference("", int(size_bytes), ("node",)))
+def _create_file(size_bytes):
+    return FileReference("", int(size_bytes), ("node",))
 
 
 def simulate_ingest(cluster, tick_count):
@@ -64,7 +67,9 @@ def simulate_ingest(cluster, tick_count):
     for _ in range(tick_count):
         start, cut = cut, Cut(cut.tick + _TICK_S * 1_000_000)
         raw_bytes = TICK_ROW_COUNT * _RAW_ROW_BYTES
-        delta = _create_record(RowRange(start, cut, TICK_ROW_COUNT), ModelKind.DELTA, raw_bytes * _DELTA_FILE_SHARE)
+        delta = ModelRecord(
+            RowRange(start, cut, TICK_ROW_COUNT), ModelKind.DELTA, _create_file(raw_bytes * _DELTA_FILE_SHARE)
+        )
         view = msgspec.structs.replace(view, models=(*view.models, delta))
         totals["wire_bytes"] += raw_bytes * _DELTA_WIRE_SHARE
         training = [running for running in jobs if running.remaining_rows > 0]
@@ -75,17 +80,17 @@ def simulate_ingest(cluster, tick_count):
                 running.remaining_s -= _TICK_S
             if running.remaining_s <= _TICK_S and running.remaining_rows <= 0:
                 jobs.remove(running)
-                view = view.replace_models(
-                    _create_record(running.job.rows, running.job.output_kind, running.size_bytes)
-                )
-        policy = TrainingPolicy(view.models, cut, None, 8192)
-        for job in policy.plan_background([running.job.rows for running in jobs], set(JobKind)):
+                view = view.replace_models(create_result(running.job, _create_file(running.size_bytes)))
+        policy = TrainingPolicy(view.models, cut, None, 8192, host_count=cluster.host_count)
+        for job in policy.plan_background([running.job.reserved_rows for running in jobs], set(JobKind)):
             row_count = job.rows.row_count
             if job.kind is JobKind.COALESCE:
                 jobs.append(_RunningJob(job, row_count * _RAW_ROW_BYTES * _DELTA_FILE_SHARE, 0, _TICK_S))
                 totals["wire_bytes"] += row_count * _RAW_ROW_BYTES * _DELTA_WIRE_SHARE
                 continue
             size_bytes = compute_budget_bytes(_SCHEMA, row_count, job.output_kind is ModelKind.SETTLED)
+            if job.base:
+                size_bytes = compute_extended_bytes(_SCHEMA, job.base.origin.row_count, job.reserved_rows.row_count)
             duration_s = cluster.fixed_job_s + size_bytes / cluster.model_bytes_per_s
             jobs.append(_RunningJob(job, size_bytes, row_count, duration_s))
             totals["wire_bytes"] += size_bytes * _interpolate_by_rows(_WIRE_RATIOS, row_count)

@@ -15,6 +15,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.compact_delta import CompactDeltaBuilder
 from draftmark.model.delta import choose_sample_rate
 from draftmark.model.training import sizing
+from draftmark.model.training.checkpoint import Checkpoint
 from draftmark.model.training.window_training import ReportRequest, SummaryRequest
 from draftmark.model.wire.wire_format import decompress_message
 from draftmark.node import model_builder, piece_collector, report_partitions, shard_trainer
@@ -187,7 +188,8 @@ def test_many_hosts_send_compact_deltas_against_a_shared_reference(tmp_path, mon
     assert any(offer.digest and not offer.content for offer in offers)
 
 
-def test_window_is_extended_until_its_merger_loses_the_checkpoint(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_window_is_extended_until_its_checkpoint_is_lost_or_unusable(tmp_path, monkeypatch, is_restarted):
     monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 10**18)
     monkeypatch.setattr(training_policy, "IDLE_INTERVAL_US", 10**18)
 
@@ -198,8 +200,10 @@ def test_window_is_extended_until_its_merger_loses_the_checkpoint(tmp_path, monk
 
         schema = await cluster.create_table()
         for expected_counts in ([30_000], [60_000], [90_000], [90_000, 30_000]):
-            if len(expected_counts) > 1:
+            if len(expected_counts) > 1 and is_restarted:
                 await cluster.restart_nodes()
+            elif len(expected_counts) > 1:
+                monkeypatch.setattr(Checkpoint, "read_state", lambda _: 1 / 0)
             await cluster.acquire_view(await cluster.insert_rows(schema, 30_000))
             with monkeypatch.context() as patch:
                 patch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 0)

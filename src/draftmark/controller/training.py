@@ -290,7 +290,7 @@ class Trainer:
             queue=_choose_queue(job),
             delta_files=tuple(model.file for model in job.inputs if model.file and job.kind is JobKind.COALESCE),
             memory_share=retries.memory_share,
-            base=base,
+            base=base if retries.failure_count < 2 else None,  # The extension itself may be what fails.
         )
         description = f"{job.kind.name} job of table {schema.name} ({job.rows.row_count} rows) on {node_id}"
         started_at_s = time.monotonic()
