@@ -119,4 +119,4 @@ The targets of 10% and 65 / 80 are both missed, and they conflict. One host's me
 4.5%. Larger levels would add an estimated 3 points, so their size now grows only with the power 0.15 of a host's bytes,
 which leaves about 2. `arrival` is thus at about the limit of 15%. The later runs look more accurate partly because no first-level
 window was live. Each level reads a row twice, so a row is read about 13 times on the way to 60 TB, against a target of 3.
-Both need reports that add to an existing window, instead of retraining.
+Both need reports that add to an existing window, instead of retraining ([window-extensions.md](window-extensions.md)).

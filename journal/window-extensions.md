@@ -62,7 +62,7 @@ Appending bins to an ascending column is untried.
 
 ## The schedule
 
-An extension adds no window, so a fast table on few hosts now trains every 6 s, not 14 s, which halves the live deltas.
+An extension adds no window, so a fast table on few hosts is now due every 6 s, not 14 s.
 `experiments/training_schedule.py` at 2M rows/s, if every extension fits:
 
 | Cluster | Time | Windows: mean, most | Deltas | Trainings per row | To a gateway, % of raw |
@@ -71,6 +71,11 @@ An extension adds no window, so a fast table on few hosts now trains every 6 s, 
 | One host | 5 minutes | 2.2, 3 | 3.0 | 2.8 | 3.6 |
 | One host | 1 hour | 3.3, 5 | 3.0 | 2.9 | 3.9 |
 | 500 hosts | 10 hours | 7.7, 11 | 15.5 | 2.0 | 3.0 |
+| 500 hosts | 131 hours, 60 TB | 14.0, 17 | 15.6 | 2.0 | 3.0 |
+
+The simulated jobs are too fast. On 6 nodes of one host at 1M rows/s for two minutes, an extension took 6.3 to 8.0 s and its
+swap one more tick. So one ran every 10 s, and deltas do not halve as simulated. Every extension fitted, at most two windows
+were live, and nodes took 4.1 cores. In 40 checked answers, each size band had a coverage of at least 99%.
 
 On 500 hosts a row is thus read five times: for its delta, and twice on each of two levels. The target is three. The second
 level could take its summary from the first level's checkpoint, and hosts could keep first-level rows in memory between the
