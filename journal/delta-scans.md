@@ -27,6 +27,16 @@ Mean ms in three alternating runs, then the highest p99:
 **The aims of 1 ms for all deltas and 0.5 ms for planning and bounds are missed.** About 1 ms of every query is interpreted
 code, spread over dozens of functions.
 
+With both windows, whose kernel became faster in the same period, one run gave this mean / p99 in ms. **The target of 4 / 25
+is missed on `freight` and `many_to_many`.**
+
+| Table | Standard, 5c372b4 | Standard, cd32b7a | Ad hoc, 5c372b4 | Ad hoc, cd32b7a |
+|---|---|---|---|---|
+| `freight` | 12.5 / 66 | 8.5 / 51 | 8.6 / 29 | 7.0 / 23 |
+| `many_to_many` | 10.4 / 56 | 6.7 / 39 | 8.4 / 30 | 6.5 / 22 |
+| `shipments_4` | 7.4 / 27 | 3.3 / 12 | 5.9 / 19 | 2.4 / 8 |
+| `ad_bids` | 3.7 / 19 | 2.6 / 10 | 3.2 / 11 | 2.6 / 8 |
+
 The roofline of the scan on `freight`: a query reads about 5 columns of half the points, which is 10 MB in 32-bit words. One core
 read 5.7 to 6.8 GB/s, so that takes about 1.6 ms. The scan took 2.3 ms, against 6.1 before. Another 2 ms follow the groups:
 18,000 lanes of 240 bytes per pass, each with a scalar ratio estimate.
