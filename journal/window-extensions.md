@@ -80,3 +80,17 @@ were live, and nodes took 4.1 cores. In 40 checked answers, each size band had a
 On 500 hosts a row is thus read five times: for its delta, and twice on each of two levels. The target is three. The second
 level could take its summary from the first level's checkpoint, and hosts could keep first-level rows in memory between the
 rounds. Neither is built.
+
+## Many hosts
+
+Simulated `freight` under `arrival`, with 200 ad hoc queries of seed 41. Traffic is in percent of each level's raw bytes.
+
+| Hosts | Rows | First level | Second level | Certified | Within 2% |
+|---|---|---|---|---|---|
+| 100 | 78M | None was live | 5.1 | 57 / 81 | 89 / 97 |
+| 100 | 361M | 6.2, in six steps | 5.4, in four steps | 50 / 68 | 83 / 94 |
+| 500 | 1,168M | 3.9, in two steps | 6.2 | 47 / 62 | 79 / 89 |
+
+The last run had only four deltas, which took 6.4% with the first list of names; a longer run had measured 2.4%. Its
+certified share is below the earlier 58 / 71, which had another seed and no first-level window. The old merges were not run
+on these inputs, and the size limits were not varied.
