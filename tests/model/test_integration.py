@@ -11,11 +11,11 @@ from draftmark.model.cells.constants import DEFAULT_CONSTANTS
 from draftmark.model.cells.filters import compute_range_shares, create_conditions, prepare_filters
 from draftmark.model.cells.groups import GROUP, ScaledMeasure
 from draftmark.model.cells.integration import integrate_splits
-from draftmark.model.cells.packed_mixture import pack_mixture
 from draftmark.model.cells.parts import Part, add_cells
 from draftmark.model.cells.row_masks import clear_rows, mark_rows
 from draftmark.model.cells.time_groups import select_all_time
 from draftmark.model.format.model import CORRELATION_SCALE, COUNT, HISTOGRAM_SCALE, MOMENT_COUNT, SQUARE
+from draftmark.model.format.packed_mixture import pack_mixture
 from draftmark.model.query.group_ids import build_id_table
 from draftmark.model.query.sampled_rows import RowDigits, RowSelection, add_selected_rows, list_sampled_rows
 from draftmark.model.simd.structs import PackedStructs

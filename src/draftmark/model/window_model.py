@@ -6,11 +6,11 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.base_model import Model, ModelHeader
-from draftmark.model.cells.packed_mixture import PackedMixture, pack_mixture
 from draftmark.model.container import unpack_arrays
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import Model as Mixture
 from draftmark.model.format.model import count_bytes
+from draftmark.model.format.packed_mixture import PackedMixture, pack_mixture
 from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.key_tables import KeyTable
 from draftmark.model.keys import KeySet

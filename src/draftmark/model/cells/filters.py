@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.cells.packed_mixture import PackedMixture
 from draftmark.model.format.bins import BIN_LEVEL_COUNT, FineBins, Levels
 from draftmark.model.format.model import (
     COUNT,
@@ -18,6 +17,7 @@ from draftmark.model.format.model import (
     VALID,
     Marginals,
 )
+from draftmark.model.format.packed_mixture import PackedMixture
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel, decode_float16
 
 FILTER_BIN = np.dtype(

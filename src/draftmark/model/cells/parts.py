@@ -9,13 +9,13 @@ from draftmark.model.cells.constants import ErrorConstants
 from draftmark.model.cells.filters import FINE_BIN_DEVIATION, PROFILE_EDGE, Conditions, Factors, prepare_filters
 from draftmark.model.cells.groups import GROUP, ScaledMeasure, add_estimate, add_triple, compute_mean_and_variance
 from draftmark.model.cells.integration import Integral, integrate_splits, integrate_time_groups
-from draftmark.model.cells.packed_mixture import PackedMixture
 from draftmark.model.cells.request import Request, SharedErrors
 from draftmark.model.cells.scaling import scale_keys
 from draftmark.model.cells.shared_errors import check_mixture, compute_bin_variances, compute_time_variance
 from draftmark.model.cells.table_trends import compute_table_trends
 from draftmark.model.cells.time_groups import ROWS, TimeGroups, select_all_time
 from draftmark.model.format.model import COUNT, MOMENT_COUNT, SUM, VALID
+from draftmark.model.format.packed_mixture import PackedMixture
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
 from draftmark.model.simd.structs import borrow_struct, keep_alive
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from draftmark.model.cells.filters import Conditions, get_shares
 from draftmark.model.cells.grid_access import find_position
-from draftmark.model.cells.packed_mixture import PackedColumn, PackedMixture
+from draftmark.model.format.packed_mixture import PackedColumn, PackedMixture
 from draftmark.model.simd.bits import WORD_BITS, count_bits, count_trailing_zeros, match_range
 from draftmark.model.simd.lanes import CACHE_LINE_BYTES, compile_inline, compile_kernel, prefetch
 from draftmark.model.simd.pointers import load_element

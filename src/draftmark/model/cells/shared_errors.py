@@ -5,11 +5,11 @@ import numpy as np
 from draftmark.model.cells.constants import ErrorConstants
 from draftmark.model.cells.filters import FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PASS_SHARE, PROFILE_SLOPE, Conditions
 from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, ScaledMeasure
-from draftmark.model.cells.packed_mixture import PackedMixture
 from draftmark.model.cells.residuals import estimate_squared_error
 from draftmark.model.cells.row_masks import ROW_PADDING, list_rows, read_bin
 from draftmark.model.cells.time_groups import CUT_VARIANCE, LAG_RISK, LAG_VARIANCE, ROWS, TimeGroups
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
+from draftmark.model.format.packed_mixture import PackedMixture
 from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
 
 _VALUES_PER_FINE_BIN = 10  # The means of single values vary so many times more than those of fine bins.

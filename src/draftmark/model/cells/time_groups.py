@@ -6,11 +6,11 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.cells.grid_access import find_position
-from draftmark.model.cells.packed_mixture import PackedMixture
 from draftmark.model.cells.residuals import estimate_squared_error
 from draftmark.model.cells.row_masks import count_rows
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import COUNTS, SERIES, TOTALS
+from draftmark.model.format.packed_mixture import PackedMixture
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
 
 # The columns of TimeGroups.sums.

@@ -6,9 +6,9 @@ import numpy as np
 
 from draftmark.model.cells.filters import Conditions
 from draftmark.model.cells.groups import GROUP, ScaledMeasure
-from draftmark.model.cells.packed_mixture import PackedMixture
 from draftmark.model.cells.row_masks import ROW_PADDING, count_rows, list_rows, read_bin
 from draftmark.model.format.model import COUNT, MOMENT_COUNT, SQUARE, SUM, VALID
+from draftmark.model.format.packed_mixture import PackedMixture
 from draftmark.model.query.group_ids import IdTable, find_index
 from draftmark.model.simd.lanes import compile_inline, compile_kernel, prefetch
 from draftmark.model.simd.pointers import add_scaled_row, add_tuple
