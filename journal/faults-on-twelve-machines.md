@@ -48,6 +48,15 @@ An exact query without `as_of` that starts just after a primary is paused took 3
 goal of 2 s more. It needs a new tick, and so an election. A timeout near 1.5 s was not tried: it would need a run at 1,000 nodes to show
 that it deposes no healthy primary.
 
+## Runs 5 and 6: commit 11867f7
+
+These repeated the two-way cuts, slow disks and pauses with the mixture models and [early failover](early-failover.md), and broke no
+rule. The slowest exact query through four pauses took 2.4 s, against 0.6 s on the smaller tables before any fault. That is within
+the goal of 2 s more, by little, and slower than the 1.5 s on one host. The controller changed only when a fault hit it.
+
+`tests/limits/test_query_isolation.py` passed under its 3 GB cap shortly before that commit, on one loaded host. Each oversized query was
+refused within 4.1 s, and no process exceeded 1,678 MiB. A cheap query's p50 stayed at 7 to 10 ms, except beside the long constant: 119 ms.
+
 ## Oversized queries
 
 Commit d0ddb1b, three nodes and one gateway under `RLIMIT_DATA` of 3 GB each, on a 32-core host at a load of 20 to 32. The tables

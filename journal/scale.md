@@ -73,7 +73,7 @@ whose intervals were widened before the second run.
 
 ### Fourth run
 
-Commit d193e80 had all these fixes; [docs/benchmarks.md](../docs/benchmarks.md#50-separate-servers) has its tables. It broke
+Commit d193e80 had all these fixes; docs/benchmarks.md at 5c372b4 has its tables. It broke
 no promise, and first-level jobs kept up, with at most 39 deltas. A report on the destroyed machine was replaced as
 designed. It still failed: p99 was 601 ms, and the windows grew to 40.
 
@@ -105,6 +105,20 @@ The last item was a feedback loop. The model cache timed a whole read, download 
 slow host that timeout expired, and each of the eight processes then downloaded and decoded every file by itself for 10 s.
 Only disk accesses time out now, and the download lock's timeout grows with the file. The load client also keeps sending a
 slow host its full share, so one such host sets the p99.
+
+### Fifth run
+
+Commit 4698666 had that fix, extended windows and cheaper queries; [docs/benchmarks.md](../docs/benchmarks.md#50-separate-servers)
+has its tables. No query failed at 400 a second, and p99 was 226 ms. The run was shorter than the fourth, with half the rows and
+no `OPTIMIZE TABLE`, so it does not show what any one change gains. This time the cut included a query gateway host.
+
+- **Windows were hardly ever extended:** once in 20 first-level jobs. Those took 18 to 111 s and overlapped, so probably no
+  finished window preceded them. The windows grew to 18, and no merge finished during the faults.
+- **Gateway CPU per query grew with the backlog,** from 38 ms with 19 deltas to 59 ms with 58.
+- **800 queries/s already overloaded the slowest gateway host,** at 7.6 of 8 cores.
+- A node process reached 3.05 GB, and an ingest gateway that also ran the `exact` queries 3.8 GB.
+- The hypervisor took up to 22% of a node's time, and 13% of a gateway host's.
+- One client began the higher rates 15 s early, so each full rate lasted only 2 to 6 s.
 
 ## 1,000 nodes, with version 0.2.0
 
