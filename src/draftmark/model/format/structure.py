@@ -12,7 +12,7 @@ from draftmark.model.format.bins import BIN_LEVEL_COUNT, Levels
 
 @dataclass(frozen=True)
 class ColumnEncoding:
-    """A category has a `dictionary` in descending frequency, whose codes are its fine bins. A number has `bounds`."""
+    """A category has a `dictionary`, whose codes are its fine bins. A number has `bounds`."""
 
     name: str
     levels: Levels

@@ -9,9 +9,9 @@ from draftmark.model.dictionaries import CodeMap
 from draftmark.model.jit import compile_hot_kernel
 from draftmark.model.point_model import PointModel
 from draftmark.model.query.point_scan import FIELD_COUNT, PRODUCTS, SAMPLED, SQUARES, TOTAL, sum_points_by_key
-from draftmark.model.query.point_vectors import view_array
 from draftmark.model.query.point_words import SLOT, describe_slot
 from draftmark.model.simd.lanes import allocate_aligned
+from draftmark.model.simd.point_vectors import view_array
 from draftmark.model.simd.pointers import add_tuple
 from draftmark.model.weights import ZERO_WEIGHT
 

@@ -6,19 +6,18 @@ import numpy as np
 
 from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
 from draftmark.model.query.group_ids import add_digit, find_index
-from draftmark.model.query.point_vectors import (
-    MASK_BITS,
+from draftmark.model.query.point_words import decode_magnitude, decode_weights, encode_number
+from draftmark.model.query.search import count_below
+from draftmark.model.simd.bits import WORD_BITS, count_bits
+from draftmark.model.simd.lanes import prefetch
+from draftmark.model.simd.point_vectors import (
     VECTOR_SIZE,
     compare_words,
-    count_bits,
     gather_items,
     scatter_fields,
     store_offsets,
     view_array,
 )
-from draftmark.model.query.point_words import decode_magnitude, decode_weights, encode_number
-from draftmark.model.query.search import count_below
-from draftmark.model.simd.lanes import prefetch
 from draftmark.model.simd.pointers import add_tuple
 from draftmark.model.weights import NEGATIVE, NOT_NULL, POSITIVE, evaluate_weight
 
@@ -55,7 +54,7 @@ class _Source(NamedTuple):
 
 
 class _Block(NamedTuple):
-    masks: np.ndarray  # [(all steps, the current step), point // MASK_BITS]
+    masks: np.ndarray  # [(all steps, the current step), point // WORD_BITS]
     points: np.ndarray  # This and the others have an item for each match.
     words: np.ndarray
     ids: np.ndarray
@@ -83,7 +82,7 @@ def _compare_values(source: _Source, row: int, span: tuple[int, int], bounds: np
     is_low_exact = low == -np.inf or 0 < low == decode_magnitude(first_word)
     is_high_exact = 0 < high == decode_magnitude(last_word)
     last_word -= is_high_exact
-    for index, first in enumerate(range(span[0], span[1], MASK_BITS)):
+    for index, first in enumerate(range(span[0], span[1], WORD_BITS)):
         mask, ties = compare_words(words, first, first_word, last_word), 0
         if not is_low_exact:
             ties = compare_words(words, first, first_word, first_word)
@@ -101,8 +100,8 @@ def _compare_values(source: _Source, row: int, span: tuple[int, int], bounds: np
 def _compare_block(source: _Source, scan: Scan, start: int, stop: int, masks: np.ndarray) -> bool:
     """Set the bits of masks[0] of the points in [start, stop) that pass the comparisons. Return whether any does."""
     for index in range(masks.shape[1]):
-        bit_count = max(stop - start - index * MASK_BITS, 0)
-        masks[0, index], masks[1, index] = -1 if bit_count >= MASK_BITS else ~(-1 << bit_count), 0
+        bit_count = max(stop - start - index * WORD_BITS, 0)
+        masks[0, index], masks[1, index] = -1 if bit_count >= WORD_BITS else ~(-1 << bit_count), 0
     for step in range(len(scan.steps)):
         kind, row, union = scan.steps[step, 0], scan.steps[step, 1], 0
         if kind > COMPARE_VALUES:
@@ -114,7 +113,7 @@ def _compare_block(source: _Source, scan: Scan, start: int, stop: int, masks: np
                 _compare_values(source, row, (start, stop), scan.bounds[position:], masks)
                 continue
             first_code, last_code = np.int64(scan.bounds[position]), np.int64(scan.bounds[position + 1]) - 1
-            for index, first in enumerate(range(start, stop, MASK_BITS)):
+            for index, first in enumerate(range(start, stop, WORD_BITS)):
                 masks[1, index] |= compare_words(source.words[row], first, first_code, last_code)
         for index in range(masks.shape[1]):
             masks[0, index], masks[1, index] = masks[0, index] & masks[1, index], 0
@@ -167,10 +166,10 @@ def _select_block(source: _Source, scan: Scan, start: int, stop: int, block: _Bl
     count, stop, points, ids = 0, min(stop, start + _BLOCK_SIZE), block.points, block.ids
     if not _compare_block(source, scan, start, stop, block.masks):
         return 0
-    for index, first in enumerate(range(start, stop, MASK_BITS)):
+    for index, first in enumerate(range(start, stop, WORD_BITS)):
         mask = block.masks[0, index]
         if mask:
-            for shift in range(0, MASK_BITS, 8):
+            for shift in range(0, WORD_BITS, 8):
                 store_offsets(points, count, _BIT_OFFSETS, 8 * (mask >> shift & 255), first + shift)
                 count += count_bits(mask >> shift & 255)
     for index in range(count):
@@ -289,7 +288,7 @@ def _complement_nulls(slots: np.ndarray, sums: np.ndarray) -> None:
 
 @compile_kernel
 def _allocate_block() -> _Block:
-    size, masks = _BLOCK_SIZE + 3 * VECTOR_SIZE, np.empty((2, _BLOCK_SIZE // MASK_BITS), np.int64)
+    size, masks = _BLOCK_SIZE + 3 * VECTOR_SIZE, np.empty((2, _BLOCK_SIZE // WORD_BITS), np.int64)
     points, integers, doubles = np.empty(size, np.uint32), np.empty((2, size), np.int64), np.ones((3, size))
     return _Block(masks, points, np.empty(size, np.int32), integers[0], integers[1], doubles[0], doubles[1], doubles[2])
 

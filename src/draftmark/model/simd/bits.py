@@ -10,6 +10,15 @@ from draftmark.model.simd.lanes import broadcast_value, compile_intrinsic
 WORD_BITS = 64
 
 
+def compare_lanes(builder: Any, values: Any, low: Any, high: Any) -> Any:
+    """Return an LLVM integer with a bit for each of the WORD_BITS lanes of `values`: whether low <= lane <= high."""
+    lows, highs = (
+        broadcast_value(builder, builder.trunc(each, values.type.element), WORD_BITS) for each in (low, high)
+    )
+    matches = builder.icmp_unsigned("<=", builder.sub(values, lows), builder.sub(highs, lows))
+    return builder.bitcast(matches, ir.IntType(WORD_BITS))
+
+
 @compile_intrinsic
 def count_bits(typing_context: Any, word: Any) -> Any:
     return types.int64(types.uint64), lambda context, builder, signature, arguments: builder.ctpop(arguments[0])
@@ -32,8 +41,6 @@ def match_range(typing_context: Any, array: Any, word: Any, low: Any, high: Any,
         data = context.make_array(array)(context, builder, arguments[0]).data
         vectors = builder.bitcast(data, ir.VectorType(item_type, WORD_BITS).as_pointer())
         values = builder.load(builder.gep(vectors, [arguments[1]]), align=1)
-        lows, highs = (broadcast_value(builder, builder.trunc(each, item_type), WORD_BITS) for each in arguments[2:4])
-        matches = builder.icmp_unsigned("<=", builder.sub(values, lows), builder.sub(highs, lows))
-        return builder.bitcast(matches, ir.IntType(WORD_BITS))
+        return compare_lanes(builder, values, *arguments[2:4])
 
     return types.uint64(array, types.int64, types.int64, types.int64, dtype), generate_code

@@ -8,18 +8,12 @@ from numba import types
 from numba.core import cgutils
 
 from draftmark.model.jit import compile_helper
-from draftmark.model.simd.lanes import compile_intrinsic
+from draftmark.model.simd.bits import WORD_BITS, compare_lanes
+from draftmark.model.simd.lanes import broadcast_value, compile_intrinsic
 
-MASK_BITS = 64
 VECTOR_SIZE = 8
 
 _INT32 = ir.IntType(32)
-
-
-def _broadcast_value(builder: Any, value: Any, lane_count: int, item_type: Any = _INT32) -> Any:
-    vector_type = ir.VectorType(item_type, lane_count)
-    vector = builder.insert_element(vector_type(None), builder.trunc(value, item_type), _INT32(0))
-    return builder.shuffle_vector(vector, vector, ir.VectorType(_INT32, lane_count)(None))
 
 
 def _locate_vector(
@@ -50,13 +44,11 @@ def view_array(typing_context: Any, address: Any, shape: Any, dtype: Any) -> Any
 
 @compile_intrinsic
 def compare_words(typing_context: Any, words: Any, index: Any, first: Any, last: Any) -> Any:
-    """Return a bit for each of MASK_BITS int32 `words` from `index` on: whether first <= word <= last."""
+    """Return a bit for each of WORD_BITS int32 `words` from `index` on: whether first <= word <= last."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        vector = builder.load(_locate_vector(context, builder, words, arguments[0], arguments[1], MASK_BITS), align=4)
-        firsts, lasts = (_broadcast_value(builder, value, MASK_BITS) for value in arguments[2:])
-        flags = builder.icmp_unsigned("<=", builder.sub(vector, firsts), builder.sub(lasts, firsts))
-        return builder.bitcast(flags, ir.IntType(MASK_BITS))
+        vector = builder.load(_locate_vector(context, builder, words, arguments[0], arguments[1], WORD_BITS), align=4)
+        return compare_lanes(builder, vector, *arguments[2:])
 
     return types.int64(words, types.int64, types.int64, types.int64), generate_code
 
@@ -68,17 +60,13 @@ def store_offsets(typing_context: Any, target: Any, index: Any, table: Any, tabl
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         offsets = builder.load(_locate_vector(context, builder, table, arguments[2], arguments[3]), align=4)
         address = _locate_vector(context, builder, target, arguments[0], arguments[1])
-        builder.store(builder.add(offsets, _broadcast_value(builder, arguments[4], VECTOR_SIZE)), address, align=4)
+        builder.store(
+            builder.add(offsets, broadcast_value(builder, builder.trunc(arguments[4], _INT32), VECTOR_SIZE)),
+            address,
+            align=4,
+        )
 
     return types.void(target, types.int64, table, types.int64, types.int64), generate_code
-
-
-@compile_intrinsic
-def count_bits(typing_context: Any, mask: Any) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.ctpop(arguments[0])
-
-    return types.int64(types.int64), generate_code
 
 
 @compile_intrinsic
@@ -89,9 +77,11 @@ def _gather_vector(typing_context: Any, source: Any, indices: Any, position: Any
         offsets = builder.load(_locate_vector(context, builder, indices, arguments[1], arguments[2]), align=4)
         offsets = builder.mul(builder.zext(offsets, address_type), address_type(source.dtype.bitwidth // 8))
         base = builder.ptrtoint(context.make_array(source)(context, builder, arguments[0]).data, address_type.element)
-        addresses = builder.add(offsets, _broadcast_value(builder, base, VECTOR_SIZE, address_type.element))
+        addresses = builder.add(offsets, broadcast_value(builder, base, VECTOR_SIZE))
         lanes = ir.VectorType(_INT32, VECTOR_SIZE)(list(range(VECTOR_SIZE)))
-        mask = builder.icmp_signed("<", lanes, _broadcast_value(builder, arguments[3], VECTOR_SIZE))
+        mask = builder.icmp_signed(
+            "<", lanes, broadcast_value(builder, builder.trunc(arguments[3], _INT32), VECTOR_SIZE)
+        )
         pointers = builder.inttoptr(addresses, ir.VectorType(cgutils.voidptr_t, VECTOR_SIZE))
         operands = [pointers, _INT32(4), mask, item_type(None)]
         function_type = ir.FunctionType(item_type, [operand.type for operand in operands])
