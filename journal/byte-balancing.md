@@ -13,5 +13,26 @@ second on average, so nothing is written to the coordinator unless a replica mov
 | One plan for a balanced cluster | 8 ms for counts and zones, and 7 ms for swaps |
 | The same with zones of 500, 300 and 200 nodes | 8 and 9 ms. Counts can never be equal here, so each shard is first compared with the minimum of the zones open to it. |
 
-Swaps cannot reach 25% of the mean in a doubled, idle cluster: nine equal replicas on six nodes leave 33%, as
-`experiments/growth.py` shows (48 and 24 MB). That would need splitting shards, which was not built.
+## Six replicas per node
+
+With one shard per node, a doubled, idle cluster stayed 33% from the mean (48 and 24 MB): three replicas do not halve.
+
+| Option | Assessment |
+|---|---|
+| Split shards | Not built. Watermarks, batch records and routing maps all name shards. |
+| Shards of unequal weight | The primaries' CPU would be as unequal. |
+| Always two shards per node | Small and idle clusters would pay an fsync per replica and tick for nothing. |
+| Two per node, of which one accepts rows | Not built. It saves the cost below, but the planner must balance two classes of shards. |
+| **A second shard per node at `min_rebalance_bytes` per node** | Chosen. Nothing is swapped below that size anyway. |
+
+CPU seconds for 15M `freight` rows at 500,000 rows/s on 8 local nodes, under `'key'`, alternating on a busy host:
+
+| Shards | Nodes | Gateway |
+|---|---|---|
+| 8 | 61.3, 55.8, 53.1 | 11.5, 10.3, 9.8 |
+| 16 | 60.6, 58.5, 60.2 | 12.3, 10.9, 11.3 |
+
+Three local nodes of 147 MB, doubled under a small load, were within 19% after 20 s. In the planner, 55 of 56 idle doublings
+(3 to 40 nodes) ended within 25%. The other, with five zones of two nodes, stopped at 34% with no swap of followers left.
+Swapping two primaries fixed it. Trying that for each node without a follower swap also moved primaries that a later round
+of followers would have spared, so it now waits until the whole cluster has no other move.

@@ -2,13 +2,17 @@
 
 import random
 from collections import Counter
+from unittest.mock import patch
 
 import pytest
 
-from draftmark.controller.replica_placement import ReplicaPlanner
+from draftmark.controller.replica_placement import ReplicaPlanner, compute_shard_count
 from draftmark.coordinator.records import NodeRecord
+from draftmark.replication.survey import Survey
+from tests.controller.test_election_and_membership import run_with_fleet
 from tests.controller.test_replica_placement import converge_placement, count_replicas
 from tests.gateway.session import Session
+from tests.waiting import wait_until
 
 
 def build_nodes(zone_sizes):
@@ -31,6 +35,13 @@ def converge_swaps(nodes, replicas, shard_bytes, free_bytes=10**9, min_bytes=1):
         replicas, swap_count = planner.replicas, swap_count + len(swaps)
 
 
+def measure_deviation(nodes, replicas, shard_bytes):
+    node_bytes = Counter()
+    for key, members in replicas.items():
+        node_bytes.update(dict.fromkeys(members, shard_bytes[key]))
+    return max(abs(node_bytes[key] * len(nodes) / node_bytes.total() - 1) for key in nodes)
+
+
 def count_zones(nodes, replicas):
     return {len({nodes[node_id].zone for node_id in members}) for members in replicas.values()}
 
@@ -51,10 +62,7 @@ def test_doubled_cluster_balances_its_bytes_and_keeps_its_other_properties(zone_
     placed, _ = converge_placement(nodes, old_replicas)
     shard_bytes = {key: 1250 if key in old_replicas else 250 for key in placed}
     replicas, swap_count = converge_swaps(nodes, placed, shard_bytes)
-    node_bytes = Counter()
-    for key, members in replicas.items():
-        node_bytes.update(dict.fromkeys(members, shard_bytes[key]))
-    assert all(abs(node_bytes[key] * len(nodes) / node_bytes.total() - 1) <= 0.25 for key in nodes)
+    assert measure_deviation(nodes, replicas, shard_bytes) <= 0.25
     assert swap_count <= 1.5 * len(old_replicas)
     assert count_zones(nodes, replicas) == {min(3, zone_count)}
     assert count_replicas(replicas) == count_replicas(placed)
@@ -62,6 +70,34 @@ def test_doubled_cluster_balances_its_bytes_and_keeps_its_other_properties(zone_
     assert converge_placement(nodes, replicas) == (replicas, 0)
     assert converge_swaps(nodes, placed, shard_bytes, free_bytes=2000)[1] == 0
     assert converge_swaps(nodes, placed, shard_bytes, min_bytes=1001)[1] == 0
+
+
+@pytest.mark.parametrize("step_count", [2, 3, 5, 50])
+@pytest.mark.parametrize(
+    ("node_count", "zone_count"),
+    [(3, 3), (4, 4), (5, 5), (6, 3), (9, 3), (30, 3), (30, 10), *((count, 1000) for count in (3, 4, 5, 6, 7, 10, 40))],
+)
+def test_idle_cluster_balances_its_bytes_after_doubling(node_count, zone_count, step_count):
+    nodes = {f"n{i}": NodeRecord(f"n{i}", f"h{i}", "", zone=f"z{i % zone_count}") for i in range(2 * node_count)}
+    old_nodes = dict(list(nodes.items())[:node_count])
+    replicas, shard_bytes, generator, min_bytes = {}, Counter(), random.Random(1), 1000
+    for current_nodes in [old_nodes] * step_count + [nodes]:
+        shard_count = compute_shard_count(len(current_nodes), shard_bytes.total(), min_bytes)
+        replicas, _ = converge_placement(current_nodes, replicas, shard_count=shard_count)
+        for key in replicas if current_nodes is old_nodes else ():
+            shard_bytes[key] += int(4 * min_bytes * node_count / len(replicas) * generator.uniform(0.9, 1.1))
+    replicas, _ = converge_swaps(nodes, replicas, shard_bytes, min_bytes=min_bytes)
+    assert measure_deviation(nodes, replicas, shard_bytes) <= 0.25
+    assert count_zones(nodes, replicas) == {3}
+
+
+@run_with_fleet(initial_node_count=3, min_rebalance_bytes=1000, controller_timeout_s=60)
+async def test_controller_adds_a_second_shard_per_node_at_min_rebalance_bytes(fleet):
+    await fleet.start_with_shards(3)
+    assert compute_shard_count(3, 2999, 1000) == 3
+    with patch.object(Survey, "get_shard_bytes", return_value=dict.fromkeys(range(3), 1000)):
+        await wait_until(lambda: len(fleet.topology.shards) == 6)
+    assert Counter(shard.replicas[0] for shard in fleet.topology.shards.values()) == dict.fromkeys(fleet.contexts, 2)
 
 
 def test_balanced_cluster_moves_nothing_under_ingest():

@@ -14,11 +14,11 @@ def build_nodes(host_sizes):
     }
 
 
-def converge_placement(nodes, replicas, evicted=(), unreachable=()):
+def converge_placement(nodes, replicas, evicted=(), unreachable=(), shard_count=None):
     """Plan until nothing changes. Return the replicas and the number of replicas that were copied."""
     available, copy_count = nodes.keys() - {*evicted, *unreachable}, 0
     planner = ReplicaPlanner(nodes, replicas, available, evicted)
-    planner.add_shards(range(len(replicas), len(available)))
+    planner.add_shards(range(len(replicas), shard_count or len(available)))
     while True:
         replicas = planner.replicas
         planner = ReplicaPlanner(nodes, replicas, available, evicted)

@@ -59,6 +59,7 @@ async def check_plaintext_is_refused(gateway: GatewayAddress, token: str) -> Non
 
 async def run_operations(cluster: TlsCluster, history: HistoryWriter) -> None:
     await cluster.run_command("settings", f"--set=initial_node_count={INITIAL_HOST_COUNT * NODES_PER_HOST}")
+    await cluster.run_command("settings", "--set=min_rebalance_bytes=1000000000")  # Keeps one shard per node.
     cluster.start_gateways()
     for host_index in range(INITIAL_HOST_COUNT):
         cluster.start_nodes(host_index)

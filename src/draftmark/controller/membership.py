@@ -12,7 +12,7 @@ import msgspec
 
 from draftmark.controller.election import Term
 from draftmark.controller.liveness import LivenessMonitor
-from draftmark.controller.replica_placement import ReplicaPlanner
+from draftmark.controller.replica_placement import ReplicaPlanner, compute_shard_count
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, ShardRecord, decode_record, encode_record, get_shard_key
 from draftmark.coordinator.topology import Topology
@@ -47,12 +47,14 @@ class _Membership:
         self._liveness = liveness
         self._has_changes = True
         self._survey: Survey | None = None  # Until a plan has used it.
+        self._stored_bytes = 0  # Of one replica of each shard, at the last survey.
         self._topology.add_listener(self._record_change)
 
     async def run_surveys(self) -> None:
         while True:
             await asyncio.sleep(max(_MIN_SURVEY_INTERVAL_S, _SURVEY_INTERVAL_S_PER_NODE * len(self._topology.nodes)))
             self._survey = await survey_nodes(self._context)
+            self._stored_bytes = sum(self._survey.get_shard_bytes().values())
             self._record_change()
 
     async def run(self) -> None:
@@ -92,10 +94,11 @@ class _Membership:
         replicas = {shard_id: shard.replicas for shard_id, shard in topology.shards.items()}
         removed = {node_id for members in replicas.values() for node_id in members} - topology.nodes.keys()
         planner = ReplicaPlanner(dict(topology.nodes), replicas, available, evicted | removed)
-        if len(available) > len(replicas):
+        shard_count = compute_shard_count(len(available), self._stored_bytes, topology.settings.min_rebalance_bytes)
+        if shard_count > len(replicas):
             # The first placement waits for nodes that have registered and not yet answered, to stay balanced.
             if replicas or len(available | evicted) >= topology.settings.initial_node_count:
-                await self._create_shards(planner, len(available) - len(replicas))
+                await self._create_shards(planner, shard_count - len(replicas))
         else:
             await self._move_replicas(planner, evicted | removed)
 

@@ -4,6 +4,7 @@ import heapq
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping
+from functools import partial
 
 from draftmark.coordinator.records import NodeRecord
 
@@ -11,9 +12,18 @@ REPLICA_COUNT = 3
 # Two nodes swap replicas if their bytes differ by the first fraction of the mean, and the swap evens out the second.
 MIN_GAP_FRACTION = 0.2
 MIN_GAIN_FRACTION = 0.05
+_MIN_PRIMARY_GAP_FRACTION = 0.4  # Primaries swap only above this gap, and only if no followers can.
 _PARTNER_COUNT = 4  # The emptiest nodes that a node tries to swap with, of its zone and of the cluster.
 
 Replicas = tuple[str, ...]
+
+
+def compute_shard_count(node_count: int, stored_bytes: int, min_rebalance_bytes: int) -> int:
+    """Return one shard per node, or two once `stored_bytes` (without replication) is enough to balance.
+
+    Shards never split, and a node can give half of its bytes to a new node only if its replica count is even.
+    """
+    return node_count * (2 if stored_bytes >= node_count * min_rebalance_bytes else 1)
 
 
 class ReplicaPlanner:
@@ -93,29 +103,43 @@ class ReplicaPlanner:
     def plan_swaps(
         self, shard_ids: Collection[int], shard_bytes: Mapping[int, int], free_bytes: Mapping[str, int], min_bytes: int
     ) -> Iterator[tuple[int, int]]:
-        """Swap a large follower of a full node with a small one of an empty node, yielding the pairs of shard ids.
+        """Swap a large replica of a full node with a small one of an empty node, yielding the pairs of shard ids.
 
-        A swap keeps the replica counts, the primaries and the spread, so the other plans never undo it. It lowers the
+        A swap keeps the replica and primary counts and the spread, so the other plans never undo it. It lowers the
         sum of the nodes' squared bytes, so swapping terminates.
         """
+        swap_replicas = partial(self._swap_replicas, shard_ids, shard_bytes, free_bytes, min_bytes)
+        yield from swap_replicas(slice(1, None), MIN_GAP_FRACTION)
+        if not self._moved_shard_ids and len(shard_ids) == len(self.replicas):
+            yield from swap_replicas(slice(1), _MIN_PRIMARY_GAP_FRACTION)
+
+    def _swap_replicas(
+        self,
+        shard_ids: Collection[int],
+        shard_bytes: Mapping[int, int],
+        free_bytes: Mapping[str, int],
+        min_bytes: int,
+        member_indices: slice,
+        min_gap_fraction: float,
+    ) -> Iterator[tuple[int, int]]:
         node_bytes: Counter[str] = Counter()
         for shard_id, members in self.replicas.items():
             node_bytes.update(dict.fromkeys(members, shard_bytes[shard_id]))
-        followers: defaultdict[str, list[int]] = defaultdict(list)
+        candidates: defaultdict[str, list[int]] = defaultdict(list)
         for shard_id in filter(self._is_movable, shard_ids):
-            for node_id in self.replicas[shard_id][1:]:
-                followers[node_id].append(shard_id)
+            for node_id in self.replicas[shard_id][member_indices]:
+                candidates[node_id].append(shard_id)
         mean_bytes = node_bytes.total() / len(self._available)
         min_gain_bytes = max(min_bytes, MIN_GAIN_FRACTION * mean_bytes)
-        ascending = sorted(followers, key=node_bytes.__getitem__)
+        ascending = sorted(candidates, key=node_bytes.__getitem__)
         by_zone: defaultdict[str, list[str]] = defaultdict(list)
         for node_id in ascending:
             by_zone[self._zones[node_id]].append(node_id)
 
         def list_swaps(full: str, empty: str) -> Iterator[tuple[int, int, int, str]]:
             gap_bytes = node_bytes[full] - node_bytes[empty]
-            if gap_bytes >= MIN_GAP_FRACTION * mean_bytes:
-                for large, small in itertools.product(followers[full], followers[empty]):
+            if gap_bytes >= min_gap_fraction * mean_bytes:
+                for large, small in itertools.product(candidates[full], candidates[empty]):
                     moved_bytes = shard_bytes[large] - shard_bytes[small]
                     if (
                         (gain_bytes := min(moved_bytes, gap_bytes - moved_bytes)) >= min_gain_bytes
