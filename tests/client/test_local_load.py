@@ -10,11 +10,15 @@ from click.testing import CliRunner
 from draftmark.cli import load
 from draftmark.cli.main import main
 from draftmark.client import connect
+from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.coordinator.records import EpochRecord, NodeRecord, ShardRecord
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
+from draftmark.gateway.served_view import LoadedManifest, ServedView
 from draftmark.ingest import admission
 from draftmark.ingest.shard_directory import MAX_TURN_BYTES, ShardDirectory
+from draftmark.model.compact_delta import needs_compact_deltas
+from draftmark.model.delta import choose_sample_rate
 from draftmark.protocols.http.handlers import _require_local_peer
 
 
@@ -60,6 +64,36 @@ def test_local_load_waits_while_live_ingest_is_still_admitted():
         gate.record_acknowledgement(second + 1, second)
     assert not gate.has_spare_capacity(published_tick=0, now_s=12)
     gate.admit_batch(admission.MAX_BULK_BUFFERED_BYTES, published_tick=0, now_s=12)
-    assert gate.has_spare_capacity(published_tick=5, now_s=12)
-    gate.admit_batch(1, published_tick=5, now_s=12)
-    assert not gate.has_spare_capacity(published_tick=5, now_s=12)
+    assert gate.has_spare_capacity(published_tick=8, now_s=12)
+    gate.admit_batch(1, published_tick=8, now_s=12)
+    assert not gate.has_spare_capacity(published_tick=8, now_s=12)
+
+
+def test_local_load_waits_until_a_slow_tick_is_published():
+    gate = admission.IngestAdmission()
+    gate.record_acknowledgement(tick=1, now_s=0)
+    assert [gate.has_spare_capacity(0, now_s) for now_s in (4, 5, 60)] == [True, False, False]
+    gate.admit_batch(1, published_tick=0, now_s=60)
+    assert gate.has_spare_capacity(published_tick=1, now_s=60)
+
+
+@pytest.mark.parametrize(
+    ("kind", "row_count", "age_s", "expected"),
+    [
+        (ModelKind.DELTA, 10**8, 60, True),
+        (ModelKind.DELTA, 10**8, 80, False),
+        (ModelKind.DELTA, 8000, 80, True),
+        (ModelKind.WINDOW, 10**8, 80, True),
+    ],
+)
+def test_local_load_waits_for_a_training_backlog(kind, row_count, age_s, expected):
+    table = TableView((ModelRecord(RowRange(Cut(0), Cut(1), row_count), kind, None),))
+    view = ServedView(age_s * 10**6, "complete", LoadedManifest("", Manifest(tables={"t": table})))
+    overdue_row_count = view.count_delta_rows(SimpleNamespace(table_id="t"), admission.OVERDUE_DELTA_AGE_US)
+    assert admission.IngestAdmission().has_spare_capacity(view.tick, 0, overdue_row_count) is expected
+
+
+def test_delta_of_a_bulk_load_has_a_bounded_sample():
+    point_counts = [row_count * choose_sample_rate(row_count) for row_count in (0, 8000, 10**5, 10**7, 10**8, 10**9)]
+    assert point_counts == pytest.approx([0, 8000, 8192, 200_000, 250_000, 250_000])
+    assert needs_compact_deltas(row_count=20_000_000, host_count=2000)

@@ -105,6 +105,10 @@ class ServedView:
     def count_rows(self, schema: TableSchema) -> int:
         return sum([record.rows.row_count for record in self._get_table_view(schema).models])
 
+    def count_delta_rows(self, schema: TableSchema, min_age_us: int) -> int:
+        ranges = (record.rows for record in self._get_table_view(schema).models if record.kind is ModelKind.DELTA)
+        return sum(rows.row_count for rows in ranges if rows.end.tick <= self.tick - min_age_us)
+
     def get_table_statistics(self, schema: TableSchema) -> TableStatistics:
         view = self._get_table_view(schema)
         records, (training_state, training_problem) = view.models, assess_training(view)

@@ -228,7 +228,9 @@ class GatewayService:
         self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User, is_local: bool = False
     ) -> InsertResult:
         if is_local:
-            await self._writer.admit_local_batch(schema)
+            await self._writer.admit_local_batch(
+                schema, lambda min_age_us: self._view_cache.latest_view.count_delta_rows(schema, min_age_us)
+            )
         with self._count_errors(), self.metrics.insert_seconds.time():
             user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)
             require_privilege(user, "INSERT", schema.name, schema.table_id)

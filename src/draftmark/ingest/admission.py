@@ -12,7 +12,12 @@ MAX_VISIBILITY_LAG_S = 25.0
 MAX_TICK_AGE_S = 10.0
 # Local loads wait at these lower limits, which leaves the rest to live ingest.
 MAX_BULK_BUFFERED_BYTES = MAX_BUFFERED_BYTES // 4
-MAX_BULK_VISIBILITY_LAG_S = 10.0
+# A slow delta makes the next one larger, and a late one fails queries. This bounds a delta at 4 s of a load's rows.
+MAX_BULK_VISIBILITY_LAG_S = 4.0
+# Local loads also wait while deltas of this age hold over this many rows, because each query reads their points.
+# On two-core servers without a backlog, a window replaces a delta after up to 65 s.
+OVERDUE_DELTA_AGE_US = 75_000_000
+MAX_BULK_OVERDUE_ROW_COUNT = 1_000_000
 _MAX_TRACKED_TICK_COUNT = 1024
 
 
@@ -30,23 +35,28 @@ class IngestAdmission:
         ):
             message = f"the gateway is already writing {self.batch_count} batches of {self._buffered_bytes} bytes"
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
-        if (lag_s := self._measure_lag_s(published_tick, now_s)) > MAX_VISIBILITY_LAG_S:
+        lag_s = self._measure_lag_s(published_tick, now_s)
+        if lag_s > MAX_VISIBILITY_LAG_S and self._are_ticks_advancing(now_s):
             message = f"models are {lag_s:.0f} s behind ingest; the limit is {MAX_VISIBILITY_LAG_S:.0f} s"
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
         self.batch_count += 1
         self._buffered_bytes += size_bytes
 
-    def has_spare_capacity(self, published_tick: int, now_s: float) -> bool:
-        lag_s = self._measure_lag_s(published_tick, now_s)
-        return self._buffered_bytes <= MAX_BULK_BUFFERED_BYTES and lag_s <= MAX_BULK_VISIBILITY_LAG_S
+    def has_spare_capacity(self, published_tick: int, now_s: float, overdue_row_count: int = 0) -> bool:
+        return (
+            self._buffered_bytes <= MAX_BULK_BUFFERED_BYTES
+            and self._measure_lag_s(published_tick, now_s) <= MAX_BULK_VISIBILITY_LAG_S
+            and overdue_row_count <= MAX_BULK_OVERDUE_ROW_COUNT
+        )
 
     def _measure_lag_s(self, published_tick: int, now_s: float) -> float:
         while self._acknowledged and self._acknowledged[0][0] <= published_tick:
             self._acknowledged.popleft()
-        # While ticks advance, one batch is admitted every MAX_TICK_AGE_S, which detects when they stop.
-        if len(self._acknowledged) > 1 and now_s - self._acknowledged[-1][1] < MAX_TICK_AGE_S:
-            return now_s - self._acknowledged[0][1]
-        return 0.0
+        return now_s - self._acknowledged[0][1] if self._acknowledged else 0.0
+
+    def _are_ticks_advancing(self, now_s: float) -> bool:
+        """While they are, one batch is admitted every MAX_TICK_AGE_S, which detects when they stop."""
+        return len(self._acknowledged) > 1 and now_s - self._acknowledged[-1][1] < MAX_TICK_AGE_S
 
     def release_batch(self, size_bytes: int) -> None:
         self.batch_count -= 1

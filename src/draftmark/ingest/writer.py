@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.admission import IngestAdmission
+from draftmark.ingest.admission import OVERDUE_DELTA_AGE_US, IngestAdmission
 from draftmark.ingest.dispatcher import Dispatcher, PieceTicks
 from draftmark.ingest.hashing import compute_digest, compute_slots
 from draftmark.ingest.keys import PERMANENT_KEY_PREFIX, STREAM_KEY_PREFIX, split_fingerprint
@@ -81,13 +81,18 @@ class BatchWriter:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._dispatcher.close()
 
-    async def admit_local_batch(self, schema: TableSchema) -> None:
-        """Check that a batch would be stored on this host, and wait until live ingest leaves capacity for it."""
+    async def admit_local_batch(self, schema: TableSchema, count_delta_rows: Callable[[int], int]) -> None:
+        """Check that a batch would be stored on this host, and wait until the cluster has capacity for it.
+
+        `count_delta_rows(min_age_us)` returns the table's rows of at least that age that are not yet in a window.
+        """
         if schema.placement != "arrival":
             message = f"a local load needs placement = 'arrival', and table \"{schema.name}\" has '{schema.placement}'"
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
         deadline_s = time.monotonic() + MAX_LOCAL_WAIT_S
-        while not self._admission.has_spare_capacity(self._get_published_tick(), time.monotonic()):
+        while not self._admission.has_spare_capacity(
+            self._get_published_tick(), time.monotonic(), count_delta_rows(OVERDUE_DELTA_AGE_US)
+        ):
             if time.monotonic() > deadline_s:
                 raise DraftmarkError(ErrorCode.OVERLOADED, "the cluster has no spare capacity for a local load")
             await asyncio.sleep(_CAPACITY_POLL_S)

@@ -29,8 +29,10 @@ from draftmark.model.wire.wire_format import compress_message, decompress_messag
 from draftmark.schema import TableSchema
 from draftmark.storage_types import StorageType
 
-MIN_SAMPLE_RATE = 0.02
+BASE_SAMPLE_RATE = 0.02
 _MIN_POINT_COUNT = 8192
+# One node merges a delta. If its work grew with the rows, each slow tick of a bulk load would make the next slower.
+_MAX_POINT_COUNT = 250_000
 _SUM_BLOCK_ROWS = 272
 _MAX_BATCH_TEXT_COUNT = 8192  # A sampled batch with more values lists only those of its points.
 _MAX_COMBINATION_COUNT = 500_000  # A merged delta lists all its combinations, or none.
@@ -40,7 +42,8 @@ _IDENTIFIER_SHARE, _MIN_IDENTIFIER_ROW_COUNT = 0.98, 1024
 
 def choose_sample_rate(row_count: int) -> float:
     """Return the base inclusion probability for `row_count` rows over all shards; 1.0 keeps every row."""
-    return min(1.0, max(MIN_SAMPLE_RATE, _MIN_POINT_COUNT / max(row_count, 1)))
+    row_count = max(row_count, 1)
+    return min(1.0, _MAX_POINT_COUNT / row_count, max(BASE_SAMPLE_RATE, _MIN_POINT_COUNT / row_count))
 
 
 @compile_kernel
