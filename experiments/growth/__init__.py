@@ -1,0 +1,1 @@
+"""Local loading, streaming, balancing, schema changes and grants on a running cluster of any size."""
