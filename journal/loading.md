@@ -114,3 +114,21 @@ Timed alternately with 0.2.0 in one process, on a loaded machine, the converters
 for 100-row batches. Testing the type id once, instead of each layout for each chunk, gave 0.94 to 1.01. Batches of
 65,536 rows are at 1.00 to 1.14, except for quoted CSV. `load --create`, three runs each: 3M freight rows of Parquet in
 3.5-4.2 s against 3.9-4.5 s, and 1M rows of CSV in 4.2-4.3 s against 4.2 s.
+
+## Local loads on separate servers
+
+Single runs of 45af7e1 with two shards per node, in the setup of docs/benchmarks.md:
+
+| A load waits at | Servers | Rows/s per core | Network, of raw | Failed queries |
+|---|---|---|---|---|
+| 10 s of visibility lag | 40 | 94,000, with a third of the rows trained | 50% | 990 of 1,000 |
+| 3 s, or deltas older than 20 s | 40 | 38,000 | | 89 of 3,200 |
+| The same | 10 | 60,000 | 58% | 0 of 2,200 |
+
+A delta that takes over 5 to 7.5 s is published without its file, and the table's model queries fail until it is built. The
+first run had 7 late deltas and the second 5. The probable cause is that one node merges a 2% sample of each tick, so a slow
+tick makes the next one larger. The lag also counted as zero with a single unpublished tick, or after 10 s of waiting.
+
+The limit of 20 s was a wrong guess. First-level jobs took up to 55 s, so the load alternated with training, and the 10
+servers' cores were half idle (120,000 rows per CPU second). The limits are now 4 s and 75 s, and a delta has at most 250,000
+base points. That combination has not run on separate servers, and coverage below a 2% sample was not measured again.
