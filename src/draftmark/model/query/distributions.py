@@ -55,19 +55,25 @@ def _find_ranks(distribution: Distribution, values: np.ndarray, ranks: np.ndarra
 def bound_percentiles(distribution: Distribution, fraction: float) -> np.ndarray:
     """Bound the rank of percentile_cont(fraction), and read the values at those bounds (Woodruff's interval)."""
     points, multiplicities = distribution.points, distribution.multiplicities
-    row_counts = distribution.row_counts
-    variances = distribution.sum_by_group(points.variances) + 2 * multiplicities**2
+    row_counts, values = distribution.row_counts, distribution.values.means
     ranks = fraction * np.maximum(row_counts - 1, 0)
+    estimates = _find_ranks(distribution, values, ranks)
+    # Each side of the percentile can have its own sample rate, since models cover different times.
+    own_estimates, pooled_square = estimates.take(points.groups), fraction * (1 - fraction)
+    squares = np.where(values < own_estimates, (1 - fraction) ** 2, fraction**2)
+    squares[values == own_estimates] = pooled_square
+    variances = np.maximum(*(distribution.sum_by_group(points.variances * each) for each in (squares, pooled_square)))
+    deviations = np.sqrt(variances + 2 * pooled_square * multiplicities**2)
 
     def find_bounds(noise_scale: float) -> np.ndarray:
-        errors = noise_scale * np.sqrt(fraction * (1 - fraction) * variances) + multiplicities
+        errors = noise_scale * deviations + multiplicities
         pairs = zip(distribution.values[1:3], (ranks - errors, ranks + errors), strict=True)
         return np.clip([_find_ranks(distribution, *pair) for pair in pairs], distribution.minima, distribution.maxima)
 
     bounds = find_bounds(distribution.noise_scale)
     if (is_tied := (bounds[0] == bounds[1]) & (multiplicities > 0)).any():
         bounds = np.where(is_tied, find_bounds(max(_EXACT_NOISE_SCALE, distribution.noise_scale)), bounds)
-    result = np.array([_find_ranks(distribution, distribution.values.means, ranks), *bounds])
+    result = np.array([estimates, *bounds])
     values, counts = distribution.reference
     result[0, row_counts == 0] = np.interp(fraction * counts.sum(), counts.cumsum() - counts / 2, values)
     return result.clip(distribution.minima, distribution.maxima)

@@ -22,12 +22,14 @@ from draftmark.sql.aggregation import Measure
 from draftmark.storage_types import StorageType
 
 _NOISE_MARGIN = 1.1  # Variances are themselves estimates, and the promise is a floor on coverage, not an average.
+# All percentiles of a column share one sample's error. With 1.1, 98.1% of their intervals held at 0.99.
+_DISTRIBUTION_MARGIN = 1.25
 _REFERENCE_SIZE = 4096
 _TAIL_SHARE = 0.005
 
 
-def compute_noise_scale(settings: Settings) -> float:
-    return NormalDist().inv_cdf((1 + settings.confidence) / 2) * _NOISE_MARGIN * settings.widening
+def compute_noise_scale(settings: Settings, margin: float = _NOISE_MARGIN) -> float:
+    return NormalDist().inv_cdf((1 + settings.confidence) / 2) * margin * settings.widening
 
 
 def index_listed_groups(evaluation: Evaluation, points: Points, is_kept: np.ndarray) -> Points:
@@ -99,7 +101,8 @@ def bound_point_measure(evaluation: Evaluation, measure: Measure, counts: np.nda
     is_complete = (counts[1] == counts[2]) & (
         np.bincount(points.groups, points.certain_counts * (points.variances == 0), len(minima)) == counts[2]
     )
-    reference, scale = _choose_reference(evaluation, plan, name, points), compute_noise_scale(evaluation.settings)
+    reference = _choose_reference(evaluation, plan, name, points)
+    scale = compute_noise_scale(evaluation.settings, _DISTRIBUTION_MARGIN)
     distribution = Distribution(
         points, points.columns[name], minima, maxima, multiplicity * ~is_complete, reference, scale
     )
