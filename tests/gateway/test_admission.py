@@ -1,7 +1,9 @@
 import asyncio
 import time
-from contextlib import ExitStack
+from collections import deque
+from contextlib import ExitStack, suppress
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -9,6 +11,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import result_cache
 from draftmark.gateway.admission import (
     LOOP_SLICE_S,
+    MAX_WAIT_S,
     MIN_PENDING_QUERY_COUNT,
     CapacityLimit,
     LoopSlicer,
@@ -39,25 +42,64 @@ def test_backlog_is_bounded_but_waiting_queries_leave_it():
         assert admission.is_contended()
 
 
-def test_backlog_shrinks_only_under_sustained_overload(monkeypatch):
-    clock_s = 0.0
-    for name in ("monotonic", "thread_time", "process_time"):
-        monkeypatch.setattr(time, name, lambda: clock_s)
-    admission = QueryAdmission(SharedRead())
+class SimulatedGateway:
+    """Answers the admitted queries in order, on a simulated clock. Other processes take half of its core."""
 
-    def count_admitted_queries(offered_count):
-        nonlocal clock_s
-        clock_s += 0.5
-        with ExitStack() as stack:
-            for index in range(offered_count):
-                try:
-                    stack.enter_context(admission.admit_query())
-                except DraftmarkError:
-                    return index
-        return offered_count
+    def __init__(self, monkeypatch, cost_s):
+        self.clock_s, self.cost_s = 0.0, cost_s
+        monkeypatch.setattr(time, "monotonic", lambda: self.clock_s)
+        for name in ("thread_time", "process_time"):
+            monkeypatch.setattr(time, name, lambda: self.clock_s / 2)
+        self.admission = QueryAdmission(SharedRead())
+        self._random = np.random.default_rng(1)
 
-    counts = [count_admitted_queries(offered_count) for offered_count in (100, 1, 100, 100, 100, 100, 100, 1, 100)]
-    assert counts == [64, 1, 64, 64, 64, 10, 6, 1, 64]
+    def run_arrivals(self, times_s, user_names=("a",)):
+        """Return each query's latency, which is NaN if it was refused."""
+        times_s = self.clock_s + np.append(times_s, np.inf)
+        latencies_s, queue, end_time_s = np.full(len(times_s) - 1, np.nan), deque(), np.inf
+        for index, time_s in enumerate(times_s):
+            while queue and end_time_s <= time_s:
+                self.clock_s, (head_index, entry) = end_time_s, queue.popleft()
+                latencies_s[head_index] = end_time_s - times_s[head_index]
+                entry.release()
+                while queue:
+                    with suppress(DraftmarkError):
+                        queue[0][1].check_wait(self.clock_s - times_s[queue[0][0]])
+                        break
+                    queue.popleft()[1].release()
+                end_time_s += self.cost_s
+            if time_s < np.inf:
+                self.clock_s, end_time_s = time_s, end_time_s if queue else time_s + self.cost_s
+                with suppress(DraftmarkError):
+                    queue.append((index, self.admission.admit_query(user_names[index % len(user_names)])))
+        return latencies_s
+
+    def run_open_loop(self, load, duration_s, user_names=("a",)):
+        times_s = np.sort(self._random.uniform(0, duration_s, int(load * duration_s / self.cost_s)))
+        return self.run_arrivals(times_s, user_names)
+
+
+@pytest.mark.parametrize("load", [1.2, 2, 6])
+@pytest.mark.parametrize("cost_s", [0.002, 0.015, 0.1])
+def test_overload_keeps_goodput_with_a_short_queue_and_then_ends(monkeypatch, cost_s, load):
+    gateway = SimulatedGateway(monkeypatch, cost_s)
+    latencies_s = gateway.run_open_loop(load, 60)
+    assert np.count_nonzero(latencies_s > 0) * cost_s > 0.9 * 60
+    assert np.nanmax(latencies_s) < 2 * MAX_WAIT_S
+    assert np.nanmedian(latencies_s) < max(0.15, 5 * cost_s)
+    gateway.run_open_loop(0.6, 10)
+    assert not np.isnan(gateway.run_open_loop(0.6, 20)).any()
+
+
+def test_bursts_of_slow_queries_are_not_refused(monkeypatch):
+    gateway = SimulatedGateway(monkeypatch, 0.1)
+    for _ in range(5):
+        assert not np.isnan(gateway.run_arrivals(np.zeros(MIN_PENDING_QUERY_COUNT))).any()
+
+
+def test_user_who_causes_overload_does_not_exclude_others(monkeypatch):
+    is_refused = np.isnan(SimulatedGateway(monkeypatch, 0.015).run_open_loop(3, 30, ("light", *["heavy"] * 49)))
+    assert is_refused.mean() > 0.6 and is_refused[::50].mean() < 0.1
 
 
 def test_loop_slicer_starts_queries_in_order_until_the_slice_ends(monkeypatch):

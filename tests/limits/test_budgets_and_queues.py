@@ -11,8 +11,10 @@ import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairQueue
+from draftmark.gateway.admission import QueryAdmission
 from draftmark.gateway.model_executor import ModelExecutor
 from draftmark.gateway.process_load import LoadTable, ProcessLoad
+from draftmark.gateway.shared_read import SharedRead
 from draftmark.protocols.result_limit import MIN_STALL_S, ResultHolder, ResultLimit
 from draftmark.query_budget import MAX_QUERY_BYTES, ByteScope, ModelForecast, QueryBudget, charge_bytes, check_budget
 from draftmark.schema import TableSchema
@@ -113,8 +115,9 @@ class FakeModelSet:
 
 
 async def run_model_query(executor, model_set, table_id="1", timeout_s=math.inf):
-    with QueryBudget("a", time.monotonic() + timeout_s):
-        return await executor.estimate_groups(table_id, model_set, Aggregation(And(), (), (Measure("count"),)), 0.95, 1)
+    aggregation = Aggregation(And(), (), (Measure("count"),))
+    with QueryBudget("a", time.monotonic() + timeout_s), QueryAdmission(SharedRead()).admit_query() as entry:
+        return await executor.estimate_groups(table_id, model_set, aggregation, 0.95, 1, entry)
 
 
 async def test_mispredicted_model_query_leaves_the_event_loop():

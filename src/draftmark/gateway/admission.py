@@ -1,6 +1,7 @@
 """Admission control: refuse at once, and retryably, the work that the gateway cannot finish in time."""
 
 import asyncio
+import math
 import time
 from collections import deque
 
@@ -10,16 +11,20 @@ from draftmark.gateway.shared_read import SharedRead
 MIN_PENDING_QUERY_COUNT = 64
 MAX_PENDING_QUERY_COUNT = 2048
 MAX_BACKLOG_S = 0.2
-MIN_OVERLOAD_PENDING_QUERY_COUNT = 6
+MIN_OVERLOAD_PENDING_QUERY_COUNT = 4
 MAX_OVERLOAD_BACKLOG_S = 0.08
+MAX_WAIT_S = 1.0
 LOOP_SLICE_S = 0.01
 MAX_IN_FLIGHT_REQUEST_BYTES = 128 << 20
 MAX_UNCOUNTED_REQUEST_BYTES = 16 << 10  # The limit on connections bounds the total of smaller requests.
 
 _SAMPLE_INTERVAL_S = 0.25
 _UTILIZATION_WINDOW_S = 1.0
-# The gateway is overloaded after this many consecutive samples with a refusal. One stall does not cause that many.
+# The gateway is overloaded after this many consecutive samples with an excess. One stall does not cause that many.
 _OVERLOAD_SAMPLE_COUNT = 3
+_DRAINED_SHARE = 0.25  # Of the capacity under overload.
+_RECOVERY_FACTOR = 1.5  # Per sample interval.
+_MAX_WAIT_PER_COST = 8  # An expensive query may wait for this many like it.
 # The gateway is contended if this many queries found another one pending within the window.
 _CONTENTION_OVERLAP_COUNT = 4
 _CONTENTION_WINDOW_S = 3.0
@@ -84,50 +89,103 @@ class LoopSlicer:
     def __init__(self) -> None:
         self._end_cpu_s: float | None = None
 
-    async def wait_for_slice(self) -> None:
+    async def wait_for_slice(self) -> float:
+        """Return the seconds waited."""
+        start_time = time.monotonic()
         while self._end_cpu_s is not None and time.thread_time() > self._end_cpu_s:
             await asyncio.sleep(0)
         if self._end_cpu_s is None:
             self._end_cpu_s = time.thread_time() + LOOP_SLICE_S
             asyncio.get_running_loop().call_soon(self._reset_slice)
+        return time.monotonic() - start_time
 
     def _reset_slice(self) -> None:
         self._end_cpu_s = None
 
 
+class BacklogEntry:
+    """A query that needs the gateway's CPU. It is released when its `with` block ends, or earlier."""
+
+    def __init__(self, admission: "QueryAdmission", user_name: str, timeout_s: float) -> None:
+        self._admission = admission
+        self._user_name = user_name
+        self._max_wait_s = max(MAX_WAIT_S, timeout_s)
+        self._is_released = False
+
+    def check_wait(self, wait_s: float, expected_cost_s: float = 0.0) -> None:
+        """Report a wait for the CPU, from any thread. Under overload, raise OVERLOADED if `wait_s` is excessive."""
+        if wait_s > max(self._max_wait_s, _MAX_WAIT_PER_COST * expected_cost_s):
+            self._admission.has_excess = True
+            if self._admission.is_overloaded():
+                message = f"the query waited {wait_s:.1f} s for the CPU of an overloaded gateway; retry later"
+                raise DraftmarkError(ErrorCode.OVERLOADED, message)
+
+    def release(self) -> None:
+        if not self._is_released:
+            self._is_released = True
+            self._admission.remove_query(self._user_name)
+
+    def __enter__(self) -> "BacklogEntry":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.release()
+
+
 class QueryAdmission:
-    """Bounds the queries that wait for the event loop to what it can answer in MAX_BACKLOG_S, at their measured cost.
+    """Bounds the queries that wait for the CPU to what it can answer in MAX_BACKLOG_S, at their measured cost.
 
     Every query awaits its view before it computes. The loop thus admits all requests that are in its sockets before it
     answers any of them, and the pending count is the length of the backlog.
 
     That bound leaves room for bursts. Under sustained overload the backlog never drains, so its length is pure delay:
-    the bound then drops to what the gateway answers in MAX_OVERLOAD_BACKLOG_S, until a sample has no refusal.
+    the bound then drops to what the gateway answers in MAX_OVERLOAD_BACKLOG_S, and grows back while the backlog drains.
     """
 
     def __init__(self, view_read: SharedRead) -> None:
+        self.utilization = 0.0  # The event loop's CPU time per second, as a moving average.
+        self.has_excess = False  # The current sample has a refusal or an excessive wait.
         self._view_read = view_read
-        self._pending = CapacityLimit(MIN_PENDING_QUERY_COUNT, "pending queries")
+        self._pending_count = 0
+        self._user_counts: dict[str, int] = {}
+        self._capacity: float = MIN_PENDING_QUERY_COUNT
+        self._overload_capacity = math.inf
         self._overlap_times: deque[float] = deque(maxlen=_CONTENTION_OVERLAP_COUNT)
         self._sample_time = time.monotonic()
         self._sample_cpu_s = time.thread_time()
         self._sample_process_cpu_s = time.process_time()
         self._sample_query_count = 0
-        self._has_sample_refusal = False
-        self._refusing_sample_count = 0
-        self.utilization = 0.0  # The event loop's CPU time per second, as a moving average.
+        self._sample_min_pending_count = 0
+        self._excess_sample_count = 0
 
-    def admit_query(self) -> Reservation:
+    def admit_query(self, user_name: str = "", timeout_s: float = 0.0) -> BacklogEntry:
         """Return the query's entry in the backlog, to be released early if it starts to wait for something else."""
-        now = time.monotonic()
+        now, pending_count = time.monotonic(), self._pending_count
+        self._sample_min_pending_count = min(self._sample_min_pending_count, pending_count)
         if now - self._sample_time >= _SAMPLE_INTERVAL_S:
             self._sample_load(now)
-        if self._pending.used or now - self._view_read.shared_at_s < _HOST_OVERLAP_S:
+        if pending_count or now - self._view_read.shared_at_s < _HOST_OVERLAP_S:
             self._overlap_times.append(now)
-        self._has_sample_refusal |= self._pending.used >= self._pending.capacity
-        reservation = self._pending.reserve()
+        user_count, capacity = self._user_counts.get(user_name, 0), min(self._capacity, self._overload_capacity)
+        # Under overload, the user with the most entries cannot exclude the others.
+        if pending_count >= capacity and (
+            pending_count >= self._capacity or pending_count - max(self._user_counts.values()) + user_count >= capacity
+        ):
+            self.has_excess = True
+            message = f"the gateway is at its limit of {math.ceil(capacity)} pending queries; retry later"
+            raise DraftmarkError(ErrorCode.OVERLOADED, message)
+        self._user_counts[user_name] = user_count + 1
+        self._pending_count += 1
         self._sample_query_count += 1
-        return reservation
+        return BacklogEntry(self, user_name, timeout_s)
+
+    def remove_query(self, user_name: str) -> None:
+        self._pending_count -= 1
+        if user_count := self._user_counts.pop(user_name) - 1:
+            self._user_counts[user_name] = user_count
+
+    def is_overloaded(self) -> bool:
+        return self._overload_capacity < math.inf
 
     def is_contended(self) -> bool:
         """Return whether queries overlap often. A single client that sends them one by one causes no contention."""
@@ -135,19 +193,23 @@ class QueryAdmission:
         return len(times) == times.maxlen and time.monotonic() - times[0] < _CONTENTION_WINDOW_S
 
     def _sample_load(self, now: float) -> None:
-        cpu_s = time.thread_time()
-        used_s = max(cpu_s - self._sample_cpu_s, 1e-6)
-        elapsed_s = now - self._sample_time
+        cpu_s, process_cpu_s = time.thread_time(), time.process_time()
+        used_s, elapsed_s = max(cpu_s - self._sample_cpu_s, 1e-6), now - self._sample_time
         self.utilization += (used_s / elapsed_s - self.utilization) * min(elapsed_s / _UTILIZATION_WINDOW_S, 1)
-        is_refusing = self._has_sample_refusal and elapsed_s < _CONTENTION_WINDOW_S
-        self._refusing_sample_count = self._refusing_sample_count + 1 if is_refusing else 0
-        if self._refusing_sample_count >= _OVERLOAD_SAMPLE_COUNT:
-            capacity = max(
-                MAX_OVERLOAD_BACKLOG_S * self._sample_query_count / elapsed_s, MIN_OVERLOAD_PENDING_QUERY_COUNT
-            )
+        cost_s = max(process_cpu_s - self._sample_process_cpu_s, used_s)  # Includes the model threads.
+        capacity = MAX_BACKLOG_S * self._sample_query_count / cost_s
+        self._capacity = min(max(capacity, MIN_PENDING_QUERY_COUNT), MAX_PENDING_QUERY_COUNT)
+        self._update_overload_capacity(elapsed_s)
+        self._sample_time, self._sample_cpu_s, self._sample_process_cpu_s = now, cpu_s, process_cpu_s
+        self._sample_query_count, self._sample_min_pending_count, self.has_excess = 0, MAX_PENDING_QUERY_COUNT, False
+
+    def _update_overload_capacity(self, elapsed_s: float) -> None:
+        """It follows wall time, which includes the time that other processes or a hypervisor take."""
+        capacity = max(MAX_OVERLOAD_BACKLOG_S * self._sample_query_count / elapsed_s, MIN_OVERLOAD_PENDING_QUERY_COUNT)
+        is_drained = self._sample_min_pending_count <= _DRAINED_SHARE * capacity
+        self._excess_sample_count = self._excess_sample_count + 1 if self.has_excess and not is_drained else 0
+        if self._excess_sample_count >= _OVERLOAD_SAMPLE_COUNT or (self.is_overloaded() and not is_drained):
+            self._overload_capacity = capacity
         else:
-            cost_s = max(time.process_time() - self._sample_process_cpu_s, used_s)  # Includes the model threads.
-            capacity = max(MAX_BACKLOG_S * self._sample_query_count / cost_s, MIN_PENDING_QUERY_COUNT)
-        self._pending.capacity = min(int(capacity), MAX_PENDING_QUERY_COUNT)
-        self._sample_time, self._sample_cpu_s, self._sample_query_count = now, cpu_s, 0
-        self._sample_process_cpu_s, self._has_sample_refusal = time.process_time(), False
+            capacity = self._overload_capacity * _RECOVERY_FACTOR ** min(elapsed_s / _SAMPLE_INTERVAL_S, 100)
+            self._overload_capacity = capacity if capacity < self._capacity else math.inf

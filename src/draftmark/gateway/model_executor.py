@@ -6,7 +6,7 @@ from collections.abc import Callable, Hashable
 from contextlib import ExitStack, suppress
 
 from draftmark.fair_share import FairExecutor
-from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT
+from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT, BacklogEntry
 from draftmark.gateway.process_load import ESTIMATION_LOAD, ProcessLoad
 from draftmark.model.model_set import ModelSet
 from draftmark.query_budget import ByteScope, CpuLimitError, limit_cpu_time
@@ -41,7 +41,13 @@ class ModelExecutor:
         self._expensive_executor.close()
 
     async def estimate_groups(
-        self, table_id: str, model_set: ModelSet, aggregation: Aggregation, confidence: float, widening: float
+        self,
+        table_id: str,
+        model_set: ModelSet,
+        aggregation: Aggregation,
+        confidence: float,
+        widening: float,
+        backlog_entry: BacklogEntry,
     ) -> GroupEstimates:
         work_class = (len(aggregation.measures) * (1 + _count_conditions(aggregation.predicate))).bit_length()
         # A filter on a group column can make a query a hundred times cheaper than the others with its group keys.
@@ -53,9 +59,11 @@ class ModelExecutor:
             self._costs_s.clear()
 
         loop_thread_id, thread_cost_s = threading.get_ident(), 0.0
+        expected_cost_s, queued_time = self._costs_s.get(shape, MAX_ORDINARY_COST_S), time.monotonic()
 
         def run_query() -> GroupEstimates:
             nonlocal thread_cost_s
+            backlog_entry.check_wait(time.monotonic() - queued_time, expected_cost_s)
             start_cpu_s = time.thread_time()
             try:
                 with ByteScope():
@@ -71,11 +79,13 @@ class ModelExecutor:
 
         try:
             with self._load.add_load(ESTIMATION_LOAD):
-                return await self._run_by_cost(run_query, self._costs_s.get(shape, MAX_ORDINARY_COST_S))
+                return await self._run_by_cost(run_query, expected_cost_s, backlog_entry)
         finally:
             self._load.exclude_thread_time(thread_cost_s)
 
-    async def _run_by_cost(self, run_query: Callable[[], GroupEstimates], expected_cost_s: float) -> GroupEstimates:
+    async def _run_by_cost(
+        self, run_query: Callable[[], GroupEstimates], expected_cost_s: float, backlog_entry: BacklogEntry
+    ) -> GroupEstimates:
         if expected_cost_s <= MAX_INLINE_COST_S:
             limit_s = min(_MIN_INLINE_LIMIT_S + _MAX_COST_RATIO * expected_cost_s, 2 * MAX_INLINE_COST_S)
             with suppress(CpuLimitError), limit_cpu_time(limit_s):
@@ -83,6 +93,7 @@ class ModelExecutor:
         if expected_cost_s <= MAX_ORDINARY_COST_S:
             with suppress(CpuLimitError):
                 return await self._ordinary_executor.run_function(lambda: self._run_ordinary(run_query))
+        backlog_entry.release()  # This queue has its own limit, and must not exclude cheap queries.
         return await self._expensive_executor.run_function(run_query)
 
     def _run_ordinary(self, run_query: Callable[[], GroupEstimates]) -> GroupEstimates:

@@ -55,7 +55,8 @@ class ProcessLoad:
         self._thread_core_count += (core_count - self._thread_core_count) * min(elapsed_s / _AVERAGING_WINDOW_S, 1)
         self._sampled_cpu_s = cpu_s
         self._publish_load()
-        self.table.sample_times_s[self.index] = self._sample_time_s = now_s
+        self._sample_time_s = now_s
 
     def _publish_load(self) -> None:
         self.table.loads[self.index] = self._query_load + _THREAD_CORE_LOAD * max(self._thread_core_count, 0.0)
+        self.table.sample_times_s[self.index] = time.monotonic()

@@ -11,7 +11,7 @@ from functools import partial
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.admission import LoopSlicer, Reservation
+from draftmark.gateway.admission import BacklogEntry, LoopSlicer
 from draftmark.gateway.api import AnswerStatus, QueryRequest, QueryResult
 from draftmark.gateway.coverage import classify_query
 from draftmark.gateway.metrics import GatewayMetrics
@@ -45,7 +45,7 @@ class PlannedQuery:
     schema: TableSchema
     plan: SelectPlan
     arrival_time: float  # By time.monotonic().
-    backlog_entry: Reservation
+    backlog_entry: BacklogEntry
     now: datetime | None = None  # The value of now(), if `plan` uses it.
     other_schemas: tuple[TableSchema, ...] = ()
 
@@ -118,7 +118,7 @@ class QueryRunner:
     async def _run_on_models(self, query: PlannedQuery) -> QueryResult:
         request, schema = query.request, query.schema
         view = await self._acquire_view(query)
-        await self._loop_slicer.wait_for_slice()
+        query.backlog_entry.check_wait(await self._loop_slicer.wait_for_slice())
         model_set = view.get_model_set(schema) if schema is not NO_TABLE and view.has_models(schema) else None
         options = (request.mode, request.confidence, request.max_error, request.timeout_ms, request.time_zone)
         cache_key = (

@@ -106,7 +106,8 @@ class Refiner:
         return estimates, False
 
     def is_saturated(self) -> bool:
-        return self._admission.is_contended() and self._admission.utilization > MAX_UTILIZATION
+        admission = self._admission
+        return admission.is_overloaded() or (admission.is_contended() and admission.utilization > MAX_UTILIZATION)
 
     async def scan_aggregation(self, query: ModelQuery, job: ScanJob, refusal: DraftmarkError) -> GroupEstimates:
         """Answer from rows what the models refused. If the timeout or the budget does not suffice, raise `refusal`."""
@@ -152,8 +153,8 @@ class Refiner:
         allowance = allowance if self._admission.is_contended() else _IDLE
         self._budget_s = min(self._budget_s + allowance.budget_rate * (now - self._budget_time), _BURST_S)
         self._budget_time = now
-        is_busy = allowance is _CONTENDED and utilization > MAX_UTILIZATION
-        return None if is_busy or self._budget_s <= 0 or self._active_count >= _MAX_CONCURRENT_COUNT else allowance
+        is_exhausted = self._budget_s <= 0 or self._active_count >= _MAX_CONCURRENT_COUNT
+        return None if is_exhausted or self.is_saturated() else allowance
 
     async def _scan_groups(self, query: ModelQuery, plan: ScanPlan, job: ScanJob, deadline: float) -> GroupEstimates:
         timeout_s = deadline - time.monotonic()

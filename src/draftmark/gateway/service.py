@@ -16,7 +16,7 @@ from draftmark.access import Privilege, Role
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor, ResultT
-from draftmark.gateway.admission import CapacityLimit, QueryAdmission, Reservation
+from draftmark.gateway.admission import BacklogEntry, CapacityLimit, QueryAdmission
 from draftmark.gateway.api import InsertResult, QueryRequest, QueryResult, ScramCredentials, User
 from draftmark.gateway.auditor import Auditor
 from draftmark.gateway.catalog import Catalog
@@ -181,7 +181,7 @@ class GatewayService:
             self._count_errors(),
             QueryBudget(user.name),
             self._statement_limit.reserve(),
-            self._admission.admit_query() as backlog_entry,
+            self._admission.admit_query(user.name, get_timeout_s(request, 0)) as backlog_entry,
         ):
             statement = await _parse_statement(request.sql)
             if not isinstance(statement, Select | Explain):
@@ -203,7 +203,7 @@ class GatewayService:
         request: QueryRequest,
         user: User,
         arrival_time: float,
-        backlog_entry: Reservation,
+        backlog_entry: BacklogEntry,
     ) -> QueryResult:
         is_slow_allowed = request.mode == "exact" or request.min_watermark is not None
         timeout_s = get_timeout_s(request, _CATALOG_TIMEOUT_S if is_slow_allowed else 0)

@@ -8,7 +8,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError
-from draftmark.gateway.admission import Reservation
+from draftmark.gateway.admission import BacklogEntry
 from draftmark.gateway.auditor import Auditor, ServedAnswer
 from draftmark.gateway.estimates import is_pruning_valid
 from draftmark.gateway.model_executor import ModelExecutor
@@ -64,7 +64,7 @@ class ModelSource(ExactSource):
     view: ServedView
     confidence: float  # Of each aggregate; above the request's if the query combines several in one cell.
     max_error: float | None  # None disables refinement.
-    backlog_entry: Reservation
+    backlog_entry: BacklogEntry
     is_fully_refined: bool = True  # Each aggregation so far is known to meet `max_error` by itself.
 
     async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
@@ -72,7 +72,7 @@ class ModelSource(ExactSource):
         model_set = self.view.get_model_set(schema)
         widening = engines.auditor.get_widening(schema, aggregation)
         estimates = await engines.model_executor.estimate_groups(
-            schema.table_id, model_set, aggregation, self.confidence, widening
+            schema.table_id, model_set, aggregation, self.confidence, widening, self.backlog_entry
         )
         if self.job.is_background:
             self.backlog_entry.release()  # Its refinement may take long, and that is not CPU of the gateway.
