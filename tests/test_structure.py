@@ -51,7 +51,8 @@ def test_model_subpackages_import_only_lower_ones():
         for name in re.findall(r"from draftmark\.model\.(\w+)", path.read_text())
         if name in subpackages and name != path.parent.name
     }
-    layers = {"simd": 0, "wire": 0, "format": 1, "cells": 3, "training": 3, "query": 4, "model_set": 5, "warmup": 5}
+    layers = {"simd": 0, "wire": 0, "format": 1, "cells": 3, "training": 3, "query": 4, "rollups": 5}
+    layers |= {"model_set": 6, "warmup": 6}
     shared_layer = 2
     assert [edge for edge in edges if layers.get(edge[0], shared_layer) <= layers[edge[1]]] == []
-    assert ("query", "training") not in edges
+    assert not edges & {("query", "training"), ("rollups", "training")}

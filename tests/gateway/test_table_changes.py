@@ -5,6 +5,7 @@ import psycopg
 import pytest
 
 from tests.gateway.session import Session, assert_error
+from tests.waiting import wait_until
 
 ROW_COUNT = 30_000
 ROW_IDS = np.arange(ROW_COUNT)
@@ -71,6 +72,31 @@ def test_delete_takes_effect_at_its_watermark_on_every_gateway(session, other_se
     session.post_rows(table, "t,lane,x\n2027-01-05,1,0\n")
     session.run_query(f"OPTIMIZE TABLE {table}")
     assert_row_count(other_session, table, is_live.sum() + 1)
+
+
+@pytest.mark.anyio
+async def test_rollups_follow_deletion_renaming_and_retention(session):
+    table, ids = session.create_table("user_id BIGINT, x BIGINT, y BIGINT"), np.arange(400_000)
+    session.insert_columns(table, user_id=ids // 4, x=ids % 1000, y=ids % 777)
+
+    def assert_answers(name, live_ids):
+        sql = f"SELECT SUM(x * y), COUNT(DISTINCT {name}) FROM {table}"
+        (row,) = session.run_query(sql, mode="model")["rows"]
+        assert row[:3] == [(live_ids % 1000) @ (live_ids % 777)] * 3
+        assert row[4] <= len(live_ids) // 4 <= row[5] < 1.04 * row[4]
+
+    session.run_query(f"OPTIMIZE TABLE {table}")
+    assert_answers("user_id", ids)
+    session.run_query(f"DELETE FROM {table} WHERE user_id < 25000")
+    session.run_query(f"ALTER TABLE {table} RENAME user_id TO account_id")
+    session.run_query(f"OPTIMIZE TABLE {table}")
+    assert_answers("account_id", ids[100_000:])
+    for change in ("DROP account_id", "ADD account_id BIGINT"):
+        session.run_query(f"ALTER TABLE {table} {change}")
+    assert session.run_query(f"SELECT COUNT(DISTINCT account_id) FROM {table}", mode="model")["rows"] == [[0] * 3]
+    session.run_query(f"ALTER TABLE {table} SET (retention = '1 second')")
+    sql = f"SELECT SUM(x * y) FROM {table}"
+    await wait_until(lambda: session.run_query(sql, mode="model")["rows"] == [[None] * 3], 120)
 
 
 def test_truncate_resets_idempotency_keys(session, other_session):

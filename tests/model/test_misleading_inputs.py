@@ -136,7 +136,8 @@ def test_identifiers_are_not_grouped_as_quantities(state):
     random = np.random.default_rng(4)
     customers = random.permutation(200_000)[draw_zipf(random, 200_000, ROW_COUNT)]
     table = ModelledTable(state, {"customer": customers, "minutes": random.geometric(0.02, ROW_COUNT)})
-    table.assert_refusal("SELECT customer, COUNT(*) FROM events GROUP BY 1 ORDER BY 2 DESC LIMIT 20", "distinct values")
+    for clauses in ("", "ORDER BY 2 DESC LIMIT 500", "ORDER BY 2 LIMIT 20"):
+        table.assert_refusal(f"SELECT customer, COUNT(*) FROM events GROUP BY 1 {clauses}", "distinct values")
     assert table.estimate_groups("SELECT minutes, COUNT(*) FROM events GROUP BY 1").group_count > 300
     counts = np.bincount(customers)
     for customer in (np.argsort(-counts)[:20, None] + [-1, 0, 1]).ravel():

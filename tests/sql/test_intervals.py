@@ -112,7 +112,7 @@ def test_estimated_integer_sum_beyond_64_bits_is_decimal():
 
 
 def test_count_of_a_subquery_bounds_its_uncertain_rows():
-    assert query_rows("SELECT count(*) FROM (SELECT DISTINCT lane FROM shipments) t") == [(3, 2, 4)]
+    assert query_rows("SELECT count(*) FROM (SELECT lane FROM shipments GROUP BY lane) t") == [(3, 2, 4)]
     subquery = "SELECT sum(cost) AS total FROM shipments GROUP BY lane HAVING count(*) > 52"
     assert query_rows(f"SELECT count(*), sum(total) FROM ({subquery}) t") == [(1, 1, 2, 1000, 990, 2110)]
 

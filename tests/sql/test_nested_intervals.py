@@ -121,7 +121,7 @@ def test_bounds_and_may_be_empty_hold_for_every_possible_table(sql):
         f"SELECT count(*) FROM shipments JOIN ({TOTALS} ORDER BY count(*) DESC LIMIT 6) top USING (lane)",
         f"SELECT lag(lane) OVER (ORDER BY sum(cost)) {BY_LANE}",
         f"SELECT row_number() OVER (ORDER BY lane) {BY_LANE}",
-        "SELECT count(DISTINCT pieces) FROM shipments",
+        "SELECT count(DISTINCT weight) FROM shipments",
     ],
 )
 def test_results_without_valid_bounds_need_a_scan(sql):

@@ -1,8 +1,10 @@
 """The models of one table at one watermark: the entry point of query answering."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.base_model import Model
 from draftmark.model.cells.constants import DEFAULT_CONSTANTS, ErrorConstants
 from draftmark.model.container import unpack_arrays
@@ -10,8 +12,11 @@ from draftmark.model.point_model import PointHeader, PointModel
 from draftmark.model.query.evaluation import Evaluation, Settings
 from draftmark.model.query.explanation import explain_measure
 from draftmark.model.query.expression_measures import estimate_with_expressions, uses_expressions
+from draftmark.model.query.frequent_values import estimate_frequent_values
 from draftmark.model.query.measures import bound_measures
 from draftmark.model.query.table_index import TableIndex
+from draftmark.model.rollups.cube_answers import estimate_with_cubes
+from draftmark.model.rollups.distinct_counts import estimate_distinct_counts
 from draftmark.model.window_model import WindowHeader, WindowModel
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
@@ -22,6 +27,14 @@ def open_model(buffer: Any) -> Model:
     if isinstance(header, WindowHeader):
         return WindowModel(header, len(buffer))
     return PointModel(header, arrays, len(buffer))
+
+
+def _estimate_groups(settings: Settings, index: TableIndex, aggregation: Aggregation) -> GroupEstimates:
+    if uses_expressions(aggregation):
+        return estimate_with_expressions(index, aggregation, settings)
+    evaluation = Evaluation(index, aggregation, settings)
+    intervals = bound_measures(evaluation, aggregation.measures)
+    return GroupEstimates(evaluation.keys, intervals, len(evaluation.listed), evaluation.may_be_empty)
 
 
 class ModelSet:
@@ -38,11 +51,17 @@ class ModelSet:
     def estimate_groups(self, aggregation: Aggregation, confidence: float, widening: float = 1.0) -> GroupEstimates:
         """Return each measure's interval at `confidence`, with its error terms multiplied by `widening`."""
         settings = Settings(confidence, widening, self._constants)
-        if uses_expressions(aggregation):
-            return estimate_with_expressions(self._index, aggregation, settings)
-        evaluation = Evaluation(self._index, aggregation, settings)
-        intervals = bound_measures(evaluation, aggregation.measures)
-        return GroupEstimates(evaluation.keys, intervals, len(evaluation.listed), evaluation.may_be_empty)
+        if aggregation.measures and aggregation.measures[0].function == "count_distinct":
+            return estimate_distinct_counts(self._index, aggregation, settings)
+        estimate = partial(_estimate_groups, settings)
+        try:
+            return estimate_with_cubes(self._index, aggregation, estimate)
+        except DraftmarkError as error:
+            if error.code in (ErrorCode.NEEDS_EXACT, ErrorCode.LIMIT_EXCEEDED) and (
+                groups := estimate_frequent_values(self._index, aggregation, settings, partial(estimate, self._index))
+            ):
+                return groups
+            raise
 
     def explain_aggregation(self, aggregation: Aggregation, confidence: float) -> list[str]:
         """Describe the models that answer, and where the width of each measure's intervals comes from."""

@@ -31,7 +31,7 @@ def compile_kernels() -> None:
         "a": ColumnType.BIGINT,
         "b": ColumnType.BIGINT,
         "x": ColumnType.DOUBLE,
-        "y": ColumnType.BIGINT,
+        "y_id": ColumnType.BIGINT,
         "label": ColumnType.TEXT,
     }
     columns = tuple(Column(name, column_type) for name, column_type in column_types.items())
@@ -45,7 +45,7 @@ def compile_kernels() -> None:
     filters = (
         RangeCondition("x", ((1.1, None),)),
         TextCondition("label", "in", ("1", "2")),
-        RangeCondition("y", ((3, None),)),
+        RangeCondition("y_id", ((3, None),)),
     )
     predicates = (
         And(),

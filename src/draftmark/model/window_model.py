@@ -11,6 +11,7 @@ from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import Model as Mixture
 from draftmark.model.format.model import count_bytes
 from draftmark.model.format.packed_mixture import PackedMixture, pack_mixture
+from draftmark.model.format.rollups import Rollups
 from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.key_tables import KeyTable
 from draftmark.model.keys import KeySet
@@ -22,6 +23,7 @@ class WindowHeader(ModelHeader, tag="mixture"):
 
     mixture: Mixture
     outliers: np.ndarray | None  # The file of a point model.
+    rollups: Rollups | None = None
 
 
 class WindowModel(Model):
@@ -30,7 +32,7 @@ class WindowModel(Model):
     def __init__(self, header: WindowHeader, size_bytes: int) -> None:
         dictionaries = [header.mixture.structure.encoding.dictionaries[name] for name in header.schema.group_columns]
         super().__init__(header, KeySet(dictionaries, np.zeros((len(dictionaries), 0), np.int32)), size_bytes)
-        self.mixture = header.mixture
+        self.mixture, self.rollups = header.mixture, header.rollups or Rollups(None, {})
         self.outliers = None if header.outliers is None else open_point_model(header.outliers)
         self.point_bytes = count_bytes([header.mixture.sample, header.outliers])
 

@@ -1,7 +1,6 @@
 """The choice of group columns for an inferred table."""
 
 import math
-import re
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -19,12 +18,6 @@ _PREFERRED_ROWS_PER_IDENTIFIER = 50
 _MIN_VARIATION = 0.25  # With less, nearly all rows have one value.
 _MAX_DETERMINED_VARIATION = 0.02  # Real data has a few exceptions to a functional dependency.
 _MAX_SAMPLE_ROW_COUNT = 50_000
-_IDENTIFIER_PATTERN = re.compile(r"(?i:key|(?<![a-z])(id|code|no|number|sk))$|[a-z](ID|Id|Code)$")
-
-
-def is_identifier_name(name: str) -> bool:
-    """The values of an integer column do not show whether it is an identifier or a quantity."""
-    return _IDENTIFIER_PATTERN.search(name.strip()) is not None
 
 
 def convert_to_bytes(values: pa.Array) -> list[bytes | None]:

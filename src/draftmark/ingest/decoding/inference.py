@@ -19,7 +19,6 @@ from draftmark.ingest.decoding.group_columns import (
     CategorySample,
     choose_group_columns,
     convert_to_bytes,
-    is_identifier_name,
 )
 from draftmark.ingest.decoding.limits import make_input_error
 from draftmark.ingest.decoding.names import match_columns, normalize_name, spell_name
@@ -28,7 +27,7 @@ from draftmark.ingest.decoding.text_evidence import DOUBLE_DIGIT_COUNT, TextEvid
 from draftmark.ingest.decoding.texts import STRING_TYPES, decode_utf8
 from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
 from draftmark.ingest.decoding.values import InvalidValueError, try_cast
-from draftmark.schema import Column, TableSchema
+from draftmark.schema import Column, TableSchema, is_identifier_name
 from draftmark.storage_types import StorageType
 
 _MAX_UNUSED_SCALE = 6

@@ -11,6 +11,7 @@ from draftmark.model.window_model import WindowModel
 _MAX_OPTIONAL_PART_COUNT = 12
 _RESOLVED_COLUMN_GAIN = 3
 _ENUMERATION_COST = 0.7
+_TOTALS_COST = 1e-6  # The query selects whole keys, whose totals are exact.
 
 
 class Selection(NamedTuple):
@@ -40,5 +41,7 @@ def select_family(restriction: Restriction[WindowModel]) -> Selection:
             keys, ids = restriction.select_keys(table)
             cost = table.root_sum if len(keys) == len(table.row_counts) else np.sqrt(table.row_counts.take(keys)).sum()
             cost *= (_ENUMERATION_COST * part_count if part_count > 1 else 1) / _RESOLVED_COLUMN_GAIN**resolved_count
+            if restriction.covers_time and not restriction.ranges and resolved_count == len(names):
+                cost *= _TOTALS_COST if len(table.key_codes) == 1 else 1
             options.append((cost, Selection(family, keys, ids, part_count)))
     return min(options, key=lambda option: option[0])[1]

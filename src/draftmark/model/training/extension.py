@@ -22,6 +22,7 @@ from draftmark.model.training.drift import (
 from draftmark.model.training.outliers import find_outliers
 from draftmark.model.training.plan import MAX_FLOAT32_COUNT, FamilyKeys, FamilyPlan, Plan, TrainingSample
 from draftmark.model.training.planner import create_family_plan, encode_sample, list_families, predict_sums
+from draftmark.model.training.rollups import extend_rollup_plan
 from draftmark.model.training.row_encoding import encode_rows, read_times
 from draftmark.model.training.sizing import WindowLimits
 from draftmark.model.training.summaries import Summary, append_summary
@@ -95,6 +96,7 @@ def plan_extension(
         predictions=predict_sums(encoding, families, sample),
         rounding_ratio=origin.limits.rounding_ratio,
         partition_count=limits.partition_count,
+        rollups=extend_rollup_plan(base.plan.rollups, read_times(added.sample, schema.time_column), limits, max_bytes),
     )
     return WindowState(origin, summary, plan, time_doublings), sample
 

@@ -61,7 +61,7 @@ class ReportMerger:
         ]
         mixture = assemble_mixture(plan, self._sample, totals.statistics, key_totals, self._blocks.blocks)
         row_count = totals.row_count + (outliers.row_count if outliers else 0)
-        header = WindowHeader(self._schema, totals.column_summaries, row_count, mixture, outlier_file)
+        header = WindowHeader(self._schema, totals.column_summaries, row_count, mixture, outlier_file, totals.rollups)
         return pack_arrays(header)
 
     def _count_key_rows(self, family: FamilyPlan, outliers: PointModel | None) -> np.ndarray:

@@ -10,6 +10,7 @@ from draftmark.model.format.structure import Encoding, Structure
 from draftmark.model.lookup import find_indices
 from draftmark.model.training.budget import FamilySizes
 from draftmark.model.training.predictions import KeyMoments, SlotPredictions
+from draftmark.model.training.rollups import RollupPlan
 from draftmark.model.training.row_encoding import EncodedRows
 
 MAX_FLOAT32_COUNT = 2**24
@@ -75,6 +76,7 @@ class Plan:
     rounding_ratio: float
     outlier_limits: dict[str, float]
     partition_count: int
+    rollups: RollupPlan
 
     def strip_for_hosts(self) -> "Plan":
         """Return the plan without the parts that only the merger reads."""

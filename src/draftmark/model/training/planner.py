@@ -22,6 +22,7 @@ from draftmark.model.training.plan import (
     count_reported_keys,
 )
 from draftmark.model.training.predictions import SlotPredictions, estimate_key_moments, fit_predictions
+from draftmark.model.training.rollups import plan_rollups
 from draftmark.model.training.row_encoding import PLACEHOLDER_COLUMN, encode_rows, read_numbers, read_times
 from draftmark.model.training.sizing import KEY_BYTES, WindowLimits
 from draftmark.model.training.summaries import MAX_OTHER_FAMILY_SIZE, Summary
@@ -63,9 +64,12 @@ def create_plan(
     contexts = [labels[:size].copy() for labels in contexts]
     structure = learn_structure(encoding, sample.rows.slice_rows(size), contexts, is_filtered, limits.density_bytes)
     all_keys = list_families(schema, summary, encoding, limits.max_pair_count)
-    families = _plan_families(structure, all_keys, sample, limits, sample_bytes + _count_structure_bytes(structure))
+    rollups = plan_rollups(schema, summary, limits)
+    used_bytes = sample_bytes + _count_structure_bytes(structure) + rollups.size_bytes
+    families = _plan_families(structure, all_keys, sample, limits, used_bytes)
     predictions = predict_sums(encoding, families, sample)
-    return Plan(structure, families, predictions, limits.rounding_ratio, outlier_limits, limits.partition_count), sample
+    settings = limits.rounding_ratio, outlier_limits, limits.partition_count
+    return Plan(structure, families, predictions, *settings, rollups), sample
 
 
 def predict_sums(encoding: Encoding, families: list[FamilyPlan], sample: TrainingSample) -> SlotPredictions:

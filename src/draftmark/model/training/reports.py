@@ -13,11 +13,13 @@ from draftmark.model.columns import ColumnSummary, merge_summaries
 from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import count_bytes
+from draftmark.model.format.rollups import Rollups
 from draftmark.model.training.blocks import Block, BlockId, BlockLayout, BlockTotals, add_to_block
 from draftmark.model.training.budget import count_grid_values
 from draftmark.model.training.outliers import remove_outliers
 from draftmark.model.training.plan import Plan
 from draftmark.model.training.range_coder import DECODE, ENCODE, Coder, create_coder, finish_encoding, start_stream
+from draftmark.model.training.rollups import RollupBuilder, merge_rollups
 from draftmark.model.training.row_encoding import EncodedRows, RowEncoder
 from draftmark.model.training.tier_sums import add_key_totals
 from draftmark.schema import TableSchema
@@ -43,6 +45,7 @@ class Report:
     # If set, `coded_blocks` has only this partition. Past the first, the other fields have only the counts by time.
     partition: int | None = None
     is_combined: bool = False  # It is the sum of several hosts' reports.
+    rollups: Rollups | None = None
 
     @property
     def time_counts(self) -> np.ndarray:
@@ -58,6 +61,8 @@ class ReportTotals:
         self.row_count = 0  # Without the outliers.
         self.column_summaries: list[ColumnSummary] = []
         self.statistics: list[FineBins] = []
+        self._rollup_plan = plan.rollups
+        self.rollups: Rollups | None = None
         self.exact_totals = [np.zeros((weight_count, family.exact_key_count)) for family in plan.families]
 
     def add_report(self, report: Report) -> None:
@@ -68,10 +73,14 @@ class ReportTotals:
         self.statistics = list(map(_merge_fine_bins, self.statistics, report.statistics)) or report.statistics
         self.exact_totals = list(map(np.add, self.exact_totals, report.exact_totals))
         self._outliers += [report.outliers] if report.outliers else []
+        if self.rollups and report.rollups:
+            self.rollups = merge_rollups(self.rollups, report.rollups, self._rollup_plan.max_bucket_count)
+        self.rollups = self.rollups or report.rollups
 
     def create_report(self) -> Report:
         """Return the sums as a report without blocks."""
-        return Report(0, self.column_summaries, self.statistics, self.exact_totals, [], self.merge_outliers())
+        fields = self.column_summaries, self.statistics, self.exact_totals
+        return Report(0, *fields, [], self.merge_outliers(), rollups=self.rollups)
 
     def merge_outliers(self) -> bytes:
         return merge_deltas(self._schema, self._outliers) if self._outliers else b""
@@ -133,9 +142,10 @@ class RowSummer:
 
 def report_rows(schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], seed: int) -> Report:
     """`chunks` must be rows that the plan's summaries described. Rounding errors cancel only if `seed` differs."""
-    summer, outliers = RowSummer(schema, plan), list[pa.Table]()
+    summer, rollup_builder, outliers = RowSummer(schema, plan), RollupBuilder(plan.rollups), list[pa.Table]()
     for batch in iterate_batches(schema, remove_outliers(chunks, plan.outlier_limits, outliers)):
         summer.add_batch(batch)
+        rollup_builder.add_batch(batch)
     return Report(
         seed,
         summer.column_summaries,
@@ -143,6 +153,7 @@ def report_rows(schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], see
         summer.get_exact_totals(),
         list(encode_blocks(plan, summer.statistics[-1].counts, summer.finish_blocks(), seed)),
         build_delta(schema, outliers, 1.0, 0) if outliers else b"",
+        rollups=rollup_builder.build_rollups(),
     )
 
 

@@ -60,6 +60,7 @@ class WindowLimits(msgspec.Struct, frozen=True):
     max_exact_total_bytes: float  # In the report of one host.
     partition_count: int  # Of each report. With more than one, a different node adds each partition of all reports.
     expected_growth: int  # Of the rows, by extensions.
+    is_settled: bool
 
 
 def choose_limits(
@@ -89,6 +90,7 @@ def choose_limits(
         float("inf") if has_few_hosts else _EXACT_TOTALS_TRAFFIC_SHARE * host_bytes,
         _count_partitions(budget_bytes, host_count),
         _EXPECTED_GROWTH if has_few_hosts and not is_settled else 1,
+        is_settled,
     )
 
 

@@ -2,12 +2,14 @@
 
 from collections.abc import Callable
 from dataclasses import replace as replace_fields
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import check_budget
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
@@ -63,18 +65,49 @@ def _match_groups(groups: GroupEstimates, others: GroupEstimates) -> np.ndarray:
     return find_rows(keys, groups.group_count, others.group_count)
 
 
-def _count_distinct(
-    aggregation: Aggregation, measure: Measure, groups: GroupEstimates, estimate: Estimator
-) -> Interval:
+def _count_listed_values(aggregation: Aggregation, groups: GroupEstimates, estimate: Estimator) -> np.ndarray:
     """The bounds count the values that certainly have a row, and those that may have one."""
-    predicate = combine_predicates((aggregation.predicate, measure.filter), is_conjunction=True)
-    value_key = ColumnKey(measure.column or "")
+    value_key = ColumnKey(aggregation.measures[0].column or "")
     keys = tuple(dict.fromkeys((*aggregation.group_keys, value_key)))
-    values = estimate(Aggregation(predicate, keys, (_COUNT_ROWS,)))
+    values = estimate(Aggregation(aggregation.predicate, keys, (_COUNT_ROWS,)))
     indices, counts = _match_groups(groups, values), values.measures[0]
     indices[get_null_mask(values.keys[keys.index(value_key)])] = -1
     masks = convert_to_numpy(counts.estimate) > 0, _find_nonempty_groups(values), convert_to_numpy(counts.high) > 0
-    return Interval(*(pa.array(np.bincount(indices[mask] + 1, minlength=groups.group_count + 1)[1:]) for mask in masks))
+    return np.array([np.bincount(indices[mask] + 1, minlength=groups.group_count + 1)[1:] for mask in masks])
+
+
+def _count_sketched_values(aggregation: Aggregation, groups: GroupEstimates, estimate: Estimator) -> np.ndarray:
+    sketched = estimate(aggregation)
+    (interval,) = sketched.measures
+    counts = np.array([convert_to_numpy(each) for each in (interval.estimate, interval.low, interval.high)])
+    if sketched.may_be_empty is not None:
+        counts[1, sketched.may_be_empty] = 0
+    return np.pad(counts, ((0, 0), (0, 1)))[:, _match_groups(sketched, groups)]
+
+
+def _count_distinct(
+    schema: TableSchema, aggregation: Aggregation, measure: Measure, groups: GroupEstimates, estimate: Estimator
+) -> Interval:
+    """The values that the models list give hard limits, within which sketches estimate. Either may be unavailable."""
+    name, predicate = measure.column or "", combine_predicates((aggregation.predicate, measure.filter), True)
+    request = Aggregation(predicate, aggregation.group_keys, (Measure("count_distinct", name),))
+    is_listed = name in schema.group_columns or schema.get_column(name).storage_type is StorageType.TEXT
+    result = None
+    for count_values in (_count_listed_values, _count_sketched_values)[not is_listed :]:
+        try:
+            counts = count_values(request, groups, estimate)
+        except DraftmarkError as error:
+            is_last_option = result is None and count_values is _count_sketched_values
+            if is_last_option or error.code not in (ErrorCode.NEEDS_EXACT, ErrorCode.LIMIT_EXCEEDED):
+                raise
+            continue
+        if result is not None:  # A sketch's interval that ends at a limit would be clipped to a false exact value.
+            counts = counts.clip(result[1], result[2])
+            counts = np.where(counts[1] == counts[2], result, counts)
+        if ((result := counts)[1] == result[2]).all():
+            break
+    assert result is not None
+    return Interval(*map(pa.array, result))
 
 
 def _bound_discrete_percentile(
@@ -106,12 +139,14 @@ def _estimate_measures(schema: TableSchema, aggregation: Aggregation, estimate: 
         if measure.function != "count_distinct":
             if storage_type not in (StorageType.BIGINT, StorageType.DOUBLE):
                 raise build_needs_exact_error("the models answer percentile_disc only of a numeric column")
-        elif storage_type is not StorageType.TEXT and measure.column not in schema.group_columns:
-            raise build_needs_exact_error("the models answer COUNT(DISTINCT) only of a text, boolean or group column")
+        elif storage_type not in (StorageType.TEXT, StorageType.BIGINT):
+            raise build_needs_exact_error("the models answer COUNT(DISTINCT) only of a text, boolean or integer column")
     groups = estimate(replace_derived_measures(aggregation))
     intervals = list(groups.measures)
     for index, measure in derived:
-        derive = _count_distinct if measure.function == "count_distinct" else _bound_discrete_percentile
+        derive = (
+            partial(_count_distinct, schema) if measure.function == "count_distinct" else _bound_discrete_percentile
+        )
         intervals[index] = derive(aggregation, measure, groups, estimate)
     return replace_fields(groups, measures=tuple(intervals))
 

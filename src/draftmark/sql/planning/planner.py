@@ -32,6 +32,7 @@ from draftmark.sql.expressions import (
 from draftmark.sql.parsing.statements import MAX_TEMPLATE_COUNT, QueryTemplate, Select
 from draftmark.sql.parsing.syntax import Join, Literal, Query, Source
 from draftmark.sql.parsing.tokens import check_limit
+from draftmark.sql.planning.distinct_subqueries import inline_distinct_subquery
 from draftmark.sql.planning.plan import (
     MAX_JOINED_ROW_COUNT,
     AggregateScan,
@@ -106,6 +107,7 @@ class _Planner:
     def bind_query(self, query: Query) -> tuple[BoundSelect, Relation]:
         """The result's `where` includes the condition of the relation, whose `subqueries` include those of `query`."""
         self._count_query()
+        query = inline_distinct_subquery(query)
         relation = self._plan_source(query.source)
         for join in query.joins:
             relation = self._plan_join(relation, join)

@@ -1,0 +1,1 @@
+"""Answers from the cubes and sketches of windows."""
