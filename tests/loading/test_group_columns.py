@@ -16,7 +16,7 @@ def infer_from_directory(directory):
     return infer_schema("t", files, SchemaInference())
 
 
-@pytest.mark.parametrize("name", ["freight", "payments", "shipments_2", "lineitem"])
+@pytest.mark.parametrize("name", ["freight", "payments", "shipments_3", "lineitem"])
 def test_inferred_options_are_those_of_the_benchmark_table(tmp_path, name):
     generator = create_generator(name, 3, 300_000)
     pq.write_table(generator.generate_sql_batch(0, generator.total_row_count), tmp_path / "rows.parquet")
@@ -41,3 +41,12 @@ def test_quantities_sparse_identifiers_and_determined_columns_are_not_chosen(tmp
     pyarrow.csv.write_csv(pa.table(columns)[70_000:], tmp_path / "b.csv")
     schema = infer_from_directory(tmp_path)
     assert schema.group_columns == (schema.columns[2].name, "department")
+
+
+def test_integer_identifiers_and_one_kind_are_added_to_the_two_main_columns(tmp_path):
+    random, row_count = np.random.default_rng(1), 60_000
+    sizes = {"product": 800, "city": 300, "brand": 100, "order_type": 6, "payment_type": 4}
+    columns = {name: np.char.add("v", random.integers(0, size, row_count).astype(str)) for name, size in sizes.items()}
+    columns |= {"store_id": random.integers(0, 50, row_count), "till_no": random.integers(0, 8, row_count)}
+    pq.write_table(pa.table(columns), tmp_path / "rows.parquet")
+    assert infer_from_directory(tmp_path).group_columns == ("product", "city", "store_id", "order_type")

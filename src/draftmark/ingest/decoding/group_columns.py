@@ -7,12 +7,15 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from draftmark.column_roles import is_kind_name
 from draftmark.column_types import ColumnType
 from draftmark.schema import Column
 
 MAX_CARDINALITY = 100_000
 
-_MIN_CARDINALITIES = (16, 5)  # Of each group column. The first also spreads the rows over the shards.
+_MIN_CARDINALITIES = (16, 5, 3, 3)  # Of each group column. The first also spreads the rows over the shards.
+_MAIN_COLUMN_COUNT = 2
+_MAX_KIND_CARDINALITY = 16
 _MIN_ROWS_PER_VALUE = {ColumnType.TEXT: 2, ColumnType.SMALLINT: 10, ColumnType.INTEGER: 10, ColumnType.BIGINT: 10}
 _PREFERRED_ROWS_PER_IDENTIFIER = 50
 _MIN_VARIATION = 0.25  # With less, nearly all rows have one value.
@@ -69,11 +72,22 @@ def choose_group_columns(candidates: Sequence[Candidate], row_count: int) -> tup
         if (
             len(chosen) < len(_MIN_CARDINALITIES)
             and _MIN_CARDINALITIES[len(chosen)] <= candidate.cardinality <= max_cardinality
+            and (len(chosen) < _MAIN_COLUMN_COUNT or _is_worth_adding(candidate, chosen, row_count))
             and _measure_variation(candidate.hashes, np.zeros_like(candidate.hashes)) >= _MIN_VARIATION
             and not any(_has_dependency(candidate.hashes, each.hashes) for each in chosen)
         ):
             chosen.append(candidate)
     return tuple(each.column.name for each in sorted(chosen, key=lambda each: -each.cardinality))
+
+
+def _is_worth_adding(candidate: Candidate, chosen: Sequence[Candidate], row_count: int) -> bool:
+    """Models have keys for an integer only if it is a group column. Text has them anyway, and gains only the pairs."""
+    if _is_secondary(candidate, row_count):
+        return False
+    if candidate.column.type is not ColumnType.TEXT:
+        return candidate.cardinality > _MAX_KIND_CARDINALITY
+    min_cardinality = min(each.cardinality for each in chosen)
+    return is_kind_name(candidate.column.name) and candidate.cardinality <= _MAX_KIND_CARDINALITY < min_cardinality
 
 
 def _is_secondary(candidate: Candidate, row_count: int) -> bool:

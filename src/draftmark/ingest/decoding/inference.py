@@ -10,6 +10,7 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.column_roles import is_identifier_name
 from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
 from draftmark.ingest.decoding.blocks import NumberedRows, get_text_kind
 from draftmark.ingest.decoding.columns import combine_simple_chunks, replace_null_marker
