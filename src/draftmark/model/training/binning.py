@@ -5,7 +5,7 @@ import pyarrow as pa
 
 from draftmark.model.format.bins import BIN_LEVEL_COUNT, Levels, create_levels
 from draftmark.model.format.structure import ColumnEncoding, Encoding
-from draftmark.model.simd.lanes import TINY
+from draftmark.model.simd.lanes import TINY, compile_kernel
 from draftmark.model.training.anomalies import find_anomalies
 from draftmark.model.training.row_encoding import read_numbers, read_times
 from draftmark.model.training.summaries import Summary
@@ -76,6 +76,42 @@ def compute_correlation_ratio(labels: np.ndarray, values: np.ndarray) -> float:
     explained = (np.bincount(labels, centered) ** 2 / counts.clip(1)).sum() / (centered.var() + 1e-12)
     label_count = np.count_nonzero(counts)
     return float(np.clip((explained - label_count) / (1 + len(labels) - label_count), 0, 1) ** 0.5)
+
+
+def standardize_scores(scores: np.ndarray, top_bins: np.ndarray) -> np.ndarray:
+    """Return the `scores[column, top bin]` of `top_bins[row, column]`, scaled to the mean 0 and the variance 1."""
+    values = np.nan_to_num(scores, nan=-0.5)[np.arange(len(scores)), top_bins]
+    return np.ascontiguousarray((values - values.mean(0)) / (values.std(0) + 1e-6), np.float32)
+
+
+def measure_refinement(
+    coarse_bins: np.ndarray, fine_bins: np.ndarray, scores: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return two shares of the variance of the standardized `scores[row, column]`.
+
+    The second lies within the rows' `coarse_bins`. The first is its part that their `fine_bins` explain, beyond noise.
+    """
+    coarse, coarse_count = _explain_variance(coarse_bins, scores)
+    fine, fine_count = _explain_variance(fine_bins, scores)
+    freedom, unexplained = fine_count - coarse_count, (1 - fine).clip(0) / max(len(scores) - fine_count, 1)
+    noise = unexplained * (freedom + 2 * np.sqrt(2 * freedom))
+    return (fine - coarse - noise).clip(0), (1 - coarse).clip(1e-6)
+
+
+def _explain_variance(bins: np.ndarray, scores: np.ndarray) -> tuple[np.ndarray, int]:
+    """Return the variance of the means of `scores[row, column]` in each row's bin, and the number of bins with rows."""
+    counts = np.bincount(bins)
+    sums = _sum_by_label((np.cumsum(counts > 0) - 1)[bins], np.count_nonzero(counts), scores)
+    return (sums**2 / counts[counts > 0, None]).sum(0) / len(bins), len(sums)
+
+
+@compile_kernel
+def _sum_by_label(labels: np.ndarray, label_count: int, values: np.ndarray) -> np.ndarray:
+    sums = np.zeros((label_count, values.shape[1]))
+    for row, label in enumerate(labels):
+        for column in range(values.shape[1]):
+            sums[label, column] += values[row, column]
+    return sums
 
 
 def _choose_resolution(ranks: np.ndarray, contexts: list[np.ndarray]) -> float:

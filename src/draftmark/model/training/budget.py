@@ -10,6 +10,7 @@ from draftmark.model.format.structure import Structure
 _ALLOWANCE_EXPONENT = 0.7  # A key's bytes grow with this power of its row count.
 _FULL_ALLOWANCE_ROW_COUNT = 30_000  # Few cells of a smaller key can be certified, so its allowance tapers off.
 _ENTRY_SHARE, _ARRIVALS_SHARE, _TOTALS_SHARE = 0.15, 0.04, 0.15
+_ENTRY_SHARE_TREE_COUNT = 4  # With more trees, the entries' share grows with the root of their number.
 _COUNTS_SHARE, _SERIES_SHARE, _PROFILE_SHARE = 0.22, 0.52, 0.14
 _MIN_BUCKET_ROW_COUNT = 700  # Finer time buckets cost a query more than they gain.
 _MIN_SERIES_BUCKET_COUNTS = np.array([1, 8, 28, 70, 160])  # For each level of coarse bins.
@@ -105,7 +106,8 @@ def _plan_family(
     tiers["bucket_counts"] = structure.encoding.time_levels.sizes[tiers["time_levels"]] * is_present
     tiers["slot_counts"][:, COUNTS:] = slot_counts[tiers["bin_levels"][:, COUNTS:]]
     split_count = max(len(tree.split_nodes) for tree in structure.trees)
-    entry_counts = _ENTRY_SHARE * 2 * allowances / (_ENTRY_BYTES * len(structure.trees))
+    entry_share = _ENTRY_SHARE * max(len(structure.trees) / _ENTRY_SHARE_TREE_COUNT, 1) ** 0.5
+    entry_counts = entry_share * 2 * allowances / (_ENTRY_BYTES * len(structure.trees))
     tiers["max_entry_count"] = np.minimum(entry_counts, split_count)
     reported = np.minimum(8 * tiers["max_entry_count"], row_counts / limits.host_count / _MIN_HOST_ROWS_PER_SPLIT)
     tiers["reported_split_count"] = np.minimum(reported, split_count) * has_slots

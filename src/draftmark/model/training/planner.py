@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from draftmark.column_roles import is_identifier_name
 from draftmark.model.format.bins import BIN_LEVEL_COUNT, create_levels
 from draftmark.model.format.model import count_bytes
 from draftmark.model.format.structure import ColumnEncoding, Encoding, Structure
@@ -24,7 +25,7 @@ from draftmark.model.training.plan import (
 from draftmark.model.training.predictions import SlotPredictions, estimate_key_moments, fit_predictions
 from draftmark.model.training.rollups import plan_rollups
 from draftmark.model.training.row_encoding import PLACEHOLDER_COLUMN, encode_rows, read_numbers, read_times
-from draftmark.model.training.sizing import KEY_BYTES, WindowLimits
+from draftmark.model.training.sizing import KEY_BYTES, MIN_PAIR_LIMIT, WindowLimits
 from draftmark.model.training.summaries import MAX_OTHER_FAMILY_SIZE, Summary
 from draftmark.model.training.time_extension import fit_time_levels
 from draftmark.model.training.trees import count_density_bytes, learn_structure
@@ -60,6 +61,7 @@ def create_plan(
         limits = msgspec.structs.replace(limits, expected_growth=1)
     resolved = _find_attributes(summary, schema.group_columns[:2])
     is_filtered = np.array([column.name not in resolved for column in encoding.columns])
+    is_filtered &= [item.dictionary is not None or not is_identifier_name(item.name) for item in encoding.columns]
     size = min(_STRUCTURE_SAMPLE_SIZE, _MAX_STRUCTURE_PRODUCT_COUNT // len(encoding.columns) ** 2)
     contexts = [labels[:size].copy() for labels in contexts]
     structure = learn_structure(encoding, sample.rows.slice_rows(size), contexts, is_filtered, limits.density_bytes)
@@ -195,8 +197,11 @@ def list_families(schema: TableSchema, summary: Summary, encoding: Encoding, max
 
     families = [_create_family(summary, encoding, {}, np.array([summary.row_count]), _TABLE_PRIORITY)]
     families += [create_category_family(name, 1) for name in schema.group_columns]
+    # Long lists of further group columns' pairs would take their bytes from the resolution of all other keys.
+    main_pair = set(schema.group_columns[:2])
     for (a, b), (first, second, counts) in sorted(summary.pairs.items(), key=lambda item: item[1].size):
-        if len(counts) <= max_pair_count and summary.dependencies.keys().isdisjoint({(a, b), (b, a)}):
+        limit = max_pair_count if {a, b} == main_pair else min(max_pair_count, MIN_PAIR_LIMIT)
+        if len(counts) <= limit and summary.dependencies.keys().isdisjoint({(a, b), (b, a)}):
             families.append(_create_family(summary, encoding, {a: first, b: second}, counts, _PAIR_PRIORITY))
             max_pair_count -= len(counts)
     others = [

@@ -7,7 +7,7 @@ from draftmark.schema import TableSchema
 KEY_BYTES = 8  # The codes and the row count of a listed key.
 MAX_WINDOW_BYTES = 450_000_000  # It bounds the memory of the merger and of each host, whatever the row count.
 
-_SETTLED_SHARE, _BACKGROUND_SHARE = 0.0385, 0.023  # Of the raw bytes.
+_SETTLED_SHARE, _BACKGROUND_SHARE = 0.0394, 0.023  # Of the raw bytes.
 _FULL_SHARE_ROW_COUNT = 100_000_000  # A larger window's bytes grow with the next power of its rows.
 _LARGE_WINDOW_EXPONENT = 0.4
 _EXPECTED_GROWTH = 2  # Not on many hosts, where the bins of small keys cost the most traffic.
@@ -22,12 +22,12 @@ _BIN_BUDGET_HOST_RATIO = 0.08
 _MIN_LIMITED_BYTES = 10_000_000
 
 # Shares of the budget. In a smaller one, the marginals gain the most from each byte.
-_SETTLED_DENSITY_SHARE, _BACKGROUND_DENSITY_SHARE = 0.12, 0.08
+_SETTLED_DENSITY_SHARE, _BACKGROUND_DENSITY_SHARE = 0.14, 0.08
 _SETTLED_SAMPLE_SHARE, _BACKGROUND_SAMPLE_SHARE = 0.2, 0.11
 _BUDGET_BYTES_PER_SAMPLED_ROW = 80
 _MAX_SAMPLE_RATE = 0.03
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_BYTES = 50_000, 200_000_000
-_PAIR_LIST_SHARE, _MIN_PAIR_LIMIT = 0.15, 500_000
+_PAIR_LIST_SHARE, MIN_PAIR_LIMIT = 0.15, 500_000
 _DICTIONARY_SHARE, _MIN_DICTIONARY_LIMIT_BYTES = 0.03, 2_000_000
 MAX_PRECISE_HOST_COUNT = 32  # Up to this many hosts, precision matters more than traffic.
 _FINE_ROUNDING_RATIO, _COARSE_ROUNDING_RATIO = 0.01, 0.1
@@ -84,7 +84,7 @@ def choose_limits(
         budget_bytes if has_few_hosts else min(budget_bytes, _BIN_BUDGET_HOST_RATIO * host_bytes),
         host_count,
         min(max(sample_size, _MIN_SAMPLE_SIZE) / row_count, 1.0),
-        int(max(_PAIR_LIST_SHARE * budget_bytes / KEY_BYTES, _MIN_PAIR_LIMIT)),
+        int(max(_PAIR_LIST_SHARE * budget_bytes / KEY_BYTES, MIN_PAIR_LIMIT)),
         int(max(_DICTIONARY_SHARE * budget_bytes, _MIN_DICTIONARY_LIMIT_BYTES)),
         _FINE_ROUNDING_RATIO if has_few_hosts else _COARSE_ROUNDING_RATIO,
         float("inf") if has_few_hosts else _EXACT_TOTALS_TRAFFIC_SHARE * host_bytes,

@@ -1,6 +1,7 @@
 """Learns from the sample the trees whose leaves are the mixture components."""
 
 import heapq
+from bisect import bisect_right
 from dataclasses import replace
 
 import numpy as np
@@ -8,12 +9,15 @@ import numpy as np
 from draftmark.model.format.structure import Encoding, HistogramLayout, Structure, Tree
 from draftmark.model.simd.lanes import TINY, compile_kernel
 from draftmark.model.simd.matrices import multiply_rows
-from draftmark.model.training.binning import compute_correlation_ratio
+from draftmark.model.training.binning import compute_correlation_ratio, measure_refinement, standardize_scores
 from draftmark.model.training.row_encoding import EncodedRows, sort_rows
 
-TREE_COUNT = 4
-
-_MIN_FULL_BUDGET_BYTES = 2.4e6  # Smaller windows are frequent, and each tree costs them 70 ns a row.
+# The number of trees doubles from 2 at each budget. Small windows are frequent, and a tree costs 70 ns a row.
+_DOUBLING_BUDGET_BYTES = (2.4e6, 8e6)
+_CHOSEN_COLUMN_SHARE = 0.2
+_MAX_BIN_COUNT = 90  # Of a column in the components' histograms.
+_ROUGH_BIN_FACTOR, _SMOOTH_BIN_FACTOR = 2.25, 0.5  # Of that limit, from the last of those budgets on.
+_MIN_ROUGH_VARIANCE_SHARE = 5e-4
 _MAX_COMPONENT_COUNT = 3000
 _MIN_SPLIT_ROW_COUNT = 48
 _MAX_SEARCH_ROW_COUNT = 8000
@@ -30,15 +34,19 @@ def learn_structure(
     """The first tree serves all columns. Each later one favors the columns that the earlier ones fit worst.
 
     A column that depends on one of the `contexts`, the sampled rows' keys and times, is worth splitting by itself.
-    `is_filtered` is false for the columns whose filters are usually resolved by selecting keys.
+    `is_filtered` is false for identifiers, and for the columns whose filters are usually resolved by selecting keys.
     """
     top_bins, column_count = sample.top_bins, len(encoding.columns)
     scores, feature_columns, feature_values = _learn_features(encoding, top_bins[:100_000])
-    layout = _create_layout(encoding, scores, np.clip(np.sqrt(budget_bytes / column_count) / 2, 16, 90))
+    max_bin_counts = np.full(column_count, np.clip(np.sqrt(budget_bytes / column_count) / 2, 16, _MAX_BIN_COUNT))
+    tree_count = 2 << bisect_right(_DOUBLING_BUDGET_BYTES, budget_bytes)
+    if budget_bytes >= _DOUBLING_BUDGET_BYTES[-1]:
+        is_rough = _find_rough_columns(_create_layout(encoding, scores, max_bin_counts), scores, top_bins[:100_000])
+        max_bin_counts *= np.where(is_rough & is_filtered, _ROUGH_BIN_FACTOR, _SMOOTH_BIN_FACTOR)
+    layout = _create_layout(encoding, scores, max_bin_counts)
     time_sizes = encoding.time_levels.sizes
     time_level = int(np.flatnonzero(time_sizes <= np.clip(layout.starts[-1] / 3, 1, 200))[-1])
     component_bytes = _count_component_bytes(layout, time_sizes[time_level])
-    tree_count = TREE_COUNT if budget_bytes >= _MIN_FULL_BUDGET_BYTES else 2
     component_count = int(np.clip(budget_bytes / tree_count / component_bytes, 1, _MAX_COMPONENT_COUNT))
     values = np.ascontiguousarray(feature_values[np.arange(len(feature_columns)), top_bins[:, feature_columns]])
     magnitudes = np.abs(sample.weights[:, : 1 + len(encoding.measure_units)])
@@ -46,6 +54,7 @@ def learn_structure(
     dependence = np.max([measure_dependence(feature_columns, feature_values, top_bins, item) for item in contexts], 0)
     is_relevant_pair = np.outer(is_filtered, is_filtered) & ~np.eye(column_count, dtype=bool)
     trees, priorities, errors = [], np.ones(column_count), np.full((column_count, column_count), np.inf)
+    choices: list[np.ndarray] = []
     for _ in range(tree_count):
         weights = (priorities * (0.02 + is_filtered))[feature_columns]
         pair_weights = np.outer(weights, weights) * (feature_columns[:, None] != feature_columns)
@@ -60,7 +69,8 @@ def learn_structure(
         trees.append(tree)
         key_variances = variances * dependence**2
         errors = np.minimum(errors, (tree.misfits + np.outer(key_variances, key_variances)) * is_relevant_pair)
-        is_chosen = _choose_columns(errors)
+        is_chosen = _choose_columns(errors, choices)
+        choices.append(is_chosen)
         priorities = np.where(is_chosen, 1, _LOW_PRIORITY)
         errors[np.ix_(is_chosen, is_chosen)] /= 4
     return Structure(encoding, layout, scores, feature_columns, feature_values, tuple(trees), time_level)
@@ -96,11 +106,17 @@ def measure_dependence(
     return ratios
 
 
-def _choose_columns(errors: np.ndarray) -> np.ndarray:
-    """Return the mask of the pair with the largest error, and of the columns that err most with it."""
+def _choose_columns(errors: np.ndarray, earlier_choices: list[np.ndarray]) -> np.ndarray:
+    """Return the mask of the pair with the largest error, and of the columns that err most with it.
+
+    It differs from the `earlier_choices` if it can, since two equal trees would seem to confirm each other.
+    """
     is_chosen = np.isin(np.arange(len(errors)), np.unravel_index(errors.argmax(), errors.shape))
-    for _ in range(2, max(3, int(np.count_nonzero(errors.max(1) > errors.max() / 16)) // TREE_COUNT)):
-        is_chosen[np.where(is_chosen, -1, errors[is_chosen].sum(0)).argmax()] = True
+    for _ in range(2, max(3, int(_CHOSEN_COLUMN_SHARE * np.count_nonzero(errors.max(1) > errors.max() / 16)))):
+        gains = np.where(is_chosen, -2, errors[is_chosen].sum(0))
+        for is_missing in (choice & ~is_chosen for choice in earlier_choices):
+            gains[is_missing & (is_missing.sum() == 1)] = -1
+        is_chosen[gains.argmax()] = True
     return is_chosen
 
 
@@ -127,9 +143,22 @@ def _learn_features(encoding: Encoding, top_bins: np.ndarray) -> tuple[np.ndarra
     return all_scores, np.array(feature_columns, np.uint16), np.array(feature_values, np.float32)
 
 
-def _create_layout(encoding: Encoding, top_scores: np.ndarray, max_bin_count: float) -> HistogramLayout:
+def _find_rough_columns(layout: HistogramLayout, scores: np.ndarray, top_bins: np.ndarray) -> np.ndarray:
+    """Return the mask of the columns whose top bins explain more of another column than their bins in `layout` do."""
+    row_scores = standardize_scores(scores, top_bins)
+    explained = np.array(
+        [
+            measure_refinement(layout.parents[column, bins], bins, row_scores)[0]
+            for column, bins in enumerate(top_bins.T)
+        ]
+    )
+    np.fill_diagonal(explained, 0)
+    return explained.max(1) > _MIN_ROUGH_VARIANCE_SHARE
+
+
+def _create_layout(encoding: Encoding, top_scores: np.ndarray, max_bin_counts: np.ndarray) -> HistogramLayout:
     sizes = np.array([column.levels.sizes for column in encoding.columns])
-    levels, columns = np.maximum((sizes <= max_bin_count).sum(1) - 1, 0), np.arange(len(sizes))
+    levels, columns = np.maximum((sizes <= max_bin_counts[:, None]).sum(1) - 1, 0), np.arange(len(sizes))
     parents, bin_counts = encoding.bin_parents[levels, columns], sizes[columns, levels]
     scores = np.zeros((len(sizes), bin_counts.max()), np.float32)
     for column, size in enumerate(sizes[:, -1]):

@@ -8,6 +8,7 @@ from draftmark.model.format.bins import FineBins, TimeGrid
 from draftmark.model.format.model import ARRIVALS, COUNTS, DRIFT_BUCKET_COUNTS, DRIFT_SCALE
 from draftmark.model.format.structure import Encoding, Structure
 from draftmark.model.simd.lanes import TINY, compile_kernel
+from draftmark.model.training.binning import measure_refinement, standardize_scores
 from draftmark.model.training.blocks import Block, BlockId
 from draftmark.model.training.plan import Plan
 from draftmark.model.training.row_encoding import EncodedRows
@@ -132,33 +133,12 @@ def measure_fine_dependence(structure: Structure, sample: EncodedRows) -> np.nda
     """Return Model.fine_dependence."""
     size = len(structure.scores)
     sample = sample.slice_rows(min(_MAX_FINE_DEPENDENCE_PRODUCT_COUNT // size**2, 200_000))
-    scores = np.nan_to_num(structure.scores, nan=-0.5)[np.arange(size), sample.top_bins]
-    scores = np.ascontiguousarray((scores - scores.mean(0)) / (scores.std(0) + 1e-6), np.float32)
-    result, row_count = np.zeros((size, 2, size), np.float32), len(scores)
+    scores, result = standardize_scores(structure.scores, sample.top_bins), np.zeros((size, 2, size), np.float32)
     for column, fine_bins in enumerate(sample.fine_bins):
-        coarse, coarse_count = _explain_variance(structure.layout.parents[column, sample.top_bins[:, column]], scores)
-        fine, fine_count = _explain_variance(fine_bins, scores)
-        freedom, unexplained = fine_count - coarse_count, (1 - fine).clip(0) / max(row_count - fine_count, 1)
-        noise = unexplained * (freedom + 2 * np.sqrt(2 * freedom))
-        result[column] = (fine - coarse - noise).clip(0), (1 - coarse).clip(1e-6)
+        histogram_bins = structure.layout.parents[column, sample.top_bins[:, column]]
+        result[column] = measure_refinement(histogram_bins, fine_bins, scores)
         result[column, 0, column] = 0
     return result
-
-
-def _explain_variance(bins: np.ndarray, scores: np.ndarray) -> tuple[np.ndarray, int]:
-    """Return the variance of the means of `scores[row, column]` in each row's bin, and the number of bins with rows."""
-    counts = np.bincount(bins)
-    sums = _sum_by_label((np.cumsum(counts > 0) - 1)[bins], np.count_nonzero(counts), scores)
-    return (sums**2 / counts[counts > 0, None]).sum(0) / len(bins), len(sums)
-
-
-@compile_kernel
-def _sum_by_label(labels: np.ndarray, label_count: int, values: np.ndarray) -> np.ndarray:
-    sums = np.zeros((label_count, values.shape[1]))
-    for row, label in enumerate(labels):
-        for column in range(values.shape[1]):
-            sums[label, column] += values[row, column]
-    return sums
 
 
 def measure_bin_drifts(encoding: Encoding, time_counts: np.ndarray, sample: EncodedRows) -> np.ndarray:
