@@ -13,16 +13,16 @@ class ErrorConstants(NamedTuple):
     time_bin: float = 1.6
     arrival_variation: float = 1.5
     time_variation: float = 1.5
-    series_variation: float = 0.4
+    series_variation: float = 0.35
     attribution: float = 1.5
     edge_values: float = 1.5
     table_trend: float = 0.6
-    trend: float = 0.7
-    anomaly: float = 0.55
+    trend: float = 0.5
+    anomaly: float = 0.45
     spike: float = 0.6
     lag: float = 0.5
     # Cut bins
-    fine_bin: float = 1.0
+    fine_bin: float = 0.8
     fine_dependence: float = 0.9
     key_bin: float = 1.9
     bin_mean: float = 0.8
@@ -35,8 +35,8 @@ class ErrorConstants(NamedTuple):
     key_excess: float = 0.5
     rare_burst: float = 1.0
     unsummed: float = 0.35
-    shift: float = 0.35
-    interaction: float = 0.5
+    shift: float = 0.3
+    interaction: float = 0.42
     joint_drift: float = 0.02
     mixture_drift: float = 0.4
     disagreement: float = 0.75

@@ -152,7 +152,8 @@ def _bound_groups(
             groups[index].sums[VALID],
         )
         center = min(max(estimates[index], low), high)
-        margin = 1 + constants.small_group * _SMALL_GROUP_COUNT**2 / (_SMALL_GROUP_COUNT**2 + valid_count**2)
+        size = center if aggregate == COUNT_AGGREGATE else valid_count
+        margin = 1 + constants.small_group * _SMALL_GROUP_COUNT**2 / (_SMALL_GROUP_COUNT**2 + size**2)
         variance = variances[index] + (constants.large_row * _bound_large_row(aggregate, groups[index], limits)) ** 2
         radius = quantile * (margin * np.sqrt(variance) + _MIN_DEVIATION_SHARE * (high - low)) + rounding + 1e-300
         # An estimate near the smallest possible value errs further upward than downward, and the reverse.
