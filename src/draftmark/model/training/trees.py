@@ -145,13 +145,9 @@ def _learn_features(encoding: Encoding, top_bins: np.ndarray) -> tuple[np.ndarra
 
 def _find_rough_columns(layout: HistogramLayout, scores: np.ndarray, top_bins: np.ndarray) -> np.ndarray:
     """Return the mask of the columns whose top bins explain more of another column than their bins in `layout` do."""
-    row_scores = standardize_scores(scores, top_bins)
-    explained = np.array(
-        [
-            measure_refinement(layout.parents[column, bins], bins, row_scores)[0]
-            for column, bins in enumerate(top_bins.T)
-        ]
-    )
+    row_scores, explained = standardize_scores(scores, top_bins), np.empty((len(scores), len(scores)))
+    for column, bins in enumerate(top_bins.T):
+        explained[column], _ = measure_refinement(layout.parents[column, bins], bins, row_scores)
     np.fill_diagonal(explained, 0)
     return explained.max(1) > _MIN_ROUGH_VARIANCE_SHARE
 
