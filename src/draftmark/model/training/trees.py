@@ -16,7 +16,8 @@ from draftmark.model.training.row_encoding import EncodedRows, sort_rows
 _DOUBLING_BUDGET_BYTES = (2.4e6, 8e6)
 _CHOSEN_COLUMN_SHARE = 0.2
 _MAX_BIN_COUNT = 90  # Of a column in the components' histograms.
-_ROUGH_BIN_FACTOR, _SMOOTH_BIN_FACTOR = 2.25, 0.5  # Of that limit, from the last of those budgets on.
+_ROUGH_BIN_FACTOR, _MIN_SMOOTH_BIN_FACTOR = 2.25, 0.5  # Of that limit, from the last of those budgets on.
+_MAX_FULL_BIN_COLUMN_COUNT = 16  # A wider table gains more from components than from the bins of its smooth columns.
 _MIN_ROUGH_VARIANCE_SHARE = 5e-4
 _MAX_COMPONENT_COUNT = 3000
 _MIN_SPLIT_ROW_COUNT = 48
@@ -42,7 +43,8 @@ def learn_structure(
     tree_count = 2 << bisect_right(_DOUBLING_BUDGET_BYTES, budget_bytes)
     if budget_bytes >= _DOUBLING_BUDGET_BYTES[-1]:
         is_rough = _find_rough_columns(_create_layout(encoding, scores, max_bin_counts), scores, top_bins[:100_000])
-        max_bin_counts *= np.where(is_rough & is_filtered, _ROUGH_BIN_FACTOR, _SMOOTH_BIN_FACTOR)
+        smooth_factor = np.clip(_MAX_FULL_BIN_COLUMN_COUNT / column_count, _MIN_SMOOTH_BIN_FACTOR, 1)
+        max_bin_counts *= np.where(is_rough & is_filtered, _ROUGH_BIN_FACTOR, smooth_factor)
     layout = _create_layout(encoding, scores, max_bin_counts)
     time_sizes = encoding.time_levels.sizes
     time_level = int(np.flatnonzero(time_sizes <= np.clip(layout.starts[-1] / 3, 1, 200))[-1])
