@@ -1,0 +1,50 @@
+# Raising the settled certified share
+
+Pairs are the certified percentages of cells with 10,000+ and 100,000+ rows, as means over 280 to 350 ad hoc queries of
+seed 3. Each is one run, and is uncertain by about a point. Baselines came from 32 simulated hosts. Most variants came from
+six reports with the limits of 32 hosts, or from new trees beside the baseline's marginals. No report seed was run.
+
+## The problem
+
+Points gained by setting one constant to 0:
+
+| Table | Certified | Largest terms |
+|---|---|---|
+| `freight` | 72.9 / 90.8 | `fine_dependence` 3.2 / 2.5, `shift` 1.7 / 1.4, `interaction` 1.8 / 1.1 |
+| `ad_bids` | 76.2 / 89.9 | `shift` 2.0 / 1.2, `interaction` 1.0 / 1.1, `disagreement` 1.2 / 0.8 |
+| `shipments_4` | 75.1 / 94.7 | `noise` 2.7 / 0.4, `time_variation` 1.4 / 0.1, `series_variation` 1.1 / 0.3 |
+| `payments` | 76.2 / 92.8 | `trend` 1.4 / 1.1, `fine_dependence` 1.0 / 1.2, `shift` 1.1 / 0.7 |
+| `wide` | 78.7 / 93.5 | `interaction` 2.0 / 1.2, `disagreement` 1.4 / 1.2, `shift` 1.9 / 0.7 |
+
+Of the 137 MB of `shipments_4`, the pairs with `customer_id` took 26 MB and its exact totals 22 MB.
+
+## Each change's own gain
+
+| Change | Gain |
+|---|---|
+| No long pair lists for further group columns, and a share of 4% | `shipments_4` +4.6 / -0.7 |
+| Up to 200 histogram bins, and a density share of 20% | `freight` +3.6 / +3.0 |
+| Eight trees | `shipments_4` +1.3 / +1.3; `freight` -1.1 / 0, with two equal trees; `wide` -2.1 / -1.7, with half the columns a tree |
+| No trees for identifiers, and no equal trees | `ad_bids` +1.9 / +1.6; `freight` +1.3 / +0.6 |
+| 45 bins for smooth columns, and twice the component weights | `wide` +1.2 / +0.1. The bins cost `freight` 3.1 / 2.5, so narrow tables keep 90. |
+| `small_group` of a count follows its rows, not the measure's values | `ad_bids` +0.5 / 0 |
+| Time terms 10 to 35% smaller | +0.1 to +1.0 / up to +0.7 |
+| Mixture terms about 20% smaller | +0.3 to +1.4 / up to +0.7 |
+
+With smaller steps of the constants, all give 76.8 / 94.0 on `freight` and 80.7 / 93.8 on `ad_bids`.
+
+## Rejected
+
+- Five columns a tree cost `freight` 1.0 / 0.6. Sixteen trees, and more exact splits per key, gained nothing.
+- Lower priorities for the table and the text columns, with a later taper, cost `freight` 2.9 points of the smaller cells.
+- An error that all groups share, estimated from the sample, widened the intervals and raised the errors.
+- At most 8 MB of exact totals, with a smaller density and a later taper, gave `shipments_4` +2.9 / +1.9, but small keys lose
+  their exact sums.
+
+## Open
+
+- The scenarios of `series_variation` (covers without the term) and `disagreement` (92.5%) fail with these changes.
+- The fixture of `test_learned_structure.py` gets two trees instead of eight, so two of its tests fail.
+- In `attack_tails`, an average of 79 lognormal values was clipped to the minimum: 0.007 [0.007, 47] for 163. That is 0.3% gross
+  misses per query. The earlier trees also clip one, but with a wide interval. The clipped distance should enter the bias.
+- Small keys that one attribute selects seem to err together, but are added as independent: 4.7% off at ±1.0% in `ad_bids`.
