@@ -5,12 +5,13 @@ from itertools import combinations
 import numpy as np
 import pytest
 
-from draftmark.model.training import planner
+from draftmark.model.training import planner, sizing
 from draftmark.model.training.window_training import train_window
 from draftmark.model.window_model import open_window_model
 from tests.model.model_helpers import infer_table
 
 ROW_COUNT = 50_000
+LARGE_BUDGET_BYTES = 60_000_000
 
 
 def train_mixture(columns, *group_columns, max_bytes=None):
@@ -24,12 +25,14 @@ def structure():
     columns = {"weight": weight, "price": np.sin(200 * weight), "noise": noise}
     columns |= {f"x{index}": (values + others[0]) ** 2 for index, values in enumerate(others)}
     columns |= {"order_id": np.arange(ROW_COUNT), "batch_id": np.arange(ROW_COUNT) % 9000}
-    return train_mixture(columns, max_bytes=60_000_000).structure
+    with pytest.MonkeyPatch.context() as patch:  # A host's raw bytes otherwise limit the budget to 10 MB.
+        patch.setattr(sizing, "_MIN_LIMITED_BYTES", LARGE_BUDGET_BYTES)
+        return train_mixture(columns, max_bytes=LARGE_BUDGET_BYTES).structure
 
 
 def test_column_on_which_another_depends_finely_gets_more_histogram_bins(structure):
     bin_counts, indices = np.diff(structure.layout.starts), structure.encoding.column_indices
-    assert bin_counts[indices["weight"]] > 3 * bin_counts[indices["noise"]]
+    assert bin_counts[indices["weight"]] > 128 > 90 >= bin_counts[indices["noise"]]
 
 
 def test_no_two_trees_are_equal(structure):

@@ -22,7 +22,8 @@ _BIN_BUDGET_HOST_RATIO = 0.08
 _MIN_LIMITED_BYTES = 10_000_000
 
 # Shares of the budget. In a smaller one, the marginals gain the most from each byte.
-_SETTLED_DENSITY_SHARE, _BACKGROUND_DENSITY_SHARE = 0.14, 0.08
+_SETTLED_DENSITY_SHARE, _BACKGROUND_DENSITY_SHARE = 0.12, 0.08
+_LARGE_SETTLED_DENSITY_SHARE, _LARGE_SETTLED_BYTES = 0.14, 60_000_000  # From this budget on, there are eight trees.
 _SETTLED_SAMPLE_SHARE, _BACKGROUND_SAMPLE_SHARE = 0.2, 0.11
 _BUDGET_BYTES_PER_SAMPLED_ROW = 80
 _MAX_SAMPLE_RATE = 0.03
@@ -77,9 +78,10 @@ def choose_limits(
         _MAX_SAMPLE_RATE * row_count,
         _MAX_SAMPLE_BYTES / schema.raw_row_bytes,
     )
+    settled_share = _LARGE_SETTLED_DENSITY_SHARE if budget_bytes >= _LARGE_SETTLED_BYTES else _SETTLED_DENSITY_SHARE
     return WindowLimits(
         budget_bytes,
-        budget_bytes * (_SETTLED_DENSITY_SHARE if is_settled else _BACKGROUND_DENSITY_SHARE),
+        budget_bytes * (settled_share if is_settled else _BACKGROUND_DENSITY_SHARE),
         budget_bytes * (_SETTLED_SAMPLE_SHARE if is_settled else _BACKGROUND_SAMPLE_SHARE),
         budget_bytes if has_few_hosts else min(budget_bytes, _BIN_BUDGET_HOST_RATIO * host_bytes),
         host_count,
