@@ -41,10 +41,13 @@ With smaller steps of the constants, all give 76.8 / 94.0 on `freight` and 80.7 
 - At most 8 MB of exact totals, with a smaller density and a later taper, gave `shipments_4` +2.9 / +1.9, but small keys lose
   their exact sums.
 
-## Open
+## Faults found on the way
 
-- The scenarios of `series_variation` (covers without the term) and `disagreement` (92.5%) fail with these changes.
-- The fixture of `test_learned_structure.py` gets two trees instead of eight, so two of its tests fail.
-- In `attack_tails`, an average of 79 lognormal values was clipped to the minimum: 0.007 [0.007, 47] for 163. That is 0.3% gross
-  misses per query. The earlier trees also clip one, but with a wide interval. The clipped distance should enter the bias.
-- Small keys that one attribute selects seem to err together, but are added as independent: 4.7% off at ±1.0% in `ad_bids`.
+- The density's share of 14% broke the scenarios of `series_variation` and `disagreement` at 1 MB. It had been measured only
+  with eight trees, so smaller windows keep 12%.
+- An average of lognormal values was clipped to the minimum: 0.2 [0.2, 92] for 227. The clipped distance is now a bias. It
+  removed that gross miss and changed no other cell's outcome in eight seeds of `attack_tails`.
+- Small keys that one attribute selects erred together, but were added as independent: 4.7% off at ±1.0% in `ad_bids`. With 50
+  small accounts of one region, coverage was 88% under a filter and 45 to 60% in a time range. The attribute's own family
+  measures how much they share, and that part is now a bias. Both cover 100%, for 0 to 0.2 points of the ad hoc mix and up to
+  2 points of the largest cells under two filters in `shipments_4`. The intervals are about 2.6 times as wide as needed.

@@ -3,6 +3,7 @@
 import numpy as np
 
 from tests.model.awkward_tables import convert_hours, format_hours, format_query
+from tests.model.model_helpers import encode_text
 
 ROW_COUNT = 300_000
 SCENARIOS = {}
@@ -207,6 +208,27 @@ def cause_key_dependence(table):
     table.accounts = (1000 * table.noise).astype(np.int64)
     table.x = (table.x + table.draw_effects(table.accounts)) / 2
     return table.format_queries("x < 0.5", query_count=1)
+
+
+def split_into_regions(table):
+    """Return each row's effect of its region, and conditions that select 50 small accounts of one region each."""
+    table.accounts, table.budget_bytes = (6000 * table.noise).astype(np.int64), 400_000
+    table.other_columns["region"] = encode_text(table.accounts % 20)
+    return table.draw_effects(table.accounts % 20) - 0.5, [f"region = '{key}' AND account < 1000" for key in range(20)]
+
+
+@register_scenario(*SAMPLE_TERMS)
+def cause_shared_dependence(table):
+    effects, conditions = split_into_regions(table)
+    table.x += 0.3 * effects
+    return [format_query("value", condition, "x < 0.5") for condition in conditions]
+
+
+@register_scenario("evidence")
+def cause_shared_arrivals(table):
+    effects, conditions = split_into_regions(table)
+    table.hours = 24 * (table.hours / 24) ** (1 + 0.6 * effects)
+    return [format_query("value", condition, format_hours(0, 10)) for condition in conditions]
 
 
 @register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS, *BIN_TERMS)

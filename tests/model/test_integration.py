@@ -108,7 +108,8 @@ def estimate_counts(model, pass_shares):
     keys = np.arange(len(model.families[1].marginals.row_counts))
     groups = np.zeros((len(keys), 1), GROUP)
     packed, conditions = pack_mixture(model), create_conditions(pass_shares)
-    part = Part(1, keys, keys.astype(np.int32), conditions, mark_rows(packed, conditions), select_all_time(packed), 0.0)
+    mask = mark_rows(packed, conditions)
+    part = Part(1, keys, keys.astype(np.int32), conditions, mask, select_all_time(packed), 0.0, np.zeros(0))
     add_cells(packed, part, ScaledMeasure(), PackedStructs([DEFAULT_CONSTANTS]), groups)
     return groups["sums"][:, 0, COUNT]
 

@@ -3,12 +3,14 @@
 from functools import partial
 
 import numpy as np
+import pyarrow.compute as pc
 import pytest
 
 from draftmark.bench.accuracy import AccuracyResult, score_models
 from draftmark.bench.attack_tables import ATTACK_TABLES
 from draftmark.bench.datasets import GENERATORS, DatasetSpec
 from draftmark.bench.generator import DataProfile
+from draftmark.bench.offline_models import ModelState
 from draftmark.bench.repeating_generator import StoredRowsGenerator
 from draftmark.bench.suite_job import SuiteJob, SuiteSettings, score_offline
 from draftmark.bench.summary import summarize_cells
@@ -52,6 +54,14 @@ def test_intervals_cover_on_attack_tables(table_name, monkeypatch):
     job = SuiteJob(DatasetSpec(table_name, 4, 100_000), SuiteSettings(mixes=("stress", "own"), query_count=10))
     for _, result, _ in score_offline(job):
         assert_coverage(summarize_cells(result.cells)[0])
+
+
+def test_average_that_is_clipped_to_the_minimum_is_no_gross_miss():
+    """In one cell of 1,106 rows, the regression on heavy-tailed sums gives a mean far below the smallest value."""
+    settings = SuiteSettings((ModelState("settled"),), ("stress",), query_count=60)
+    ((_, result, _),) = score_offline(SuiteJob(DatasetSpec("attack_tails", 11, 100_000), settings))
+    averages = result.cells.filter((pc.field("function") == "avg") & (pc.field("row_count") >= 1000))
+    assert len(averages) and not any(averages["is_gross_miss"].to_pylist())
 
 
 def test_sampled_averages_cover_over_independent_samples():

@@ -49,6 +49,12 @@ class WindowModel(Model):
         return [KeyTable(each.key_codes, each.marginals.row_counts, each.attributes) for each in self.mixture.families]
 
     @cached_property
+    def column_families(self) -> dict[str, int]:
+        """The index of the family whose keys are the values of each column."""
+        families = enumerate(self.mixture.families)
+        return {name: index for index, each in families for name in each.key_codes if len(each.key_codes) == 1}
+
+    @cached_property
     def number_bins(self) -> dict[str, FineBins]:
         """The fine bins of each encoded column that is no category, with the float64 extremes that queries compare."""
         return {

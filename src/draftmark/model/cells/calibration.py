@@ -171,6 +171,8 @@ def _calibrate_keys(
             key_row_count, change = np.float64(request.marginals.row_counts[key]), work.dependence_changes[time_group]
             fitted = FittedCell(count, key_row_count, has_sums, change, table_squares)
             compute_errors(request, fitted, work.fits[0], work.table, work.overall, time_slice, work.errors)
+            for aggregate, moment in enumerate((COUNT, SUM)):
+                work.errors[SQUARED_BIAS, aggregate] += arrivals.squared_bias * work.fits[0].rates[moment] ** 2
             cell = _create_cell(count, limits, work.fits[0].rates, work.errors)
             add_cell(request, totals, time_group, cell, groups[key_groups[position], time_group])
 

@@ -78,6 +78,7 @@ def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, grou
     if moved:
         squares = compute_moved_squares(request, cell.valid_share, cell.mean, cell.row_variance)
     mean_bias = request.shared_errors.mean_variance * variation * valid_count
+    mean_bias += (valid_count * (scale * cell.mean - mean)) ** 2  # An impossible mean errs by its clipped distance.
     sum_bias, mean_bias = mean_bias + moved * squares[1], mean_bias + moved * squares[2]
     variances = count_scale * cell.variances[0], sum_scale * cell.variances[1], sum_scale * cell.variances[2]
     biases = (

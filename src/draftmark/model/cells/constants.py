@@ -12,6 +12,7 @@ class ErrorConstants(NamedTuple):
     # Cut time buckets
     time_bin: float = 1.6
     arrival_variation: float = 1.5
+    shared_arrivals: float = 1.5
     time_variation: float = 1.5
     series_variation: float = 0.35
     attribution: float = 1.5
@@ -32,6 +33,7 @@ class ErrorConstants(NamedTuple):
     moved_rows: float = 0.5
     # The mixture
     key_dependence: float = 1.5
+    shared_dependence: float = 1.0
     key_excess: float = 0.5
     rare_burst: float = 1.0
     unsummed: float = 0.35

@@ -21,7 +21,7 @@ from draftmark.model.simd.structs import borrow_struct, keep_alive
 
 _CALIBRATION_LIMITS = (48, 2500)  # See scale_keys.
 _MAX_TARGETED_KEY_COUNTS = (8, 128)  # If they are most of the family, and if not.
-_PERSISTENCE = 0.7  # See Request. It is divided among the keys of a group, whose errors are independent.
+_PERSISTENCE = 0.7  # See Request. It is divided among the keys of a group, as far as their errors are independent.
 _MIN_CHECKED_EDGE = 0.03  # With one filter, the table's profile answers for all but this share of the passing rows.
 _MEASURE_IMPORTANCE = 0.2  # In the choice of trees, relative to a filter.
 
@@ -34,6 +34,7 @@ class Part(NamedTuple):
     mask: np.ndarray  # Of the sampled rows that pass `conditions`.
     time_groups: TimeGroups
     sample_weight: float  # As in Request.
+    shared_weights: np.ndarray  # From weigh_shared_families.
 
 
 @compile_kernel
@@ -72,6 +73,7 @@ def add_cells(
     variance, passing_variance = compute_mean_and_variance(values)[1], compute_mean_and_variance(passing)[1]
     trends = compute_table_trends(table.marginals, family.marginals, model.time_grid, filters, time_groups, variance)
     all_time, count_variances = select_all_time(model), np.zeros(len(time_groups.sums))
+    dependence, persistence, shared_arrivals = _measure_key_errors(model, part, columns, len(groups), constants)
     request = borrow_struct(  # Its first use is the check of the whole table.
         Request(
             table.marginals,
@@ -87,8 +89,9 @@ def add_cells(
             model.rounding_ratio,
             part.sample_weight,
             measure.scale,
-            min(np.sqrt(_sum_squares(family.dependence, columns)), 1.0),
-            _PERSISTENCE * _count_groups(part.key_groups, np.zeros(len(groups), np.bool_)) / len(part.keys),
+            dependence,
+            persistence,
+            shared_arrivals,
             _is_targeted(len(part.keys), len(family.marginals.row_counts), groups.shape[1]),
         )
     )
@@ -114,7 +117,27 @@ def add_cells(
     request.shared_errors.mean_variance, request.shared_errors.fine_bin_variance = mean_variance, fine_bin_variance
     pass_counts = scale_keys(request, part.keys, first, _CALIBRATION_LIMITS, part.key_groups, groups)
     calibrate_keys(request, part.keys[: len(pass_counts)], pass_counts, (first, second), part.key_groups, groups)
-    keep_alive((prepared, trends, all_time, count_variances))
+    keep_alive((prepared, trends, all_time, count_variances, shared_arrivals))
+
+
+@compile_kernel
+def _measure_key_errors(
+    model: PackedMixture, part: Part, columns: np.ndarray, group_count: int, constants: ErrorConstants
+) -> tuple[float, float, np.ndarray]:
+    """Return the `dependence`, `persistence` and `shared_arrivals` of Request."""
+    shared_square, arrivals = 0.0, np.zeros((len(model.time_grid.parents), 2))
+    for index, weight in enumerate(part.shared_weights):
+        if weight:
+            family = model.families[index]
+            shared_square += constants.shared_dependence**2 * weight * _sum_squares(family.dependence, columns)
+            for level in range(len(arrivals)):
+                arrivals[level, 0] += weight * family.marginals.time_variances[level, -1]
+                arrivals[level, 1] += weight * family.marginals.cut_variances[level, -1]
+    square = _sum_squares(model.families[part.family].dependence, columns)
+    shared_share = shared_square / (max(square, shared_square) + TINY)
+    own_share = _count_groups(part.key_groups, np.zeros(group_count, np.bool_)) / len(part.keys)
+    persistence = _PERSISTENCE * (shared_share + (1 - shared_share) * own_share)
+    return min(np.sqrt(max(square, shared_square)), 1.0), persistence, arrivals
 
 
 @compile_kernel

@@ -37,5 +37,8 @@ class Request(NamedTuple):
     sample_weight: float  # The rows that one sampled row stands for, or 0 if the sample is not used.
     scale: float  # The model's unit of the measure, divided by that of the groups.
     dependence: float  # The root of the share of the query's columns' variance that the keys explain.
-    persistence: float  # The share of a key's own variance that counts as bias, since other models repeat it.
+    persistence: float  # The share of a key's own variance that counts as bias, since other cells repeat it.
+    shared_arrivals: (
+        np.ndarray
+    )  # [time level, (time variance, cut variance)] of the arrivals of a group's keys together.
     is_targeted: bool  # Whether it has so few cells that it may be aimed at an anomaly.

@@ -227,5 +227,6 @@ def _scale_cell(
         sum_variance + residual_rows * squares[1] + row_weight * max(squares[1], table_squares[1]),
         (measure_rows + residual_rows) * squares[2] + row_weight * max(squares[2], table_squares[2]),
     )
-    biases = bias_rows, bias_rows * squares[1], bias_rows * squares[2]
+    count_bias = arrivals.squared_bias * share**2
+    biases = bias_rows + count_bias, bias_rows * squares[1] + count_bias * row_mean**2, bias_rows * squares[2]
     return Cell(count * share, min_count, max_count, passing_valid_share, mean, variance, variances, biases)

@@ -12,7 +12,7 @@ from draftmark.model.cells.grid_access import locate_values
 from draftmark.model.cells.groups import add_errors, add_estimate, add_triple
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_groups import ROWS
-from draftmark.model.cells.time_slices import Totals, get_rounding_variance
+from draftmark.model.cells.time_slices import Totals, compute_shared_variation, get_rounding_variance
 from draftmark.model.format.model import SUM, TOTALS, VALID
 from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_inline, prefetch
 
@@ -98,7 +98,8 @@ def add_small_keys(
     mean_bias = (request.shared_errors.mean_variance + request.persistence * key_variance) * rates.passing_variance
     mean_bias += (constants.table_trend * mean_change) ** 2
     moved_square = compute_moved_squares(request, valid_share, rates.passing_mean, rates.passing_variance)[2]
-    count_bias = np.sqrt(squared_bias)
+    shared_variation = compute_shared_variation(request, np.int64(0), time_share)
+    count_bias = np.sqrt(squared_bias + (constants.shared_arrivals * pass_rate.share) ** 2 * shared_variation)
     mean_bias = scale * np.sqrt(mean_bias * (share * valid_share) ** 2 + squared_bias * moved_square)
     slope, variance = min(rates.passing_variance / rates.variance, 1), rates.passing_variance * scale**2
     for position in range(len(keys) if time_share else 0):

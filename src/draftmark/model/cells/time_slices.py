@@ -50,6 +50,7 @@ class Arrivals(NamedTuple):
     min_count: float
     max_count: float
     variance: float  # Of `row_count`.
+    squared_bias: float  # The further variance that the other keys of the group share.
 
 
 class Totals(NamedTuple):
@@ -90,6 +91,13 @@ def _compute_variation(request: Request, level: int, share: float, time_variance
     if request.time_groups.is_periodic:  # Every bucket may err in the same direction.
         return variance * (spans[level, 1] - spans[level, 0])
     return min(variance, share * (1 - share) / 2 * cut_variance)
+
+
+@compile_inline
+def compute_shared_variation(request: Request, level: int, share: float) -> float:
+    """Return the variance of the `share` of a bucket that the keys of a group have in common, per squared row."""
+    variances = request.shared_arrivals
+    return _compute_variation(request, level, share, variances[level, 0], variances[level, 1])
 
 
 @compile_inline
@@ -182,12 +190,12 @@ def sum_arrivals(request: Request, tier_index: int, key: int, group: int, time_s
     groups, tier, constants = request.time_groups, request.marginals.tiers[tier_index], request.constants
     if groups.is_whole:
         count = np.float64(request.marginals.row_counts[key])
-        return Arrivals(0, count, count - bound_float32_error(count), count + bound_float32_error(count), 0.0)
+        return Arrivals(0, count, count - bound_float32_error(count), count + bound_float32_error(count), 0.0, 0.0)
     level, cluster_size = tier.time_levels[ARRIVALS], request.cluster_sizes[-1]
     arrivals = request.marginals.totals[locate_values(tier, ARRIVALS, key, 0, 0) :][: tier.bucket_counts[ARRIVALS]]
     table_counts = request.grid.row_counts[request.grid.starts[level] :]
     first, stop = groups.starts[level, group], groups.starts[level, group + 1]
-    length, row_count, min_count, max_count, variance = 0, 0.0, 0.0, 0.0, 0.0
+    length, row_count, min_count, max_count, variance, squared_bias = 0, 0.0, 0.0, 0.0, 0.0, 0.0
     for entry in range(np.uint64(first), np.uint64(stop)):
         bucket, share = groups.buckets[entry], groups.shares[entry]
         count = np.float64(arrivals[bucket])
@@ -203,11 +211,13 @@ def sum_arrivals(request: Request, tier_index: int, key: int, group: int, time_s
             if groups.is_periodic:
                 variation += _compute_variation(request, level, share, request.marginals.time_variances[level, -1], 0.0)
             variance += constants.noise**2 * cluster_size * count * risk
-            variance += (constants.arrival_variation * count) ** 2 * variation
+            shared_variation = compute_shared_variation(request, level, share)
+            variance += (constants.arrival_variation * count) ** 2 * max(variation - shared_variation, 0)
+            squared_bias += (constants.shared_arrivals * count) ** 2 * shared_variation
             variance += _compute_trend_variance(
                 request, arrivals, table_counts, np.int64(bucket), share, stop - first, -cluster_size
             )
-    return Arrivals(length, row_count, min_count, max_count, variance)
+    return Arrivals(length, row_count, min_count, max_count, variance, squared_bias)
 
 
 @compile_inline

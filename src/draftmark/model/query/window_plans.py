@@ -21,6 +21,7 @@ from draftmark.model.query.point_kernel import add_exact_count
 from draftmark.model.query.points import Points
 from draftmark.model.query.regions import RangeSet
 from draftmark.model.query.selection import select_family
+from draftmark.model.query.shared_attributes import weigh_shared_families
 from draftmark.model.query.window_filters import WindowFilters
 from draftmark.model.query.window_samples import WindowSample, describe_bins
 from draftmark.model.simd.structs import PackedStructs
@@ -134,7 +135,9 @@ class WindowPlan:
         if columns != list(pass_counts):
             conditions = create_conditions({column: filters.pass_shares[column] for column in columns})
         sample_weight = uses_sample / self.model.mixture.sample.rate
-        part = Part(self._family_index, keys, indices, conditions, mask, time_groups, sample_weight)
+        part = Part(
+            self._family_index, keys, indices, conditions, mask, time_groups, sample_weight, self._shared_weights
+        )
         if time_groups.is_whole and not columns:
             stop = keys.searchsorted(self.family.exact_totals.shape[1])
             add_exact_cells(model, part._replace(keys=keys[:stop]), measure, groups)
@@ -174,6 +177,10 @@ class WindowPlan:
     def _filters(self) -> WindowFilters:
         """The conditions that the keys do not resolve."""
         return self._create_filters(self.filtered_columns)
+
+    @LazyProperty
+    def _shared_weights(self) -> np.ndarray:
+        return weigh_shared_families(self.restriction, self._family_index)
 
     @LazyProperty
     def _time_groups(self) -> TimeGroups:
