@@ -1,6 +1,5 @@
 """Table definitions and the canonical Arrow representation of rows."""
 
-import re
 from typing import Literal
 
 import msgspec
@@ -12,13 +11,6 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
 MAX_NAME_BYTES = 63
-
-_IDENTIFIER_PATTERN = re.compile(r"(?i:key|(?<![a-z])(id|code|no|number|sk))$|[a-z](ID|Id|Code)$")
-
-
-def is_identifier_name(name: str) -> bool:
-    """The values of an integer column do not show whether it is an identifier or a quantity."""
-    return _IDENTIFIER_PATTERN.search(name.strip()) is not None
 
 
 class Column(msgspec.Struct, frozen=True):

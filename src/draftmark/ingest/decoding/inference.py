@@ -28,7 +28,7 @@ from draftmark.ingest.decoding.text_evidence import DOUBLE_DIGIT_COUNT, TextEvid
 from draftmark.ingest.decoding.texts import STRING_TYPES, decode_utf8
 from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
 from draftmark.ingest.decoding.values import InvalidValueError, try_cast
-from draftmark.schema import Column, TableSchema, is_identifier_name
+from draftmark.schema import Column, TableSchema
 from draftmark.storage_types import StorageType
 
 _MAX_UNUSED_SCALE = 6

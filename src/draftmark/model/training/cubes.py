@@ -5,11 +5,12 @@ from itertools import combinations
 import numpy as np
 import pyarrow as pa
 
+from draftmark.column_roles import is_identifier_name
 from draftmark.model.format.rollups import EXTREMES, KIND_COUNT, NO_DIMENSION, CubeLayout, Cubes
 from draftmark.model.training.rollup_dimensions import MAX_DIMENSION_SIZE, list_bucket_starts
 from draftmark.model.training.row_encoding import read_times
 from draftmark.model.training.summaries import Summary
-from draftmark.schema import TableSchema, is_identifier_name
+from draftmark.schema import TableSchema
 from draftmark.storage_types import StorageType
 
 _BUDGET_SHARES = (0.02, 0.003, 0.014)  # By kind.

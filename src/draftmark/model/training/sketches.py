@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 from datasketches import HLL_4, hll_sketch, hll_union
 
+from draftmark.column_roles import is_identifier_name
 from draftmark.column_types import ColumnType
 from draftmark.model.batches import Batch
 from draftmark.model.format.rollups import LOG_REGISTER_COUNT, Sketches, update_sketch
@@ -21,7 +22,7 @@ from draftmark.model.training.rollup_dimensions import (
 )
 from draftmark.model.training.row_encoding import read_numbers, read_times, sort_rows
 from draftmark.model.training.summaries import Summary
-from draftmark.schema import TableSchema, is_identifier_name
+from draftmark.schema import TableSchema
 from draftmark.sql.arrays import encode_groups
 from draftmark.storage_types import StorageType
 
