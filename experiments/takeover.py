@@ -7,6 +7,7 @@ tick at once, with an empty delta. Each candidate has a process, and the other n
 """
 
 import asyncio
+import contextlib
 import itertools
 import multiprocessing
 import resource
@@ -30,7 +31,7 @@ from draftmark.controller.view import VIEW_KEY
 from draftmark.coordinator import records
 from draftmark.coordinator.context import PING_NODE, ProcessContext, open_context
 from draftmark.ingest.messages import CLOSE_TICK
-from draftmark.node.model_service import register_model_service
+from draftmark.node.model_service import open_model_service
 from draftmark.rpc import RpcClient, RpcServer
 from draftmark.schema import Column, TableSchema
 from tests.coordinator.servers import run_coordinator_servers
@@ -39,7 +40,7 @@ SHARED_PROCESS_COUNT = 4
 WARMUP_S = 35
 
 
-async def start_node(shared, directory, tls, index):
+async def start_node(stack, shared, directory, tls, index):
     node_id = f"node-{index:04}"
     fields = vars(shared.config) | {"host_id": node_id, "tls": tls}
     config = NodeConfig(**fields, node_id=node_id, data_directory=directory / node_id)
@@ -47,7 +48,7 @@ async def start_node(shared, directory, tls, index):
     address = f"127.0.0.1:{await server.start('127.0.0.1', 0)}"
     client = RpcClient(config.secret, tls)
     context = ProcessContext(config, shared.coordinator, shared.topology, client, server, address)
-    distributor = register_model_service(context, None)
+    distributor = await stack.enter_async_context(open_model_service(context, None))
     for method, response in ((PING_NODE, node_id), (CLOSE_TICK, {"row_counts": {"table": 0}}), (BUILD_DELTA, b"")):
         server.register(method, lambda _, response=response: asyncio.sleep(0, response))
     writes = {
@@ -67,9 +68,9 @@ async def start_node(shared, directory, tls, index):
 
 
 async def run_nodes(config, directory, tls, indices, node_count):
-    async with open_context(config) as shared:
+    async with open_context(config) as shared, contextlib.AsyncExitStack() as stack:
         for index in indices:
-            context, run_controller = await start_node(shared, directory, tls, index)
+            context, run_controller = await start_node(stack, shared, directory, tls, index)
         while len(shared.topology.nodes) < node_count or indices[0] >= CANDIDATE_COUNT:
             await asyncio.sleep(0.5)
         await run_controller_election(context, run_controller, lambda: True)

@@ -81,8 +81,9 @@ def simulate_ingest(cluster, tick_count):
             if running.remaining_s <= _TICK_S and running.remaining_rows <= 0:
                 jobs.remove(running)
                 view = view.replace_models(create_result(running.job, _create_file(running.size_bytes)))
-        policy = TrainingPolicy(view.models, cut, None, 8192, host_count=cluster.host_count)
-        for job in policy.plan_background([running.job.reserved_rows for running in jobs], set(JobKind)):
+        running_jobs = [running.job for running in jobs]
+        policy = TrainingPolicy(view.models, cut, None, 8192, host_count=cluster.host_count, running_jobs=running_jobs)
+        for job in policy.plan_background([], set(JobKind)):
             row_count = job.rows.row_count
             if job.kind is JobKind.COALESCE:
                 jobs.append(_RunningJob(job, row_count * _RAW_ROW_BYTES * _DELTA_FILE_SHARE, 0, _TICK_S))

@@ -15,7 +15,7 @@ from draftmark.coordinator.context import open_context, register_node
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError
-from draftmark.node.model_service import register_model_service
+from draftmark.node.model_service import open_model_service
 from draftmark.rpc import Empty, Method
 from draftmark.storage.host_slots import hold_slot
 from draftmark.storage.model_files import ModelFileStore, compute_digest
@@ -45,7 +45,7 @@ async def open_file_servers(directory, node_count):
         for node_id in map(str, range(node_count)):
             config = NodeConfig(node_id=node_id, host_id=node_id, data_directory=directory / node_id, **COMMON_CONFIG)
             contexts[node_id] = await stack.enter_async_context(open_context(config, coordinator))
-            distributors[node_id] = register_model_service(contexts[node_id], None)
+            distributors[node_id] = await stack.enter_async_context(open_model_service(contexts[node_id], None))
             await register_node(contexts[node_id])
         for context in contexts.values():
             await context.topology.refresh()

@@ -25,17 +25,18 @@ class SimulatedTable:
         self.random = random.Random(seed)
         self.retention_us = retention_us
         self.job_kinds = set(JobKind)
-        self.trained_rows_per_s = 20_000_000
+        self.trained_rows_per_s, self.fixed_job_s = 20_000_000, 0.0
         self.view = TableView()
         self.cut = Cut(1)
         self.cumulative_rows = {shard_id: {0: 0, 1: 0} for shard_id in SHARD_IDS}  # By closed tick.
         self.jobs = []  # (job, tick at which it ends)
         self.processed_rows = Counter()
-        self.max_window_count = self.max_delta_count = 0
+        self.max_window_count = self.max_delta_count = self.new_window_count = 0
 
     @property
     def policy(self):
-        return TrainingPolicy(self.view.models, self.cut, self.retention_us, 8192, host_count=self.host_count)
+        options = {"host_count": self.host_count, "running_jobs": [job for job, _ in self.jobs]}
+        return TrainingPolicy(self.view.models, self.cut, self.retention_us, 8192, **options)
 
     def count_rows(self, start, end):
         return sum(
@@ -61,13 +62,15 @@ class SimulatedTable:
                     is_extended = self.extension_random.random() < self.extension_rate
                     result = create_result(job if is_extended else dataclasses.replace(job, base=None), FILE)
                     self.view = self.view.replace_models(result)
-        for job in self.policy.plan_background([job.reserved_rows for job, _ in self.jobs], self.job_kinds):
+        for job in self.policy.plan_background([], self.job_kinds):
             assert not any(job.reserved_rows.overlaps_range(other.reserved_rows) for other, _ in self.jobs)
             assert job.kind is JobKind.COALESCE or not any(map(job.rows.spans_shard, lagging_ids))
             parts = job.split_rows(len(SHARD_IDS))
             assert sum(self.count_rows(part.start, part.end) for part in parts) == job.rows.row_count
             read_row_count = 0 if job.kind is JobKind.COALESCE else job.rows.row_count
-            self.jobs.append((job, tick + 1e6 * read_row_count / self.trained_rows_per_s))
+            duration_s = read_row_count and self.fixed_job_s + read_row_count / self.trained_rows_per_s
+            self.jobs.append((job, tick + 1e6 * duration_s))
+            self.new_window_count += job.kind is JobKind.FIRST_LEVEL and not job.base
             self.processed_rows[job.kind] += job.rows.row_count
         delta_count = sum(model.kind is ModelKind.DELTA for model in self.view.models)
         self.max_delta_count = max(self.max_delta_count, delta_count)
@@ -122,6 +125,18 @@ def test_extensions_keep_one_window_per_level(host_count, max_window_count, max_
     assert table.processed_rows[JobKind.MERGE] <= max_merge_count * table.count_rows(Cut(0), table.cut)
 
 
+@pytest.mark.parametrize(("host_count", "max_fixed_job_s"), [(50, 20), (50, 70), (500, 100)])
+def test_slow_jobs_still_extend_their_windows(host_count, max_fixed_job_s):
+    table = SimulatedTable(extension_rate=1, host_count=host_count)
+    table.trained_rows_per_s = 8_000_000
+    for _ in range(1800):
+        table.fixed_job_s = table.random.uniform(0.5, 1) * max_fixed_job_s
+        table.advance_tick(1_333_333)
+    table.check_partition()
+    assert table.max_window_count <= 5 and table.max_delta_count <= 30
+    assert table.new_window_count <= table.processed_rows[JobKind.FIRST_LEVEL] / 2e6 / max_fixed_job_s / 5
+
+
 def test_extensions_retrain_each_of_a_trillion_rows_once():
     table = SimulatedTable(extension_rate=1, host_count=500)
     table.trained_rows_per_s = 1e9
@@ -154,7 +169,7 @@ def test_backlog_of_deltas_is_divided_into_parallel_jobs():
     for _ in range(50):
         table.advance_tick(1_000_000)
     jobs = table.policy.plan_background([], {JobKind.FIRST_LEVEL})
-    assert [job.rows.row_count for job in jobs] == [60_000_000, 60_000_000, 30_000_000]
+    assert [job.rows.row_count for job in jobs] == [60_000_000, 60_000_000]
 
 
 def test_single_row_inserts_keep_few_models():

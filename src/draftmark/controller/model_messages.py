@@ -86,6 +86,7 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     memory_share: float = 1.0  # Of the memory that the merger would use otherwise.
     task_id: str = ""
     base: ExtensionBase | None = None
+    job_id: str = ""  # If given, the job outlives the call, and a call with the same id waits for the same job.
 
     @property
     def row_count(self) -> int:
@@ -165,6 +166,7 @@ READ_PARTITION = Method("read_report_partition", ReadPartitionRequest, bytes, "t
 RELEASE_REPORT = Method("release_report", str, Empty)
 COMBINE_REPORTS = Method("combine_reports", CombineReportsRequest, Empty, "training")
 BUILD_MODEL = Method("build_model_v4", BuildModelRequest, ModelRecord, "training")
+CANCEL_JOB = Method("cancel_job", str, Empty)
 RENEW_TASK = Method("renew_task", TaskHeartbeat, Empty)
 WRITE_TASK_OUTPUT = Method("write_task_output", TaskOutput, Empty, "training")
 # A long poll: it returns when another manifest is staged, or after POLL_INTERVAL_S.

@@ -157,7 +157,7 @@ class TableUpdater:
         fields = ("group_columns", "coarsening", "deletions", "retention_us")
         if all(getattr(table, name) == getattr(revised, name) for name in fields):
             return None
-        return replace(revised, upcoming_models=(), is_behind=False, training_error=None)
+        return replace(revised, upcoming_models=(), jobs=(), is_behind=False, training_error=None)
 
     def _has_excess_keys(self, table: TableView) -> bool:
         limit = max(self._context.topology.settings.max_table_key_count, self._default_key_limit)

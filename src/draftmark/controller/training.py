@@ -7,18 +7,19 @@ import logging
 import math
 import random
 import time
+import uuid
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 
 from draftmark.controller.job_retries import JobRetries
 from draftmark.controller.model_budget import ModelBudget
-from draftmark.controller.model_messages import BuildModelRequest, ExtensionBase, TrainingQueue
+from draftmark.controller.model_messages import CANCEL_JOB, BuildModelRequest, TrainingQueue
 from draftmark.controller.remote_tasks import build_remote_model
 from draftmark.controller.training_policy import MAX_WINDOW_COUNT, JobKind, TrainingJob, TrainingPolicy
-from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, TableView
+from draftmark.controller.view import Cut, JobRecord, Manifest, ModelKind, ModelRecord, TableView, join_ranges
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.model.delta import choose_sample_rate
@@ -58,20 +59,36 @@ def _choose_queue(job: TrainingJob) -> TrainingQueue:
 class _RunningJob:
     job: TrainingJob
     node_id: str
+    job_id: str  # Empty if the job is not resumable.
     task: asyncio.Task[ModelRecord | None]
+
+    def create_record(self) -> JobRecord:
+        job = self.job
+        return JobRecord(self.job_id, self.node_id, job.kind, job.rows, job.output_kind, job.base is not None)
+
+
+def _restore_job(record: JobRecord, models: tuple[ModelRecord, ...]) -> TrainingJob | None:
+    """Return None if `models` no longer has the job's inputs."""
+    inputs = tuple(model for model in models if record.rows.contains_range(model.rows))
+    if not inputs or join_ranges(inputs) != record.rows:
+        return None
+    index = models.index(inputs[0])
+    base = models[index - 1] if index and record.has_base else None
+    return TrainingJob(JobKind(record.kind), inputs, record.output_kind, base)
 
 
 @dataclass
 class _TableState:
     jobs: list[_RunningJob] = field(default_factory=list)
     retries: dict[JobKind, JobRetries] = field(default_factory=lambda: defaultdict(JobRetries))
+    has_resumed_jobs: bool = False  # Until then, the manifest lists the jobs of the previous controller.
     optimize_tick: int = 0  # The request in progress. Later ones wait for it, or they could postpone it forever.
     requested_tick: int = 0
     optimize_error: tuple[int, str] | None = None  # The last request that failed.
 
 
 class Trainer:
-    """Holds nothing that a failover needs: the policy plans from the manifest, and gateways repeat their requests."""
+    """Holds nothing that a failover needs: the manifest lists the long jobs, and gateways repeat their requests."""
 
     def __init__(
         self,
@@ -107,6 +124,7 @@ class Trainer:
         """Discard the results too: the table's models have become invalid."""
         self._cancel_jobs(self._tables[table_id], lambda _: True)
         self._tables[table_id].retries.clear()
+        self._tables[table_id].has_resumed_jobs = True
 
     def apply_results(self, schema: TableSchema, table: TableView, cut: Cut) -> TableView:
         """Swap in the finished models that gateways can load in time, and announce the others."""
@@ -123,7 +141,7 @@ class Trainer:
                 table = replaced
             else:
                 upcoming.append(model)
-        policy, optimized_tick = self._create_policy(schema, table, cut), table.optimized_tick
+        policy, optimized_tick = self._create_policy(schema, table.models, cut), table.optimized_tick
         for tick in (state.optimize_tick, state.requested_tick):
             if optimized_tick < tick <= cut.min_tick and not policy.plan_optimize(tick):
                 optimized_tick = tick
@@ -131,8 +149,13 @@ class Trainer:
         if state.optimize_tick <= ended_tick:
             state.optimize_tick = state.requested_tick if state.requested_tick > ended_tick else 0
         error = next((retries.last_error for retries in state.retries.values() if retries.is_stuck), None)
+        records = tuple(running.create_record() for running in state.jobs if running.job_id)
         return msgspec.structs.replace(
-            table, upcoming_models=tuple(upcoming), optimized_tick=optimized_tick, training_error=error
+            table,
+            upcoming_models=tuple(upcoming),
+            optimized_tick=optimized_tick,
+            training_error=error,
+            jobs=records if state.has_resumed_jobs else table.jobs,
         )
 
     def schedule_jobs(self, schemas: dict[str, TableSchema], manifest: Manifest, cut: Cut) -> None:
@@ -144,6 +167,33 @@ class Trainer:
         self._host_count = self._context.topology.count_hosts()
         budget = ModelBudget(self._context.topology.settings.model_budget_bytes, schemas, manifest)
         oversize_bytes = budget.compute_oversize_bytes()
+
+        def start_job(job: TrainingJob, schema: TableSchema, node_id: str, job_id: str) -> None:
+            is_trained = self._get_pool(job) not in (None, JobKind.COALESCE)
+            max_bytes = budget.compute_max_bytes(schema, job.rows, job.output_kind) if is_trained else None
+            retries = self._tables[schema.table_id].retries[job.kind]
+            request = BuildModelRequest(
+                schema=schema,
+                parts=job.split_rows(len(manifest.shard_ids)),
+                kind=job.output_kind,
+                max_bytes=max_bytes,
+                shard_ids=manifest.shard_ids,
+                queue=_choose_queue(job),
+                delta_files=tuple(model.file for model in job.inputs if model.file and job.kind is JobKind.COALESCE),
+                memory_share=retries.memory_share,
+                # The extension itself may be what fails.
+                base=budget.describe_base(schema, job) if retries.failure_count < 2 else None,
+                job_id=job_id if is_trained else "",
+            )
+            task = asyncio.create_task(self._run_job(job, request, node_id))
+            self._tables[schema.table_id].jobs.append(_RunningJob(job, node_id, request.job_id, task))
+
+        for table_id, table in manifest.tables.items():
+            for record in () if self._tables[table_id].has_resumed_jobs else table.jobs:
+                is_reachable = record.node_id in self._context.topology.nodes and record.node_id not in self._suspects
+                if is_reachable and (job := _restore_job(record, table.apply_upcoming_models())):
+                    start_job(job, table.get_model_schema(schemas[table_id]), record.node_id, record.job_id)
+            self._tables[table_id].has_resumed_jobs = True
         planned = [
             (job, table.get_model_schema(schemas[table_id]))
             for table_id, table in manifest.tables.items()
@@ -158,11 +208,7 @@ class Trainer:
                 node_id = self._choose_node(job, node_counts)
                 pool_counts[pool] += 1
                 node_counts[node_id] += 1
-                is_trained = pool not in (None, JobKind.COALESCE)
-                max_bytes = budget.compute_max_bytes(schema, job.rows, job.output_kind) if is_trained else None
-                base = budget.describe_base(schema, job)
-                task = asyncio.create_task(self._run_job(job, max_bytes, base, schema, node_id, manifest.shard_ids))
-                state.jobs.append(_RunningJob(job, node_id, task))
+                start_job(job, schema, node_id, uuid.uuid4().hex)
 
     def _count_slots(self, pool: JobKind | None, is_first_job: bool) -> int:
         if pool is None:
@@ -177,7 +223,8 @@ class Trainer:
 
     def _plan_jobs(self, schema: TableSchema, table: TableView, cut: Cut, oversize_bytes: float) -> list[TrainingJob]:
         state, now_s = self._tables[schema.table_id], time.monotonic()
-        policy = self._create_policy(schema, table, cut, oversize_bytes)
+        # A job need not wait until the gateways have prefetched the results of earlier ones.
+        policy = self._create_policy(schema, table.apply_upcoming_models(), cut, oversize_bytes)
         self._cancel_jobs(state, lambda job: job.reserved_rows.start.tick < table.retained_tick)
         kinds = set(_MAX_JOB_COUNTS) - {kind for kind, retries in state.retries.items() if retries.retry_at_s > now_s}
         if table.is_behind:
@@ -199,22 +246,24 @@ class Trainer:
                     and any(job.reserved_rows.overlaps_range(other.rows) for other in requested)
                 ),
             )
-        busy = [running.job.reserved_rows for running in state.jobs] + [model.rows for model in table.upcoming_models]
+        running_jobs = [running.job for running in state.jobs]
         jobs = [
-            job for job in requested if job.kind in kinds and not any(job.rows.overlaps_range(rows) for rows in busy)
+            job
+            for job in requested
+            if job.kind in kinds and not any(job.rows.overlaps_range(other.reserved_rows) for other in running_jobs)
         ]
-        jobs += policy.plan_background(busy + [job.rows for job in requested], kinds)
-        for kind in (kinds & state.retries.keys()) - {job.kind for job in (*jobs, *(each.job for each in state.jobs))}:
+        jobs += replace(policy, running_jobs=running_jobs).plan_background([job.rows for job in requested], kinds)
+        for kind in (kinds & state.retries.keys()) - {job.kind for job in (*jobs, *running_jobs)}:
             state.retries[kind].reset_failures()  # The work that failed is no longer needed.
         return jobs
 
     def _create_policy(
-        self, schema: TableSchema, table: TableView, cut: Cut, oversize_bytes: float = math.inf
+        self, schema: TableSchema, models: tuple[ModelRecord, ...], cut: Cut, oversize_bytes: float = math.inf
     ) -> TrainingPolicy:
         retries = self._tables[schema.table_id].retries
         row_limits = {kind: each.get_max_row_count(time.monotonic()) for kind, each in retries.items()}
         return TrainingPolicy(
-            table.models,
+            models,
             cut,
             schema.retention_us,
             self._max_exact_row_count,
@@ -246,6 +295,8 @@ class Trainer:
         for running in [running for running in state.jobs if is_obsolete(running.job)]:
             state.jobs.remove(running)
             running.task.cancel()
+            if running.job_id and (node := self._context.topology.nodes.get(running.node_id)):
+                self._context.rpc_client.send(node.address, CANCEL_JOB, running.job_id)
             self._cancelled_tasks.add(running.task)
             running.task.add_done_callback(self._cancelled_tasks.discard)
 
@@ -270,29 +321,10 @@ class Trainer:
             ),
         ).node_id
 
-    async def _run_job(
-        self,
-        job: TrainingJob,
-        max_bytes: int | None,
-        base: ExtensionBase | None,
-        schema: TableSchema,
-        node_id: str,
-        shard_ids: tuple[int, ...],
-    ) -> ModelRecord | None:
-        state, is_small = self._tables[schema.table_id], self._get_pool(job) is None
+    async def _run_job(self, job: TrainingJob, request: BuildModelRequest, node_id: str) -> ModelRecord | None:
+        state, is_small = self._tables[request.schema.table_id], self._get_pool(job) is None
         retries = state.retries[job.kind]
-        request = BuildModelRequest(
-            schema=schema,
-            parts=job.split_rows(len(shard_ids)),
-            kind=job.output_kind,
-            max_bytes=max_bytes,
-            shard_ids=shard_ids,
-            queue=_choose_queue(job),
-            delta_files=tuple(model.file for model in job.inputs if model.file and job.kind is JobKind.COALESCE),
-            memory_share=retries.memory_share,
-            base=base if retries.failure_count < 2 else None,  # The extension itself may be what fails.
-        )
-        description = f"{job.kind.name} job of table {schema.name} ({job.rows.row_count} rows) on {node_id}"
+        description = f"{job.kind.name} job of table {request.schema.name} ({job.rows.row_count} rows) on {node_id}"
         started_at_s = time.monotonic()
         try:
             async with self._small_job_slots if is_small else contextlib.nullcontext():
@@ -307,7 +339,7 @@ class Trainer:
                 state.optimize_error = (state.optimize_tick, error.message)
             return None
         assert model.file is not None
-        level = logging.DEBUG if max_bytes is None else logging.INFO
+        level = logging.DEBUG if request.max_bytes is None else logging.INFO
         duration_s = time.monotonic() - started_at_s
         logger.log(level, "%s built %d bytes in %.2f s", description, model.file.size_bytes, duration_s)
         if model.rows != job.rows:

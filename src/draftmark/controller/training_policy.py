@@ -13,13 +13,14 @@ FIRST_LEVEL_INTERVAL_US = 10_000_000
 # Deltas limit the accuracy of a fast table, so it gets the short interval. It gets the long one if a job has large
 # fixed costs: on many hosts, or if each job adds a window because the table drifts.
 SHORT_FIRST_LEVEL_INTERVAL_US, LONG_FIRST_LEVEL_INTERVAL_US = 6_000_000, 14_000_000
-MAX_EXTENSION_DELAY_RATIO = 3  # Deltas wait this many intervals for the window of the earlier ones, to extend it.
 MIN_FAST_ROW_COUNT = 5_000_000
 # Every host's messages have a fixed size per window, so on many hosts the first level waits for rows, up to a limit.
 FIRST_LEVEL_ROWS_PER_HOST = 250_000
 MAX_FIRST_LEVEL_US_PER_HOST = 250_000
-# A backlog of deltas is divided into parallel jobs of at most this size, or of two full first-level windows.
-MAX_FIRST_LEVEL_ROW_COUNT = 60_000_000
+# Deltas wait for the running first-level job, and then extend its window. Most of a job's time is independent of its
+# rows, so the next one catches up. Only a backlog of so many rows per host, within these limits, gets a parallel job.
+BACKLOG_ROWS_PER_HOST = 4_000_000
+MIN_BACKLOG_ROW_COUNT, MAX_BACKLOG_ROW_COUNT = 60_000_000, 360_000_000
 IDLE_INTERVAL_US = 30_000_000
 # Settling joins models up to this size. A larger window is always trained as a settled one, so it is left as it is.
 MAX_SETTLE_ROW_COUNT = 8_000_000_000
@@ -124,6 +125,7 @@ class TrainingPolicy:
     oversize_bytes: float = math.inf  # A larger window is retrained, so that it fits the model budget.
     max_row_counts: Mapping[JobKind, float] = field(default_factory=dict)  # Of the kinds whose larger jobs failed.
     host_count: int = 1
+    running_jobs: Sequence[TrainingJob] = ()
 
     def plan_optimize(self, optimize_tick: int) -> list[TrainingJob]:
         """Return the jobs that remain until the published rows through `optimize_tick` are in settled windows."""
@@ -132,9 +134,9 @@ class TrainingPolicy:
         return self._plan_settling(self.models[: max(indices, default=-1) + 1], JobKind.OPTIMIZE)
 
     def plan_background(self, busy_ranges: Collection[RowRange], kinds: Collection[JobKind]) -> list[TrainingJob]:
-        """Return jobs of the given `kinds` that overlap neither each other nor `busy_ranges`."""
+        """Return jobs of the given `kinds` that overlap neither each other, `running_jobs` nor `busy_ranges`."""
         jobs: list[TrainingJob] = []
-        busy = list(busy_ranges)
+        busy = [*busy_ranges, *(job.reserved_rows for job in self.running_jobs)]
         for plan in (
             self._plan_rebuilds,
             self._plan_idle,
@@ -172,14 +174,14 @@ class TrainingPolicy:
         yield from self._plan_settling(self.models[first_index:], JobKind.MERGE)
 
     def _plan_first_level(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
+        is_waiting = any(job.kind in (JobKind.COALESCE, JobKind.FIRST_LEVEL) for job in self.running_jobs)
         for run in self._find_trainable_runs(busy, lambda model: model.kind is ModelKind.DELTA):
-            for group in self._split_run(run, JobKind.FIRST_LEVEL):
+            *full_groups, last_group = self._split_run(run, JobKind.FIRST_LEVEL)
+            for group in full_groups if is_waiting or full_groups else [last_group]:
                 delay_us = self._compute_first_level_interval(_count_rows(group))
                 # The start of a coalesced delta, unlike its end, keeps the age of its oldest rows.
                 age_us = self.cut.tick - group[0].rows.start.tick
-                is_final, previous = group[-1] is not self.models[-1], self._find_previous(group)
-                if not is_final and previous and previous.kind is ModelKind.DELTA and group[0] is run[0]:
-                    delay_us *= MAX_EXTENSION_DELAY_RATIO
+                is_final = group[-1] is not self.models[-1]
                 if age_us >= delay_us and (is_final or _count_rows(group) > self.max_exact_row_count):
                     base = self._find_base(group, busy)
                     yield TrainingJob(JobKind.FIRST_LEVEL, group, ModelKind.WINDOW, base)
@@ -203,7 +205,8 @@ class TrainingPolicy:
         ):
             candidates = [merge.inputs for merge in self._list_merges(run, JobKind.MERGE)]
             candidates += [(model,) for model in run if model.rows.row_count <= max_row_count]
-            if inputs := max(filter(_is_outgrown, candidates), key=_count_rows, default=None):
+            inputs = max(filter(_is_outgrown, candidates), key=_count_rows, default=None)
+            if inputs and not self._awaits_base(inputs):
                 if base := self._find_base(inputs, busy):
                     yield TrainingJob(JobKind.MERGE, inputs, ModelKind.WINDOW, base)
                 else:  # Smaller windows before them are included.
@@ -211,21 +214,24 @@ class TrainingPolicy:
                     longer = (each for each in candidates if each[-1] is inputs[-1] and _count_rows(each) <= limit)
                     yield _create_job(JobKind.MERGE, max(longer, key=len))
 
-    def _find_previous(self, run: Run) -> ModelRecord | None:
-        return self.models[index - 1] if (index := self.models.index(run[0])) else None
+    def _awaits_base(self, run: Run) -> bool:
+        """Return whether a running merge builds a window that `run` can extend. Meanwhile, `run` is extended itself."""
+        return any(
+            job.kind is JobKind.MERGE
+            and job.output_kind is ModelKind.WINDOW
+            and job.rows.end.tick == run[0].rows.start.tick
+            and _is_comparable(run, (job.base and job.base.origin or job.rows).row_count)
+            for job in self.running_jobs
+        )
 
     def _find_base(self, run: Run, busy: list[RowRange]) -> ModelRecord | None:
         """Return the window before `run`, if it can be extended. Its shards need not be readable."""
-        base = self._find_previous(run)
+        base = self.models[index - 1] if (index := self.models.index(run[0])) else None
         if not base or not base.origin or base.needs_rebuild or any(rows.overlaps_range(base.rows) for rows in busy):
             return None
-        if _is_final(base):
-            earlier_row_count = _count_rows(self.models[: self.models.index(base)])
-            is_full = base.rows.row_count > max(MAX_SETTLE_ROW_COUNT, FINAL_WINDOW_SHARE * earlier_row_count)
-        else:
-            is_full = _is_outgrown((base,))
-        is_comparable = MIN_EXTENSION_SHARE <= _count_rows(run) / base.origin.row_count <= MAX_EXTENSION_GROWTH
-        return base if is_comparable and not is_full and self._fits_retention(base, run[-1]) else None
+        max_row_count = max(MAX_SETTLE_ROW_COUNT, FINAL_WINDOW_SHARE * _count_rows(self.models[: index - 1]))
+        is_extendable = base.rows.row_count <= max_row_count and _is_comparable(run, base.origin.row_count)
+        return base if is_extendable and self._fits_retention(base, run[-1]) else None
 
     def _plan_coalesce(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
         for run in self._find_runs(busy, lambda model: model.kind is ModelKind.DELTA and not model.needs_rebuild):
@@ -291,8 +297,8 @@ class TrainingPolicy:
     def _split_run(self, run: Run, kind: JobKind) -> list[Run]:
         max_row_count = min(MAX_SETTLE_ROW_COUNT, self.max_row_counts.get(kind, math.inf))
         if kind is JobKind.FIRST_LEVEL:
-            full_row_count = FIRST_LEVEL_ROWS_PER_HOST * self.host_count
-            max_row_count = min(max_row_count, max(MAX_FIRST_LEVEL_ROW_COUNT, 2 * full_row_count))
+            backlog_row_count = max(BACKLOG_ROWS_PER_HOST * self.host_count, MIN_BACKLOG_ROW_COUNT)
+            max_row_count = min(max_row_count, backlog_row_count, MAX_BACKLOG_ROW_COUNT)
         groups: list[list[ModelRecord]] = []
         row_count = 0
         for model in run:
@@ -320,6 +326,10 @@ def _is_final(model: ModelRecord) -> bool:
 
 def _is_complete(model: ModelRecord) -> bool:
     return _is_final(model) and model.rows.row_count > MAX_SETTLE_ROW_COUNT
+
+
+def _is_comparable(run: Run, origin_row_count: int) -> bool:
+    return MIN_EXTENSION_SHARE <= _count_rows(run) / origin_row_count <= MAX_EXTENSION_GROWTH
 
 
 def _is_outgrown(run: Run) -> bool:

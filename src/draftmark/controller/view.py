@@ -3,6 +3,7 @@
 The coordinator holds one small ViewRecord. It names a manifest file, which lists the models of every table.
 """
 
+import functools
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from enum import IntEnum
 from typing import TypeVar
@@ -76,6 +77,17 @@ class ModelRecord(msgspec.Struct, frozen=True, array_like=True):
         return self.file is None or not self.file.holders
 
 
+class JobRecord(msgspec.Struct, frozen=True, array_like=True):
+    """A running training job. Its merger continues it during a failover, and the next controller resumes it."""
+
+    job_id: str
+    node_id: str
+    kind: int  # A JobKind.
+    rows: RowRange
+    output_kind: ModelKind
+    has_base: bool
+
+
 class Coarsening(msgspec.Struct, frozen=True):
     omitted_columns: tuple[str, ...]  # The group columns that the table's models treat as ordinary columns.
     max_key_count: int  # The limit that the table exceeded.
@@ -99,6 +111,7 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     group_columns: tuple[str, ...] | None = None
     retention_us: int | None = None
     deletions: AppliedDeletions = AppliedDeletions()
+    jobs: tuple[JobRecord, ...] = ()  # Their results are valid only for this view's definition and rows.
     successor: "TableView | None" = None  # Replaces this view once its models are built. See `table_updater`.
 
     @property
@@ -129,7 +142,12 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
             self,
             models=tuple(ModelRecord(each.rows, each.kind, None) if is_invalid(each) else each for each in self.models),
             upcoming_models=tuple(model for model in self.upcoming_models if not is_invalid(model)),
+            jobs=(),
         )
+
+    def apply_upcoming_models(self) -> tuple[ModelRecord, ...]:
+        """Return `models` as they will be once the gateways have prefetched `upcoming_models`."""
+        return functools.reduce(TableView.replace_models, self.upcoming_models, self).models
 
     def replace_models(self, replacement: ModelRecord) -> "TableView":
         """Substitute `replacement` for the run of models with the same rows. Change nothing if there is no such run."""

@@ -3,10 +3,11 @@
 import asyncio
 import functools
 import gc
+import logging
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
@@ -30,7 +31,6 @@ from draftmark.model import container
 from draftmark.model.compact_delta import MAX_CACHED_REFERENCE_COUNT, KeyReference, needs_compact_deltas
 from draftmark.model.delta import choose_sample_rate, merge_deltas
 from draftmark.model.model_set import open_model
-from draftmark.model.training.checkpoint import Checkpoint
 from draftmark.model.training.sizing import choose_limits
 from draftmark.model.training.window_training import WindowMerger
 from draftmark.node.checkpoint_store import CheckpointStore
@@ -42,6 +42,8 @@ from draftmark.rpc import Empty
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
 from draftmark.tasks import gather_or_cancel
+
+logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
@@ -72,6 +74,24 @@ def _inspect_model(content: bytes, expected_row_count: int) -> bytes:
     return sketch_keys(model.keys)
 
 
+class _MemoryLimits(NamedTuple):
+    total_bytes: int  # That the merger may use.
+    max_window_bytes: int
+    max_extended_bytes: int
+
+
+class _Stopwatch:
+    def __init__(self) -> None:
+        self._started_at_s = time.monotonic()
+        self._durations_s: dict[str, float] = {}
+
+    def end_phase(self, name: str) -> None:
+        self._durations_s[name] = time.monotonic() - self._started_at_s - sum(self._durations_s.values())
+
+    def __str__(self) -> str:
+        return ", ".join(f"{name} {duration_s:.1f} s" for name, duration_s in self._durations_s.items())
+
+
 class ModelBuilder:
     def __init__(self, context: ProcessContext, distributor: FileDistributor, receiver: OutputReceiver) -> None:
         self._context = context
@@ -88,17 +108,20 @@ class ModelBuilder:
         if request.max_bytes is None:
             return await self._store_model(request, request.rows, await self._build_points(request))
         base, rows, max_bytes, checkpoint = request.base, request.rows, request.max_bytes, None
-        base_checkpoint = self._checkpoints.use_checkpoint(base.digest) if base else None
-        with self._reserve_memory(request, max(max_bytes, base.max_bytes if base else 0)) as limits:
-            merger = await self._train_window(request, base_checkpoint, *limits)
+        stopwatch = _Stopwatch()
+        with self._reserve_memory(request) as limits:
+            merger = await self._train_window(request, limits, stopwatch)
             if request.kind is ModelKind.WINDOW and not merger.is_drifting:
                 checkpoint = await self._compute(request, self._checkpoints.write_checkpoint, merger)
             content = await self._compute(request, merger.build_model)
+        stopwatch.end_phase("assembly")
         base = base if merger.is_extension else None
         del merger
         if base:
             rows, max_bytes = RowRange(base.rows.start, rows.end, base.rows.row_count + rows.row_count), base.max_bytes
         model, origin = await self._store_model(request, rows, content), None
+        stopwatch.end_phase("storing")
+        logger.info("window of table %s, %d rows: %s", request.schema.name, request.row_count, stopwatch)
         if checkpoint and model.file:
             self._checkpoints.add_checkpoint(model.file.digest, checkpoint, request.rows, base.digest if base else None)
             origin = WindowOrigin(base.origin_row_count if base else rows.row_count, self._context.node_config.node_id)
@@ -113,16 +136,16 @@ class ModelBuilder:
         return await combine_partition(self._context, self._executors[request.queue], request)
 
     @contextmanager
-    def _reserve_memory(self, request: BuildModelRequest, max_bytes: int) -> Iterator[tuple[int, int]]:
-        """Yield the size limit of a window that this host can merge, and the memory that the merger may use."""
+    def _reserve_memory(self, request: BuildModelRequest) -> Iterator[_MemoryLimits]:
         free_bytes = _MEMORY_SHARE * read_host_memory().available_bytes - self._reserved_bytes
         memory_bytes = max(_MIN_MEMORY_BYTES, int(request.memory_share * free_bytes))
-        max_bytes = min(max_bytes, memory_bytes // _MEMORY_BYTES_PER_MODEL_BYTE)
-        self._reserved_bytes += max_bytes * _MEMORY_BYTES_PER_MODEL_BYTE
+        requested_bytes = request.max_bytes or 0, request.base.max_bytes if request.base else 0
+        sizes_bytes = [min(size_bytes, memory_bytes // _MEMORY_BYTES_PER_MODEL_BYTE) for size_bytes in requested_bytes]
+        self._reserved_bytes += (reserved_bytes := max(sizes_bytes) * _MEMORY_BYTES_PER_MODEL_BYTE)
         try:
-            yield max_bytes, memory_bytes
+            yield _MemoryLimits(memory_bytes, *sizes_bytes)
         finally:
-            self._reserved_bytes -= max_bytes * _MEMORY_BYTES_PER_MODEL_BYTE
+            self._reserved_bytes -= reserved_bytes
             if request.row_count >= _MIN_TRIMMED_ROW_COUNT:
                 asyncio.get_running_loop().call_later(_TRIM_DELAY_S, self._executors[request.queue].submit, _trim_heap)
 
@@ -175,28 +198,32 @@ class ModelBuilder:
         return [(rows.shard_id, delta) for rows, delta in zip(shard_rows, deltas, strict=True) if delta]
 
     async def _train_window(
-        self, request: BuildModelRequest, base: Checkpoint | None, size_limit_bytes: int, memory_bytes: int
+        self, request: BuildModelRequest, memory: _MemoryLimits, stopwatch: _Stopwatch
     ) -> WindowMerger:
         """Return the merger once it has every report."""
-        max_bytes = min(request.max_bytes or 0, size_limit_bytes)
-        max_extended_bytes = min(request.base.max_bytes if request.base else 0, size_limit_bytes)
-        collector = PieceCollector(self._context, self._receiver, self._distributor.suspects, request, memory_bytes)
+        base = self._checkpoints.use_checkpoint(request.base.digest) if request.base else None
+        suspects = self._distributor.suspects
+        collector = PieceCollector(self._context, self._receiver, suspects, request, memory.total_bytes)
         # This host's slot count stands for every host's. It sets only the number of reports.
         groups = collector.plan_groups(count_training_slots())
         is_settled = request.kind is ModelKind.SETTLED
-        limits = choose_limits(request.schema, request.row_count, max_bytes, len(groups), is_settled)
+        limits = choose_limits(request.schema, request.row_count, memory.max_window_bytes, len(groups), is_settled)
         merger = WindowMerger(request.schema, limits)
-        collect_reports = (
-            collector.train_groups
-            if limits.partition_count == 1
-            else functools.partial(collector.collect_partitions, limits.partition_count)
-        )
-        for create_request, collect_answers, add_answer in (
-            (merger.request_summaries, collector.train_groups, merger.add_summary),
-            (functools.partial(merger.request_reports, base, max_extended_bytes), collect_reports, merger.add_report),
-        ):
-            message = await self._compute(request, create_request)
-            await collect_answers(groups, message, functools.partial(self._compute, request, add_answer))
+        compute = functools.partial(self._compute, request)
+        message = await compute(merger.request_summaries)
+        await collector.train_groups(groups, message, functools.partial(compute, merger.add_summary))
+        stopwatch.end_phase("summaries")
+        message = await compute(merger.request_reports, base, memory.max_extended_bytes)
+        stopwatch.end_phase("plan")
+        add_report = functools.partial(compute, merger.add_report)
+        if limits.partition_count == 1:
+            await collector.train_groups(groups, message, add_report)
+            stopwatch.end_phase("reports")
+        else:
+            async with collector.retain_reports(groups, message) as reports:
+                stopwatch.end_phase("reports")
+                await collector.combine_reports(reports, limits.partition_count, message, add_report)
+            stopwatch.end_phase("combination")
         return merger
 
     async def _compute(self, request: BuildModelRequest, function: Callable[..., ResultT], *arguments: Any) -> ResultT:

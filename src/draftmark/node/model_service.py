@@ -1,13 +1,17 @@
 """A node's part in refreshing models: it models its replicas' rows, merges windows, and holds model files."""
 
 import asyncio
+import contextlib
+import functools
 import math
 import time
+from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 
 from draftmark.controller.model_messages import (
     BUILD_DELTA,
     BUILD_MODEL,
+    CANCEL_JOB,
     COMBINE_REPORTS,
     COUNT_ROWS,
     READ_PARTITION,
@@ -16,13 +20,16 @@ from draftmark.controller.model_messages import (
     SEND_ROWS,
     TRAIN_PIECE,
     WRITE_TASK_OUTPUT,
+    BuildModelRequest,
 )
 from draftmark.controller.remote_tasks import OutputReceiver, TaskRegistry
+from draftmark.controller.view import ModelRecord
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.model_builder import ModelBuilder
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.node.report_partitions import ReportStore
+from draftmark.node.resumable_jobs import ResumableJobs
 from draftmark.node.shard_trainer import ShardTrainer
 from draftmark.rpc import Empty
 from draftmark.storage.model_files import FileReference, ModelFileStore
@@ -42,13 +49,19 @@ FILE_GRACE_PERIOD_S = 60.0
 _DISK_THREAD_COUNT = 8
 
 
-def register_model_service(context: ProcessContext, host: ReplicaHost) -> FileDistributor:
-    """Return the distributor through which this node stores the files that it builds."""
+@contextlib.asynccontextmanager
+async def open_model_service(context: ProcessContext, host: ReplicaHost) -> AsyncIterator[FileDistributor]:
+    """Yield the distributor through which this node stores the files that it builds."""
     distributor = FileDistributor(context)
     files = _FileService(context, distributor)
     tasks, receiver, reports = TaskRegistry(), OutputReceiver(), ReportStore()
     trainer = ShardTrainer(context, host, receiver, reports)
-    builder = ModelBuilder(context, distributor, receiver)
+    builder, jobs = ModelBuilder(context, distributor, receiver), ResumableJobs()
+
+    async def build_model(request: BuildModelRequest) -> ModelRecord:
+        build = functools.partial(builder.build_model, request)
+        return await tasks.run_task(request.task_id, jobs.run_job(request.job_id, build) if request.job_id else build())
+
     server = context.rpc_server
     server.register(READ_MODEL_CHUNK, files.read_chunk)
     server.register(COPY_MODEL_FILE, files.copy_file)
@@ -57,13 +70,17 @@ def register_model_service(context: ProcessContext, host: ReplicaHost) -> FileDi
     server.register(BUILD_DELTA, trainer.build_delta)
     server.register(SEND_ROWS, lambda request: tasks.run_task(request.task_id, trainer.send_rows(request)))
     server.register(TRAIN_PIECE, lambda request: tasks.run_task(request.task_id, trainer.train_piece(request)))
-    server.register(BUILD_MODEL, lambda request: tasks.run_task(request.task_id, builder.build_model(request)))
+    server.register(BUILD_MODEL, build_model)
+    server.register(CANCEL_JOB, jobs.cancel_job)
     server.register(COMBINE_REPORTS, lambda request: tasks.run_task(request.task_id, builder.combine_reports(request)))
     server.register(READ_PARTITION, reports.read_partition)
     server.register(RELEASE_REPORT, reports.release_report)
     server.register(RENEW_TASK, tasks.renew_task)
     server.register(WRITE_TASK_OUTPUT, receiver.accept_output)
-    return distributor
+    try:
+        yield distributor
+    finally:
+        await jobs.close()
 
 
 class _FileService:

@@ -5,8 +5,8 @@ import itertools
 import logging
 import random
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
-from contextlib import AsyncExitStack, contextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -107,20 +107,28 @@ class PieceCollector:
         training_round = _Round(message, handle_result, retains_report)
         await self._gather_tasks((self._train_group(group, training_round) for group in groups), message)
 
-    async def collect_partitions(
-        self, partition_count: int, groups: list[Group], message: bytes, handle_result: ResultHandler
+    @asynccontextmanager
+    async def retain_reports(self, groups: list[Group], message: bytes) -> AsyncIterator[list[RetainedReport]]:
+        """Yield the reports of all `groups`, which stay on their nodes until the context ends."""
+        reports: list[RetainedReport] = []
+        try:
+            await self._add_reports(reports, groups, message)
+            yield reports
+        finally:
+            for report in reports:
+                if node := self._context.topology.nodes.get(report.node_id):
+                    self._context.rpc_client.send(node.address, RELEASE_REPORT, report.report_id)
+
+    async def combine_reports(
+        self, reports: list[RetainedReport], partition_count: int, message: bytes, handle_result: ResultHandler
     ) -> None:
-        """Pass on one report for each partition, which another node has added up from the reports of all `groups`.
+        """Pass on one report for each partition, which another node has added up from all `reports`.
 
         Partitions are coded independently, so a lost report is replaced only for those that are still pending.
         """
-        reports: list[RetainedReport] = []
         pending = set(range(partition_count))
 
-        async def add_report(content: bytes) -> None:
-            reports.append(msgspec.msgpack.decode(content, type=RetainedReport))
-
-        async def combine_reports(partition: int, node_id: str) -> None:
+        async def combine_partition(partition: int, node_id: str) -> None:
             def create_task(task_id: str) -> CombineReportsRequest:
                 ids = random.sample([(report.node_id, report.report_id) for report in reports], len(reports))
                 return CombineReportsRequest(
@@ -137,32 +145,32 @@ class PieceCollector:
                 return
             reports.remove(report)
             self._suspects.add(report.node_id)
-            await self.train_groups([report.sources], message, add_report, retains_report=True)
+            await self._add_reports(reports, [report.sources], message)
 
-        try:
-            await self.train_groups(groups, message, add_report, retains_report=True)
-            for _ in range(_PARTITION_ATTEMPT_COUNT):
-                node_ids = itertools.cycle(self._rank_nodes({report.node_id for report in reports}))
-                await self._gather_tasks(map(combine_reports, sorted(pending), node_ids), message)
-                if not pending:
-                    return
-                await gather_or_cancel(map(replace_if_lost, list(reports)))
-            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no node combined the report partitions {sorted(pending)}")
-        finally:
-            for report in reports:
-                if node := self._context.topology.nodes.get(report.node_id):
-                    self._context.rpc_client.send(node.address, RELEASE_REPORT, report.report_id)
+        for _ in range(_PARTITION_ATTEMPT_COUNT):
+            node_ids = itertools.cycle(self._rank_nodes(reports))
+            await self._gather_tasks(map(combine_partition, sorted(pending), node_ids), message)
+            if not pending:
+                return
+            await gather_or_cancel(map(replace_if_lost, list(reports)))
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no node combined the report partitions {sorted(pending)}")
+
+    async def _add_reports(self, reports: list[RetainedReport], groups: list[Group], message: bytes) -> None:
+        async def add_report(content: bytes) -> None:
+            reports.append(msgspec.msgpack.decode(content, type=RetainedReport))
+
+        await self.train_groups(groups, message, add_report, retains_report=True)
 
     async def _gather_tasks(self, tasks: Iterable[Coroutine[Any, Any, None]], message: bytes) -> None:
         # Each running task holds a copy of the message.
         await gather_bounded(tasks, min(1 + self._memory_bytes // (8 * len(message)), _MAX_PARALLEL_GROUP_COUNT))
 
-    def _rank_nodes(self, node_ids: set[str]) -> list[str]:
+    def _rank_nodes(self, reports: list[RetainedReport]) -> list[str]:
+        """Prefer the nodes that reported first: they have the fastest or the least loaded cores."""
         controller = self._context.topology.controller
-        controller_id = controller.node_id if controller else ""
-        return sorted(
-            node_ids, key=lambda node_id: (node_id in self._suspects, node_id == controller_id, random.random())
-        )
+        busy_ids = {self._context.node_config.node_id, controller.node_id if controller else ""}
+        node_ids = dict.fromkeys(report.node_id for report in reports)
+        return sorted(node_ids, key=lambda node_id: (node_id in self._suspects, node_id in busy_ids))
 
     async def _train_group(self, group: Group, training_round: _Round) -> None:
         """Pass on the group's summary or report. After a failure, pass on one for each of its shards instead."""

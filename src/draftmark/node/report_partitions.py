@@ -18,17 +18,25 @@ from draftmark.storage.model_transfer import get_node_address
 from draftmark.tasks import gather_bounded
 
 _MAX_RETENTION_S = 3600.0  # Of a report whose merger has failed to release it.
+_MAX_STORED_BYTES = 256 << 20  # About six reports on the largest window.
 _READ_TIMEOUT_S, _CHECK_TIMEOUT_S = 30.0, 5.0
 _MAX_PARALLEL_READ_COUNT = 16
 
 
 class ReportStore:
+    """Past `_MAX_STORED_BYTES`, it drops the oldest reports, which their mergers then request again."""
+
     def __init__(self) -> None:
         self._reports: dict[str, tuple[list[bytes], asyncio.TimerHandle]] = {}
 
     def add_report(self, report_id: str, partitions: list[bytes]) -> None:
         timer = asyncio.get_running_loop().call_later(_MAX_RETENTION_S, self._reports.pop, report_id)
         self._reports[report_id] = partitions, timer
+        while len(self._reports) > 1 and self._count_bytes() > _MAX_STORED_BYTES:
+            self._reports.pop(next(iter(self._reports)))[1].cancel()
+
+    def _count_bytes(self) -> int:
+        return sum(len(content) for partitions, _ in self._reports.values() for content in partitions)
 
     async def read_partition(self, request: ReadPartitionRequest) -> bytes:
         if request.report_id not in self._reports:

@@ -14,7 +14,7 @@ from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.context import ProcessContext, open_context, register_node
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.data_directory import DataDirectory
-from draftmark.node.model_service import register_model_service
+from draftmark.node.model_service import open_model_service
 from draftmark.node.query_log_store import QueryLogStore
 from draftmark.node.replica_host import open_replica_host
 from draftmark.node.scan_service import register_scan_service
@@ -32,11 +32,14 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     directory = DataDirectory(config.data_directory)
     with directory.hold_lock():
-        async with open_context(config, coordinator) as context, open_replica_host(context, directory) as host:
+        async with (
+            open_context(config, coordinator) as context,
+            open_replica_host(context, directory) as host,
+            open_model_service(context, host) as distributor,
+        ):
             register_write_service(context, host)
             register_scan_service(context, host)
             QueryLogStore().register_methods(context.rpc_server)
-            distributor = register_model_service(context, host)
             context.silent_nodes.add_listener(distributor.suspects.add)
             handover = HandoverMonitor(context, lambda: host.is_disk_slow)
 
