@@ -64,6 +64,7 @@ class TrainPieceRequest(msgspec.Struct, frozen=True):
     queue: TrainingQueue
     message: bytes  # The request of the merger, for a summary or for a report.
     retains_report: bool = False  # The node keeps the partitions of the report, and the output is a RetainedReport.
+    is_large: bool = False  # The task takes several times the bytes of a large window in memory.
 
 
 class ExtensionBase(msgspec.Struct, frozen=True):

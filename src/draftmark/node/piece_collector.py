@@ -20,6 +20,7 @@ from draftmark.controller.model_messages import (
     RetainedReport,
     RowSource,
     ShardRows,
+    TrainingQueue,
     TrainPieceRequest,
 )
 from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task
@@ -82,6 +83,7 @@ class PieceCollector:
         self._suspects = suspects
         self._request = request
         self._memory_bytes = memory_bytes
+        self._is_large = (request.max_bytes or 0) >= _MIN_LARGE_WINDOW_BYTES
         self._result_slots = asyncio.Semaphore(
             min(1 + memory_bytes // _MEMORY_BYTES_PER_RESULT, _MAX_HELD_RESULT_COUNT)
         )
@@ -89,8 +91,8 @@ class PieceCollector:
     def plan_groups(self, slot_count: int) -> list[Group]:
         topology = self._context.topology
         # Merging a large window and reporting on it each take much memory, so no node does both if others can report.
-        is_large = (self._request.max_bytes or 0) >= _MIN_LARGE_WINDOW_BYTES and topology.count_hosts() > REPLICA_COUNT
-        avoided_id = self._context.node_config.node_id if is_large else None
+        is_avoided = self._is_large and topology.count_hosts() > REPLICA_COUNT
+        avoided_id = self._context.node_config.node_id if is_avoided else None
         candidates = []
         for rows in self._request.list_shard_rows():
             node_ids = self._list_replicas(rows.shard_id)
@@ -198,8 +200,10 @@ class PieceCollector:
     async def _train_piece(self, group: Group, training_round: _Round) -> None:
         (message, handle_result, retains_report), queue = training_round, self._request.queue
 
+        is_large = self._is_large and queue is not TrainingQueue.URGENT  # Deltas must not wait for a long job.
+
         def create_task(task_id: str) -> TrainPieceRequest:
-            return TrainPieceRequest(task_id, self._context.address, group, queue, message, retains_report)
+            return TrainPieceRequest(task_id, self._context.address, group, queue, message, retains_report, is_large)
 
         await self._run_task(group[0].node_id, TRAIN_PIECE, create_task, handle_result)
 

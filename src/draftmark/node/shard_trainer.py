@@ -11,13 +11,14 @@ import tempfile
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import AbstractAsyncContextManager, closing, nullcontext
 from pathlib import Path
 
 import msgspec
 import psutil
 import pyarrow as pa
 
+from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.model_messages import (
     SEND_ROWS,
     CountRowsRequest,
@@ -48,6 +49,7 @@ TRAINING_NICENESS = 10
 # Background scans have niceness 5, and must not starve the jobs that keep the number of models low.
 _SMALL_HOST_NICENESSES = {TrainingQueue.URGENT: 2, TrainingQueue.MERGE: 4}
 _CORES_PER_SLOT = 3
+_MEMORY_BYTES_PER_LARGE_SLOT = 4 << 30  # A report on the largest window takes half of it.
 _SLOT_TIMEOUT_S = 5.0
 _CATCH_UP_TIMEOUT_S = 2.0
 _DELTA_THREAD_COUNT = 3
@@ -95,6 +97,7 @@ class ShardTrainer:
         self._receiver = receiver
         self._reports = reports
         self._slot_count = count_training_slots()
+        self._large_slot_count = max(1, read_host_memory().total_bytes // _MEMORY_BYTES_PER_LARGE_SLOT)
         # The secret makes the name in the shared temporary directory unpredictable to other users.
         config = context.node_config
         name = hmac.digest(config.secret.encode(), f"slots {os.getuid()} {config.host_id}".encode(), "sha256")[:12]
@@ -142,7 +145,10 @@ class ShardTrainer:
                     self._executors[request.queue], _model_rows, train, pipe
                 )
 
-            async with hold_slot(Path(f"{self._slot_prefix}-{request.queue}"), self._slot_count, _SLOT_TIMEOUT_S):
+            async with (
+                self._hold_slot(request.queue, self._slot_count),
+                self._hold_slot("memory", self._large_slot_count) if request.is_large else nullcontext(),
+            ):
                 content, _ = await gather_or_cancel([train_rows(), read_sources()])
         if content and request.retains_report:
             future = self._executors[request.queue].submit(split_answer, request.message, content)
@@ -158,6 +164,9 @@ class ShardTrainer:
         ):
             await write_task_output(self._context.rpc_client, request.output_address, request.task_id, content)
         return Empty()
+
+    def _hold_slot(self, name: str, slot_count: int) -> AbstractAsyncContextManager[None]:
+        return hold_slot(Path(f"{self._slot_prefix}-{name}"), slot_count, _SLOT_TIMEOUT_S)
 
     def _sample_rows(self, request: DeltaRequest, chunks: Iterator[pa.Table]) -> bytes:
         # Samples must be independent between shards and ticks, or their errors would not cancel.

@@ -37,7 +37,7 @@ _EXACT_TOTALS_TRAFFIC_SHARE = 0.003
 # Decoding takes about 0.4 s per megabyte of reports, so the merger does it alone only for few hosts.
 MAX_DIRECT_REPORT_COUNT = 16
 _MIN_PARTITION_COUNT, _MAX_PARTITION_COUNT = 4, 32
-_BUDGET_BYTES_PER_PARTITION = 1_500_000  # Each costs a copy of the plan, and restarts the coder.
+_REPORTED_BYTES_PER_PARTITION = 60_000_000  # The budget times the hosts: about a second of decoding.
 
 
 def compute_budget_bytes(schema: TableSchema, row_count: int, is_settled: bool) -> int:
@@ -99,5 +99,5 @@ def choose_limits(
 def _count_partitions(budget_bytes: float, host_count: int) -> int:
     if host_count <= MAX_DIRECT_REPORT_COUNT:
         return 1
-    count = min(int(budget_bytes / _BUDGET_BYTES_PER_PARTITION), host_count // 2, _MAX_PARTITION_COUNT)
+    count = min(int(budget_bytes * host_count / _REPORTED_BYTES_PER_PARTITION), host_count // 2, _MAX_PARTITION_COUNT)
     return max(count, _MIN_PARTITION_COUNT)
