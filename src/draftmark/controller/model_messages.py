@@ -87,6 +87,7 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     memory_share: float = 1.0  # Of the memory that the merger would use otherwise.
     task_id: str = ""
     base: ExtensionBase | None = None
+    avoided_node_ids: frozenset[str] = frozenset()  # The mergers of other long jobs, which have no memory to spare.
     job_id: str = ""  # If given, the job outlives the call, and a call with the same id waits for the same job.
 
     @property

@@ -183,6 +183,9 @@ class Trainer:
                 memory_share=retries.memory_share,
                 # The extension itself may be what fails.
                 base=budget.describe_base(schema, job) if retries.failure_count < 2 else None,
+                avoided_node_ids=frozenset(
+                    each.node_id for each in self._list_jobs() if is_trained and each.job.kind > JobKind.FIRST_LEVEL
+                ),
                 job_id=job_id if is_trained else "",
             )
             task = asyncio.create_task(self._run_job(job, request, node_id))

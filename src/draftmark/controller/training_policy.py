@@ -78,6 +78,11 @@ class TrainingJob:
         return join_ranges((self.base, *self.inputs) if self.base else self.inputs)
 
     @property
+    def origin_row_count(self) -> int:
+        """Of the result, if the rows fit `base`."""
+        return (self.base.origin if self.base and self.base.origin else self.rows).row_count
+
+    @property
     def priority(self) -> tuple[JobKind, int]:
         """The lowest starts first: within a kind, the oldest rows, except that the newest are rebuilt first."""
         return self.kind, self.inputs[0].rows.start.tick * (-1 if self.kind is JobKind.REBUILD else 1)
@@ -220,7 +225,7 @@ class TrainingPolicy:
             job.kind is JobKind.MERGE
             and job.output_kind is ModelKind.WINDOW
             and job.rows.end.tick == run[0].rows.start.tick
-            and _is_comparable(run, (job.base and job.base.origin or job.rows).row_count)
+            and _is_comparable(run, job.origin_row_count)
             for job in self.running_jobs
         )
 

@@ -92,12 +92,12 @@ class PieceCollector:
         topology = self._context.topology
         # Merging a large window and reporting on it each take much memory, so no node does both if others can report.
         is_avoided = self._is_large and topology.count_hosts() > REPLICA_COUNT
-        avoided_id = self._context.node_config.node_id if is_avoided else None
+        avoided_ids = {self._context.node_config.node_id, *self._request.avoided_node_ids} if is_avoided else set()
         candidates = []
         for rows in self._request.list_shard_rows():
             node_ids = self._list_replicas(rows.shard_id)
             node_ids = [node_id for node_id in node_ids if node_id not in self._suspects] or node_ids or [""]
-            node_ids = [node_id for node_id in node_ids if node_id != avoided_id] or node_ids
+            node_ids = [node_id for node_id in node_ids if node_id not in avoided_ids] or node_ids
             candidates.append([RowSource(node_id, rows) for node_id in node_ids])
         hosts = defaultdict(str, {node_id: node.host_id for node_id, node in topology.nodes.items()})
         controller_id = topology.controller.node_id if topology.controller else ""
