@@ -92,6 +92,7 @@ def test_shards_partition_the_rows_evenly(placement):
     [
         ModelState("settled", 3),
         ModelState("streaming", 3, window_count=2, tick_count=2),
+        ModelState("throughput", 3, tick_count=2),
         ModelState("deltas", 3, tick_count=7),
         ModelState("scheduled", 1),
     ],

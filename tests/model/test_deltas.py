@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from draftmark.model.compact_delta import CompactDeltaBuilder, KeyReference
-from draftmark.model.delta import build_delta, merge_deltas
+from draftmark.model.delta import build_delta, choose_sample_rate, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition, TextCondition
 from tests.model.model_helpers import (
@@ -90,3 +90,20 @@ def test_frequent_value_is_filtered_in_a_column_with_too_many_to_list():
     aggregation = Aggregation(TextCondition("sku", "in", ("9",)), (), (COUNT,))
     ((_, low, high),) = list_groups(ModelSet(schema, [model]).estimate_groups(aggregation, 0.99))[()]
     assert model.truncated_columns == {"sku"} and 0 < low <= np.count_nonzero(codes == 9) <= high
+
+
+@pytest.mark.parametrize(
+    ("row_count", "duration_s", "host_count", "expected_rate"),
+    [
+        (8192, 2, 1, 1.0),
+        (16_384, 1e9, 1, 0.5),
+        (1_000_000, 2, 1, 0.06),
+        (4_000_000, 2, 32, 0.03),
+        (2_000_000, 1, 32, 0.03),
+        (4_000_000, 2, 33, 0.02),
+        (10_000_000, 2, 1, 0.02),
+        (25_000_000, 1e9, 1, 0.01),
+    ],
+)
+def test_sample_rate_bounds_the_points_per_second(row_count, duration_s, host_count, expected_rate):
+    assert choose_sample_rate(row_count, duration_s, host_count) == pytest.approx(expected_rate)

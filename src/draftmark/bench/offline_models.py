@@ -32,9 +32,14 @@ _Result = TypeVar("_Result")
 
 _MAX_TICK_ROW_COUNT = 4_000_000  # Two seconds at 2M rows/s.
 _MIN_TICKS_PER_TABLE = 250
+_TICK_S = 2.0
 
+# The one-host throughput run: 128 MB/s for five minutes, after a load of 75 s of such rows. Deltas cover 15 s.
+_THROUGHPUT_BYTES_PER_S = 128_000_000
+_THROUGHPUT_WINDOW_ENDS = (0.33, 0.71, 0.85, 0.92)  # Shares of the rows. The first window is settled.
+_THROUGHPUT_REPORT_COUNT = 10  # The training slots of 32 cores.
 
-StateName = Literal["settled", "streaming", "deltas", "scheduled"]
+StateName = Literal["settled", "streaming", "throughput", "deltas", "scheduled"]
 InputKind = Literal["settled", "background", "delta"]
 
 _INPUT_KINDS: dict[ModelKind, InputKind] = {
@@ -51,7 +56,8 @@ class ModelState:
 
     A settled table has fully trained windows. A streaming one has background windows, then `tick_count` deltas. In
     the state "deltas", training has not started, and `tick_count` deltas hold all rows. A "scheduled" table has the
-    windows and deltas that the training policy leaves when each host takes 4,000 rows/s.
+    windows and deltas that the training policy leaves when each host takes 4,000 rows/s. "throughput" has the mean
+    shares of rows and the sample rate of the one-host throughput run.
     """
 
     name: StateName = "settled"
@@ -69,6 +75,7 @@ class ModelInput:
     shards: ShardedRows
     max_extended_bytes: int = 0  # If positive, the rows are added to the preceding window, provided that they fit it.
     is_base: bool = False  # The next input is such an extension.
+    duration_s: float = _TICK_S  # Of a delta's ingest.
 
 
 class Estimator(Protocol):
@@ -142,6 +149,9 @@ def split_rows(generator: RowGenerator, state: ModelState, pool: ThreadPoolExecu
             shards = ShardedRows(generator, range(start, stop), state.shard_count, pool)
             yield ModelInput(_INPUT_KINDS[job.output_kind], shards, max_bytes, bool(next_job and next_job.base))
         return
+    if state.name == "throughput":
+        yield from _split_throughput_run(generator, state, pool)
+        return
     tick_row_count = max(1, min(_MAX_TICK_ROW_COUNT, row_count // max(_MIN_TICKS_PER_TABLE, 2 * state.tick_count)))
     window_row_count = row_count - (state.tick_count * tick_row_count if state.name == "streaming" else 0)
     if state.name == "deltas":
@@ -155,6 +165,17 @@ def split_rows(generator: RowGenerator, state: ModelState, pool: ThreadPoolExecu
             yield ModelInput("delta", shards)
         else:
             yield ModelInput("settled" if state.name == "settled" else "background", shards)
+
+
+def _split_throughput_run(generator: RowGenerator, state: ModelState, pool: ThreadPoolExecutor) -> Iterator[ModelInput]:
+    row_count, shard_count = generator.total_row_count, min(state.shard_count, _THROUGHPUT_REPORT_COUNT)
+    window_edges = [0, *(int(share * row_count) for share in _THROUGHPUT_WINDOW_ENDS)]
+    for start, stop in pairwise(window_edges):
+        shards = ShardedRows(generator, range(start, stop), shard_count, pool)
+        yield ModelInput("background" if start else "settled", shards)
+    for start, stop in pairwise(np.linspace(window_edges[-1], row_count, state.tick_count + 1, dtype=int).tolist()):
+        duration_s = (stop - start) * generator.schema.raw_row_bytes / _THROUGHPUT_BYTES_PER_S
+        yield ModelInput("delta", ShardedRows(generator, range(start, stop), shard_count, pool), duration_s=duration_s)
 
 
 def build_models(generator: RowGenerator, state: ModelState, thread_count: int) -> OfflineModels:
@@ -176,7 +197,7 @@ def _train_models(generator: RowGenerator, inputs: Iterable[ModelInput], pool: T
         builder = _ModelBuilder(models, item.shards, pool)
         is_delta = item.kind == "delta" or choose_sample_rate(len(item.shards.rows)) == 1
         earlier_bytes, row_count = models.message_bytes.copy(), len(item.shards.rows)
-        file = builder.build_delta() if is_delta else builder.train_window(item)
+        file = builder.build_delta(item.duration_s) if is_delta else builder.train_window(item)
         models.files.append(file)
         sent_bytes = {stage: models.message_bytes[stage] - earlier_bytes[stage] for stage in _SENDING_STAGES}
         models.levels[item.kind, row_count].update(
@@ -228,13 +249,15 @@ class _ModelBuilder:
             self._models.files.pop()
         return self._run_stage("build_model", merger.build_model)
 
-    def build_delta(self) -> bytes:
+    def build_delta(self, duration_s: float) -> bytes:
         models, shard_ids, row_count = self._models, self._shards.shard_ids, len(self._rows)
-        is_compact, reference = needs_compact_deltas(row_count, len(self._shards.row_counts)), models.key_reference
+        host_count, reference = len(self._shards.row_counts), models.key_reference
+        is_compact = needs_compact_deltas(row_count, host_count)
+        sample_rate = choose_sample_rate(row_count, duration_s, host_count)
 
         def sample_shard(shard_id: int) -> bytes:
             chunks = self._read_shard(shard_id, "build_delta")
-            arguments = self._schema, chunks, choose_sample_rate(row_count), self._derive_seed(shard_id)
+            arguments = self._schema, chunks, sample_rate, self._derive_seed(shard_id)
             build_compact = partial(models.compact_builder.build_delta, offer=reference.get_offer(shard_id))
             return self._run_stage("build_delta", build_compact if is_compact else build_delta, *arguments)
 

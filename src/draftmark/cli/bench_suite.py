@@ -82,8 +82,8 @@ def measure_suite(
     Without a cluster, generated rows stream through the model code and are not stored. With one, each table is
     created, queried while its rows arrive and again after OPTIMIZE TABLE, and dropped.
     """
-    if target and ({"deltas", "scheduled"} & {*states} or options["builder_name"] != SuiteSettings.builder_name):
-        raise click.UsageError("--state deltas, --state scheduled and --builder cannot be used with a cluster")
+    if target and ({*states} - {"streaming", "settled"} or options["builder_name"] != SuiteSettings.builder_name):
+        raise click.UsageError("with a cluster, --state must be streaming or settled, and --builder cannot be used")
     row_counts = dict.fromkeys(_WIDE_TABLES, wide_row_count or int(_WIDE_ROW_SHARE * row_count))
     row_counts |= dict.fromkeys(ATTACK_TABLES, attack_row_count or min(row_count, _MAX_ATTACK_ROW_COUNT))
     datasets = [

@@ -13,13 +13,12 @@ import pyarrow as pa
 import xxhash
 
 from draftmark.model.container import pack_arrays
-from draftmark.model.delta import BASE_SAMPLE_RATE, choose_sample_rate, merge_deltas, sample_rows
+from draftmark.model.delta import BASE_SAMPLE_RATE, MAX_FULL_HOST_COUNT, choose_sample_rate, merge_deltas, sample_rows
 from draftmark.model.keys import KeySet, get_value_types, merge_dictionaries
 from draftmark.model.point_model import PointHeader, PointModel, open_point_model
 from draftmark.model.wire.wire_format import compress_message, decompress_message
 from draftmark.schema import TableSchema
 
-_MAX_FULL_HOST_COUNT = 32
 _MIN_FULL_HOST_ROW_COUNT = 500_000
 _MAX_REFERENCE_SIZE = 32_768  # Per group column.
 _MAX_REFERENCE_USE_COUNT = 150  # The frequent values can change.
@@ -48,7 +47,7 @@ class _CompactHeader(msgspec.Struct):
 
 def needs_compact_deltas(row_count: int, host_count: int) -> bool:
     """Return whether full deltas of `row_count` rows over all hosts would be large, and a large share of the rows."""
-    is_spread = host_count > _MAX_FULL_HOST_COUNT and row_count < _MIN_FULL_HOST_ROW_COUNT * host_count
+    is_spread = host_count > MAX_FULL_HOST_COUNT and row_count < _MIN_FULL_HOST_ROW_COUNT * host_count
     return is_spread and choose_sample_rate(row_count) <= BASE_SAMPLE_RATE
 
 

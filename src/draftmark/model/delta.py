@@ -30,7 +30,10 @@ from draftmark.schema import TableSchema
 from draftmark.storage_types import StorageType
 
 BASE_SAMPLE_RATE = 0.02
+MAX_FULL_HOST_COUNT = 32  # With more hosts, traffic limits a delta's points and keys.
 _MIN_POINT_COUNT = 8192
+# A query's CPU follows the live points, and not their rate. So a stream on few hosts gets this many points a second.
+_POINTS_PER_S, _MAX_STREAM_SAMPLE_RATE = 60_000, 0.06
 # One node merges a delta. If its work grew with the rows, each slow tick of a bulk load would make the next slower.
 _MAX_POINT_COUNT = 250_000
 _SUM_BLOCK_ROWS = 272
@@ -40,10 +43,15 @@ _MAX_COMBINATION_COUNT = 500_000  # A merged delta lists all its combinations, o
 _IDENTIFIER_SHARE, _MIN_IDENTIFIER_ROW_COUNT = 0.98, 1024
 
 
-def choose_sample_rate(row_count: int) -> float:
-    """Return the base inclusion probability for `row_count` rows over all shards; 1.0 keeps every row."""
+def choose_sample_rate(row_count: int, duration_s: float = 0.0, host_count: int = 1) -> float:
+    """Return the base inclusion probability for the `row_count` rows that all shards received in `duration_s`.
+
+    1.0 keeps every row. Whether it is the result depends only on `row_count`.
+    """
     row_count = max(row_count, 1)
-    return min(1.0, _MAX_POINT_COUNT / row_count, max(BASE_SAMPLE_RATE, _MIN_POINT_COUNT / row_count))
+    stream_rate = _POINTS_PER_S * duration_s / row_count if host_count <= MAX_FULL_HOST_COUNT else 0.0
+    rate = max(BASE_SAMPLE_RATE, _MIN_POINT_COUNT / row_count, min(stream_rate, _MAX_STREAM_SAMPLE_RATE))
+    return min(1.0, _MAX_POINT_COUNT / row_count, rate)
 
 
 @compile_kernel

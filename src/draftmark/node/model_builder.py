@@ -176,7 +176,9 @@ class ModelBuilder:
         self, request: BuildModelRequest, reference: KeyReference | None
     ) -> list[tuple[int, bytes]]:
         """Return (shard id, delta) pairs. With a `reference`, the deltas are compact."""
-        sample_rate, work_s = choose_sample_rate(request.row_count), request.row_count / _MIN_DELTA_ROWS_PER_S
+        duration_s = (request.rows.end.tick - request.rows.start.tick) / 1e6
+        sample_rate = choose_sample_rate(request.row_count, duration_s, self._context.topology.count_hosts())
+        work_s = request.row_count / _MIN_DELTA_ROWS_PER_S
         deadline_s = time.monotonic() + LAG_TIMEOUT_S + work_s
 
         async def fetch_delta(rows: ShardRows) -> bytes:

@@ -14,7 +14,7 @@ _EXPECTED_GROWTH = 2  # Not on many hosts, where the bins of small keys cost the
 _SMALL_WINDOW_SHARE, _SMALL_WINDOW_BYTES, _MIN_WINDOW_BYTES = 0.25, 4_000_000, 256_000
 
 # A report takes about 4% of the model's bytes, whatever its rows. So a model is limited to a ratio of one host's raw
-# bytes: less for a background window, and less again for a small one, which is soon merged.
+# bytes: less for a background window, and on many hosts less again for a small one, which is soon merged.
 _SETTLED_HOST_RATIO, _BACKGROUND_HOST_RATIO = 2.0, 0.75
 _FULL_RATIO_HOST_BYTES, _HOST_RATIO_EXPONENT = 250_000_000, 0.4
 _LARGE_HOST_BYTES, _LARGE_HOST_EXPONENT = 300_000_000, 0.85  # The ratio falls again, so later levels add little.
@@ -69,7 +69,7 @@ def choose_limits(
 ) -> WindowLimits:
     """`host_count` hosts send a summary and a report each."""
     has_few_hosts, host_bytes = host_count <= MAX_PRECISE_HOST_COUNT, row_count * schema.raw_row_bytes / host_count
-    size_factor = min(host_bytes / _FULL_RATIO_HOST_BYTES, 1) ** _HOST_RATIO_EXPONENT
+    size_factor = 1 if has_few_hosts else min(host_bytes / _FULL_RATIO_HOST_BYTES, 1) ** _HOST_RATIO_EXPONENT
     size_factor *= min(_LARGE_HOST_BYTES / host_bytes, 1) ** _LARGE_HOST_EXPONENT
     ratio = _SETTLED_HOST_RATIO if is_settled else _BACKGROUND_HOST_RATIO * size_factor
     budget_bytes = min(max_bytes, max(ratio * host_bytes, _MIN_LIMITED_BYTES))
