@@ -65,3 +65,6 @@ so each value that a 65,536-entry cache does not recognize costs a Python call.
 - A truncated dictionary with few values could become a dimension, with one cell for all unlisted values. A check of the
   other models refused such filters by chance; the layout now excludes the column.
 - Rows with NULL counted as unseen values, so every window from before `ADD COLUMN` forced a scan.
+- On a cluster with 31M rows, the estimated top 20 customers by revenue had three wrong members, with `max_error_met`
+  false. Before the rollups, `auto` had scanned that query in 0.3 s, since the models refused it. It now does so again
+  unless the estimates meet `max_error`.

@@ -108,6 +108,26 @@ def test_refused_query_gets_a_long_scan_unless_it_has_a_timeout_or_the_gateway_i
     asyncio.run(run())
 
 
+def test_imprecise_top_identifiers_get_a_long_scan_or_keep_their_estimates(session, open_gateway, monkeypatch):
+    random, table = np.random.default_rng(5), session.create_table("customer_id BIGINT, x DOUBLE PRECISION")
+    customers, values = random.zipf(1.3, 400_000) * 7919 % 10**7, random.random(400_000)
+    session.insert_columns(table, customer_id=customers, x=values)
+    session.run_query(f"OPTIMIZE TABLE {table}")
+    sql = f"SELECT customer_id, COUNT(*) FROM {table} WHERE x < 0.3 GROUP BY 1 ORDER BY 2 DESC LIMIT 3"
+    monkeypatch.setattr("draftmark.gateway.queries.DEFAULT_FALLBACK_TIMEOUT_S", 120)
+    monkeypatch.setattr(Refiner, "_grant_allowance", lambda self: None)
+
+    async def run():
+        async with open_gateway() as gateway:
+            scanned = await gateway.execute_statement(QueryRequest(sql, max_error=1e-6), ADMIN)
+            monkeypatch.setattr(Refiner, "is_saturated", lambda self: True)
+            return scanned, await gateway.execute_statement(QueryRequest(sql, max_error=2e-6), ADMIN)
+
+    scanned, estimated = asyncio.run(run())
+    assert scanned.max_error_met and scanned.table[1][0].as_py() == np.sum((customers == 7919) & (values < 0.3))
+    assert not (estimated.max_error_met or estimated.rows_scanned) and estimated.table[0] == scanned.table[0]
+
+
 def test_auto_scans_a_table_whose_models_are_being_rebuilt(open_gateway, shipments_table, monkeypatch):
     sql = f"SELECT COUNT(*) FROM {shipments_table}"
 

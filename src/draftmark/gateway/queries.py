@@ -1,6 +1,7 @@
 """Runs SELECT and EXPLAIN: chooses the watermark and the source of rows for each mode, and labels the answer."""
 
 import asyncio
+import contextlib
 import dataclasses
 import time
 from collections.abc import Mapping
@@ -244,21 +245,30 @@ async def _answer_aggregates(query: PlannedQuery, source: ModelSource) -> QueryR
         )
         if query.request.mode != "auto" or not may_scan:
             raise
-        needs_scan = refusal.code is ErrorCode.NEEDS_EXACT
-        if needs_scan and query.request.timeout_ms is None and not source.engines.refiner.is_saturated():
-            deadline = max(job.deadline, job.start_time + DEFAULT_FALLBACK_TIMEOUT_S)
-            job = dataclasses.replace(job, deadline=deadline, is_background=True, hedge_after_s=None)
-            set_deadline(deadline)
-        if job.is_background:
-            query.backlog_entry.release()
-        return await _execute_plan(
-            query, FallbackSource(source.engines, source.scope, job, source.other_scopes, view, refusal), view.status
-        )
+        return await _scan_instead(query, source, refusal)
+    if source.is_scan_preferred and query.request.mode == "auto" and not result.max_error_met:
+        with contextlib.suppress(DraftmarkError):
+            return await _scan_instead(query, source, DraftmarkError(ErrorCode.NEEDS_EXACT, "max_error is not met"))
     if source.max_error and source.is_fully_refined and not result.max_error_met and time.monotonic() < job.deadline:
         # An outer query's arithmetic or selection can miss max_error although each of its inputs meets it.
         retried = await _execute_plan(query, dataclasses.replace(source, max_error=0.0), view.status)
         return retried if retried.max_error_met else dataclasses.replace(result, rows_scanned=job.row_count)
     return result
+
+
+async def _scan_instead(query: PlannedQuery, source: ModelSource, refusal: DraftmarkError) -> QueryResult:
+    """Raise `refusal` if the scan does not fit the timeout or the scan budget."""
+    job, view = source.job, source.view
+    needs_scan = refusal.code is ErrorCode.NEEDS_EXACT
+    if needs_scan and query.request.timeout_ms is None and not source.engines.refiner.is_saturated():
+        deadline = max(job.deadline, job.start_time + DEFAULT_FALLBACK_TIMEOUT_S)
+        job = dataclasses.replace(job, deadline=deadline, is_background=True, hedge_after_s=None)
+        set_deadline(deadline)
+    if job.is_background:
+        query.backlog_entry.release()
+    return await _execute_plan(
+        query, FallbackSource(source.engines, source.scope, job, source.other_scopes, view, refusal), view.status
+    )
 
 
 async def _execute_plan(query: PlannedQuery, source: ExactSource, status: AnswerStatus) -> QueryResult:

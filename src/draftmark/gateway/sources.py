@@ -66,6 +66,7 @@ class ModelSource(ExactSource):
     max_error: float | None  # None disables refinement.
     backlog_entry: BacklogEntry
     is_fully_refined: bool = True  # Each aggregation so far is known to meet `max_error` by itself.
+    is_scan_preferred: bool = False  # As in GroupEstimates, for any aggregation so far.
 
     async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
         engines, schema = self.engines, self.scope.schema
@@ -76,6 +77,7 @@ class ModelSource(ExactSource):
         )
         if self.job.is_background:
             self.backlog_entry.release()  # Its refinement may take long, and that is not CPU of the gateway.
+        self.is_scan_preferred |= estimates.is_scan_preferred
         query = ModelQuery(aggregation, model_set, self.scope)
         if self.max_error is not None:
             refined, is_refined = await engines.refiner.refine_groups(

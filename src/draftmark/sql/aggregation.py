@@ -204,3 +204,4 @@ class GroupEstimates:
     measures: tuple[Interval, ...]
     group_count: int
     may_be_empty: np.ndarray | None = None
+    is_scan_preferred: bool = False  # Unless they meet max_error, a scan is worth as much time as after a refusal.

@@ -82,4 +82,5 @@ def estimate_frequent_values(
         return None
     is_null = values[candidates] == NULL_VALUE
     labels = pa.array(np.where(is_null, 0, values[candidates]).astype(np.int64), mask=is_null)
-    return GroupEstimates((labels,), intervals, len(candidates), np.zeros(len(candidates), np.bool_))
+    may_be_empty = np.zeros(len(candidates), np.bool_)
+    return GroupEstimates((labels,), intervals, len(candidates), may_be_empty, is_scan_preferred=True)
