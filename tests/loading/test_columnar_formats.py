@@ -15,6 +15,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding import columnar, decode_rows, limits
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.notation import Notation
+from draftmark.ingest.decoding.texts import convert_texts
 from tests.loading.samples import ARROW, CLEAN_CSV, EXPECTED_ROWS, PARQUET, SCHEMA, encode_arrow, encode_parquet
 
 
@@ -80,6 +81,28 @@ def test_dictionary_is_canonical():
     values = pa.DictionaryArray.from_arrays(pa.array([4, 1, 2, 3, None], pa.int8()), ["unused\0", "A", None, "B", "B"])
     lanes = decode_column("lane", values).chunk(0)
     assert (lanes.dictionary.to_pylist(), lanes.indices.to_pylist()) == (["B", "A"], [0, 1, None, 0, None])
+
+
+@pytest.mark.parametrize("index_type", [pa.int16(), pa.int32(), pa.uint64()])
+@pytest.mark.parametrize(("entry_count", "null_share"), [(1, 0), (5, 0), (5, 0.3), (9000, 0), (9000, 0.3), (5, 1)])
+@pytest.mark.parametrize("is_sorted", [False, True])
+def test_long_dictionary_column_equals_its_plain_values(index_type, entry_count, null_share, is_sorted):
+    random = np.random.default_rng(entry_count)
+    codes = random.integers(0, entry_count, 30_001)
+    indices = pa.array(np.sort(codes) if is_sorted else codes, index_type, mask=random.random(len(codes)) < null_share)
+    entries = [None if index % 7 == 3 else f"L{index % 8000}" for index in range(entry_count)]
+    values = pa.DictionaryArray.from_arrays(indices, entries + ["unused\0"] * is_sorted)[1:]
+    column = SCHEMA.get_column("lane")
+    actual, expected = convert_texts(values, column), convert_texts(values.dictionary_decode(), column)
+    assert (actual.dictionary, actual.indices) == (expected.dictionary, expected.indices)
+
+
+@pytest.mark.parametrize("row_count", [2, 30_000])
+@pytest.mark.parametrize("index", [-1, 1])
+def test_index_outside_its_dictionary_is_refused(row_count, index):
+    values = pa.DictionaryArray.from_arrays(pa.array([0] * row_count + [index]), pa.array(["A"]), safe=False)
+    with pytest.raises(pa.ArrowIndexError):
+        convert_texts(values, SCHEMA.get_column("lane"))
 
 
 @pytest.mark.parametrize(

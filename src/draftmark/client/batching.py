@@ -47,10 +47,11 @@ class RowFingerprint:
         self.row_count += rows.num_rows
         for index, (null_hash, value_hash) in enumerate(self._hashes):
             for chunk in rows[index].chunks:
-                null_hash.update(chunk.is_null().to_numpy(zero_copy_only=False))
+                has_nulls = chunk.null_count > 0
+                null_hash.update(chunk.is_null().to_numpy(zero_copy_only=False) if has_nulls else bytes(len(chunk)))
                 values = chunk.drop_null()
                 if pa.types.is_dictionary(values.type):
-                    values = pc.binary_length(values.dictionary).take(values.indices)
+                    values = _measure_texts(values)
                 if len(values):
                     self._filled_indices.add(index)
                     value_hash.update(values.to_numpy().view(np.uint8))
@@ -88,12 +89,17 @@ def _measure_rows(table: pa.Table) -> np.ndarray:
     sizes = np.zeros(table.num_rows, np.int32)
     for values in (column.chunk(0) for column in table.columns if column.null_count < table.num_rows):
         if pa.types.is_dictionary(values.type):
-            sizes += pc.binary_length(values.dictionary).take(values.indices).fill_null(0).to_numpy()
+            sizes += _measure_texts(values).fill_null(0).to_numpy()
         elif values.null_count:
             sizes += np.int32(VALUE_BYTES) * values.is_valid().to_numpy(zero_copy_only=False)
         else:
             sizes += VALUE_BYTES
     return sizes
+
+
+def _measure_texts(values: pa.DictionaryArray) -> pa.Array:
+    """Return the bytes of each value. Canonical indices are in range."""
+    return pc.take(pc.binary_length(values.dictionary), values.indices, boundscheck=False)
 
 
 def _slice_rows(schema: TableSchema, table: pa.Table, start: int, stop: int) -> pa.Table:

@@ -12,7 +12,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 import pyarrow as pa
 
-from draftmark.arrow_streams import encode_stream
+from draftmark.arrow_streams import encode_stream_bytes
 from draftmark.client.answer import Answer, decode_answer
 from draftmark.client.batching import MAX_PART_BYTES, MAX_PART_ROW_COUNT, VALUE_BYTES, cut_parts, derive_part_key
 from draftmark.client.transport import Transport
@@ -175,7 +175,7 @@ class Client:
             body = self._transport.send_request(
                 "POST",
                 f"/v1/tables/{quote(table_name, safe='')}/rows" + (f"?{urlencode(options)}" if options else ""),
-                encode_stream(rows).to_pybytes(),
+                encode_stream_bytes(rows),
                 {"Content-Type": _ARROW_CONTENT_TYPE, "Idempotency-Key": idempotency_key},
                 response_timeout_s=_INSERT_RESPONSE_TIMEOUT_S,
                 retry_timeout_s=self._insert_retry_s,

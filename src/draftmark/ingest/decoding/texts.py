@@ -30,6 +30,7 @@ _TRUE_SPELLINGS = pa.array(["t", "tr", "tru", "true", "y", "ye", "yes", "on", "1
 _FALSE_SPELLINGS = pa.array(["f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0"])
 _BOOLEAN_SPELLINGS = pa.concat_arrays([_TRUE_SPELLINGS, _FALSE_SPELLINGS])
 _FRACTION_DIGIT_COUNTS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
+_MIN_UNHASHED_ROW_COUNT = 8192  # For fewer rows, one Arrow call is faster than a dozen NumPy calls.
 _JSON_ENCODER = msgspec.json.Encoder(decimal_format="number")
 # Bytes that start as hexadecimal text does are written in hexadecimal too, so that no two values get one text.
 _NON_TEXT_PATTERN = re.compile(r"^\\x|[\x00-\x08\udc80-\udcff]")
@@ -71,8 +72,11 @@ def convert_texts(values: pa.Array, column: Column) -> pa.Array:
     is_dictionary = pa.types.is_dictionary(values.type)
     if not is_dictionary and values.type not in STRING_TYPES:
         values = _format_values(values, column)
-    encoded = pc.dictionary_encode(values.indices if is_dictionary else values)
-    indices, entries = encoded.indices, encoded.dictionary
+    if is_dictionary and len(values) >= max(_MIN_UNHASHED_ROW_COUNT, len(values.dictionary)):
+        indices, entries = _renumber_indices(values.indices, len(values.dictionary))
+    else:
+        encoded = pc.dictionary_encode(values.indices if is_dictionary else values)
+        indices, entries = encoded.indices, encoded.dictionary
     if is_dictionary:
         distinct = pc.dictionary_encode(values.dictionary.take(entries))
         if len(distinct.dictionary) != len(entries):
@@ -89,6 +93,25 @@ def convert_texts(values: pa.Array, column: Column) -> pa.Array:
     except InvalidValueError as error:
         raise InvalidValueError(find_first(pc.equal(indices, error.index)) or 0, error.cause) from None
     return pa.DictionaryArray.from_arrays(indices, entries, safe=False)
+
+
+def _renumber_indices(indices: pa.Array, entry_count: int) -> tuple[pa.Array, pa.Array]:
+    """Return the indices and the dictionary of `pc.dictionary_encode(indices)`, without hashing."""
+    codes = indices.drop_null().to_numpy()
+    if len(codes) and not 0 <= codes.min() <= codes.max() < entry_count:  # The Parquet reader does not check this.
+        raise pa.ArrowIndexError(f"a dictionary index is outside its {entry_count} entries")
+    first_rows = np.full(entry_count, len(codes))
+    # A few rows usually have every entry of a small dictionary.
+    for prefix in (codes[:_MIN_UNHASHED_ROW_COUNT], codes):
+        np.minimum.at(first_rows, prefix, np.arange(len(prefix)))
+        if (is_used := first_rows < len(codes)).all():
+            break
+    entries = codes[np.sort(first_rows[is_used])]
+    if np.array_equal(entries, np.arange(len(entries))):
+        return indices.cast(pa.int32()), pa.array(entries)
+    new_codes = np.zeros(entry_count, np.int32)
+    new_codes[entries] = np.arange(len(entries))
+    return pa.array(new_codes).take(indices), pa.array(entries)
 
 
 def _is_short_ascii(entries: pa.Array) -> bool:
