@@ -82,7 +82,7 @@ def test_idle_cluster_balances_its_bytes_after_doubling(node_count, zone_count, 
     old_nodes = dict(list(nodes.items())[:node_count])
     replicas, shard_bytes, generator, min_bytes = {}, Counter(), random.Random(1), 1000
     for current_nodes in [old_nodes] * step_count + [nodes]:
-        shard_count = compute_shard_count(len(current_nodes), shard_bytes.total(), min_bytes)
+        shard_count = compute_shard_count(len(current_nodes), len(current_nodes), shard_bytes.total(), min_bytes)
         replicas, _ = converge_placement(current_nodes, replicas, shard_count=shard_count)
         for key in replicas if current_nodes is old_nodes else ():
             shard_bytes[key] += int(4 * min_bytes * node_count / len(replicas) * generator.uniform(0.9, 1.1))
@@ -94,7 +94,8 @@ def test_idle_cluster_balances_its_bytes_after_doubling(node_count, zone_count, 
 @run_with_fleet(initial_node_count=3, min_rebalance_bytes=1000, controller_timeout_s=60)
 async def test_controller_adds_a_second_shard_per_node_at_min_rebalance_bytes(fleet):
     await fleet.start_with_shards(3)
-    assert compute_shard_count(3, 2999, 1000) == 3
+    assert compute_shard_count(3, 3, 2999, 1000) == 3
+    assert [compute_shard_count(32, host_count, 10**9, 1000) for host_count in (1, 2)] == [32, 64]
     with patch.object(Survey, "get_shard_bytes", return_value=dict.fromkeys(range(3), 1000)):
         await wait_until(lambda: len(fleet.topology.shards) == 6)
     assert Counter(shard.replicas[0] for shard in fleet.topology.shards.values()) == dict.fromkeys(fleet.contexts, 2)

@@ -94,7 +94,9 @@ class _Membership:
         replicas = {shard_id: shard.replicas for shard_id, shard in topology.shards.items()}
         removed = {node_id for members in replicas.values() for node_id in members} - topology.nodes.keys()
         planner = ReplicaPlanner(dict(topology.nodes), replicas, available, evicted | removed)
-        shard_count = compute_shard_count(len(available), self._stored_bytes, topology.settings.min_rebalance_bytes)
+        shard_count = compute_shard_count(
+            len(available), topology.count_hosts(), self._stored_bytes, topology.settings.min_rebalance_bytes
+        )
         if shard_count > len(replicas):
             # The first placement waits for nodes that have registered and not yet answered, to stay balanced.
             if replicas or len(available | evicted) >= topology.settings.initial_node_count:

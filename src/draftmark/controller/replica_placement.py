@@ -13,16 +13,19 @@ REPLICA_COUNT = 3
 MIN_GAP_FRACTION = 0.2
 MIN_GAIN_FRACTION = 0.05
 _MIN_PRIMARY_GAP_FRACTION = 0.4  # Primaries swap only above this gap, and only if no followers can.
+_MAX_DOUBLED_LOCAL_NODE_COUNT = 8  # The nodes of one host share its disk, and second shards cost them 5% more CPU.
 _PARTNER_COUNT = 4  # The emptiest nodes that a node tries to swap with, of its zone and of the cluster.
 
 Replicas = tuple[str, ...]
 
 
-def compute_shard_count(node_count: int, stored_bytes: int, min_rebalance_bytes: int) -> int:
+def compute_shard_count(node_count: int, host_count: int, stored_bytes: int, min_rebalance_bytes: int) -> int:
     """Return one shard per node, or two once `stored_bytes` (without replication) is enough to balance.
 
     Shards never split, and a node can give half of its bytes to a new node only if its replica count is even.
     """
+    if host_count == 1 and node_count > _MAX_DOUBLED_LOCAL_NODE_COUNT:
+        return node_count
     return node_count * (2 if stored_bytes >= node_count * min_rebalance_bytes else 1)
 
 
