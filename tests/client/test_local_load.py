@@ -80,10 +80,10 @@ def test_local_load_waits_until_a_slow_tick_is_published():
 @pytest.mark.parametrize(
     ("kind", "row_count", "age_s", "expected"),
     [
-        (ModelKind.DELTA, 10**8, 60, True),
-        (ModelKind.DELTA, 10**8, 80, False),
-        (ModelKind.DELTA, 8000, 80, True),
-        (ModelKind.WINDOW, 10**8, 80, True),
+        (ModelKind.DELTA, 10**8, 110, True),
+        (ModelKind.DELTA, 10**8, 130, False),
+        (ModelKind.DELTA, 8000, 130, True),
+        (ModelKind.WINDOW, 10**8, 130, True),
     ],
 )
 def test_local_load_waits_for_a_training_backlog(kind, row_count, age_s, expected):
@@ -94,6 +94,6 @@ def test_local_load_waits_for_a_training_backlog(kind, row_count, age_s, expecte
 
 
 def test_delta_of_a_bulk_load_has_a_bounded_sample():
-    point_counts = [row_count * choose_sample_rate(row_count) for row_count in (0, 8000, 10**5, 10**7, 10**8, 10**9)]
-    assert point_counts == pytest.approx([0, 8000, 8192, 200_000, 250_000, 250_000])
-    assert needs_compact_deltas(row_count=20_000_000, host_count=2000)
+    point_counts = [row_count * choose_sample_rate(row_count) for row_count in (0, 8000, 10**5, 5 * 10**6, 10**8)]
+    assert point_counts == pytest.approx([0, 8000, 8192, 100_000, 125_000])
+    assert needs_compact_deltas(row_count=40_000_000, host_count=40)

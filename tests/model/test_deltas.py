@@ -101,8 +101,8 @@ def test_frequent_value_is_filtered_in_a_column_with_too_many_to_list():
         (4_000_000, 2, 32, 0.03),
         (2_000_000, 1, 32, 0.03),
         (4_000_000, 2, 33, 0.02),
-        (10_000_000, 2, 1, 0.02),
-        (25_000_000, 1e9, 1, 0.01),
+        (6_200_000, 2, 1, 0.02),
+        (25_000_000, 1e9, 1, 0.005),
     ],
 )
 def test_sample_rate_bounds_the_points_per_second(row_count, duration_s, host_count, expected_rate):

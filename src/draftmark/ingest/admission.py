@@ -15,8 +15,8 @@ MAX_BULK_BUFFERED_BYTES = MAX_BUFFERED_BYTES // 4
 # A slow delta makes the next one larger, and a late one fails queries. This bounds a delta at 4 s of a load's rows.
 MAX_BULK_VISIBILITY_LAG_S = 4.0
 # Local loads also wait while deltas of this age hold over this many rows, because each query reads their points.
-# On two-core servers without a backlog, a window replaces a delta after up to 65 s.
-OVERDUE_DELTA_AGE_US = 75_000_000
+# On busy two-core servers, a delta waits up to 30 s for its job, which takes up to 85 s.
+OVERDUE_DELTA_AGE_US = 120_000_000
 MAX_BULK_OVERDUE_ROW_COUNT = 1_000_000
 _MAX_TRACKED_TICK_COUNT = 1024
 

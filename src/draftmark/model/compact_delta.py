@@ -19,7 +19,6 @@ from draftmark.model.point_model import PointHeader, PointModel, open_point_mode
 from draftmark.model.wire.wire_format import compress_message, decompress_message
 from draftmark.schema import TableSchema
 
-_MIN_FULL_HOST_ROW_COUNT = 500_000
 _MAX_REFERENCE_SIZE = 32_768  # Per group column.
 _MAX_REFERENCE_USE_COUNT = 150  # The frequent values can change.
 MAX_CACHED_REFERENCE_COUNT = 32
@@ -46,9 +45,8 @@ class _CompactHeader(msgspec.Struct):
 
 
 def needs_compact_deltas(row_count: int, host_count: int) -> bool:
-    """Return whether full deltas of `row_count` rows over all hosts would be large, and a large share of the rows."""
-    is_spread = host_count > MAX_FULL_HOST_COUNT and row_count < _MIN_FULL_HOST_ROW_COUNT * host_count
-    return is_spread and choose_sample_rate(row_count) <= BASE_SAMPLE_RATE
+    """Return whether the full deltas of all hosts would be too much to send to one node and to merge within a tick."""
+    return host_count > MAX_FULL_HOST_COUNT and choose_sample_rate(row_count) <= BASE_SAMPLE_RATE
 
 
 class CompactDeltaBuilder:

@@ -34,8 +34,8 @@ MAX_FULL_HOST_COUNT = 32  # With more hosts, traffic limits a delta's points and
 _MIN_POINT_COUNT = 8192
 # A query's CPU follows the live points, and not their rate. So a stream on few hosts gets this many points a second.
 _POINTS_PER_S, _MAX_STREAM_SAMPLE_RATE = 60_000, 0.06
-# One node merges a delta. If its work grew with the rows, each slow tick of a bulk load would make the next slower.
-_MAX_POINT_COUNT = 250_000
+# The merger's time and the queries' CPU follow the points, so they must not grow with the rate of a bulk load.
+_MAX_POINT_COUNT = 125_000
 _SUM_BLOCK_ROWS = 272
 _MAX_BATCH_TEXT_COUNT = 8192  # A sampled batch with more values lists only those of its points.
 _MAX_COMBINATION_COUNT = 500_000  # A merged delta lists all its combinations, or none.
