@@ -4,7 +4,7 @@ A compact delta has each group value's row count, but no sums by key and no comb
 are missing from a reference: a list of frequent values, which the merger sends to each host once.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -12,10 +12,11 @@ import numpy as np
 import pyarrow as pa
 import xxhash
 
-from draftmark.model.container import pack_arrays
-from draftmark.model.delta import BASE_SAMPLE_RATE, MAX_FULL_HOST_COUNT, choose_sample_rate, merge_deltas, sample_rows
+from draftmark.model.container import Arrays, pack_arrays
+from draftmark.model.delta import BASE_SAMPLE_RATE, MAX_FULL_HOST_COUNT, choose_sample_rate, merge_points, sample_rows
 from draftmark.model.keys import KeySet, get_value_types, merge_dictionaries
 from draftmark.model.point_model import PointHeader, PointModel, open_point_model
+from draftmark.model.weights import WeightSet
 from draftmark.model.wire.wire_format import compress_message, decompress_message
 from draftmark.schema import TableSchema
 
@@ -91,13 +92,13 @@ class KeyReference:
 
     def merge_deltas(self, schema: TableSchema, deltas: Iterable[tuple[int, bytes]]) -> tuple[bytes, "KeyReference"]:
         """Return the model file of the (shard id, delta) pairs that answer `get_offer`, and the next reference."""
-        files, holder_ids = [], set(self.holder_ids)
+        parts, samples, holder_ids = [], [], set(self.holder_ids)
         for shard_id, delta in deltas:
             header, points = decompress_message(delta, _CompactHeader)
             (holder_ids.add if header.reference_digest else holder_ids.discard)(shard_id)
-            dictionaries = self.dictionaries if header.reference_digest else _list_no_values(schema)
-            files.append(_expand_delta(header, points, dictionaries))
-        file = merge_deltas(schema, files)
+            parts.append(header)
+            samples.append(points)
+        file = _merge_parts(schema, parts, samples, self.dictionaries or _list_no_values(schema))
         if self.remaining_use_count:
             return file, KeyReference(
                 self.dictionaries, self.offer, frozenset(holder_ids), self.remaining_use_count - 1
@@ -121,17 +122,36 @@ def _create_reference(model: PointModel) -> KeyReference:
     return KeyReference(dictionaries, offer, frozenset(), _MAX_REFERENCE_USE_COUNT)
 
 
-def _expand_delta(compact: _CompactHeader, points: Mapping[str, np.ndarray], reference: list[pa.Array]) -> bytes:
-    """Return the delta as the file of a point model."""
-    dictionaries, row_counts = [], [compact.table_totals[:1]]
-    point_keys = np.empty((len(reference), len(points["multiplicities"])), np.int32)
-    for index, (column, known_values) in enumerate(zip(compact.columns, reference, strict=True)):
-        codes = np.flatnonzero(column.row_counts)
-        dictionaries.append(pa.concat_arrays([known_values, column.new_values]).take(codes))
-        point_keys[index] = sum(map(len, row_counts)) + codes.searchsorted(column.point_codes)
-        row_counts.append(column.row_counts[codes])
-    totals = np.full((len(compact.table_totals), sum(map(len, row_counts))), np.nan)
-    totals[:, 0], totals[0] = compact.table_totals, np.concatenate(row_counts)
-    keys = KeySet(dictionaries, np.zeros((len(dictionaries), 0), np.int32))
-    arrays = {"totals": totals, "combination_counts": np.zeros(0, np.int64), "point_keys": point_keys}
-    return pack_arrays(compact.header, {**keys.to_arrays(), **arrays, **points})
+def _merge_column(known_values: pa.Array, parts: Sequence[tuple[_CompactKeys, bool]]) -> _CompactKeys:
+    """Return the values that have a row. Each part states whether its codes start with `known_values`."""
+    dictionaries = [known_values, *(part.new_values for part, _ in parts)]
+    values, (known_codes, *all_new_codes) = merge_dictionaries(known_values.type, dictionaries)
+    row_counts, point_codes = np.zeros(len(values), np.int64), []
+    for (part, uses_reference), new_codes in zip(parts, all_new_codes, strict=True):
+        codes = np.concatenate([known_codes, new_codes]) if uses_reference else new_codes
+        np.add.at(row_counts, codes[: len(part.row_counts)], part.row_counts)
+        point_codes.append(codes.take(part.point_codes))
+    is_present = row_counts > 0
+    merged_codes = (is_present.cumsum() - 1).take(np.concatenate(point_codes))
+    return _CompactKeys(values.filter(is_present), row_counts[is_present], merged_codes)
+
+
+@np.errstate(over="ignore")
+def _merge_parts(
+    schema: TableSchema, parts: Sequence[_CompactHeader], samples: Sequence[Arrays], reference: list[pa.Array]
+) -> bytes:
+    columns = [
+        _merge_column(known_values, [(part.columns[index], bool(part.reference_digest)) for part in parts])
+        for index, known_values in enumerate(reference)
+    ]
+    keys = KeySet([column.new_values for column in columns], np.zeros((len(columns), 0), np.int32))
+    point_keys = np.empty((len(columns), sum(len(sample["multiplicities"]) for sample in samples)), np.int32)
+    for index, column in enumerate(columns):
+        point_keys[index] = column.point_codes + keys.family_starts[index + 1]
+    header, points = merge_points(schema, [*zip((part.header for part in parts), samples, strict=True)], point_keys)
+    weights = WeightSet(header.summaries).weights
+    totals = np.full((len(weights), keys.key_count), np.nan)
+    totals[:, 0] = sum(WeightSet(part.header.summaries).select_rows(part.table_totals, weights) for part in parts)
+    totals[0] = np.concatenate([totals[0, :1], *(column.row_counts for column in columns)])
+    arrays = {"totals": totals, "combination_counts": np.zeros(0, np.int64)}
+    return pack_arrays(header, keys.to_arrays() | points | arrays)

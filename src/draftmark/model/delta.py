@@ -4,6 +4,7 @@ They take one round and no agreement between shards, so a tick never waits for t
 """
 
 from collections.abc import Iterable, Sequence
+from itertools import count
 
 import msgspec
 import numpy as np
@@ -144,46 +145,57 @@ def _sample_batch(batch: Batch, sample_rate: float, random: np.random.Generator)
     return PointHeader(batch.schema, summaries, batch.row_count), keys.to_arrays() | arrays
 
 
-@np.errstate(over="ignore")
-def _merge_models(schema: TableSchema, models: Sequence[PointModel]) -> tuple[PointHeader, Arrays]:
-    summaries = merge_summaries(schema, [(model.summaries, model.row_count) for model in models], lists_texts=True)
-    weights = WeightSet(summaries).weights
-    keys, key_maps = merge_key_sets(schema, [model.keys for model in models])
-    totals, max_contributions = np.zeros((len(weights), keys.first_combination)), np.zeros(len(weights))
-    row_counts = np.zeros(keys.key_count, np.int64)
-    point_count = sum(len(model.multiplicities) for model in models)
-    values, multiplicities = allocate_matrix(schema, point_count), np.empty(point_count, np.float32)
-    point_keys = np.empty((len(keys.dictionaries), point_count), np.int32)
-    stop = 0
-    for model, key_map in zip(models, key_maps, strict=True):
-        totals[:, key_map[: model.keys.first_combination]] += model.weights.select_rows(model.totals, weights)
-        max_contributions = np.maximum(max_contributions, model.weights.select_rows(model.max_contributions, weights))
-        row_counts[key_map[model.keys.first_combination :]] += model.combination_counts
-        start, stop = stop, stop + len(model.multiplicities)
-        point_keys[:, start:stop], multiplicities[start:stop] = key_map[model.point_keys], model.multiplicities
-        values[len(model.summaries) : len(summaries), start:stop] = NULL_VALUE
-        for index, (source, target) in enumerate(zip(model.summaries, summaries, strict=False)):
-            column = model.values[index]
+def merge_points(
+    schema: TableSchema, parts: Sequence[tuple[PointHeader, Arrays]], point_keys: np.ndarray
+) -> tuple[PointHeader, Arrays]:
+    """Return a merged model without its keys and totals. `point_keys` are in its numbering, in the order of `parts`."""
+    summaries = merge_summaries(schema, [(header.summaries, header.row_count) for header, _ in parts], lists_texts=True)
+    weights, all_codes = (
+        WeightSet(summaries).weights,
+        [dict(zip(each.text_counts or (), count())) for each in summaries],
+    )
+    multiplicities, stop = np.empty(point_keys.shape[1], np.float32), 0
+    values, max_contributions = allocate_matrix(schema, len(multiplicities)), np.zeros(len(weights))
+    for header, sample in parts:
+        own_contributions = WeightSet(header.summaries).select_rows(sample["max_contributions"], weights)
+        max_contributions = np.maximum(max_contributions, own_contributions)
+        start, stop = stop, stop + len(sample["multiplicities"])
+        multiplicities[start:stop] = sample["multiplicities"]
+        values[len(header.summaries) : len(summaries), start:stop] = NULL_VALUE
+        for index, (source, new_codes) in enumerate(zip(header.summaries, all_codes, strict=False)):
+            column = sample["values"][index]
             if source.text_counts is not None:
-                new_codes = {text: code for code, text in enumerate(target.text_counts or ())}
                 code_map = np.array([NULL_VALUE] + [new_codes.get(text, 0) for text in source.text_counts])
                 column = code_map[np.maximum(column + 1, 0).astype(np.int64)]
             values[index, start:stop] = column
+    order = np.argsort(values[get_time_index(schema)], kind="stable")
+    arrays: Arrays = {
+        "point_keys": point_keys.take(order, axis=1),
+        "max_contributions": max_contributions,
+        "values": values.take(order, axis=1),
+        "multiplicities": multiplicities[order],
+    }
+    return PointHeader(schema, summaries, sum(header.row_count for header, _ in parts)), arrays
+
+
+@np.errstate(over="ignore")
+def _merge_models(schema: TableSchema, parts: Sequence[tuple[PointHeader, Arrays]]) -> tuple[PointHeader, Arrays]:
+    models = [PointModel(*part, 0) for part in parts]
+    keys, key_maps = merge_key_sets(schema, [model.keys for model in models])
+    point_keys = [key_map[model.point_keys] for model, key_map in zip(models, key_maps, strict=True)]
+    no_keys = np.zeros((len(keys.dictionaries), 0), np.int32)
+    header, points = merge_points(schema, parts, np.concatenate([no_keys, *point_keys], axis=1, dtype=np.int32))
+    weights, row_counts = WeightSet(header.summaries).weights, np.zeros(keys.key_count, np.int64)
+    totals = np.zeros((len(weights), keys.first_combination))
+    for model, key_map in zip(models, key_maps, strict=True):
+        totals[:, key_map[: model.keys.first_combination]] += model.weights.select_rows(model.totals, weights)
+        row_counts[key_map[model.keys.first_combination :]] += model.combination_counts
     if np.isnan(totals[-1]).any():  # Compact deltas have no sums by key.
         totals[1:, 1:] = np.nan
     combination_counts = row_counts[keys.first_combination :]
     if combination_counts.sum() < totals[0, 0] or len(combination_counts) > _MAX_COMBINATION_COUNT:
-        keys, row_counts = KeySet(keys.dictionaries, keys.combinations[:, :0]), row_counts[: keys.first_combination]
-    order = np.argsort(values[get_time_index(schema)], kind="stable")
-    arrays: Arrays = {
-        "point_keys": point_keys.take(order, axis=1),
-        "totals": totals,
-        "max_contributions": max_contributions,
-        "combination_counts": row_counts[keys.first_combination :],
-        "values": values.take(order, axis=1),
-        "multiplicities": multiplicities[order],
-    }
-    return PointHeader(schema, summaries, sum(model.row_count for model in models)), keys.to_arrays() | arrays
+        keys, combination_counts = KeySet(keys.dictionaries, keys.combinations[:, :0]), combination_counts[:0]
+    return header, keys.to_arrays() | points | {"totals": totals, "combination_counts": combination_counts}
 
 
 def sample_rows(
@@ -192,7 +204,7 @@ def sample_rows(
     """Return the point model of one shard. Intervals assume that `seed` differs between shards and between ticks."""
     random = np.random.default_rng(seed)
     samples = [_sample_batch(batch, sample_rate, random) for batch in iterate_batches(schema, chunks)]
-    return samples[0] if len(samples) == 1 else _merge_models(schema, [PointModel(*sample, 0) for sample in samples])
+    return samples[0] if len(samples) == 1 else _merge_models(schema, samples)
 
 
 def build_delta(schema: TableSchema, chunks: Iterable[pa.Table], sample_rate: float, seed: int) -> bytes:
@@ -202,6 +214,4 @@ def build_delta(schema: TableSchema, chunks: Iterable[pa.Table], sample_rate: fl
 
 def merge_deltas(schema: TableSchema, deltas: Iterable[bytes]) -> bytes:
     """Return the model file of the union of `deltas`, which come from build_delta or from this function."""
-    return pack_arrays(
-        *_merge_models(schema, [PointModel(*decompress_message(delta, PointHeader), 0) for delta in deltas])
-    )
+    return pack_arrays(*_merge_models(schema, [decompress_message(delta, PointHeader) for delta in deltas]))
