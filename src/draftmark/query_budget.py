@@ -15,6 +15,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.request_priority import ThreadPacer
 
 MAX_QUERY_BYTES = 768 << 20  # Also the limit on all queries of one user in a process.
 MAX_PROCESS_BYTES = 1 << 30
@@ -23,6 +24,7 @@ MIN_MODEL_TIMEOUT_S = 10.0  # A model answer may take this long even if timeout_
 _MAX_UNPOOLED_BYTES = 8 << 20  # A query of this size is never refused because of other queries.
 _MIN_ALLOCATION_S_PER_BYTE = 1e-10
 _MIN_FORECAST_STEP_COUNT = 3
+_MAX_UNPACED_S = 0.05  # The threads of an older query yield to new requests.
 _SIZE_ADVICE = "select fewer rows, groups, aggregates or long texts"
 
 
@@ -72,6 +74,8 @@ class QueryBudget:
         self.size_bytes = 0
         self.is_cancelled = False
         self.check_cpu_time: Callable[[float], None] | None = None
+        self.loop_thread_id = threading.get_ident()
+        self.pacer = ThreadPacer(_MAX_UNPACED_S)
         self._pooled_bytes = 0
         self._was_large = False
 
@@ -130,6 +134,8 @@ def check_budget(next_cost_s: float = 0.0) -> None:
             raise DraftmarkError(ErrorCode.TIMEOUT, f"the query exceeded timeout_ms; raise it, or {_SIZE_ADVICE}")
         if budget.check_cpu_time:
             budget.check_cpu_time(next_cost_s)
+        elif threading.get_ident() != budget.loop_thread_id:
+            budget.pacer.yield_to_requests()
 
 
 def charge_bytes(size_bytes: int, description: str) -> None:

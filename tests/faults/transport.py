@@ -141,8 +141,9 @@ async def _run_statement(
     except psycopg.Error as error:
         if error.sqlstate is None:
             raise
-        http_status = _HTTP_STATUSES_BY_SQLSTATE.get(error.sqlstate, 500)
-        return http_status, {"error": {"code": error.sqlstate, "message": str(error), "retryable": http_status != 500}}
+        http_status = _HTTP_STATUSES_BY_SQLSTATE.get(error.sqlstate, 500 if error.sqlstate.startswith("XX") else 400)
+        is_retryable = error.sqlstate in _HTTP_STATUSES_BY_SQLSTATE
+        return http_status, {"error": {"code": error.sqlstate, "message": str(error), "retryable": is_retryable}}
     finally:
         connection.remove_notice_handler(record_notice)
     fields = _NOTICE_PATTERN.match(notices[0]).groupdict() if notices else {}

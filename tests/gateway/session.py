@@ -10,8 +10,9 @@ ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 
 
 class Session(httpx.Client):
-    def __init__(self, url: str, token: str) -> None:
-        super().__init__(base_url=url, headers={"Authorization": f"Bearer {token}"}, timeout=180, trust_env=False)
+    def __init__(self, url: str, token: str, **options: Any) -> None:
+        headers = {"Authorization": f"Bearer {token}"}
+        super().__init__(base_url=url, headers=headers, timeout=180, trust_env=False, **options)
 
     def post_query(self, sql: str, **fields: Any) -> httpx.Response:
         return self.post("/v1/query", json={"sql": sql, **fields})

@@ -37,6 +37,27 @@ SLOW_SCAN = f"SELECT k, {join_items('stddev(x) FILTER (WHERE id > {index}) AS s{
 LARGE_RESULT = "SELECT * FROM notes LIMIT 600"  # 18 MB
 
 
+def create_tables(session):
+    random, ids = np.random.default_rng(3), np.arange(ROW_COUNT)
+    session.run_query(
+        "CREATE TABLE events (t TIMESTAMP, k BIGINT, id BIGINT, x DOUBLE PRECISION) "
+        "WITH (time_column = 't', group_columns = 'k')"
+    )
+    session.run_query("CREATE TABLE notes (id BIGINT, name TEXT, note TEXT)")
+    session.run_query("CREATE USER analyst PASSWORD 'analyst-password'")
+    times = np.datetime64("2027-01-01", "us") + ids * 1_000_000
+    session.insert_columns("events", t=times, k=ids % 1000, id=ids, x=random.lognormal(3, 1, ROW_COUNT))
+    notes = pa.array([letter * NOTE_LENGTH for letter in "a\x01"])
+    session.insert_columns(
+        "notes",
+        id=ids[:NOTE_COUNT],
+        name=[f"name-{index % 18_000}" for index in range(NOTE_COUNT)],
+        note=pa.DictionaryArray.from_arrays(ids[:NOTE_COUNT] % 2, notes),
+    )
+    session.run_query("OPTIMIZE TABLE events", timeout_ms=600_000)
+    session.run_query("SELECT MIN(x) FROM events WHERE k = 1", mode="model")
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("isolation")
@@ -44,25 +65,8 @@ def cluster(tmp_path_factory):
     try:
         for process in list_processes(cluster):
             process.rlimit(resource.RLIMIT_DATA, (MEMORY_CAP_BYTES, MEMORY_CAP_BYTES))
-        random, ids = np.random.default_rng(3), np.arange(ROW_COUNT)
         with Session(cluster.gateways[0].http_url, cluster.token) as session:
-            session.run_query(
-                "CREATE TABLE events (t TIMESTAMP, k BIGINT, id BIGINT, x DOUBLE PRECISION) "
-                "WITH (time_column = 't', group_columns = 'k')"
-            )
-            session.run_query("CREATE TABLE notes (id BIGINT, name TEXT, note TEXT)")
-            session.run_query("CREATE USER analyst PASSWORD 'analyst-password'")
-            times = np.datetime64("2027-01-01", "us") + ids * 1_000_000
-            session.insert_columns("events", t=times, k=ids % 1000, id=ids, x=random.lognormal(3, 1, ROW_COUNT))
-            notes = pa.array([letter * NOTE_LENGTH for letter in "a\x01"])
-            session.insert_columns(
-                "notes",
-                id=ids[:NOTE_COUNT],
-                name=[f"name-{index % 18_000}" for index in range(NOTE_COUNT)],
-                note=pa.DictionaryArray.from_arrays(ids[:NOTE_COUNT] % 2, notes),
-            )
-            session.run_query("OPTIMIZE TABLE events", timeout_ms=600_000)
-            session.run_query("SELECT MIN(x) FROM events WHERE k = 1", mode="model")
+            create_tables(session)
         yield cluster
     finally:
         stop_cluster(directory)

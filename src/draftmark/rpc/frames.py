@@ -12,6 +12,8 @@ from dataclasses import dataclass
 from enum import IntEnum
 from itertools import islice
 
+import numpy as np
+
 PROTOCOL_VERSION = 2
 HEADER = struct.Struct("<BBIQII")
 FRAGMENT_BYTES = 256 << 10
@@ -50,6 +52,11 @@ class Message:
         size_bytes = len(self.body)
         header = HEADER.pack(PROTOCOL_VERSION, self.kind, self.method_id, self.message_id, size_bytes, len(fragment))
         return header, fragment
+
+
+def _allocate_body(size_bytes: int) -> memoryview:
+    """A bytearray is zero-filled at once, which for a large message would block the event loop."""
+    return memoryview(bytearray(size_bytes)) if size_bytes <= FRAGMENT_BYTES else np.empty(size_bytes, np.uint8).data
 
 
 class FrameDecoder:
@@ -95,7 +102,7 @@ class FrameDecoder:
         if message is None:
             if len(self._incomplete) > MAX_INTERLEAVED_MESSAGES:
                 raise ProtocolError(f"more than {MAX_INTERLEAVED_MESSAGES} messages are incomplete")
-            message = Message(kind, method_id, message_id, memoryview(bytearray(size_bytes)))
+            message = Message(kind, method_id, message_id, _allocate_body(size_bytes))
         self._fragment_end = message.offset + fragment_bytes
         if self._fragment_end > len(message.body):
             raise ProtocolError(f"fragment ends at byte {self._fragment_end} of a {len(message.body)}-byte message")

@@ -18,6 +18,7 @@ from draftmark.ingest.decoding import MAX_BODY_BYTES, BodyDecoder
 from draftmark.ingest.streams import PositionChange
 from draftmark.ingest.upload_queue import UploadQueue
 from draftmark.protocols.http.result_sender import ResultSender
+from draftmark.request_priority import PriorityRequest
 from draftmark.schema import TableSchema
 
 MAX_QUERY_BODY_BYTES = 2 << 20
@@ -50,7 +51,7 @@ class Handlers:
         self._result_sender.close()
 
     async def execute_query(self, request: web.Request) -> web.StreamResponse:
-        with self._query_bytes.reserve(0) as reservation:
+        with self._query_bytes.reserve(0) as reservation, PriorityRequest():
             query = await _read_query(request, reservation)
             result = await self._gateway.execute_statement(query, request[USER_KEY])
         return await self._result_sender.send_result(request, result, request[USER_KEY].name)

@@ -10,6 +10,7 @@ from aiohttp import web
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.http.results import encode_arrow, encode_json
 from draftmark.protocols.result_limit import MAX_UNCOUNTED_RESULT_BYTES, RESULT_LIMIT, ResultHolder, add_buffer_bytes
+from draftmark.request_priority import ThreadPacer
 from draftmark.table_sizes import MAX_SLICE_BYTES, measure_table
 
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
@@ -64,8 +65,13 @@ class ResultSender:
         return response
 
     async def _encode_in_thread(self, pieces: Iterator[bytes | memoryview]) -> AsyncIterator[bytes | memoryview]:
-        loop = asyncio.get_running_loop()
-        while (piece := await loop.run_in_executor(self._executor, lambda: next(pieces, None))) is not None:
+        loop, pacer = asyncio.get_running_loop(), ThreadPacer()
+
+        def encode_piece() -> bytes | memoryview | None:
+            pacer.yield_to_requests()
+            return next(pieces, None)
+
+        while (piece := await loop.run_in_executor(self._executor, encode_piece)) is not None:
             yield piece
 
 

@@ -24,6 +24,7 @@ from draftmark.protocols.postgres.settings import Settings
 from draftmark.protocols.postgres.statements import Statement
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, TYPES, ResultColumn
 from draftmark.protocols.result_limit import RESULT_LIMIT, ResultHolder, add_buffer_bytes
+from draftmark.request_priority import PriorityRequest
 from draftmark.table_sizes import measure_table
 
 QUERY_KEYWORDS = ("select", "with", "values")
@@ -63,7 +64,8 @@ class Executor:
             return self._hold_result(Result("SELECT", response.columns, response.decode_rows()))
         request = msgspec.structs.replace(self._settings.request, sql=sql)
         is_query = statement.keyword in (*QUERY_KEYWORDS, "explain")  # As in PostgreSQL, DDL outlives its client.
-        with self._connection.watch_disconnect(self._backend.cancel_statement) if is_query else nullcontext():
+        watch = self._connection.watch_disconnect(self._backend.cancel_statement) if is_query else nullcontext()
+        with watch, PriorityRequest():
             answer = await self._gateway.execute_statement(request, self._backend.user)
         if statement.keyword in QUERY_KEYWORDS:
             return self._hold_result(convert_answer(answer, self._settings.has_answer_columns))

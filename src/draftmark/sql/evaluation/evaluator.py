@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from draftmark.query_budget import ByteScope, check_budget
+from draftmark.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import WIDE_INTEGER_TYPE
 from draftmark.sql.evaluation.frames import Frame, build_exact_interval, concatenate_intervals, is_exact_interval
@@ -51,7 +51,7 @@ _MONOTONIC_OPERATORS = frozenset(
     {"+", "-", "*", "/", "<", "<=", ">", ">=", "not", "floor", "ceil", "round", "cast", "sqrt", "ln", "log", "exp"}
     | {"bucket", "unscale", "limit_digits", "count_days", "shortest_decimal"}
 )
-_TEXT_CHUNK_BYTES = 2 << 20  # Operations on arrays of Python strings hold the GIL, and so delay other queries.
+_TEXT_CHUNK_BYTES = 1 << 20  # Operations on arrays of Python strings hold the GIL, and so delay other queries.
 
 
 def _get_magnitude(values: np.ndarray) -> int:
@@ -290,12 +290,16 @@ def evaluate_expression(expression: Expression, frame: Frame) -> Interval:
             and (interval := _unscale_large_integers(frame.columns[slot.index], expression.parameter))
         ):
             return interval
+    if type(expression) is Constant and expression.type is SqlType.TEXT and expression.value is not None:
+        text = pa.scalar(expression.value, pa.string())
+        charge_bytes(frame.row_count * text.as_buffer().size, "the texts")
+        return build_exact_interval(pa.repeat(text, frame.row_count))
     if expression.type is SqlType.TEXT:
         nodes = list(walk_expression(expression))
         row_bytes = max([MAX_CONCATENATION_LENGTH, *(len(str(node.value)) for node in nodes if type(node) is Constant)])
         if (chunk_count := frame.row_count * row_bytes // _TEXT_CHUNK_BYTES) > 1:
             slot_indices = frozenset(node.index for node in nodes if type(node) is Slot)
-            chunks = np.array_split(np.arange(frame.row_count), chunk_count)
+            chunks = np.array_split(np.arange(frame.row_count), min(chunk_count, frame.row_count))
             vectors = (evaluate_vector(expression, frame.take_rows(indices, slot_indices)) for indices in chunks)
             return concatenate_intervals([store_vector(vector, expression.type) for vector in vectors])
     return store_vector(evaluate_vector(expression, frame), expression.type)

@@ -104,9 +104,10 @@ def concatenate_intervals(
     intervals: Sequence[Interval], unify_types: Callable[[list[pa.Array]], list[pa.Array]] = unify_array_types
 ) -> Interval:
     parts = zip(*((interval.estimate, interval.low, interval.high) for interval in intervals), strict=True)
-    estimate, low, high = (pa.concat_arrays(unify_types(list(part))) for part in parts)
+    arrays = (pa.concat_arrays(unify_types(list(part))) for part in parts)
     if all(map(is_exact_interval, intervals)):
-        return build_exact_interval(estimate)
+        return build_exact_interval(next(arrays))
+    estimate, low, high = arrays
     masks, row_counts = [item.may_be_null for item in intervals], [len(item.estimate) for item in intervals]
     return Interval(estimate, low, high, concatenate_masks(masks, row_counts, False))
 

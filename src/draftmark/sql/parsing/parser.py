@@ -33,7 +33,7 @@ _CLAUSE_TYPES = frozenset({
 # sqlglot backtracks exponentially on input such as date(date(date(...))). Discarded nodes count toward its limit.
 _MAX_NODES_PER_TOKEN = 8
 _MAX_TEMPLATE_SQL_LENGTH = 2048
-_MAX_SIMPLE_SQL_LENGTH = MAX_TOKEN_COUNT  # So the tokens of a simple filter need no counting.
+_MAX_COLLECTED_TOKEN_COUNT = 1000  # A larger tree would reach the oldest generation and lengthen its collections.
 _SELECT_PATTERN = re.compile(r"\s*(SELECT|WITH)\s", re.ASCII | re.IGNORECASE)
 _FILTER_MARKER = "\1"  # As a quoted identifier, it replaces the filter in the text of a template.
 
@@ -57,6 +57,9 @@ def _parse_select(tokens: list[Token], text: str) -> Select:
         query = converter.convert_query(tree, {})
     except RecursionError:  # Raised by sqlglot when it prints a deep expression for a refusal.
         raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, "the statement is nested too deeply") from None
+    if len(tokens) > _MAX_COLLECTED_TOKEN_COUNT and tree:
+        for node in tree.walk():
+            node.parent = None
     return Select(converter.table_name, query)
 
 
@@ -99,7 +102,8 @@ def _get_template(text: str) -> Select | None:
 
 def parse_statement(text: str) -> Statement:
     """Parse `text`. Of a SELECT with a simple filter, only the filter is parsed if the rest has been before."""
-    if len(text) <= _MAX_SIMPLE_SQL_LENGTH and _SELECT_PATTERN.match(text) and _FILTER_MARKER not in text:
+    is_within_limits = len(text) <= MAX_SQL_LENGTH and 2 * text.count(",") < MAX_TOKEN_COUNT  # 2 tokens a list item.
+    if is_within_limits and _SELECT_PATTERN.match(text) and _FILTER_MARKER not in text:
         if (simple_filter := find_simple_filter(text)) is None:
             return _get_template(text) or parse_uncached_statement(text)
         start, end, condition = simple_filter
