@@ -8,6 +8,11 @@ import pyarrow.compute as pc
 MAX_SLICE_BYTES = 256 << 10  # A few milliseconds of encoding.
 
 
+def combine_column(column: pa.ChunkedArray) -> pa.Array:
+    """Unlike `combine_chunks`, does not copy a single chunk."""
+    return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
+
+
 def measure_table(table: pa.Table) -> int:
     """Return the size of `table`'s buffers. One that several columns share counts for each, as it does once encoded."""
     return sum(column.get_total_buffer_size() for column in table.columns)

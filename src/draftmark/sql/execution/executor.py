@@ -72,6 +72,7 @@ from draftmark.sql.planning.plan import (
     WindowScan,
 )
 from draftmark.sql.planning.predicate_algebra import NO_ROWS
+from draftmark.table_sizes import combine_column
 
 _COUNT_ROWS = Measure("count")
 
@@ -277,7 +278,7 @@ class _Executor:
         )
         table = await self._get_source(scan.rows).preview_rows(scan.columns, predicate, scan.limit, order)
         columns = [
-            conform_array(table[name].cast(FRAME_TYPES[sql_type]).combine_chunks(), sql_type)
+            conform_array(combine_column(table[name].cast(FRAME_TYPES[sql_type])), sql_type)
             for name, sql_type in zip(scan.columns, scan.column_types, strict=True)
         ]
         return Frame(list(map(build_exact_interval, columns)), table.num_rows)
