@@ -7,7 +7,7 @@ threads sleep while it runs. journal/query-budgets.md has the measurements.
 import math
 import time
 
-MAX_PRIORITY_S = 0.01  # Of one request.
+MAX_PRIORITY_S = 0.03  # Of one request, which includes a round trip to the coordinator.
 
 _POLL_INTERVAL_S = 0.001
 
