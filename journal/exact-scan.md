@@ -27,3 +27,15 @@ Nanoseconds of CPU a row, for 4M freight rows in memory, in three alternating ru
 | Median by lane | 2,052, 744, 943 | 142, 91, 110 |
 
 The median started at 1,720 to 2,495 ns. Keeping text keys dictionary-encoded between merges took it to 1,117 to 1,783 ns, and did nothing measurable for the other queries. Skipping merges of a single table and replacing `lexsort` with one packed sort, together, took it to 980 to 1,056 ns. It remains 8x slower than DuckDB, because every merge hashes all values again. Models answer percentiles on the default path, so this was left.
+
+## Distinct counts past the limit
+
+On 31M `shipments` rows, daily distinct customers and distinct shipments by carrier each have over 5,000,000 (group, value) pairs. `exact` refused them and recommended `model`, which recommended `exact`.
+
+| Option | Result |
+|---|---|
+| Raise the limit | Not tried: memory would grow with the values on every node, and a larger table would meet the limit again. |
+| Sketches built by the scan | Not tried: they would serve `auto` in one pass, but not `exact` or the console's check. |
+| Scan again for each hash partition of the values, after a refusal | Chosen. Memory stays as it was, and smaller counts take the same path as before. |
+
+On three nodes of a loaded machine, 6.3M shipments took 5.5 to 11 s, daily customers 16 s and distinct times by carrier 33 s, and each equalled DuckDB's count in the rows compared. The refused first scan took 2 to 4 s of that. Percentiles do not add up over partitions, and keep the limit.

@@ -19,6 +19,7 @@ from draftmark.gateway.statistics_cache import StatisticsCache
 from draftmark.ingest.writer import BatchWriter
 from draftmark.model.model_set import ModelSet
 from draftmark.scan.predicates import collect_columns, collect_input_columns, list_column_conjuncts, list_conjuncts
+from draftmark.scan.value_partitions import scan_in_partitions
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
     Aggregation,
@@ -126,7 +127,9 @@ class ScanPlanner:
         extent = self._measure_extent(scope, aggregation)
         min_cost_s = self._create_plan(extent, aggregation, placement_keys, 0, ScanLimits()).cost_s
         split_ticks = extent.list_split_ticks(extent.count_parts(min_cost_s, max(len(shard_ids), 1)))
-        return await self._scanner.aggregate_rows(scope, aggregation, job, shard_ids, read_share, split_ticks)
+        return await scan_in_partitions(
+            lambda part: self._scanner.aggregate_rows(scope, part, job, shard_ids, read_share, split_ticks), aggregation
+        )
 
     async def _find_shards(
         self, scope: RowScope, placement_keys: list[str | int | None] | None, deadline: float

@@ -25,6 +25,7 @@ from draftmark.scan.states import (
     merge_states,
     select_percentiles,
 )
+from draftmark.scan.value_partitions import match_partition
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import (
     MAX_GROUP_COUNT,
@@ -199,7 +200,10 @@ def _count_values(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
         values = rows[measure.column].combine_chunks()
     keys = [_compute_key(key, rows[key.column].combine_chunks()) for key in aggregation.group_keys]
     keys.append(_compute_key(ColumnKey(""), values))
-    keys = [key.filter(values.is_valid()) for key in keys] if values.null_count else keys
+    if values.null_count or aggregation.value_partition:
+        partition = aggregation.value_partition
+        is_counted = match_partition(values, *partition) if partition else values.is_valid()
+        keys = [key.filter(is_counted) for key in keys]
     groups, keys = _group_by_keys(keys, len(keys[-1]))
     return _StateTable(keys, [[pa.array(groups.count_inputs())]])
 
@@ -263,10 +267,11 @@ class _Accumulator:
     def _check_group_count(self, group_count: int) -> None:
         if self._is_value_counts and group_count > MAX_PERCENTILE_VALUE_COUNT:
             operand = f'"{column}"' if (column := self.aggregation.measures[0].column) else "an expression"
+            max_count = MAX_PERCENTILE_VALUE_COUNT * (self.aggregation.value_partition or (0, 1))[1]
             raise DraftmarkError(
                 ErrorCode.LIMIT_EXCEEDED,
                 f"an exact COUNT(DISTINCT) or percentile of {operand} covers more than "
-                f"{MAX_PERCENTILE_VALUE_COUNT:,} distinct values in all groups; narrow the filter or use mode 'model'",
+                f"{max_count:,} distinct values in all groups; narrow the filter or use mode 'model'",
             )
         if not self._is_value_counts and group_count > MAX_GROUP_COUNT:
             raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"the result has more than {MAX_GROUP_COUNT:,} groups")
@@ -310,7 +315,7 @@ def _create_accumulators(schema: TableSchema, aggregation: Aggregation) -> list[
         )
     ]
     for measure in value_inputs:
-        value_counts = Aggregation(aggregation.predicate, aggregation.group_keys, (measure,))
+        value_counts = msgspec.structs.replace(aggregation, measures=(measure,))
         accumulators.append(_Accumulator(schema, value_counts, True, accumulator_count))
     return accumulators
 

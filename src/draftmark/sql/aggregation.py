@@ -173,6 +173,7 @@ class Aggregation(msgspec.Struct, frozen=True):
     group_keys: tuple[GroupKey, ...]
     measures: tuple[Measure, ...]
     top_groups: TopGroups | None = None
+    value_partition: tuple[int, int] | None = None  # (index, count): a scan counts only those distinct values.
 
 
 @dataclass(frozen=True)
