@@ -11,8 +11,8 @@ import numpy as np
 from draftmark.model.cells.cell import Cell, add_cell
 from draftmark.model.cells.cell_errors import SQUARED_BIAS, VARIANCE, FittedCell, compute_errors
 from draftmark.model.cells.groups import compute_mean_and_variance, compute_row_squares, set_moments
-from draftmark.model.cells.integration import Integral, integrate_key
-from draftmark.model.cells.marginals import OVERALL, read_marginals
+from draftmark.model.cells.integration import Integral, integrate_key, prefetch_entries
+from draftmark.model.cells.marginals import OVERALL, count_moments, prefetch_profile, prefetch_totals, read_marginals
 from draftmark.model.cells.regression import FIT, fit_cell, rake_patterns, sum_supersets
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_slices import (
@@ -123,8 +123,11 @@ def _calibrate_keys(
     for position, key in enumerate(keys):
         if pass_counts[position] < 0:
             continue
-        while key >= tiers[tier_index].first_key + tiers[tier_index].key_count:
-            tier_index += 1
+        tier_index, later = _find_tier(tiers, tier_index, key), position + 1
+        while later < len(keys) - 1 and pass_counts[later] < 0:
+            later += 1
+        if later < len(keys):
+            _prefetch_key(request, tiers[_find_tier(tiers, tier_index, keys[later])], keys[later], integrals)
         tier = tiers[tier_index]
         has_sums = tier.weight_counts[SERIES] > 1
         features = work.features[: len(work.features) if has_sums else len(work.features) // size + size - 1]
@@ -175,6 +178,22 @@ def _calibrate_keys(
                 work.errors[SQUARED_BIAS, aggregate] += arrivals.squared_bias * work.fits[0].rates[moment] ** 2
             cell = _create_cell(count, limits, work.fits[0].rates, work.errors)
             add_cell(request, totals, time_group, cell, groups[key_groups[position], time_group])
+
+
+@compile_inline
+def _find_tier(tiers: np.ndarray, tier_index: int, key: int) -> int:
+    """Return the index of the tier of `key`, which is at least `tier_index`."""
+    while key >= tiers[tier_index].first_key + tiers[tier_index].key_count:
+        tier_index += 1
+    return tier_index
+
+
+@compile_inline
+def _prefetch_key(request: Request, tier: Record, key: int, integrals: tuple[Integral, Integral]) -> None:
+    prefetch_profile(request, tier, key, count_moments(request, tier))
+    prefetch_totals(request, tier, key)
+    for integral in integrals:
+        prefetch_entries(request.component_weights[integral.tree], key, _MIN_ENTRY_COUNT)
 
 
 @compile_inline

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from draftmark.model.cells.grid_access import find_position
 from draftmark.model.format.bins import BIN_LEVEL_COUNT, FineBins, Levels
 from draftmark.model.format.model import (
     COUNT,
@@ -23,6 +24,7 @@ from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel, dec
 FILTER_BIN = np.dtype(
     [
         ("edge", "i4"),  # The first fine bin.
+        ("run_length", "i4"),  # Of the bins from this one on that all pass or all fail; 1 if it is cut.
         ("row_count", "f4"),  # Of the table.
         ("means", "f4", SQUARE),  # [moment], per row.
         ("passing_means", "f4", SQUARE),  # The same, with 0 for failing rows. COUNT is 0 or 1 only if that is certain.
@@ -247,14 +249,18 @@ def _write_filter_bins(
         for moment in range(SQUARE):
             item.means[moment], item.passing_means[moment] = sums[index, 0, moment] / count, passing[moment] / count
         share, variance = min(passing[COUNT] / count, 1 - 1e-6 * (passing[COUNT] < count)), 0.0
-        for top_bin in range(starts[-2], starts[-1] - 1 if 0 < share < 1 else 0):
-            if edge <= edges[top_bin] < edges[index + 1]:
-                variance += (
-                    (sums[top_bin, 1, COUNT] - share * sums[top_bin, 0, COUNT]) * drifts[top_bin - starts[-2]]
-                ) ** 2
+        top_bin = find_position(edges, starts[-2], starts[-1] - 1, edge) if 0 < share < 1 else starts[-1]
+        while top_bin < starts[-1] - 1 and edges[top_bin] < edges[index + 1]:
+            excess = sums[top_bin, 1, COUNT] - share * sums[top_bin, 0, COUNT]
+            variance, top_bin = variance + (excess * drifts[top_bin - starts[-2]]) ** 2, top_bin + 1
         item.edge, item.row_count, item.passing_means[COUNT] = edge, count, share
         item.offset = passing[SUM] / (passing[VALID] + TINY) - total / valid_count
         item.drift = np.sqrt(variance) / (DRIFT_SCALE * count * share * (1 - share)) if variance else 0.0
+    run_length, next_share = 0, np.float32(-1)
+    for index in range(len(edges) - 1, -1, -1):
+        own_share = bins[index].passing_means[COUNT]
+        run_length = 1 + run_length * (own_share == next_share and not 0 < own_share < 1)
+        bins[index].run_length, next_share = run_length, own_share
 
 
 @compile_inline

@@ -3,8 +3,9 @@
 import numpy as np
 
 from draftmark.model.format.bins import TimeGrid
-from draftmark.model.format.model import Marginals
+from draftmark.model.format.model import PROFILE, Marginals
 from draftmark.model.simd.lanes import Record, compile_inline, decode_float16
+from draftmark.model.simd.reductions import sum_float16
 
 _MAX_FLOAT16_COUNT, _MAX_FLOAT32_COUNT = 2**11, 2**24
 
@@ -17,10 +18,24 @@ def locate_values(tier: Record, grid: int, key: int, weight: int, slot: int) -> 
 
 
 @compile_inline
+def locate_profile(tier: Record, grid: int, key: int, weight: int) -> int:
+    """Return the offset of the key's first slot in PROFILE or HISTOGRAM."""
+    return tier.offsets[grid] + (weight * tier.key_count + key - tier.first_key) * tier.slot_counts[grid]
+
+
+@compile_inline
 def read_profile(marginals: Marginals, tier: Record, grid: int, key: int, weight: int, slot: int) -> float:
     """Return a value of PROFILE or HISTOGRAM."""
-    offset = tier.offsets[grid] + (weight * tier.key_count + key - tier.first_key) * tier.slot_counts[grid]
-    return np.float64(decode_float16(marginals.slot_sums[np.uint64(offset + slot)])) * marginals.scales[key, weight]
+    bits = marginals.slot_sums[np.uint64(locate_profile(tier, grid, key, weight) + slot)]
+    return np.float64(decode_float16(bits)) * marginals.scales[np.uint64(key), np.uint64(weight)]
+
+
+@compile_inline
+def sum_slots(marginals: Marginals, tier: Record, key: int, weight: int, first: int, stop: int) -> float:
+    """Return the sum of PROFILE from the slot `first` to below `stop`."""
+    offset = locate_profile(tier, np.int64(PROFILE), key, weight)
+    total = sum_float16(marginals.slot_sums, offset + first, offset + stop)
+    return np.float64(total) * marginals.scales[np.uint64(key), np.uint64(weight)]
 
 
 @compile_inline

@@ -5,17 +5,19 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.format.model import COUNT, MOMENT_COUNT, SQUARE, SUM, VALID
-from draftmark.model.simd.lanes import TINY, Record, compile_inline
+from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_inline, prefetch
 
 # AVG is linearized as SUM - mean * VALID.
 COUNT_AGGREGATE, SUM_AGGREGATE, AVG_AGGREGATE, AGGREGATE_COUNT = range(4)
 
 Triple = tuple[float, float, float]  # By aggregate, or by moment without SQUARE.
 
+# Four cache lines. A mixture's cell adds to the first three, and a sampled row to the last.
 GROUP = np.dtype(
     [
         ("sums", "f8", MOMENT_COUNT),
         ("lows", "f8", SQUARE),  # The hard limits of the first three sums.
+        ("sample_variance", "f8"),  # Of sampled[COUNT], if the cells' counts are right.
         ("highs", "f8", SQUARE),
         ("variances", "f8", AGGREGATE_COUNT),
         ("biases", "f8", AGGREGATE_COUNT),  # Standard deviations.
@@ -27,15 +29,24 @@ GROUP = np.dtype(
         # A sampled row adds to the next two fields, which must be adjacent.
         ("sampled", "f8", MOMENT_COUNT),  # As `sums`, with the samples' estimates in place of the mixtures'.
         ("certain_counts", "f8", 2),  # The sampled rows that certainly pass, and those of them that have a value.
-        ("sample_variance", "f8"),  # Of sampled[COUNT], if the cells' counts are right.
         ("independent_count", "f8"),  # The rows that no sample checks.
+        ("padding", "f8"),
     ]
 )
+GROUP_PREFETCH_DISTANCE = 16  # In iterations of a loop that takes about 10 ns per group.
 
 
 class ScaledMeasure(NamedTuple):
     column: int = -1  # An index into the model's columns, or -1 to count rows.
     scale: float = 1.0  # The model's unit of the column, divided by that of the sums in a GROUP.
+
+
+@compile_inline
+def prefetch_group(groups: np.ndarray, index: int, line_count: int) -> None:
+    """Start loading the first cache lines of the GROUP at the flat `index`, which may be out of bounds."""
+    fields = groups.flat[0].sums[:]
+    for line in range(line_count):
+        prefetch(fields, (4 * index + line) * LANE_COUNT)
 
 
 @compile_inline

@@ -16,8 +16,12 @@ from draftmark.model.simd.lanes import (
     compile_inline,
     compile_kernel,
     decode_float16,
+    prefetch_range,
 )
 from draftmark.model.simd.matrices import multiply_sparse
+from draftmark.model.simd.reductions import WIDE_LANE_COUNT, sum_rows, sum_wide_rows
+
+_TRANSPOSED_ROW_COUNT = 32
 
 
 class Integral(NamedTuple):
@@ -68,9 +72,11 @@ def _merge_components(density: Density, values: np.ndarray) -> np.ndarray:
     offsets = np.empty(len(density.children), np.int64)  # Of each node's row of `means`.
     for node, child in enumerate(density.children):
         offsets[node], component = component * np.uint64(size), component + np.uint64(child == 0)
-    for value in range(size):
-        for row in range(len(means)):
-            means[row, value] = values[value, row]
+    for first in range(0, len(means), _TRANSPOSED_ROW_COUNT):
+        for value in range(0, size, MOMENT_COUNT):
+            for row in range(np.uint64(first), np.uint64(min(first + _TRANSPOSED_ROW_COUNT, len(means)))):
+                for moment in range(MOMENT_COUNT):
+                    means[row, np.uint64(value + moment)] = values[np.uint64(value + moment), row]
     for split in range(len(means) - 1, 0, -1):
         left, right, share = offsets[2 * split - 1], offsets[2 * split], density.left_shares[split - 1]
         offsets[density.split_nodes[split - 1]] = right
@@ -150,10 +156,25 @@ def integrate_key(
     weights: ComponentWeights, key: int, max_entry_count: int, split_values: np.ndarray, values: np.ndarray
 ) -> None:
     """Write to `values` the mixture's means for the rows of `key`. Their number is a multiple of LANE_COUNT."""
-    size = split_values.shape[1]
-    for value in range(size):
-        values[value] = split_values[0, value]
-    if 0 < key + 1 < len(weights.starts):
-        for entry in range(weights.starts[key], min(weights.starts[key + 1], weights.starts[key] + max_entry_count)):
-            for lane in range(0, size, LANE_COUNT):
-                add_lanes(values, lane, split_values, weights.splits[entry] * size + lane, weights.excesses[entry])
+    size, (first, stop) = split_values.shape[1], find_entries(weights, key, max_entry_count)
+    splits, excesses = weights.splits[first:stop], weights.excesses[first:stop]
+    for lane in range(0, size if size % WIDE_LANE_COUNT else 0, LANE_COUNT):
+        sum_rows(values, split_values, lane, splits, excesses)
+    for lane in range(0, 0 if size % WIDE_LANE_COUNT else size, WIDE_LANE_COUNT):
+        sum_wide_rows(values, split_values, lane, splits, excesses)
+
+
+@compile_inline
+def find_entries(weights: ComponentWeights, key: int, max_entry_count: int) -> tuple[int, int]:
+    """Return the range of the first entries of `key`. A `key` of -1 has none."""
+    if not 0 < key + 1 < len(weights.starts):
+        return np.int64(0), np.int64(0)
+    first = np.int64(weights.starts[key])
+    return first, min(np.int64(weights.starts[key + 1]), first + max_entry_count)
+
+
+@compile_inline
+def prefetch_entries(weights: ComponentWeights, key: int, max_entry_count: int) -> None:
+    first, stop = find_entries(weights, key, max_entry_count)
+    prefetch_range(weights.splits, first, stop)
+    prefetch_range(weights.excesses, first, stop)

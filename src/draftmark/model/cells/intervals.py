@@ -9,11 +9,15 @@ from draftmark.model.cells.evidence import combine_evidence
 from draftmark.model.cells.groups import (
     AVG_AGGREGATE,
     COUNT_AGGREGATE,
+    GROUP_PREFETCH_DISTANCE,
     SUM_AGGREGATE,
     Triple,
+    prefetch_group,
 )
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
 from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
+
+POSSIBLE, CERTAIN = range(2)
 
 _MIN_ROUNDING_COUNT = 128  # Roundings of float64 that any sum may have: in reading values and in merging totals.
 _MAX_ROUNDING_COUNT = 1 << 22  # Longer chains of additions do not round in one direction.
@@ -27,20 +31,24 @@ _PRESENCE_DEVIATION_COUNT, _MIN_PRESENCE_COUNT, _MAX_MISSED_SAMPLE_SIZE = 6, 600
 
 
 @compile_kernel
-def find_certain_groups(groups: np.ndarray, moment: int) -> np.ndarray:
-    """Return the mask of the `groups` that have a row, if `moment` is COUNT, or a value, if it is VALID.
+def find_presence(groups: np.ndarray) -> np.ndarray:
+    """Return the masks [POSSIBLE or CERTAIN, moment, group] of a row, for the moment COUNT, and of a value, for VALID.
 
     Hard limits or a sampled row prove it. Where the sample is too sparse for that, a precise estimate suffices.
     """
-    is_certain = np.empty(len(groups), np.bool_)
+    masks = np.empty((2, 2, len(groups)), np.bool_)
     for index in range(len(groups)):
+        prefetch_group(groups, index + 2 * GROUP_PREFETCH_DISTANCE, 4)
         group = groups[index]
         count, variance = _estimate_aggregate(np.int64(COUNT_AGGREGATE), group)
-        is_precise = group.sums[moment] ** 2 > max(_MIN_PRESENCE_COUNT**2, _PRESENCE_DEVIATION_COUNT**2 * variance)
-        is_sparse = count * group.sums[moment] < _MAX_MISSED_SAMPLE_SIZE * group.sample_variance
-        is_plausible = is_sparse or 2 * group.sampled[moment] > group.sums[moment]
-        is_certain[index] = group.lows[moment] + group.certain_counts[moment] > 0 or (is_precise and is_plausible)
-    return is_certain
+        for moment in range(2):
+            is_precise = group.sums[moment] ** 2 > max(_MIN_PRESENCE_COUNT**2, _PRESENCE_DEVIATION_COUNT**2 * variance)
+            is_sparse = count * group.sums[moment] < _MAX_MISSED_SAMPLE_SIZE * group.sample_variance
+            is_plausible = is_sparse | (2 * group.sampled[moment] > group.sums[moment])
+            is_proven = group.lows[moment] + group.certain_counts[moment] > 0
+            masks[POSSIBLE, moment, index] = group.highs[moment] > 0.5
+            masks[CERTAIN, moment, index] = is_proven | (is_precise & is_plausible)
+    return masks
 
 
 def bound_aggregate(
@@ -72,6 +80,7 @@ def _estimate_groups(aggregate: int, groups: np.ndarray) -> np.ndarray:
     """Return [(estimate, variance that the sample checks, other variance), group]."""
     result = np.empty((3, len(groups)))
     for index in range(len(groups)):
+        prefetch_group(groups, index + 2 * GROUP_PREFETCH_DISTANCE, 4)
         group = groups[index]
         result[0, index], variance = _estimate_aggregate(aggregate, group)
         divisor = (group.sums[VALID] + 1e-60) ** 2 if aggregate == AVG_AGGREGATE else 1.0

@@ -7,19 +7,22 @@ from draftmark.model.cells.grid_access import (
     bound_float16_error,
     find_children,
     find_position,
+    locate_profile,
     locate_values,
     read_profile,
+    sum_slots,
 )
 from draftmark.model.cells.groups import add_triple
 from draftmark.model.cells.request import Request
-from draftmark.model.format.model import COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, SUM, TOTALS
-from draftmark.model.simd.lanes import TINY, Record, compile_inline, prefetch
+from draftmark.model.format.model import ARRIVALS, COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, SUM, TOTALS
+from draftmark.model.simd.lanes import TINY, Record, compile_inline, prefetch, prefetch_range
 
 # The grid COUNTS has these in place of a filter's other moments: the rows of the coarse bins that pass entirely, the
 # rows of those that it cuts, and the sum of n * s * (1 - s) over the bins that it cuts at the share s.
 CERTAIN, CUT, EDGE = 1, 2, 3
 
 _NEIGHBOR_WEIGHT = 0.2
+_MAX_PREFETCHED_RUN_COUNT = 4
 
 # One filter's sums over a key's profile, which covers all time.
 OVERALL = np.dtype(
@@ -54,10 +57,7 @@ def read_marginals(
             for child in range(*find_children(request.grid, tier.time_levels[grid], bucket, tier.time_levels[TOTALS])):
                 total += totals[child]
             tables[grid, 0, moment, bucket] = total
-    level, moment_count = (
-        tier.bin_levels[SERIES],
-        3 if filters.columns[0] >= 0 and tier.weight_counts[SERIES] > 1 else 1,
-    )
+    level, moment_count = tier.bin_levels[SERIES], count_moments(request, tier)
     for index in range(1, len(filters.columns)):
         item, bins = overall[index], filters.bins[index - 1, filters.level_starts[index - 1, level] :]
         clear_overall(item)
@@ -70,16 +70,54 @@ def read_marginals(
         for slot in range(first_slot, stop_slot * has_buckets):
             if bins[slot - first_slot].passing_means[COUNT]:
                 _prefetch_slot(request, tier, key, slot, moment_count)
-        for slot in range(first_slot, stop_slot):
+        slot = np.int64(first_slot)
+        while slot < stop_slot:
             # The profile, which has finer bins but no time buckets, divides a cut coarse bin.
-            failing_count, high = item.max_failing_count, np.int64(bins[slot - first_slot + 1].edge)
-            position = sum_profile(request, tier, key, index, position, high, moment_count, sums, item)
+            first_bin, failing_count = bins[slot - first_slot], item.max_failing_count
+            next_slot = min(slot + first_bin.run_length, stop_slot)
+            high, own_count = bins[next_slot - first_slot].edge, moment_count if first_bin.passing_means[COUNT] else 1
+            position = sum_profile(request, tier, key, index, position, np.int64(high), own_count, sums, item)
             edge = sums[0, COUNT] * max(1 - sums[0, COUNT] / sums[1, COUNT], 0)
-            _add_powers(item.edges, edge, bins[slot - first_slot].offset)
-            item.drift_count += edge * bins[slot - first_slot].drift
-            if has_buckets and sums[0, COUNT]:
-                is_cut = item.max_failing_count > failing_count
-                _add_slot(request, tier, key, index, slot, is_cut, moment_count, sums, tables)
+            _add_powers(item.edges, edge, first_bin.offset)
+            item.drift_count += edge * first_bin.drift
+            is_cut = item.max_failing_count > failing_count
+            for own_slot in range(slot, next_slot if has_buckets and sums[0, COUNT] else 0):
+                _add_slot(request, tier, key, index, own_slot, is_cut, moment_count, sums, tables)
+            slot = next_slot
+
+
+@compile_inline
+def count_moments(request: Request, tier: Record) -> int:
+    """Return how many of the measure's moments the bins of `tier` have."""
+    return SQUARE if request.filters.columns[0] >= 0 and tier.weight_counts[SERIES] > 1 else 1
+
+
+@compile_inline
+def prefetch_profile(request: Request, tier: Record, key: int, moment_count: int) -> None:
+    """Start loading what `sum_profile` reads. Each filter and weight is in other cache lines."""
+    values, grid = request.marginals.slot_sums, np.int64(HISTOGRAM)
+    prefetch(request.marginals.scales, key * request.marginals.scales.shape[1])
+    for index in range(1, len(request.filters.columns)):
+        bins, start = _get_bins(request, tier, np.int64(PROFILE), index)
+        for moment in range(moment_count):
+            offset = locate_profile(tier, np.int64(PROFILE), key, request.filters.weights[moment]) + start
+            prefetch_range(values, offset, offset + len(bins) - 1)
+        if tier.bucket_counts[HISTOGRAM]:
+            (bins, start), position = _get_bins(request, tier, grid, index), np.int64(0)
+            for _ in range(_MAX_PREFETCHED_RUN_COUNT):
+                if position < len(bins):
+                    prefetch(values, locate_profile(tier, grid, key, 0) + start + position)
+                    position += bins[position].run_length
+
+
+@compile_inline
+def prefetch_totals(request: Request, tier: Record, key: int) -> None:
+    """Start loading the ends of the key's ARRIVALS and TOTALS in the query's time range."""
+    for index in range(0 if request.time_groups.is_whole else 1 + SQUARE):
+        grid = np.int64(TOTALS if index else ARRIVALS)
+        offset = locate_values(tier, grid, key, request.filters.weights[max(index - 1, 0)], 0)
+        for bucket in _find_span(request, tier, grid):
+            prefetch(request.marginals.totals, offset + bucket)
 
 
 @compile_inline
@@ -177,8 +215,11 @@ def sum_profile(
     for moment in range(SQUARE):
         sums[0, moment], sums[1, moment] = 0, TINY
     while position < len(bins) - 1 and bins[position].edge < high:
-        count = read_profile(marginals, tier, grid, key, 0, start + position)
-        share, position = np.float64(bins[position].passing_means[COUNT]), position + 1
+        first, share = position, np.float64(bins[position].passing_means[COUNT])
+        position = min(first + bins[first].run_length, len(bins) - 1)
+        if bins[position - 1].edge >= high:
+            position = find_position(bins.edge, first, position, high)
+        count = sum_slots(marginals, tier, key, np.int64(0), start + first, start + position)
         is_cut = 0 < share < 1 and count > 0
         if is_cut:
             _divide_bin(request, tier, key, index, bins[position - 1].edge, bins[position].edge, sums[2:], overall)
@@ -191,7 +232,8 @@ def sum_profile(
             overall.max_passing_count += count * share
             overall.max_failing_count += count * (1 - share)
         for moment in range(moment_count):
-            total = read_profile(marginals, tier, grid, key, filters.weights[moment], start + position - 1)
+            weight = filters.weights[moment]
+            total = sum_slots(marginals, tier, key, weight, start + first, start + position) if weight else count
             passing = share * total
             if is_cut and _has_one_sign(request, index, moment) and 0 <= sums[2, moment] / sums[3, moment] <= 1:
                 passing = sums[2, moment] / sums[3, moment] * total

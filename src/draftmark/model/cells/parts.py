@@ -78,7 +78,7 @@ def add_cells(
         Request(
             table.marginals,
             table.component_weights,
-            family.exact_totals,
+            table.exact_totals,
             model.time_grid,
             filters,
             borrow_struct(all_time),
@@ -113,7 +113,7 @@ def add_cells(
     for index in range(len(cuts)):
         fine_bin_variance += cuts[index, FINE_BIN_DEVIATION] ** 2
     request.marginals, request.component_weights = family.marginals, family.component_weights
-    request.time_groups = time_groups
+    request.exact_totals, request.time_groups = family.exact_totals, time_groups
     request.shared_errors.mean_variance, request.shared_errors.fine_bin_variance = mean_variance, fine_bin_variance
     pass_counts = scale_keys(request, part.keys, first, _CALIBRATION_LIMITS, part.key_groups, groups)
     calibrate_keys(request, part.keys[: len(pass_counts)], pass_counts, (first, second), part.key_groups, groups)

@@ -6,9 +6,9 @@ import numpy as np
 
 from draftmark.model.cells.cell import Cell, add_cell
 from draftmark.model.cells.grid_access import find_position
-from draftmark.model.cells.groups import Triple, compute_mean_and_variance, compute_row_squares
-from draftmark.model.cells.integration import Integral, integrate_key
-from draftmark.model.cells.marginals import OVERALL, clear_overall, get_count_limits, sum_profile
+from draftmark.model.cells.groups import Triple, compute_mean_and_variance, compute_row_squares, prefetch_group
+from draftmark.model.cells.integration import Integral, integrate_key, prefetch_entries
+from draftmark.model.cells.marginals import OVERALL, clear_overall, get_count_limits, prefetch_profile, prefetch_totals, sum_profile
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.small_keys import KeyRates, PassRate, add_small_keys, compute_excess_variance
 from draftmark.model.cells.table_trends import MEAN_SERIES, follow_share
@@ -23,6 +23,7 @@ _MAX_ANOMALY_ROW_COUNT = 5000  # Larger buckets show an anomaly against their ne
 _MIN_RESIDUAL = 1e-3  # Of the variance per row, where the mixture expects nearly none or nearly all of them to pass.
 _MIN_KEY_DEPENDENCE = 0.02
 _RARE_SHARE = 0.03
+_PREFETCH_DISTANCE = 3
 
 
 class _KeyMixtures(NamedTuple):
@@ -118,6 +119,12 @@ def _scale_keys(
         is_small = tier.bucket_counts[ARRIVALS] <= 1 and not has_profile
         is_small &= tier.max_entry_count < _MIN_OWN_ENTRY_COUNT or not tier.bucket_counts[TOTALS]
         for position in range(start, min(start + 1, stop) if is_small else stop):
+            later = min(position + _PREFETCH_DISTANCE, stop - 1)
+            prefetch_group(groups, key_groups[later] * groups.shape[1], 3)
+            prefetch_totals(request, tier, keys[later])
+            if has_profile:
+                prefetch_entries(mixtures.weights, keys[later], _ENTRY_COUNT)
+                prefetch_profile(request, tier, keys[later], np.int64(1))
             rates = _compute_key_rates(request, tier, -1 if is_small else keys[position], mixtures, has_profile, work)
             pass_count = marginals.row_counts[keys[position]] * max_time_share * rates.share
             if rates.max_passing_count == 0:

@@ -9,15 +9,19 @@ import numpy as np
 
 from draftmark.model.cells.cell import compute_moved_squares, limit_moments
 from draftmark.model.cells.grid_access import locate_values
-from draftmark.model.cells.groups import add_errors, add_estimate, add_triple
+from draftmark.model.cells.groups import GROUP_PREFETCH_DISTANCE, add_errors, add_estimate, add_triple, prefetch_group
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_groups import ROWS
-from draftmark.model.cells.time_slices import Totals, compute_shared_variation, get_rounding_variance
+from draftmark.model.cells.time_slices import (
+    Totals,
+    compute_shared_variation,
+    get_rounding_variance,
+    read_exact_totals,
+)
 from draftmark.model.format.model import SUM, TOTALS, VALID
-from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_inline, prefetch
+from draftmark.model.simd.lanes import TINY, Record, compile_inline
 
 _EXCESS_CHI_SQUARE = 5
-_PREFETCH_DISTANCE, _PREFETCHED_FIELD_COUNT = 6, 32
 
 
 class KeyRates(NamedTuple):
@@ -58,9 +62,7 @@ def compute_excess_variance(request: Request, rates: KeyRates, totals: Totals, s
 def _read_totals(request: Request, tier: Record, key: np.uint64, row_count: float, is_exact: bool) -> Totals:
     weights, values = request.filters.weights, request.marginals.totals
     if is_exact:
-        return Totals(
-            1, row_count, request.exact_totals[weights[VALID], key], request.exact_totals[weights[SUM], key], 0.0
-        )
+        return read_exact_totals(request, key, row_count)
     valid_count = np.float64(values[locate_values(tier, TOTALS, np.int64(key), weights[VALID], 0)])
     total = np.float64(values[locate_values(tier, TOTALS, np.int64(key), weights[SUM], 0)])
     return Totals(1, row_count, valid_count, total, get_rounding_variance(request, key) * row_count)
@@ -103,9 +105,8 @@ def add_small_keys(
     mean_bias = scale * np.sqrt(mean_bias * (share * valid_share) ** 2 + squared_bias * moved_square)
     slope, variance = min(rates.passing_variance / rates.variance, 1), rates.passing_variance * scale**2
     for position in range(len(keys) if time_share else 0):
-        key, later_group = np.uint64(keys[position]), key_groups[min(position + _PREFETCH_DISTANCE, len(keys) - 1)]
-        for field in range(0, _PREFETCHED_FIELD_COUNT, LANE_COUNT):
-            prefetch(groups[np.uint64(later_group), time_group].sums[:], field)
+        key, later = np.uint64(keys[position]), np.uint64(min(position + GROUP_PREFETCH_DISTANCE, len(keys) - 1))
+        prefetch_group(groups, key_groups[later] * groups.shape[1] + time_group, 3 + (not request.sample_weight))
         row_count, mean = np.float64(marginals.row_counts[key]), rates.passing_mean + slope * mean_change
         totals = Totals(0, row_count, 0.0, 0.0, 0.0)
         if has_totals:

@@ -239,6 +239,8 @@ def sum_totals(
     time_slice: TimeSlice,
 ) -> Totals:
     """Continue `sum_arrivals` with TOTALS. The two variances are the measure's, in the key and in the table."""
+    if request.time_groups.is_whole and key < request.exact_totals.shape[1]:
+        return _copy_exact_totals(request, key, time_slice)
     values, size, weights = request.marginals.totals, tier.bucket_counts[TOTALS], request.filters.weights
     counts = values[locate_values(tier, TOTALS, key, weights[COUNT], 0) :][:size]
     valid_counts = values[locate_values(tier, TOTALS, key, weights[VALID], 0) :][:size]
@@ -252,6 +254,22 @@ def sum_totals(
     time_slice.cut_variances[TOTALS, 0, SUM] += request.constants.rounding**2 * rounding * rounded_count
     time_slice.cut_rows[ARRIVALS, 0] = arrivals.variance
     return Totals(length, count, valid_count, total, rounding * count)
+
+
+@compile_inline
+def read_exact_totals(request: Request, key: np.uint64, row_count: float) -> Totals:
+    totals, weights = request.exact_totals, request.filters.weights
+    return Totals(1, row_count, totals[np.uint64(weights[VALID]), key], totals[np.uint64(weights[SUM]), key], 0.0)
+
+
+@compile_inline
+def _copy_exact_totals(request: Request, key: int, time_slice: TimeSlice) -> Totals:
+    """As `sum_totals`, over all time. The errors of cut buckets in `time_slice` stay 0."""
+    totals = read_exact_totals(request, np.uint64(key), request.exact_totals[0, np.uint64(key)])
+    means, inverse = time_slice.means[TOTALS, 0], 1 / totals.row_count
+    means[COUNT], means[VALID], means[SUM] = 1, totals.valid_count * inverse, totals.total * inverse
+    time_slice.cut_variances[TOTALS, 0, SUM] = (_FLOAT32_ERROR * totals.total) ** 2
+    return totals
 
 
 @compile_inline

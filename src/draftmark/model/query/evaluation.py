@@ -1,18 +1,19 @@
 """The evaluation of one aggregation: its groups, and the passes over the models that its measures need."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import numpy as np
 
 from draftmark.model.cells.constants import ErrorConstants
 from draftmark.model.cells.groups import COUNT_AGGREGATE, SUM_AGGREGATE
-from draftmark.model.cells.intervals import bound_aggregate, find_certain_groups
+from draftmark.model.cells.intervals import CERTAIN, POSSIBLE, bound_aggregate, find_presence
 from draftmark.model.format.model import COUNT, VALID
 from draftmark.model.query.filter_plans import FilterPlan
 from draftmark.model.query.group_ids import build_id_table
 from draftmark.model.query.grouping import Grouping, check_group_count
+from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.table_index import TableIndex
 from draftmark.model.query.top_groups import compute_limits, find_contenders, guess_threshold
@@ -50,14 +51,29 @@ class Pass:
         confidence, widening, constants = settings
         value_range, step = (minimum / unit, maximum / unit), self.is_integer / unit
         result = bound_aggregate(aggregate, self.groups, confidence, widening, value_range, constants, step)
-        result = result if len(self.listed) == len(self.groups) else result.take(self.listed, 1)
+        result = self._select_listed(result)
         return result if aggregate == COUNT_AGGREGATE else result * unit
 
     def find_certain_groups(self, moment: int) -> np.ndarray:
-        return find_certain_groups(self.groups, moment).take(self.listed)
+        return self._select_listed(self.presence[CERTAIN, moment])
+
+    def find_possible_groups(self, moment: int) -> np.ndarray:
+        return self._select_listed(self.presence[POSSIBLE, moment])
 
     def get_moment(self, name: str, moment: int) -> np.ndarray:
         return self.groups[name][:, moment][self.listed]
+
+    def take_groups(self, indices: np.ndarray) -> "Pass":
+        results = {aggregate: result.take(indices, 1) for aggregate, result in self.known_results.items()}
+        return replace(self, groups=self.groups.take(indices), known_results=results)
+
+    @LazyProperty
+    def presence(self) -> np.ndarray:
+        """As `find_presence`, for all `groups`."""
+        return find_presence(self.groups)
+
+    def _select_listed(self, values: np.ndarray) -> np.ndarray:
+        return values if len(self.listed) == len(self.groups) else values.take(self.listed, -1)
 
 
 class Evaluation:
@@ -83,7 +99,7 @@ class Evaluation:
             self._first_pass = self._run_pass(self._plan, self._choose_first_operand(aggregation.measures))
         self.may_be_empty: np.ndarray | None = None
         if aggregation.group_keys:
-            self._first_pass.listed = self.listed = (self._first_pass.groups["highs"][:, COUNT] > 0.5).nonzero()[0]
+            self._first_pass.listed = self.listed = self._first_pass.presence[POSSIBLE, COUNT].nonzero()[0]
             self.may_be_empty = ~self._first_pass.find_certain_groups(COUNT)
         check_group_count(len(self.listed), MAX_GROUP_COUNT)
         check_cell_count(len(self.listed), len(aggregation.measures))
@@ -190,5 +206,5 @@ class Evaluation:
             self.table = build_id_table([self.table.ids.take(indices)], self.grouping.id_count)
             time_groups = np.arange(self.grouping.time_group_count)
             groups = np.add.outer(indices * len(time_groups), time_groups).ravel()
-            self._first_pass.groups = self._first_pass.groups.take(groups)
-            ranked.known_results[aggregate] = result.take(groups, 1)
+            ranked.known_results[aggregate] = result
+            self._first_pass = self._first_pass.take_groups(groups)

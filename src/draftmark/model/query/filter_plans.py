@@ -21,6 +21,7 @@ from draftmark.model.query.points import Points, concatenate_points
 from draftmark.model.query.pools import DeltaPool, SamplePool, WindowPool
 from draftmark.model.query.regions import ALL_NUMBERS, Box, RangeSet, intersect_boxes
 from draftmark.model.query.window_plans import WindowPlan
+from draftmark.model.simd.lanes import allocate_aligned
 from draftmark.query_budget import charge_bytes, check_budget
 from draftmark.sql.aggregation import Predicate
 from draftmark.storage_types import StorageType
@@ -137,7 +138,7 @@ class FilterPlan:
 
     def _allocate_groups(self, table: IdTable) -> np.ndarray:
         """The last row collects the ids that `table` lacks."""
-        groups = np.zeros((len(table.ids) + 1, self._grouping.time_group_count), GROUP)
+        groups = allocate_aligned((len(table.ids) + 1, self._grouping.time_group_count), GROUP)
         charge_bytes(groups.nbytes, "the groups")  # No page of them has been touched yet.
         return groups
 

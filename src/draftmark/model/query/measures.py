@@ -54,7 +54,8 @@ def _bound_count(evaluation: Evaluation, measure: Measure) -> Interval:
         result[1] *= has_rows
         if measure.column is None and measure.filter == NO_FILTER:
             np.maximum(result, has_rows, out=result)
-            result[2] += (result[2] == 1) & has_rows & (counts.get_moment("highs", COUNT) > 1.5)
+            if len(singles := ((result[2] == 1) & has_rows).nonzero()[0]):
+                result[2, singles] += counts.groups["highs"][counts.listed.take(singles), COUNT] > 1.5
     return Interval(*[wrap_values(values, pa.int64()) for values in result.astype(np.int64)])
 
 
@@ -101,7 +102,10 @@ def bound_measure(evaluation: Evaluation, measure: Measure) -> Interval:
 def _mark_nulls(
     evaluation: Evaluation, measure: Measure, counts: Pass, moment: int, result: np.ndarray, value_type: pa.DataType
 ) -> Interval:
-    has_estimate = has_bounds = counts.get_moment("highs", moment) > 0.5 + (measure.function == "stddev")
+    is_stddev = measure.function == "stddev"
+    has_estimate = has_bounds = (
+        counts.get_moment("highs", moment) > 1.5 if is_stddev else counts.find_possible_groups(moment)
+    )
     (estimate, low, high), may_be_null = result, _find_possible_nulls(evaluation, measure, counts, moment)
     if may_be_null is not None:
         may_be_null &= has_bounds

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.cells.groups import Triple, add_errors, add_moments, add_triple
+from draftmark.model.cells.groups import Triple, add_errors, add_moments, add_triple, prefetch_group
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.format.model import COUNT, SUM, VALID
 from draftmark.model.jit import compile_helper, compile_hot_kernel
@@ -24,6 +24,7 @@ _CONCENTRATION_FACTOR = 6.0
 _MIN_PSEUDO_POINT_ROW_COUNT = 1.5
 _CANCELLATION_SHARE = 1e-11  # A smaller difference of two sums is their rounding error.
 _TINY = 1e-300
+_PREFETCH_DISTANCE = 8
 
 # One for each kind of weights.py. `slot` indexes the sums; it is -1 for a weight that is zero. Without totals, the
 # ratio is to the stratum's row count. The maxima are those of one matching point and of one matching row.
@@ -235,6 +236,8 @@ def add_sample_estimates(
     rate = 1 / pool.kinds[ONE].max_contribution
     for combination in range(len(pool.group_indices)):
         for stratum, group in enumerate(pool.group_indices[combination]):
+            later = min(stratum + _PREFETCH_DISTANCE, len(pool.strata) - 1)
+            prefetch_group(groups, pool.group_indices[combination, later] * groups.shape[1] + pool.time_groups[0], 4)
             row_count = pool.strata[stratum, 0, TOTAL]
             for index in range(len(pool.time_groups) if group < len(groups) - 1 and row_count > 0 else 0):
                 time_group, own_priors = pool.time_groups[index], priors[combination, index]

@@ -52,6 +52,22 @@ def prefetch(typing_context: Any, array: Any, index: Any) -> Any:
 
 
 @compile_intrinsic
+def _count_line_items(typing_context: Any, array: Any) -> Any:
+    """Return a constant. To the compiler, `array.itemsize` is a variable."""
+    item_count = ir.IntType(64)(8 * CACHE_LINE_BYTES // array.dtype.bitwidth)
+    return numba.int64(array), lambda *_: item_count
+
+
+@compile_inline
+def prefetch_range(array: np.ndarray, first: int, stop: int) -> None:
+    """Start loading the items of `array` from the flat index `first` to below `stop`."""
+    while first < stop:
+        prefetch(array, first)
+        first += _count_line_items(array)
+    prefetch(array, stop - 1)
+
+
+@compile_intrinsic
 def decode_float16(typing_context: Any, bits: Any) -> Any:
     """Convert the uint16 `bits` of a float16 to float32. numba has no float16 arrays."""
 
