@@ -79,8 +79,9 @@ class PreparedFilters(NamedTuple):
 
 def concatenate_columns(arrays: dict[int, np.ndarray], dtype: type) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Return the keys of `arrays`, the start of each and the end of the last, and their concatenation."""
+    parts = list(arrays.values()) or [np.empty(0, dtype)]
     starts = np.array([0, *accumulate(map(len, arrays.values()))])
-    return np.array([*arrays], np.int64), starts, np.concatenate([np.empty(0, dtype), *arrays.values()])
+    return np.array([*arrays], np.int64), starts, np.concatenate(parts) if len(parts) > 1 else parts[0]
 
 
 def create_conditions(pass_shares: dict[int, np.ndarray]) -> Conditions:
@@ -103,7 +104,7 @@ def count_passing_rows(model: PackedMixture, column: int, shares: np.ndarray) ->
 def compute_range_shares(bins: FineBins, ranges: np.ndarray) -> np.ndarray:
     """Return the share of each fine bin in the half-open `ranges`. A range from minus infinity includes NULL."""
     step = float(bins.minima.dtype.kind == "i")
-    return _compute_range_shares(bins.minima.astype(np.float64), bins.maxima.astype(np.float64), step, ranges)
+    return _compute_range_shares(np.asarray(bins.minima, float), np.asarray(bins.maxima, float), step, ranges)
 
 
 @compile_kernel

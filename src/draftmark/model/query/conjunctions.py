@@ -17,6 +17,7 @@ from draftmark.model.query.table_index import IndexedModel
 from draftmark.model.window_model import WindowModel
 
 _MAX_TIME_US = 2.0**62
+_TABLE_KEYS = np.zeros(1, np.int64)
 
 _Model = TypeVar("_Model", bound=WindowModel | DeltaRun, covariant=True)
 
@@ -122,8 +123,8 @@ class Restriction(Generic[_Model]):
 
     def get_values(self, name: str) -> RangeSet:
         """Return the values that the matching rows can have in a numeric or timestamp column."""
-        values = self.conjunction.box.get(name)
-        return self._get_stored_values(name) & (values if isinstance(values, RangeSet) else ALL_VALUES)
+        values, stored = self.conjunction.box.get(name), self._get_stored_values(name)
+        return stored & values if isinstance(values, RangeSet) else stored
 
     def get_digits(self, name: str) -> np.ndarray:
         """Return what each shared code of a category adds to `base_id`."""
@@ -142,6 +143,8 @@ class Restriction(Generic[_Model]):
 
         `code_maps` are those of the member of a run that `table` belongs to.
         """
+        if not table.key_codes:
+            return _TABLE_KEYS, np.array([self.base_id])
         keys = table.list_candidates(self.translate_codes(table.key_codes, code_maps) if code_maps else self.codes)
         ids, is_filtered = np.empty(len(keys), np.int64), False
         ids.fill(self.base_id)

@@ -67,6 +67,9 @@ class Pass:
         results = {aggregate: result.take(indices, 1) for aggregate, result in self.known_results.items()}
         return replace(self, groups=self.groups.take(indices), known_results=results)
 
+    def append_groups(self, other: "Pass") -> "Pass":
+        return replace(self, groups=np.concatenate([self.groups, other.groups]), known_results={})
+
     @LazyProperty
     def presence(self) -> np.ndarray:
         """As `find_presence`, for all `groups`."""
@@ -179,28 +182,44 @@ class Evaluation:
             return self._plan.has_measure(measure.column or "") and not (has_nulls and top.are_nulls_first)
         return measure.function == "count"
 
+    def _extend_first_pass(
+        self, ids: np.ndarray, operand: Operand, counted_column: str | None, earlier: Pass | None
+    ) -> Pass:
+        """Append `ids` to `table` and to the first pass. Return the pass that ranks all its groups.
+
+        That one counts the values of `counted_column`, if there is one. `earlier` is the previous round's result.
+        """
+        earlier_ids, earlier_first = self.table.ids, self._first_pass if earlier else None
+        self.table = build_id_table([ids], self.grouping.id_count)
+        first = self._first_pass = self._run_pass(self._plan, operand)
+        ranked = self.count_values(NO_FILTER, counted_column) if counted_column else first
+        if earlier and earlier_first:
+            self.table = build_id_table([earlier_ids, ids], self.grouping.id_count)
+            self._first_pass = earlier_first.append_groups(first)
+            ranked = self._first_pass if ranked is first else earlier.append_groups(ranked)
+        ranked.listed = np.arange(len(ranked.groups))
+        return ranked
+
     def _find_top_groups(self, top: TopGroups, measures: tuple[Measure, ...]) -> None:
         """Run the first pass on the ids whose hard limit reaches the top groups. Keep only contenders in `table`."""
-        measure, full_table, top_count = measures[top.measure_index], self.table, top.group_count
+        measure, all_ids, top_count = measures[top.measure_index], self.table.ids, top.group_count
         operand, is_sum = self._choose_first_operand((measure, *measures)), measure.function == "sum"
         aggregate = SUM_AGGREGATE if is_sum else COUNT_AGGREGATE
-        limits = compute_limits(self._plan, self.table, operand if is_sum else Operand())
-        threshold = guess_threshold(self._plan, limits, top_count, operand if is_sum else Operand())
-        threshold /= self.grouping.time_group_count
+        limits, share = compute_limits(self._plan, self.table, operand if is_sum else Operand())
+        is_new = limits >= guess_threshold(limits, share, top_count) / self.grouping.time_group_count
+        is_new |= 2 * np.count_nonzero(is_new) >= len(limits)  # This avoids the risk of a second round.
+        ranked, is_done = None, is_new
         while True:
-            kept_ids = full_table.ids[limits >= threshold]
-            is_worthwhile = 2 * len(kept_ids) < len(limits)  # Otherwise, avoid the risk of a second round.
-            self.table = build_id_table([kept_ids], self.grouping.id_count) if is_worthwhile else full_table
-            self._first_pass = self._run_pass(self._plan, operand)
-            ranked = self._first_pass if is_sum else self.count_values(NO_FILTER, measure.column)
-            ranked.listed = np.arange(len(ranked.groups))
+            ranked = self._extend_first_pass(all_ids[is_new], operand, None if is_sum else measure.column, ranked)
             result = ranked.bound_aggregate(aggregate, self.settings)
             is_certain = ranked.find_certain_groups(VALID if is_sum else COUNT)
             lows = result[1][is_certain]
             threshold = np.partition(lows, -top_count)[-top_count] if len(lows) >= top_count else -np.inf
-            if np.count_nonzero(limits >= threshold) <= len(self.table.ids):
+            if not (limits[~is_done] >= threshold).any():
                 break
-            threshold -= 0.05 * abs(threshold)  # The next round's bounds differ a little, since groups share evidence.
+            # The next round's bounds differ a little, since groups share evidence.
+            is_new = (limits >= threshold - 0.05 * abs(threshold)) & ~is_done
+            is_done = is_done | is_new
         if len(lows) >= top_count:
             indices = find_contenders(result, is_certain, threshold, top_count, self.grouping.time_group_count)
             self.table = build_id_table([self.table.ids.take(indices)], self.grouping.id_count)

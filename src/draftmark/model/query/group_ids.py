@@ -29,6 +29,12 @@ class IdTable(NamedTuple):
         _fill_indices(*self, ids, indices)
         return indices
 
+    def select_listed(self, keys: np.ndarray, ids: np.ndarray, offset: int) -> tuple[np.ndarray, np.ndarray]:
+        """Return the `keys` whose item of `ids` plus `offset` is in the table, and its index."""
+        listed_keys, indices = np.empty(len(keys), np.int64), np.empty(len(keys), np.int32)
+        count = _copy_listed(*self, keys, ids, offset, listed_keys, indices)
+        return listed_keys[:count], indices[:count]
+
 
 def build_id_table(id_arrays: Sequence[np.ndarray], id_count: int) -> IdTable:
     """Number the distinct ids, which are below `id_count`, in order of appearance."""
@@ -75,6 +81,19 @@ def add_digits(
         ids[position] = add_digit(ids[position], digits[np.uint32(shared_code)])
 
 
+def map_digits(digits: np.ndarray, shared_codes: np.ndarray) -> np.ndarray:
+    """Return `digits[shared_codes]`. NumPy would first copy the int32 codes to int64."""
+    result = np.empty(len(shared_codes), np.int64)
+    _fill_digits(digits, shared_codes, result)
+    return result
+
+
+@compile_hot_kernel
+def _fill_digits(digits: np.ndarray, shared_codes: np.ndarray, result: np.ndarray) -> None:
+    for position in range(len(result)):
+        result[position] = digits[np.uint32(shared_codes[position])]
+
+
 @compile_hot_kernel
 def _insert_ids(ids: np.ndarray, slots: np.ndarray, is_dense: bool, size: int, new_ids: np.ndarray) -> int:
     for position in range(len(new_ids)):
@@ -83,6 +102,25 @@ def _insert_ids(ids: np.ndarray, slots: np.ndarray, is_dense: bool, size: int, n
             ids[size] = new_ids[position]
             slots[slot] = size = size + 1
     return size
+
+
+@compile_hot_kernel
+def _copy_listed(
+    ids: np.ndarray,
+    slots: np.ndarray,
+    is_dense: bool,
+    keys: np.ndarray,
+    queries: np.ndarray,
+    offset: int,
+    listed_keys: np.ndarray,
+    indices: np.ndarray,
+) -> int:
+    count = np.uint64(0)
+    for position in range(len(queries)):
+        index = find_index(ids, slots, is_dense, queries[position] + offset)
+        listed_keys[count], indices[count] = keys[position], index
+        count += np.uint64(index < len(ids))
+    return np.int64(count)
 
 
 @compile_hot_kernel

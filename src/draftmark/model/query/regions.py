@@ -22,6 +22,10 @@ class RangeSet:
     ranges: list[tuple[float, float]]
 
     def __and__(self, other: "RangeSet") -> "RangeSet":
+        if len(self.ranges) == 1 == len(other.ranges):
+            ((low, high),), ((other_low, other_high),) = self.ranges, other.ranges
+            low, high = other_low if other_low > low else low, other_high if other_high < high else high
+            return RangeSet([(low, high)] if low < high else [])
         ranges, index, other_index = [], 0, 0
         while index < len(self.ranges) and other_index < len(other.ranges):
             (low, high), (other_low, other_high) = self.ranges[index], other.ranges[other_index]

@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from draftmark.model.format.model import SUM
+from draftmark.model.format.packed_mixture import PackedMixture
 from draftmark.model.jit import compile_hot_kernel
 from draftmark.model.query.filter_plans import FilterPlan
 from draftmark.model.query.group_ids import IdTable, find_index
@@ -23,47 +25,61 @@ def _add_limits(
             limits[find_index(listed_ids, slots, is_dense, ids[part, key])] += addends[key]
 
 
-def _limit_keys(plan: WindowPlan, operand: Operand) -> np.ndarray:
-    keys, weights = plan.keys, plan.model.mixture.structure.encoding.measure_weights
-    row_counts = plan.key_table.row_counts.take(keys).astype(np.float64)
-    if operand.column not in weights:
-        return row_counts * (operand.column is None)
-    limits, totals = row_counts * max(operand.maximum, 0), plan.family.exact_totals[weights[operand.column][2]]
-    exact_count = keys.searchsorted(len(totals))
-    minimum = min(plan.model.value_ranges[operand.column][-1][0], 0)
-    positive_sums = (
-        totals.take(keys[:exact_count]) * plan.model.mixture.structure.encoding.measure_units[operand.column]
-    )
-    np.fmin(
-        limits[:exact_count],
-        positive_sums - minimum * np.maximum(row_counts[:exact_count], 1),
-        out=limits[:exact_count],
-    )
+@compile_hot_kernel
+def _limit_keys(
+    model: PackedMixture,
+    family_index: int,
+    keys: np.ndarray,
+    weight: int,
+    unit: float,
+    value_range: tuple[float, float],
+    limits: np.ndarray,
+) -> None:
+    """Write the limits on the sums of `keys`. `weight` is the index of their exact totals, which have `unit`, or 0."""
+    family, (minimum, maximum) = model.families[family_index], value_range
+    totals, row_counts = family.exact_totals[weight], family.marginals.row_counts
+    for position, key in enumerate(keys):
+        row_count = np.float64(row_counts[np.uint64(key)])
+        limits[position] = row_count * maximum
+        if weight and key < len(totals):
+            limit = totals[np.uint64(key)] * unit - minimum * max(row_count, 1)
+            limits[position] = limit if limit < limits[position] else limits[position]
+
+
+def _limit_window(plan: WindowPlan, operand: Operand) -> np.ndarray:
+    encoding, limits, name = plan.model.mixture.structure.encoding, np.empty(len(plan.keys)), operand.column
+    weight, unit, value_range = 0, 1.0, (0.0, float(name is None))
+    if name in encoding.measure_weights:
+        weight, unit = encoding.measure_weights[name][SUM], float(encoding.measure_units[name])
+        value_range = min(float(plan.model.value_ranges[name][-1][0]), 0.0), max(float(operand.maximum), 0.0)
+    _limit_keys(plan.model.packed_mixture, plan.family_index, plan.keys, int(weight), unit, value_range, limits)
     return limits
 
 
-def compute_limits(plan: FilterPlan, table: IdTable, operand: Operand) -> np.ndarray:
-    """Return the limit of each id in `table` on the operand's sum, or on the count if it has no column."""
+def compute_limits(plan: FilterPlan, table: IdTable, operand: Operand) -> tuple[np.ndarray, float]:
+    """Return the limit of each id in `table` on the operand's sum, or on the count if it has no column.
+
+    Also return the rough share of the limits' total that the matching rows have.
+    """
     limits, max_value = np.zeros(len(table.ids)), 1.0 if operand.column is None else max(operand.maximum, 0.0)
+    total = 0.0
     for window in plan.mixtures:
-        _add_limits(*table, window.list_ids(), _limit_keys(window, operand), limits)
+        _add_limits(*table, window.list_ids(), own_limits := _limit_window(window, operand), limits)
+        if window.matches_whole_keys:
+            total += own_limits.sum()
+        else:
+            total += operand.unit * window.sample.estimate_total(window.scale_measure(operand))
     for pool in plan.pools:
         _add_limits(*table, pool.ids, pool.limit_strata(operand), limits)
+        total += pool.estimate_total(operand)
     for ids in plan.list_exact_ids():
         _add_limits(*table, ids.reshape(-1, 1), np.array([max_value]), limits)
-    return limits * _LIMIT_MARGIN + 1
+    limits = limits * _LIMIT_MARGIN + 1
+    return limits, min(float(total / limits.sum()), 1.0) if plan.mixtures or plan.pools else 1.0
 
 
-def guess_threshold(plan: FilterPlan, limits: np.ndarray, top_count: int, operand: Operand) -> float:
-    """Return a value that the `top_count` largest groups probably exceed, from the samples' share of the `limits`."""
-    total = sum(pool.estimate_total(operand) for pool in plan.pools)
-    for window in plan.mixtures:
-        if window.matches_whole_keys:
-            total += _limit_keys(window, operand).sum()
-        else:
-            values = np.maximum(window.sample.read_values(operand.column).means, 0) if operand.column else 1
-            total += (window.sample.selected.weights * values).sum() / window.model.mixture.sample.rate
-    share = min(float(total / limits.sum()), 1.0) if plan.mixtures or plan.pools else 1.0
+def guess_threshold(limits: np.ndarray, share: float, top_count: int) -> float:
+    """Return a value that the `top_count` largest groups probably exceed, if they reach `share` of their `limits`."""
     return _GUESS_MARGIN * share * float(np.partition(limits, -top_count)[-top_count])
 
 

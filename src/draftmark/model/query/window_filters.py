@@ -51,12 +51,14 @@ class WindowFilters:
     @LazyProperty
     def mask(self) -> np.ndarray:
         """The sampled rows that may pass `conditions`."""
+        if self._parent is None:
+            return mark_rows(self._model.packed_mixture, self.conditions)
         return self.mark_rows(0, len(self._model.mixture.sample.times))
 
     def mark_rows(self, first: int, stop: int) -> np.ndarray:
         """Return a mask that equals `mask` from row `first` to below `stop`."""
         if self._parent is None:
-            return mark_rows(self._model.packed_mixture, self.conditions)
+            return self.mask
         if not self._own_shares:
             return self._parent.mask
         return restrict_mask(

@@ -45,16 +45,18 @@ class WindowPlan:
     def __init__(self, restriction: Restriction[WindowModel]) -> None:
         self.restriction, self.model = restriction, restriction.model
         self._encoding = self.model.mixture.structure.encoding
-        self._family_index, self.keys, self.key_ids, self.part_count = select_family(restriction)
-        self.family = self.model.mixture.families[self._family_index]
-        self.key_table = self.model.key_tables[self._family_index]
+        self.family_index, self.keys, self.key_ids, self.part_count = select_family(restriction)
+        self.family = self.model.mixture.families[self.family_index]
+        self.key_table = self.model.key_tables[self.family_index]
         names = restriction.codes.keys() | restriction.ranges.keys() | restriction.positions.keys()
         self.filtered_columns = names - self.key_table.attributes.keys()
         self.matches_whole_keys = restriction.covers_time and not self.filtered_columns
 
     @LazyProperty
     def sample(self) -> WindowSample:
-        restriction, filters = self.restriction, self._create_filters(self.key_table.attributes, self._filters)
+        restriction, filters = self.restriction, self._filters
+        if not restriction.codes.keys().isdisjoint(self.key_table.attributes):
+            filters = self._create_filters(self.key_table.attributes, filters)
         return WindowSample(restriction, filters, restriction.conjunction.segments, restriction.positions)
 
     def select_key_sample(self) -> WindowSample:
@@ -69,19 +71,18 @@ class WindowPlan:
             return self.key_ids[None]
         return np.add.outer(self.restriction.list_id_offsets(self.key_table.attributes), self.key_ids)
 
+    def scale_measure(self, operand: Operand) -> ScaledMeasure:
+        if not (name := operand.column) or operand.counts_values:
+            return ScaledMeasure()
+        return ScaledMeasure(self._encoding.column_indices[name], self._encoding.measure_units[name] / operand.unit)
+
     def add_estimates(self, table: IdTable, operand: Operand, groups: np.ndarray, constants: ErrorConstants) -> None:
-        measure, ids = ScaledMeasure(), self.key_ids
-        if (name := operand.column) and not operand.counts_values:
-            measure = ScaledMeasure(
-                self._encoding.column_indices[name], self._encoding.measure_units[name] / operand.unit
-            )
-        elif self._add_bin_counts(table, groups):
+        measure = self.scale_measure(operand)
+        if measure.column < 0 and self._add_bin_counts(table, groups):
             return
         uses_sample = False
         for offset, filters in self._iterate_parts():
-            keys, indices = self.keys, table.find_indices(ids + offset if offset else ids)
-            if len(listed := (indices < len(table.ids)).nonzero()[0]) < len(keys):
-                keys, indices = keys.take(listed), indices.take(listed)
+            keys, indices = table.select_listed(self.keys, self.key_ids, offset)
             uses_sample |= self._add_part(keys, filters, measure, indices, groups, constants)
         if uses_sample:
             self.sample.add_evidence(table, measure, groups)
@@ -135,9 +136,7 @@ class WindowPlan:
         if columns != list(pass_counts):
             conditions = create_conditions({column: filters.pass_shares[column] for column in columns})
         sample_weight = uses_sample / self.model.mixture.sample.rate
-        part = Part(
-            self._family_index, keys, indices, conditions, mask, time_groups, sample_weight, self._shared_weights
-        )
+        part = Part(self.family_index, keys, indices, conditions, mask, time_groups, sample_weight, self._shared_weights)
         if time_groups.is_whole and not columns:
             stop = keys.searchsorted(self.family.exact_totals.shape[1])
             add_exact_cells(model, part._replace(keys=keys[:stop]), measure, groups)
@@ -180,7 +179,7 @@ class WindowPlan:
 
     @LazyProperty
     def _shared_weights(self) -> np.ndarray:
-        return weigh_shared_families(self.restriction, self._family_index)
+        return weigh_shared_families(self.restriction, self.family_index)
 
     @LazyProperty
     def _time_groups(self) -> TimeGroups:
@@ -195,11 +194,14 @@ class WindowPlan:
         elif self.restriction.covers_time:
             return select_all_time(model)
         return locate_time_groups(
-            model, self._family_index, segments.ranges, segments.groups, segments.group_count, lag_mask, dependence
+            model, self.family_index, segments.ranges, segments.groups, segments.group_count, lag_mask, dependence
         )
 
     def _iterate_parts(self) -> Iterator[tuple[int, WindowFilters]]:
         """Yield each part's digits and filters."""
+        if self.part_count == 1:
+            yield 0, self._filters
+            return
         restriction, grouping = self.restriction, self.restriction.conjunction.grouping
         names = [name for name in restriction.positions if name in self.filtered_columns]
         for positions in product(*(restriction.positions[name].tolist() for name in names)):
@@ -212,7 +214,7 @@ class WindowPlan:
                     values[name] = axis.get_values(position) & restriction.get_values(name)
                 else:
                     values[name] = restriction.code_maps[name].find_indices(np.array([position]))
-            yield offset, WindowFilters(self.model, values, self._filters) if values else self._filters
+            yield offset, WindowFilters(self.model, values, self._filters)
 
     def _create_filters(self, names: Collection[str], parent: WindowFilters | None = None) -> WindowFilters:
         values = self.restriction.codes | self.restriction.ranges

@@ -13,7 +13,7 @@ from draftmark.model.columns import NULL_VALUE
 from draftmark.model.dictionaries import NULL_CODE
 from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.query.conjunctions import Restriction
-from draftmark.model.query.group_ids import IdTable, add_digits
+from draftmark.model.query.group_ids import IdTable, add_digits, map_digits
 from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.point_scan import sum_values
@@ -25,12 +25,14 @@ from draftmark.model.query.sampled_rows import (
     add_sampled_rows,
     add_selected_rows,
     list_sampled_rows,
+    sum_some_rows,
 )
 from draftmark.model.query.window_filters import WindowFilters
 from draftmark.model.window_model import WindowModel
 
 _CUT_BIN_BIAS = 0.3  # The standard deviation, per row in a cut bin.
 _ALMOST_CERTAIN = np.float32(0.999)
+_NO_DIGITS = concatenate_columns({}, np.int64)
 
 
 @np.errstate(all="ignore")  # Empty bins have no values, and the squares of the largest doubles overflow.
@@ -93,17 +95,24 @@ class WindowSample:
 
     def add_evidence(self, table: IdTable, measure: ScaledMeasure, groups: np.ndarray) -> None:
         """Add the rows to the sample's fields of the GROUP array `groups[index in table, time group]`."""
-        model, restriction = self._model.packed_mixture, self._restriction
+        model = self._model.packed_mixture
         if self._ids is not None:
             add_sampled_rows(model, *self.selected[:2], self._find_groups(table), measure, groups)
             return
-        indices = self._model.mixture.structure.encoding.column_indices
+        add_selected_rows(model, self._selection, self._row_digits, table, measure, groups)
+
+    def estimate_total(self, measure: ScaledMeasure) -> float:
+        """Return the rough count of all groups, or the sum of the positive values of `measure`."""
+        return sum_some_rows(self._model.packed_mixture, self._selection, measure)
+
+    @LazyProperty
+    def _row_digits(self) -> RowDigits:
+        indices, restriction = self._model.mixture.structure.encoding.column_indices, self._restriction
         digits = {
-            indices[name]: restriction.get_digits(name).take(self._code_maps[name].codes)
+            indices[name]: map_digits(restriction.get_digits(name), self._code_maps[name].codes)
             for name in self._grouped_columns
         }
-        row_digits = RowDigits(restriction.base_id, *concatenate_columns(digits, np.int64))
-        add_selected_rows(model, self._selection, row_digits, table, measure, groups)
+        return RowDigits(restriction.base_id, *(concatenate_columns(digits, np.int64) if digits else _NO_DIGITS))
 
     def read_values(self, name: str | None) -> PointValues:
         encoding, rows = self._model.mixture.structure.encoding, self.selected.rows
