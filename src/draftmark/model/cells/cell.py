@@ -75,7 +75,7 @@ def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, grou
     count_scale, sum_scale = 1.0 * (lows[0] < highs[0]), scale**2 * (lows[2] < highs[2])
     relative_variance = count_scale * request.shared_errors.count_variances[time_group]
     moved, squares = relative_variance * (count * scale) ** 2, (0.0, 0.0, 0.0)
-    if moved:
+    if moved and highs[VALID]:
         squares = compute_moved_squares(request, cell.valid_share, cell.mean, cell.row_variance)
     mean_bias = request.shared_errors.mean_variance * variation * valid_count
     mean_bias += (valid_count * (scale * cell.mean - mean)) ** 2  # An impossible mean errs by its clipped distance.

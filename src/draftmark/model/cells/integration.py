@@ -165,7 +165,7 @@ def integrate_key(
 
 
 @compile_inline
-def find_entries(weights: ComponentWeights, key: int, max_entry_count: int) -> tuple[int, int]:
+def find_entries(weights: ComponentWeights, key: int, max_entry_count: int) -> tuple[np.int64, np.int64]:
     """Return the range of the first entries of `key`. A `key` of -1 has none."""
     if not 0 < key + 1 < len(weights.starts):
         return np.int64(0), np.int64(0)

@@ -70,7 +70,7 @@ def read_marginals(
         for slot in range(first_slot, stop_slot * has_buckets):
             if bins[slot - first_slot].passing_means[COUNT]:
                 _prefetch_slot(request, tier, key, slot, moment_count)
-        slot = np.int64(first_slot)
+        slot = first_slot
         while slot < stop_slot:
             # The profile, which has finer bins but no time buckets, divides a cut coarse bin.
             first_bin, failing_count = bins[slot - first_slot], item.max_failing_count

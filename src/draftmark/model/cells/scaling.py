@@ -8,7 +8,14 @@ from draftmark.model.cells.cell import Cell, add_cell
 from draftmark.model.cells.grid_access import find_position
 from draftmark.model.cells.groups import Triple, compute_mean_and_variance, compute_row_squares, prefetch_group
 from draftmark.model.cells.integration import Integral, integrate_key, prefetch_entries
-from draftmark.model.cells.marginals import OVERALL, clear_overall, get_count_limits, prefetch_profile, prefetch_totals, sum_profile
+from draftmark.model.cells.marginals import (
+    OVERALL,
+    clear_overall,
+    get_count_limits,
+    prefetch_profile,
+    prefetch_totals,
+    sum_profile,
+)
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.small_keys import KeyRates, PassRate, add_small_keys, compute_excess_variance
 from draftmark.model.cells.table_trends import MEAN_SERIES, follow_share

@@ -120,7 +120,7 @@ def _copy_listed(
         index = find_index(ids, slots, is_dense, queries[position] + offset)
         listed_keys[count], indices[count] = keys[position], index
         count += np.uint64(index < len(ids))
-    return np.int64(count)
+    return int(count)
 
 
 @compile_hot_kernel

@@ -132,7 +132,7 @@ def _keep_listed_rows(
         index = bin_indices[read_bin(bins, item_size, np.int64(row))]
         rows[count], weights[count], targets[count] = row, weight, index
         count += np.uint64(index < listed_count)
-    return np.int64(count)
+    return int(count)
 
 
 @compile_inline

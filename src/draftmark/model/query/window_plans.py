@@ -136,7 +136,9 @@ class WindowPlan:
         if columns != list(pass_counts):
             conditions = create_conditions({column: filters.pass_shares[column] for column in columns})
         sample_weight = uses_sample / self.model.mixture.sample.rate
-        part = Part(self.family_index, keys, indices, conditions, mask, time_groups, sample_weight, self._shared_weights)
+        part = Part(
+            self.family_index, keys, indices, conditions, mask, time_groups, sample_weight, self._shared_weights
+        )
         if time_groups.is_whole and not columns:
             stop = keys.searchsorted(self.family.exact_totals.shape[1])
             add_exact_cells(model, part._replace(keys=keys[:stop]), measure, groups)
