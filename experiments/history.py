@@ -10,7 +10,7 @@ answers cannot be checked, and only `model` mode works.
 import asyncio
 import tempfile
 import time
-from collections import defaultdict, deque
+from collections import defaultdict
 from pathlib import Path
 
 import click
@@ -23,34 +23,13 @@ from draftmark.client import connect
 from draftmark.cluster import admin, restart_node, start_cluster, stop_cluster
 from draftmark.cluster.directory import ClusterDirectory
 from draftmark.cluster.processes import stop_processes
-from draftmark.controller.view import VIEW_KEY, Manifest, ModelKind, ModelRecord, TableView, ViewRecord, encode_view
+from draftmark.controller.view import VIEW_KEY, Manifest, ModelRecord, TableView, ViewRecord, encode_view
 from draftmark.model.container import FORMAT_VERSION
-from draftmark.model.model_set import open_model
 from draftmark.storage.model_files import FileReference, ModelFileStore, compute_digest
-from experiments.scaled_models import relabel_model
-from experiments.training_schedule import CLUSTERS, TICK_ROW_COUNT, simulate_ingest
+from experiments.scaled_models import list_model_files, scale_models
 
 _SEED = 7
 _NODE_ID, _GATEWAY_ID = "node-0", "gateway-0"
-
-
-def _get_arrival_us(generator, row_index):
-    rows = generator.generate_rows(np.arange(row_index, row_index + 101))
-    return float(np.median(rows[generator.schema.time_column].cast("int64").to_numpy()))
-
-
-def _load_sources(directory):
-    """Return (content, row count, start time, end time) of each model. Late events precede the start."""
-    sources = []
-    for path in sorted(directory.glob("*.model")):
-        content = memoryview(np.memmap(path, mode="r"))
-        model = open_model(content)
-        if timeline := getattr(getattr(model, "arrays", None), "timeline", None):
-            start_us = timeline.starts[timeline.cumulative_rows.searchsorted(0.012 * model.row_count)]
-        else:
-            start_us = np.quantile(model.values[0], 0.012)
-        sources.append((content, model.row_count, start_us, model.summaries[0].maximum))
-    return sources
 
 
 def _write_file(store, content):
@@ -60,24 +39,10 @@ def _write_file(store, content):
 
 
 def _write_models(store, schema, generator, sources):
-    [(view, _)] = deque(simulate_ingest(CLUSTERS["production"], generator.total_row_count // TICK_ROW_COUNT), 1)
-    records, first_row = [], 0
-    for index, record in enumerate(view.models):
-        row_count = record.rows.row_count
-        candidates = [source for source in sources if (source[1] == TICK_ROW_COUNT) == (record.kind is ModelKind.DELTA)]
-        distances = np.abs(np.log([source[1] / row_count for source in candidates]))
-        nearest = np.flatnonzero(distances == distances.min())
-        content, source_row_count, start_us, end_us = candidates[nearest[index % len(nearest)]]
-        first_us, last_us = (_get_arrival_us(generator, row) for row in (first_row, first_row + row_count))
-
-        def map_times(times, scale=(last_us - first_us) / (end_us - start_us), start_us=start_us, first_us=first_us):
-            return np.rint(first_us + (times - start_us) * scale)
-
-        file = _write_file(store, relabel_model(content, schema, row_count / source_row_count, map_times))
-        records.append(ModelRecord(record.rows, record.kind, file, format_version=FORMAT_VERSION))
-        first_row += row_count
-    print("millions of rows:", [record.rows.row_count // 1_000_000 for record in records])
-    return tuple(records)
+    return tuple(
+        ModelRecord(record.rows, record.kind, _write_file(store, content), format_version=FORMAT_VERSION)
+        for record, content in scale_models(schema, generator, sources)
+    )
 
 
 async def _publish_models(directory, generator, sources):
@@ -141,7 +106,7 @@ def main(model_directory, row_count, query_count):
             client = connect(cluster.gateways[0].http_url, cluster.token)
             client.query(generator.create_table_sql)
             stop_processes(directory, [_GATEWAY_ID, _NODE_ID])
-            asyncio.run(_publish_models(directory, generator, _load_sources(model_directory)))
+            asyncio.run(_publish_models(directory, generator, list_model_files(model_directory)))
             restart_node(path, _NODE_ID)
             _start_gateway(path, "start with an empty cache")
             wire_bytes = client.get_status()["view_cache"]["model_wire_bytes_fetched"]
