@@ -96,6 +96,8 @@ def test_polars_reads_rows_and_aggregates(url, engine):
     assert_has_rows(frame.to_arrow())
     frame = pl.read_database_uri("SELECT day, sum(cost) AS total FROM driver_rows GROUP BY 1", url, engine=engine)
     assert frame.select("total", "total_low", "status").rows() == [(13.5, 13.5, "complete")]
+    frame = pl.read_database_uri("SELECT max(n) AS status FROM driver_rows", url, engine=engine)
+    assert frame.select("status", "answer_status").rows() == [(900, "complete")]
     assert pl.read_database_uri("SELECT n FROM driver_rows WHERE n < 0 LIMIT 1", url, engine=engine).is_empty()
 
 

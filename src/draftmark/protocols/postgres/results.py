@@ -18,12 +18,7 @@ from draftmark.sql.aggregation import Interval
 from draftmark.sql.execution.precision import compute_half_widths, convert_to_floats
 from draftmark.sql.planning.plan import find_may_be_empty_index
 
-_ANSWER_COLUMNS = [
-    ResultColumn("confidence", Oid.FLOAT8),
-    ResultColumn("watermark", Oid.TEXT),
-    ResultColumn("status", Oid.TEXT),
-    ResultColumn("max_error_met", Oid.BOOL),
-]
+_ANSWER_COLUMNS = {"confidence": Oid.FLOAT8, "watermark": Oid.TEXT, "status": Oid.TEXT, "max_error_met": Oid.BOOL}
 _ADVICE = (
     "raise draftmark.timeout_ms or draftmark.max_error, set draftmark.mode = 'exact', or set "
     "draftmark.answer_columns = on"
@@ -46,7 +41,11 @@ class Result:
 def describe_answer(schema: pa.Schema, bound_indices: Sequence[int], has_answer_columns: bool) -> list[ResultColumn]:
     columns = [describe_field(field) for field in schema]
     if has_answer_columns:
-        return columns + _ANSWER_COLUMNS
+        # A client that reads by name would take the answer's status for the table's, or refuse the repeated name.
+        names = set(schema.names)
+        return columns + [
+            ResultColumn(f"answer_{name}" if name in names else name, oid) for name, oid in _ANSWER_COLUMNS.items()
+        ]
     return [columns[index] for index in _list_output_indices(schema, bound_indices)]
 
 

@@ -53,7 +53,8 @@ function formatCsvField(row, index) {
 export function exportRows({ answer, rowOrder }) {
   const formatRow = (row) => row.map((_, index) => formatCsvField(row, index)).join(",");
   const suffix = formatRow(ANSWER_FIELDS.map((name) => answer[name]));
-  const lines = [formatRow([...answer.columns, ...ANSWER_FIELDS]), ...rowOrder.map((rowIndex) => `${formatRow(answer.rows[rowIndex])},${suffix}`)];
+  const names = ANSWER_FIELDS.map((name) => (answer.columns.includes(name) ? `answer_${name}` : name));
+  const lines = [formatRow([...answer.columns, ...names]), ...rowOrder.map((rowIndex) => `${formatRow(answer.rows[rowIndex])},${suffix}`)];
   const url = URL.createObjectURL(new Blob([`${lines.join("\r\n")}\r\n`], { type: "text/csv" }));
   createElement("a", { href: url, download: "result.csv" }).click();
   URL.revokeObjectURL(url);
