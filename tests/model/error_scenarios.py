@@ -11,6 +11,7 @@ SAMPLE_TERMS = ("evidence", "mixture_check", "untested")
 TIME_TERMS = (
     "time_variation",
     "series_variation",
+    "series_mix",
     "attribution",
     "edge_values",
     "table_trend",
@@ -353,3 +354,12 @@ def cause_unsummed(table):
     table.accounts, table.budget_bytes, table.x = (40 * table.noise).astype(np.int64), 50_000, table.x.round()
     table.values += (table.accounts % 2 - 0.5) * (table.x - 0.5) / 15
     return table.format_queries("x = 1", query_count=1)
+
+
+@register_scenario("evidence", *TIME_TERMS)
+def cause_series_mix(table):
+    is_late = table.hours // 3 % 2
+    table.x = 1.0 * (table.x < 0.25 + 0.1 * is_late)
+    table.values += 0.085 * (is_late - 0.5) * np.where(table.x, 1, -0.3 / 0.7)
+    table.budget_bytes = 1_000_000
+    return table.format_periods("x = 1", 3)

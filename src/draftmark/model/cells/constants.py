@@ -15,6 +15,7 @@ class ErrorConstants(NamedTuple):
     shared_arrivals: float = 1.5
     time_variation: float = 1.5
     series_variation: float = 0.35
+    series_mix: float = 0.6
     attribution: float = 1.5
     edge_values: float = 1.5
     table_trend: float = 0.6

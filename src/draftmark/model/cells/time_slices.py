@@ -451,6 +451,10 @@ def _sum_series(
     time_slice.cut_rows[SERIES, index] = cut_rows
     if index:  # The regression gives the slice's mean to the rows that COUNTS adds, and to those by which it errs.
         share = time_slice.means[COUNTS, index, COUNT]
-        square = (row_count * (share - means[COUNT])) ** 2 + time_slice.cut_variances[COUNTS, index, COUNT]
+        square = (row_count * (share - means[COUNT])) ** 2
+        # Whatever changes the passing share within a bucket may also change which kinds of rows pass.
+        excess = max(square - SIGNIFICANT_CHI_SQUARE * cut_rows * abs(share * (1 - share)), 0)
+        variances[SUM] += request.constants.series_mix**2 * row_variance * excess
+        square += time_slice.cut_variances[COUNTS, index, COUNT]
         square += time_slice.cut_rows[COUNTS, index] * abs(share * (1 - share))
         variances[SUM] += row_variance * _count_edge_rows(request, square, np.int64(0))
