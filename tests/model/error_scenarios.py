@@ -360,6 +360,6 @@ def cause_unsummed(table):
 def cause_series_mix(table):
     is_late = table.hours // 3 % 2
     table.x = 1.0 * (table.x < 0.25 + 0.1 * is_late)
-    table.values += 0.085 * (is_late - 0.5) * np.where(table.x, 1, -0.3 / 0.7)
+    table.values += 0.07 * (is_late - 0.5) * np.where(table.x, 1, -0.3 / 0.7)
     table.budget_bytes = 1_000_000
     return table.format_periods("x = 1", 3)

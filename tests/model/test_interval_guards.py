@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow.compute as pc
 import pytest
 
-from draftmark.bench.accuracy import AccuracyResult, score_models
+from draftmark.bench.accuracy import AccuracyResult, answer_from_models, score_models
 from draftmark.bench.attack_tables import ATTACK_TABLES
 from draftmark.bench.datasets import GENERATORS, DatasetSpec
 from draftmark.bench.generator import DataProfile
@@ -16,9 +16,12 @@ from draftmark.bench.suite_job import SuiteJob, SuiteSettings, score_offline
 from draftmark.bench.summary import summarize_cells
 from draftmark.bench.truth import compute_truths
 from draftmark.bench.written_query import parse_query
-from draftmark.model.model_set import ModelSet
-from tests.model.awkward_tables import AWKWARD_TABLES, QUERY_COUNT, format_query
-from tests.model.model_helpers import build_model_set, infer_table, sample_model
+from draftmark.model.cells.constants import ErrorConstants
+from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.training.window_training import train_window
+from tests.model.awkward_tables import AWKWARD_TABLES, QUERY_COUNT, format_hours, format_query
+from tests.model.error_scenarios import ScenarioTable
+from tests.model.model_helpers import build_model_set, draw_zipf, encode_text, infer_table, sample_model
 from tests.model.realistic_tables import REALISTIC_TABLES
 
 
@@ -62,6 +65,21 @@ def test_average_that_is_clipped_to_the_minimum_is_no_gross_miss():
     ((_, result, _),) = score_offline(SuiteJob(DatasetSpec("attack_tails", 11, 100_000), settings))
     averages = result.cells.filter((pc.field("function") == "avg") & (pc.field("row_count") >= 1000))
     assert len(averages) and not any(averages["is_gross_miss"].to_pylist())
+
+
+@pytest.mark.parametrize(("row_count", "budget_bytes"), [(135, 100_000), (25, 3_000_000)])
+def test_rare_text_value_in_one_burst_is_covered(row_count, budget_bytes):
+    """Without the sample's evidence, the key's arrival variance shows the burst, or for fewer rows its time buckets."""
+    table = ScenarioTable(np.random.default_rng(1))
+    reasons = draw_zipf(table.random, 5, len(table.hours), 1)
+    reasons[np.searchsorted(table.hours, 13.2) + 50 * np.arange(row_count)] = 9
+    schema, rows = infer_table(table.columns | {"reason": encode_text(reasons)}, "account")
+    model = open_model(train_window(schema, [[rows]], budget_bytes))
+    sql = f"SELECT COUNT(*) AS n FROM events WHERE reason = '9' AND {format_hours(12.5, 2)}"
+    (answer,) = answer_from_models(schema, ModelSet(schema, [model], ErrorConstants(evidence=0.0)), sql, 0.95)[
+        0
+    ].to_pylist()
+    assert answer["n_low"] <= row_count <= answer["n_high"]
 
 
 def test_sampled_averages_cover_over_independent_samples():

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from draftmark.model.format.model import COUNTS, HISTOGRAM, PROFILE, SERIES, TIER, TOTALS
+from draftmark.model.format.model import ARRIVALS, COUNTS, HISTOGRAM, PROFILE, SERIES, TIER, TOTALS
 from draftmark.model.format.structure import Structure
 
 _ALLOWANCE_EXPONENT = 0.7  # A key's bytes grow with this power of its row count.
@@ -20,6 +20,8 @@ _MIN_SLOTS_TAPER = 0.3
 _MIN_HOST_ROWS_PER_HISTOGRAM_BIN = 8
 _MAX_FREE_TOTALS_SHARE = 0.02  # Of the budget, for the totals of one family's keys that their allowance does not cover.
 _MIN_FREE_TOTALS_KEY_COUNT = 2048
+# A rare value of a short category is often one incident, and has too few sampled rows to show it.
+_FREE_ARRIVALS_SHARE, _MAX_FREE_ARRIVALS_KEY_COUNT, _MAX_FREE_BUCKET_COUNT = 0.0005, 256, 256
 _ENTRY_BYTES = 6  # Of one tree.
 _GRID_VALUE_BYTES = np.array([4, 4, 2, 2, 2, 2])
 _MIN_HOST_ROWS_PER_SPLIT = 8  # With fewer, a report would nearly list the component of every row.
@@ -38,6 +40,7 @@ class _Limits:
     table_row_count: float
     host_count: int
     free_key_count: float  # So many keys of each family have totals, however small they are.
+    free_bucket_count: float  # The keys of a short category share so many buckets of ARRIVALS.
 
 
 def plan_tiers(
@@ -47,7 +50,8 @@ def plan_tiers(
 
     table_row_count, entry_bytes = families[0].mean_row_counts[0], _ENTRY_BYTES * len(structure.trees)
     free_key_count = _MAX_FREE_TOTALS_SHARE * budget_bytes / (4 * (1 + structure.encoding.weight_count))
-    limits = _Limits(table_row_count, host_count, max(free_key_count, _MIN_FREE_TOTALS_KEY_COUNT))
+    free_bucket_count = _FREE_ARRIVALS_SHARE * budget_bytes / _GRID_VALUE_BYTES[ARRIVALS]
+    limits = _Limits(table_row_count, host_count, max(free_key_count, _MIN_FREE_TOTALS_KEY_COUNT), free_bucket_count)
 
     def plan_all(scale: float) -> list[np.ndarray]:
         return [_plan_family(structure, item, scale, limits, item is families[0]) for item in families]
@@ -101,6 +105,10 @@ def _plan_family(
     tiers["weight_counts"][:, TOTALS] = weight_count
     tiers["weight_counts"][:, SERIES:HISTOGRAM] = np.where(has_sums, weight_count, 1)[:, None]
     _choose_levels(structure, family, allowances, limits.host_count, is_table, tiers)
+    if (key_count := family.key_counts.sum()) <= _MAX_FREE_ARRIVALS_KEY_COUNT:
+        bucket_counts = np.minimum(row_counts, min(limits.free_bucket_count / key_count, _MAX_FREE_BUCKET_COUNT))
+        free_levels = _find_levels(structure.encoding.time_levels.sizes, bucket_counts)
+        tiers["time_levels"][:, ARRIVALS] = np.maximum(tiers["time_levels"][:, ARRIVALS], free_levels)
     has_histogram = has_slots & (tiers["bin_levels"][:, HISTOGRAM] > tiers["bin_levels"][:, PROFILE])
     is_present = np.column_stack([has_totals] * 2 + [has_slots] * 3 + [has_histogram])
     tiers["bucket_counts"] = structure.encoding.time_levels.sizes[tiers["time_levels"]] * is_present

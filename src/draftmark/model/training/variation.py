@@ -96,11 +96,14 @@ def measure_arrival_variances(
     pair_counts += TINY
     estimates, errors = sums / pair_counts, _PAIR_DEVIATION / np.sqrt(pair_counts)
     weights = np.minimum(pair_counts, _MAX_POOLED_PAIR_COUNT)
-    total_weights, totals, noises = (
-        np.convolve(np.add.reduceat(values, tiers["first_key"]), np.ones(5))[2:-2]
-        for values in (weights, weights * estimates, (weights * errors) ** 2)
+    tier_sums = np.add.reduceat([weights, weights * estimates, (weights * errors) ** 2], tiers["first_key"], axis=1)
+    smoothed_sums = np.array([np.convolve(values, np.ones(5))[2:-2] for values in tier_sums])
+    unpooled, pooled = (
+        np.minimum((totals.clip(0) + np.sqrt(noises) / 2) / total_weights, 1)
+        for total_weights, totals, noises in (tier_sums, smoothed_sums)
     )
-    pooled = np.minimum((totals.clip(0) + np.sqrt(noises) / 2) / total_weights, 1)
+    # The neighboring tiers may have far larger keys, which would hide the burst of a rare value.
+    pooled = np.where(tier_sums[1] > 3 * np.sqrt(tier_sums[2]), np.maximum(unpooled, pooled), pooled)
     own = estimates.clip(0) + errors / 2
     own = np.where(estimates > 3 * errors, own, np.minimum(own + errors, pooled.repeat(tiers["key_count"])))
     key_count = np.flatnonzero(pair_counts >= _MIN_OWN_PAIR_COUNT).max(initial=-1) + 1
