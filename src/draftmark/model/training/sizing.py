@@ -12,6 +12,8 @@ _FULL_SHARE_ROW_COUNT = 100_000_000  # A larger window's bytes grow with the nex
 _LARGE_WINDOW_EXPONENT = 0.4
 _EXPECTED_GROWTH = 2  # Not on many hosts, where the bins of small keys cost the most traffic.
 _SMALL_WINDOW_SHARE, _SMALL_WINDOW_BYTES, _MIN_WINDOW_BYTES = 0.25, 4_000_000, 256_000
+# Up to this size, a background window has the settled share, since its keys and its sample leave little for the grids.
+_MIN_BACKGROUND_BYTES = 18_000_000
 
 # A report takes about 4% of the model's bytes, whatever its rows. So a model is limited to a ratio of one host's raw
 # bytes: less for a background window, and on many hosts less again for a small one, which is soon merged.
@@ -42,7 +44,8 @@ _REPORTED_BYTES_PER_PARTITION = 60_000_000  # The budget times the hosts: about 
 
 def compute_budget_bytes(schema: TableSchema, row_count: int, is_settled: bool) -> int:
     raw_bytes = row_count * schema.raw_row_bytes
-    share = _SETTLED_SHARE if is_settled else _BACKGROUND_SHARE
+    background_share = min(max(_BACKGROUND_SHARE, _MIN_BACKGROUND_BYTES / max(raw_bytes, 1)), _SETTLED_SHARE)
+    share = _SETTLED_SHARE if is_settled else background_share
     share *= max(row_count / _FULL_SHARE_ROW_COUNT, 1) ** (_LARGE_WINDOW_EXPONENT - 1)
     floor_bytes = max(min(_SMALL_WINDOW_SHARE * raw_bytes, _SMALL_WINDOW_BYTES), _MIN_WINDOW_BYTES)
     return int(min(max(share * raw_bytes, floor_bytes), MAX_WINDOW_BYTES))
