@@ -31,7 +31,7 @@ _ROLES = """
         100 * max(steal_cpu_s / span_s / core_count) AS max_steal_percent,
         sum(sent_bytes / span_s) / 1e6 AS sent_mb_per_s,
         sum(received_bytes / span_s) / 1e6 AS received_mb_per_s, max(memory_bytes) / 1e9 AS max_memory_gb,
-        max(peak_rss_bytes) / 1e9 AS peak_rss_gb
+        max(peak_rss_bytes) / 1e9 AS peak_rss_gb, max(anonymous_rss_bytes) / 1e9 AS max_anonymous_rss_gb
     FROM (
         SELECT role, max(time_s) - min(time_s) AS span_s, max(COLUMNS('_count|memory|rss')),
             max(COLUMNS('cpu|sent|received')) - min(COLUMNS('cpu|sent|received')) AS "\\0"

@@ -14,11 +14,12 @@ from experiments.scale.workload import Records
 
 def read_host_sample(role: str, server: psutil.Process, interface: str) -> Records:
     """`server_cpu_s` covers `server` and its descendants; `busy_cpu_s` covers the whole host."""
-    server_cpu_s, peak_rss_bytes = 0.0, 0
+    server_cpu_s, peak_rss_bytes, anonymous_rss_bytes = 0.0, 0, 0
     for process in [server, *server.children(recursive=True)]:
         with contextlib.suppress(psutil.NoSuchProcess, OSError):
             server_cpu_s += sum(process.cpu_times()[:4])  # Its own time and that of its exited children.
-            peak_rss_bytes = max(peak_rss_bytes, _read_peak_rss_bytes(process.pid))
+            peak_rss_bytes = max(peak_rss_bytes, _read_memory_bytes(process.pid, "VmHWM"))
+            anonymous_rss_bytes = max(anonymous_rss_bytes, _read_memory_bytes(process.pid, "RssAnon"))
     host_times, network = psutil.cpu_times(), psutil.net_io_counters(pernic=True)[interface]
     memory = psutil.virtual_memory()
     return [
@@ -32,14 +33,15 @@ def read_host_sample(role: str, server: psutil.Process, interface: str) -> Recor
             "received_bytes": network.bytes_recv,
             "memory_bytes": memory.total - memory.available,
             "peak_rss_bytes": peak_rss_bytes,
+            "anonymous_rss_bytes": anonymous_rss_bytes,  # Without mapped files, which count once per mapping.
             "process_count": max(1, len(server.children()) - (role == "node")),  # Nodes come with a relay.
         }
     ]
 
 
-def _read_peak_rss_bytes(pid: int) -> int:
-    """Return the largest resident set size since the process started, or 0 for a zombie process."""
-    match = re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())
+def _read_memory_bytes(pid: int, field_name: str) -> int:
+    """Return 0 for a zombie process."""
+    match = re.search(rf"{field_name}:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())
     return 1024 * int(match[1]) if match else 0
 
 
