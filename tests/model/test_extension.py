@@ -6,8 +6,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 
-from draftmark.model.model_set import open_model
+from draftmark.bench.accuracy import answer_from_models
+from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.training.blocks import DENSITY_FAMILY
+from draftmark.model.training.drift import EXTRAPOLATED_GROWTH
 from draftmark.model.training.outliers import find_outliers
 from draftmark.model.training.reports import decode_blocks, report_rows
 from draftmark.model.training.sizing import choose_limits
@@ -89,9 +91,32 @@ def test_rows_that_do_not_fit_the_structure_get_their_own_window(name, convert):
     assert not merger.is_extension and open_model(merger.build_model()).row_count == len(rows)
 
 
-def test_ascending_column_predicts_drift():
+def generate_numbered_step(step, direction=1):
+    rows = generate_rows(step, 40_000, 10 * step, 10).sort_by("ts")
+    return replace_column(rows, "pieces", pa.array(10**7 + direction * (40_000 * step + np.arange(len(rows)))))
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_window_with_an_identifier_is_extended_within_its_extrapolated_bins(direction):
+    checkpoint = None
+    for step in range(EXTRAPOLATED_GROWTH - 1):
+        merger = train_rows(generate_numbered_step(step, direction), checkpoint)
+        assert merger.is_extension == (step > 0)
+        checkpoint = merger.save_checkpoint()
+    models = ModelSet(SCHEMA, [open_model(merger.build_model())])
+    for row_count in (15_000, 130_000, 250_000):
+        sql = f"SELECT COUNT(*) FROM {SCHEMA.name} WHERE pieces BETWEEN {{}} AND {{}}"
+        sql = sql.format(*sorted((10**7, 10**7 + direction * (row_count - 1))))
+        _, low, high = answer_from_models(SCHEMA, models, sql, 0.99)[0].to_pylist()[0].values()
+        assert 0.95 * row_count < low <= row_count <= high < 1.05 * row_count
+    assert not train_rows(generate_numbered_step(EXTRAPOLATED_GROWTH + 1, direction), checkpoint).is_extension
+
+
+def test_drift_without_a_trend_prevents_extensions():
     rows = generate_step(0).sort_by("ts")
-    assert train_rows(replace_column(rows, "pieces", pa.array(range(len(rows))))).is_drifting
+    quarters = np.arange(len(rows)) * 4 // len(rows)
+    assert train_rows(replace_column(rows, "pieces", pa.array(np.array([1, 9, 5, 7])[quarters]))).is_drifting
+    assert train_rows(replace_column(rows, "status", pa.array(quarters.astype(str)))).is_drifting
     assert not train_rows(rows).is_drifting
 
 

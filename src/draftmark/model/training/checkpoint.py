@@ -28,7 +28,7 @@ class Origin:
     sample_size: int
     grid_bytes: float
     component_bucket_count: int
-    bin_shares: np.ndarray  # [column, top bin]: of the sampled rows.
+    bin_shares: np.ndarray  # [column, top bin]: that later rows are expected to have.
 
 
 @dataclass(frozen=True)

@@ -16,8 +16,9 @@ from draftmark.model.training.checkpoint import Origin, WindowState
 from draftmark.model.training.drift import (
     CHECKED_SAMPLE_SIZE,
     MAX_MISFIT_SHARE,
-    compute_bin_shares,
-    find_drifted_column,
+    Trends,
+    compute_expected_shares,
+    find_drifted_columns,
 )
 from draftmark.model.training.outliers import find_outliers
 from draftmark.model.training.plan import MAX_FLOAT32_COUNT, FamilyKeys, FamilyPlan, Plan, TrainingSample
@@ -41,7 +42,7 @@ class StructureMismatchError(Exception):
 
 
 def describe_origin(
-    schema: TableSchema, limits: WindowLimits, row_count: int, plan: Plan, sample: TrainingSample
+    schema: TableSchema, limits: WindowLimits, row_count: int, plan: Plan, sample: TrainingSample, trends: Trends
 ) -> Origin:
     encoding = plan.structure.encoding
     return Origin(
@@ -51,7 +52,7 @@ def describe_origin(
         len(sample.times),
         sum(count_grid_bytes(family.tiers) for family in plan.families),
         encoding.time_levels.sizes[plan.structure.component_time_level],
-        compute_bin_shares(encoding, sample.rows.top_bins[:CHECKED_SAMPLE_SIZE]),
+        compute_expected_shares(encoding, sample.rows.top_bins, trends),
     )
 
 
@@ -130,8 +131,8 @@ def _extend_encoding(
     schema, added_sample = base.origin.schema, added.sample[:CHECKED_SAMPLE_SIZE]
     encoding = base.plan.structure.encoding
     encoding = replace(encoding, columns=tuple(_extend_column(column, summary) for column in encoding.columns))
-    if name := find_drifted_column(encoding, encode_rows(encoding, added_sample).top_bins, base.origin.bin_shares):
-        raise StructureMismatchError(f'the values of column "{name}" have drifted')
+    if names := find_drifted_columns(encoding, encode_rows(encoding, added_sample).top_bins, base.origin.bin_shares):
+        raise StructureMismatchError(f"the values of the columns {names} have drifted")
     times, added_times = (read_times(rows, schema.time_column) for rows in (summary.sample, added_sample))
     contexts = [np.zeros(min(len(times), CHECKED_SAMPLE_SIZE), np.int32)]
     learned = learn_encoding(schema, summary, contexts, base.origin.limits.bin_budget_bytes)

@@ -13,7 +13,7 @@ from draftmark.model.format.structure import ColumnEncoding, Encoding, Structure
 from draftmark.model.training.binning import compute_ranks, learn_encoding
 from draftmark.model.training.budget import FamilySizes, count_grid_bytes, plan_tiers
 from draftmark.model.training.categories import UNLISTED_TEXT
-from draftmark.model.training.drift import predict_drift
+from draftmark.model.training.drift import EXTRAPOLATED_GROWTH, Trends, extrapolate_sample, find_trends
 from draftmark.model.training.plan import (
     MAX_FLOAT32_COUNT,
     FamilyKeys,
@@ -28,12 +28,13 @@ from draftmark.model.training.row_encoding import PLACEHOLDER_COLUMN, encode_row
 from draftmark.model.training.sizing import KEY_BYTES, MIN_PAIR_LIMIT, WindowLimits
 from draftmark.model.training.summaries import MAX_OTHER_FAMILY_SIZE, Summary
 from draftmark.model.training.time_extension import fit_time_levels
-from draftmark.model.training.trees import count_density_bytes, learn_structure
+from draftmark.model.training.trees import count_density_bytes, learn_structure, update_misfits
 from draftmark.schema import TableSchema
 
 DEPENDENCE_SAMPLE_SIZE = 200_000
 
 _STRUCTURE_SAMPLE_SIZE = 1_000_000
+_TIME_CONTEXT_COUNT = 200
 _MAX_STRUCTURE_PRODUCT_COUNT = 1_500_000_000  # Sampled rows times squared columns, which the trees' time follows.
 _MIN_RETAINED_SAMPLE_SIZE, _MAX_RETAINED_SAMPLE_SIZE = 60_000, 500_000  # The first may take twice the sample's share.
 # Shares of the budget. Keys and their exact totals are never dropped to fit it, so they can take a window past it.
@@ -50,28 +51,38 @@ _TABLE_PRIORITY, _PAIR_PRIORITY, _OTHER_CATEGORIES_PRIORITY = 3.0, 0.2, 2.0
 
 def create_plan(
     schema: TableSchema, summary: Summary, limits: WindowLimits, outlier_limits: dict[str, float]
-) -> tuple[Plan, TrainingSample]:
-    """The sample of `summary` is in random order, and has no outliers."""
+) -> tuple[Plan, TrainingSample, Trends | None]:
+    """The sample of `summary` is in random order, and has no outliers. The trends are those of `find_trends`."""
     times = read_times(summary.sample, schema.time_column)
-    contexts = [(200 * compute_ranks(times[:DEPENDENCE_SAMPLE_SIZE])).astype(np.int32)]
+    contexts = [(_TIME_CONTEXT_COUNT * compute_ranks(times[:DEPENDENCE_SAMPLE_SIZE])).astype(np.int32)]
     contexts += [summary.sample_columns[name].to_numpy()[:DEPENDENCE_SAMPLE_SIZE] for name in schema.group_columns]
     encoding = _complete_encoding(learn_encoding(schema, summary, contexts, limits.bin_budget_bytes), summary)
     sample, sample_bytes = encode_sample(encoding, summary.sample, limits.retained_sample_bytes)
-    if limits.expected_growth > 1 and predict_drift(encoding, sample):
+    trends, structure_rows = None if limits.is_settled else find_trends(encoding, summary, sample), sample.rows
+    if trends is None:
         limits = msgspec.structs.replace(limits, expected_growth=1)
+    elif trends:  # Extensions cannot add bins, so the bins and trees are learned from the rows that are expected.
+        periods = np.arange(len(times), dtype=np.int32) % EXTRAPOLATED_GROWTH
+        expected = extrapolate_sample(summary, trends, periods)
+        contexts[0] = (contexts[0] + _TIME_CONTEXT_COUNT * periods[: len(contexts[0])]) // EXTRAPOLATED_GROWTH
+        learned = _complete_encoding(learn_encoding(schema, expected, contexts, limits.bin_budget_bytes), summary)
+        encoding = replace(learned, time_bounds=encoding.time_bounds, time_levels=encoding.time_levels)
+        sample, sample_bytes = encode_sample(encoding, summary.sample, limits.retained_sample_bytes)
+        structure_rows = encode_rows(encoding, expected.sample[:_STRUCTURE_SAMPLE_SIZE])
     resolved = _find_attributes(summary, schema.group_columns[:2])
     is_filtered = np.array([column.name not in resolved for column in encoding.columns])
     is_filtered &= [item.dictionary is not None or not is_identifier_name(item.name) for item in encoding.columns]
     size = min(_STRUCTURE_SAMPLE_SIZE, _MAX_STRUCTURE_PRODUCT_COUNT // len(encoding.columns) ** 2)
     contexts = [labels[:size].copy() for labels in contexts]
-    structure = learn_structure(encoding, sample.rows.slice_rows(size), contexts, is_filtered, limits.density_bytes)
+    structure = learn_structure(encoding, structure_rows.slice_rows(size), contexts, is_filtered, limits.density_bytes)
+    structure = update_misfits(structure, sample.rows.slice_rows(size)) if trends else structure
     all_keys = list_families(schema, summary, encoding, limits.max_pair_count)
     rollups = plan_rollups(schema, summary, limits)
     used_bytes = sample_bytes + _count_structure_bytes(structure) + rollups.size_bytes
     families = _plan_families(structure, all_keys, sample, limits, used_bytes)
     predictions = predict_sums(encoding, families, sample)
     settings = limits.rounding_ratio, outlier_limits, limits.partition_count
-    return Plan(structure, families, predictions, *settings, rollups), sample
+    return Plan(structure, families, predictions, *settings, rollups), sample, trends
 
 
 def predict_sums(encoding: Encoding, families: list[FamilyPlan], sample: TrainingSample) -> SlotPredictions:

@@ -18,7 +18,6 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.model.training.checkpoint import Checkpoint, ContentWriter, WindowState, keep_in_memory
-from draftmark.model.training.drift import predict_drift
 from draftmark.model.training.extension import StructureMismatchError, describe_origin, plan_extension
 from draftmark.model.training.merger import ReportMerger
 from draftmark.model.training.outliers import choose_outlier_limits, find_outliers
@@ -110,9 +109,9 @@ class WindowMerger:
         # In random order, every prefix of the sample is a sample too.
         kept_rows = np.flatnonzero(~find_outliers(summary.sample, outlier_limits))
         summary = summary.select_sample(kept_rows).shuffle_sample()
-        plan, sample = create_plan(self._schema, summary, self._limits, outlier_limits)
-        self.is_drifting = predict_drift(plan.structure.encoding, sample)
-        origin = describe_origin(self._schema, self._limits, summary.row_count, plan, sample)
+        plan, sample, trends = create_plan(self._schema, summary, self._limits, outlier_limits)
+        self.is_drifting = trends is None
+        origin = describe_origin(self._schema, self._limits, summary.row_count, plan, sample, trends or {})
         self._reports = ReportMerger(self._schema, WindowState(origin, summary, plan), sample)
         return plan
 
