@@ -10,7 +10,9 @@ MAX_WINDOW_BYTES = 450_000_000  # It bounds the memory of the merger and of each
 _SETTLED_SHARE, _BACKGROUND_SHARE = 0.0394, 0.023  # Of the raw bytes.
 _FULL_SHARE_ROW_COUNT = 100_000_000  # A larger window's bytes grow with the next power of its rows.
 _LARGE_WINDOW_EXPONENT = 0.4
-_EXPECTED_GROWTH = 2  # Not on many hosts, where the bins of small keys cost the most traffic.
+_EXPECTED_GROWTH = 2
+# On many hosts, a small window would have sums for few keys. A large one has enough, and more would cost traffic.
+_SMALL_WINDOW_GROWTH, _SMALL_WINDOW_HOST_BYTES = 4, 100_000_000
 _SMALL_WINDOW_SHARE, _SMALL_WINDOW_BYTES, _MIN_WINDOW_BYTES = 0.25, 4_000_000, 256_000
 # Up to this size, a background window has the settled share, since its keys and its sample leave little for the grids.
 _MIN_BACKGROUND_BYTES = 18_000_000
@@ -94,9 +96,15 @@ def choose_limits(
         _FINE_ROUNDING_RATIO if has_few_hosts else _COARSE_ROUNDING_RATIO,
         float("inf") if has_few_hosts else _EXACT_TOTALS_TRAFFIC_SHARE * host_bytes,
         _count_partitions(budget_bytes, host_count),
-        _EXPECTED_GROWTH if has_few_hosts and not is_settled else 1,
+        1 if is_settled else _choose_expected_growth(has_few_hosts, host_bytes),
         is_settled,
     )
+
+
+def _choose_expected_growth(has_few_hosts: bool, host_bytes: float) -> int:
+    if has_few_hosts:
+        return _EXPECTED_GROWTH
+    return _SMALL_WINDOW_GROWTH if host_bytes < _SMALL_WINDOW_HOST_BYTES else 1
 
 
 def _count_partitions(budget_bytes: float, host_count: int) -> int:
