@@ -58,7 +58,30 @@ They certified from 22 points less (`attack_year`) to 3 points more than five wi
 
 Six tables were never extended. `shipments`, `ad_bids`, `lineitem` and `attack_coarse_times` have an ascending identifier,
 `attack_texts` has a drifting text, and `attack_periodic` failed the test of time buckets. Such tables keep the old merges.
-Appending bins to an ascending column is untried.
+[Extrapolated bins](#ascending-columns) later solved this for numbers.
+
+## Ascending columns
+
+| Option | Result |
+|---|---|
+| Append bins and join earlier ones, as for time | Not built. The trees route by top bin, and the density's products use each bin's score, so earlier sums could not be converted exactly. |
+| Ignore the drift of identifiers | Not built. `promised_date` of `shipments` ascends too, and is filtered. |
+| **Learn the bins and trees from the sample, with each row moved ahead by 0 to 7 windows** | Nothing is converted. The first rows use an eighth of that column's bins. |
+
+Steps of 2M rows on one host, with 120 queries of each mix. Coverage is per query, of cells with 10,000+ / 100,000+ rows.
+
+| Table, steps, seed | Windows | MB | Certified: ad hoc; standard | Lowest coverage | Query ms: ad hoc; standard |
+|---|---|---|---|---|---|
+| `shipments_3`, 5, 2 | 5 | 41 | 67 / 93; 56 / 84 | 99.1 / 98.9 | 5.4; 6.4 |
+| | 1 | 14 | 68 / 94; 58 / 82 | 99.0 / 98.6 | 3.2; 2.7 |
+| `shipments_2`, 7, 4 | 7 | 61 | 68 / 85; 62 / 78 | 99.0 / 98.4 | 5.4; 7.8 |
+| | 1 | 14 | 56 / 77; 54 / 74 | 97.2 / 95.9 | 2.7; 3.7 |
+| `attack_coarse_times`, 5, 2 | 5 | 19 | 71 / 90; 79 / 91 | 99.5 / 100 | 3.7; 3.0 |
+| | 1 | 6 | 49 / 74; 65 / 81 | 98.4 / 98.0 | 2.3; 4.4 |
+
+So it trades certified answers for query CPU, as every extension does, probably through the limit of 1.6 times the first
+bytes. `ad_bids` and `lineitem` still do not extend at 10M rows. The guess that their identifiers were the only cause was
+wrong: `app_version` and `l_linestatus` drift too, and a new category value has no bin of its own.
 
 ## The schedule
 

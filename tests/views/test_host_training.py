@@ -7,7 +7,7 @@ import threading
 import pytest
 
 from draftmark.controller import remote_tasks, training, training_policy
-from draftmark.controller.model_messages import RowSource, TrainingQueue
+from draftmark.controller.model_messages import ReadPartitionRequest, RowSource, TrainingQueue
 from draftmark.controller.replica_placement import ReplicaPlanner
 from draftmark.controller.training_policy import JobKind
 from draftmark.coordinator.records import NodeRecord
@@ -18,7 +18,7 @@ from draftmark.model.training import sizing
 from draftmark.model.training.checkpoint import Checkpoint
 from draftmark.model.training.window_training import ReportRequest, SummaryRequest
 from draftmark.model.wire.wire_format import decompress_message
-from draftmark.node import model_builder, piece_collector, report_partitions, shard_trainer
+from draftmark.node import model_builder, piece_collector, report_partitions, shard_groups, shard_trainer
 from draftmark.node.shard_groups import group_sources
 from draftmark.sql.aggregation import Aggregation, And, Measure
 from tests.views.harness import TIMEOUT_S, InProcessCluster, run_scenario, wait_until
@@ -59,8 +59,8 @@ def test_groups_cover_each_shard_once_and_stay_on_one_host(node_count, host_coun
     ("queue", "slot_count", "expected_niceness"),
     [
         (TrainingQueue.URGENT, 1, 2),
-        (TrainingQueue.MERGE, 1, 4),
-        (TrainingQueue.BULK, 1, 10),
+        (TrainingQueue.BULK, 1, 4),
+        (TrainingQueue.HISTORY, 1, 10),
         (TrainingQueue.URGENT, 2, 10),
     ],
 )
@@ -148,6 +148,41 @@ def test_other_nodes_combine_each_partition_exactly_once(tmp_path, monkeypatch, 
     assert next(call_counter) == 4 + (failure == "failed_combination")
     assert ("combining partition" in caplog.text) == (failure is not None)
     assert not any(store._reports for store in stores)
+
+
+def test_on_many_hosts_a_node_trains_several_of_its_replicas_without_sending_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 10**12)
+    monkeypatch.setattr(shard_groups, "_MAX_SPREAD_HOST_COUNT", 2)
+    monkeypatch.setattr(shard_trainer.ShardTrainer, "send_rows", None)
+    source_counts, train_piece = [], shard_trainer.ShardTrainer.train_piece
+    monkeypatch.setattr(
+        shard_trainer.ShardTrainer,
+        "train_piece",
+        lambda trainer, request: source_counts.append(len(request.sources)) or train_piece(trainer, request),
+    )
+
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        await cluster.insert_rows(schema, 60_000)
+        await cluster.views.optimize_table(schema, TIMEOUT_S)
+        assert count_values(await cluster.acquire_view(), schema) == 60_000
+
+    run_scenario(tmp_path, scenario, node_count=6)
+    assert max(source_counts) == 3
+
+
+def test_report_store_drops_its_oldest_reports_past_its_size_limit(monkeypatch):
+    monkeypatch.setattr(report_partitions, "_MAX_STORED_BYTES", 10)
+
+    async def scenario():
+        store = report_partitions.ReportStore()
+        for report_id in "abc":
+            store.add_report(report_id, [b"12", b"34"])
+        assert [await store.read_partition(ReadPartitionRequest(report_id, 1)) for report_id in "bc"] == [b"34"] * 2
+        with pytest.raises(DraftmarkError, match="does not have report a"):
+            await store.read_partition(ReadPartitionRequest("a", 1))
+
+    asyncio.run(scenario())
 
 
 def test_bulk_optimize_starts_after_its_deltas_are_trained(tmp_path, monkeypatch):

@@ -1,4 +1,4 @@
-"""Hands rows from the event loop to a modelling thread: a local replica's, then those that other nodes send."""
+"""Hands rows from the event loop to a modelling thread: the local replicas', then those that other nodes send."""
 
 import asyncio
 import itertools

@@ -47,7 +47,7 @@ from draftmark.tasks import gather_bounded, gather_or_cancel
 # At the lowest priority, a preempted thread that holds the GIL would stall the node's event loop on a busy host.
 TRAINING_NICENESS = 10
 # Background scans have niceness 5, and must not starve the jobs that keep the number of models low.
-_SMALL_HOST_NICENESSES = {TrainingQueue.URGENT: 2, TrainingQueue.MERGE: 4}
+_SMALL_HOST_NICENESSES = {TrainingQueue.URGENT: 2, TrainingQueue.MERGE: 3, TrainingQueue.BULK: 4}
 _CORES_PER_SLOT = 3
 _MEMORY_BYTES_PER_LARGE_SLOT = 4 << 30  # A report on the largest window takes half of it.
 _SLOT_TIMEOUT_S = 5.0
@@ -130,8 +130,10 @@ class ShardTrainer:
             self._delta_queue_length -= 1
 
     async def train_piece(self, request: TrainPieceRequest) -> Empty:
-        local_source, *other_sources = request.sources
-        with closing(RowPipe(await self._open_rows(local_source.rows), has_writer=True)) as pipe:
+        node_id = request.sources[0].node_id
+        local_chunks = [await self._open_rows(source.rows) for source in request.sources if source.node_id == node_id]
+        other_sources = [source for source in request.sources if source.node_id != node_id]
+        with closing(RowPipe(itertools.chain(*local_chunks), has_writer=True)) as pipe:
 
             async def read_sources() -> bytes:
                 reads = (self._read_source(source, pipe) for source in other_sources)
