@@ -4,6 +4,7 @@ A table is [pattern or subset, moment]; bit f of the index stands for filter f. 
 (1 + filter or 0 for all rows, moment, the grid that has it at the finest time level).
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -256,9 +257,9 @@ def _follow_table(key_patterns: np.ndarray, before: np.ndarray, after: np.ndarra
 
 @compile_inline
 def _blend_fits(fit: Record, other: Record) -> None:
-    """Average `other` into `fit`, weighting each by the inverse of its tree's squared error."""
-    error = fit.misfit + fit.shifts[COUNT] / 4 + 1e-12
-    weight = error / (error + other.misfit + other.shifts[COUNT] / 4 + 1e-12)
+    """Average `other` into `fit`, weighting each by its tree's squared error to the power -1.5."""
+    ratio = (other.misfit + other.shifts[COUNT] / 4 + 1e-12) / (fit.misfit + fit.shifts[COUNT] / 4 + 1e-12)
+    weight = 1 / (1 + ratio * math.sqrt(ratio))
     fit.misfit += weight * (other.misfit - fit.misfit)
     fit.interaction += weight * (other.interaction - fit.interaction)
     for index in range(3):

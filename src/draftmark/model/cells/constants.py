@@ -42,7 +42,7 @@ class ErrorConstants(NamedTuple):
     interaction: float = 0.42
     joint_drift: float = 0.02
     mixture_drift: float = 0.4
-    disagreement: float = 0.75
+    disagreement: float = 0.85
     min_bias: float = 0.002
     # The sample
     mixture_check: float = 1.0

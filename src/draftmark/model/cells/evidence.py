@@ -17,6 +17,7 @@ _MIN_TESTED_SAMPLE_SIZE = 20
 _LARGE_SAMPLE_SIZE = 100
 _OUTLIER_CHI_SQUARE = 7
 _LIKELY_VARIANCE_SHARE = 0.35  # The error model bounds awkward cases, so a typical error is smaller.
+_AVERAGED_VARIANCE_SHARE = 0.6  # For the weight of the sample: between the least error, and at 1 the least width.
 
 
 # What the sample says about one group. `size` is the expected number of sampled rows.
@@ -116,7 +117,7 @@ def _update_group(
     if not is_outlier and (evidence.size < _MIN_TESTED_SAMPLE_SIZE or evidence.independent_count):
         return loading * common_error, variance + loading**2 * common_variance
     variance += is_outlier * residual**2
-    likely_variance = variance - (1 - _LIKELY_VARIANCE_SHARE) * own_variance
+    likely_variance = variance - (1 - _AVERAGED_VARIANCE_SHARE) * own_variance
     gain = 1 / (1 + sample_variance / likely_variance)
     variance = (1 - gain) ** 2 * (variance + loading**2 * common_variance)
     return loading * common_error + gain * residual, variance + (gain**2 + 2 * is_outlier) * sample_variance

@@ -13,6 +13,7 @@ from draftmark.model.format.packed_mixture import PackedMixture
 from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
 
 _VALUES_PER_FINE_BIN = 10  # The means of single values vary so many times more than those of fine bins.
+_MIN_IDENTIFIER_DEPENDENCE = 0.05  # The share of the measure's variance that the fine bins of an identifier explain.
 _MANY_FILTERS_TRUST = 0.55
 _BLOCK_SIZE = 256
 _MAX_CHECKED_ROW_COUNT = 25_000  # Of passing rows.
@@ -66,7 +67,8 @@ def compute_bin_variances(
         scale = (constants.fine_dependence * cuts[HISTOGRAM_EDGE]) ** 2
         count_variance += (constants.fine_bin * cuts[FINE_BIN_DEVIATION]) ** 2 + scale * square
         # The rows at the bound may be those of an identifier, whose values are unlike the other passing rows'.
-        spread = explained[measure] * table_variance / row_variance
+        ratio = table_variance / row_variance
+        spread = explained[measure] * min(ratio, 1 + ratio * explained[measure] / _MIN_IDENTIFIER_DEPENDENCE)
         mean_variance += scale * max(measure_dependence, spread)
         mean_variance += (constants.fine_bin * cuts[FINE_BIN_DEVIATION]) ** 2 * _VALUES_PER_FINE_BIN * spread
         mean_variance += (column != measure) * (constants.bin_slope * cuts[PROFILE_SLOPE]) ** 2 / row_variance
