@@ -51,3 +51,32 @@ With smaller steps of the constants, all give 76.8 / 94.0 on `freight` and 80.7 
   small accounts of one region, coverage was 88% under a filter and 45 to 60% in a time range. The attribute's own family
   measures how much they share, and that part is now a bias. Both cover 100%, for 0 to 0.2 points of the ad hoc mix and up to
   2 points of the largest cells under two filters in `shipments_4`. The intervals are about 2.6 times as wide as needed.
+- `SUM(revenue)` of one service in a month was 1.5% low at ±0.5% for every carrier. On weekends all services' means rose by 7% while
+  the mix fell, so the finer totals showed nothing. Only the passing share moved, and `series_mix` now follows it, for 0.1 points.
+- A rare text value with 166 rows in three hours was shown as 3 [1, 16] on its day. A Poisson test of its sampled rows changed
+  nothing, since it had three. Short categories now get up to 256 free time buckets, and a significant arrival variance is no
+  longer pooled with that of larger tiers.
+
+## A second round, with 900 queries
+
+With 250 queries, the same model of `freight` scored 75.0 / 93.4, and with 900, 80.6 / 95.0. Several apparent misses were
+that noise. Only `ad_bids` still missed, under two filters. Seed 3; the pairs are its gains there, from 65.5 / 79.5.
+
+| Change | Gain | Cost | Kept |
+|---|---|---|---|
+| Trees weighted by misfit to the power −1.5; −2 | +2.4 / +4.0; +2.9 / +4.8 | Gross misses per query from 0.006% to 0.012%; 0.044% | −1.5, with `disagreement` at 0.85 |
+| The sample weighted as if the variance were 0.6 of its bound, not 0.35; all of it | +0.7 / +2.0; +0.9 / +2.3 | 0.1; 0.3 points of "within 2%" | 0.6 |
+| The table's variance in a cut bin only for identifier-like columns | `shipments_2`, own queries: +1.1 / +2.7 | None seen | Yes |
+| Trees chosen also by how much of the keys' dependence they resolve, in seven variants | -3.7 to 0 / -3.5 to +0.7 | Halves one query's gross misses in `freight`, but only where it costs 8 points of its standard mix under two filters | No |
+| `fine_dependence` at the resolution of the profile, for keys with sums | 0; at most +1.5 in `payments` | A second variance in every request | No |
+| Three times the component weights per query | 0 | CPU | No |
+
+Eight trees cost no query CPU, because a query integrates two and each has fewer components: 0 to 11% less than four trees on
+`freight` and `ad_bids`, in three alternating runs.
+
+## Open
+
+- `freight`, standard mix: under `delay_minutes <= -12.6 AND piece_count >= 5` with the measure `cost_usd`, ten carriers are gross
+  misses. Without a measure, other trees are chosen and the counts are right.
+- Cluster sizes are measured between fine time buckets. A shipment's five events span days, so `customer_id` gets 1.1 instead of
+  5, and a frequent customer's count in a week missed in 3 of 10 queries, by about 1.2 half-widths.
