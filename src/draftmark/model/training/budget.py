@@ -37,21 +37,22 @@ class FamilySizes:
 
 @dataclass(frozen=True)
 class _Limits:
-    table_row_count: float
+    full_row_count: float  # The allowance of a smaller key tapers off.
     host_count: int
     free_key_count: float  # So many keys of each family have totals, however small they are.
     free_bucket_count: float  # The keys of a short category share so many buckets of ARRIVALS.
 
 
 def plan_tiers(
-    structure: Structure, families: list[FamilySizes], budget_bytes: float, host_count: int
+    structure: Structure, families: list[FamilySizes], budget_bytes: float, host_count: int, taper_ratio: float
 ) -> list[np.ndarray]:
     """Return the TIER array of each family, for the largest allowances that fit. The first family is the table."""
 
     table_row_count, entry_bytes = families[0].mean_row_counts[0], _ENTRY_BYTES * len(structure.trees)
     free_key_count = _MAX_FREE_TOTALS_SHARE * budget_bytes / (4 * (1 + structure.encoding.weight_count))
     free_bucket_count = _FREE_ARRIVALS_SHARE * budget_bytes / _GRID_VALUE_BYTES[ARRIVALS]
-    limits = _Limits(table_row_count, host_count, max(free_key_count, _MIN_FREE_TOTALS_KEY_COUNT), free_bucket_count)
+    full_row_count = taper_ratio * np.clip(table_row_count / 400, 2000, _FULL_ALLOWANCE_ROW_COUNT)
+    limits = _Limits(full_row_count, host_count, max(free_key_count, _MIN_FREE_TOTALS_KEY_COUNT), free_bucket_count)
 
     def plan_all(scale: float) -> list[np.ndarray]:
         return [_plan_family(structure, item, scale, limits, item is families[0]) for item in families]
@@ -94,7 +95,7 @@ def _plan_family(
     structure: Structure, family: FamilySizes, scale: float, limits: _Limits, is_table: bool
 ) -> np.ndarray:
     row_counts, slot_counts, weight_count = family.mean_row_counts, family.slot_counts, structure.encoding.weight_count
-    taper = np.minimum(row_counts / np.clip(limits.table_row_count / 400, 2000, _FULL_ALLOWANCE_ROW_COUNT), 1)
+    taper = np.minimum(row_counts / limits.full_row_count, 1)
     allowances = scale * (family.priority * row_counts) ** _ALLOWANCE_EXPONENT * taper / 2  # In float16 values.
     has_slots = is_table | (taper > _MIN_SLOTS_TAPER) & (allowances >= 2 * slot_counts[0])
     has_sums = is_table | (allowances >= 1.5 * weight_count * slot_counts[0])

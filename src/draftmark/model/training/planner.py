@@ -153,14 +153,16 @@ def _plan_growing_tiers(
     sizes = [replace(item, mean_row_counts=growth * item.mean_row_counts) for item in sizes]
     for ratio in np.arange(growth**_GROWN_BYTES_EXPONENT, 1, -0.15):
         added_bytes = (ratio - 1) * limits.budget_bytes
-        all_tiers = plan_tiers(structure, sizes, max_bytes + added_bytes, growth * limits.host_count)
+        all_tiers = plan_tiers(
+            structure, sizes, max_bytes + added_bytes, growth * limits.host_count, limits.taper_ratio
+        )
         bucket_counts, levels = (
             [tiers[name].copy() for tiers in all_tiers] for name in ("bucket_counts", "time_levels")
         )
         grid_bytes = sum(map(count_grid_bytes, all_tiers)) - added_bytes
         if fit_time_levels(structure.encoding, all_tiers, levels, grid_bytes, 1 / growth):
             return all_tiers, bucket_counts
-    all_tiers = plan_tiers(structure, sizes, max_bytes, growth * limits.host_count)
+    all_tiers = plan_tiers(structure, sizes, max_bytes, growth * limits.host_count, limits.taper_ratio)
     return all_tiers, [tiers["bucket_counts"].copy() for tiers in all_tiers]
 
 

@@ -16,6 +16,7 @@ _SMALL_WINDOW_GROWTH, _SMALL_WINDOW_HOST_BYTES = 4, 100_000_000
 _SMALL_WINDOW_SHARE, _SMALL_WINDOW_BYTES, _MIN_WINDOW_BYTES = 0.25, 4_000_000, 256_000
 # Up to this size, a background window has the settled share, since its keys and its sample leave little for the grids.
 _MIN_BACKGROUND_BYTES = 18_000_000
+_BACKGROUND_TAPER_RATIO = 0.3  # Such a window has only a part of a cell's rows, so smaller keys need bins.
 
 # A report takes about 4% of the model's bytes, whatever its rows. So a model is limited to a ratio of one host's raw
 # bytes: less for a background window, and on many hosts less again for a small one, which is soon merged.
@@ -67,6 +68,7 @@ class WindowLimits(msgspec.Struct, frozen=True):
     partition_count: int  # Of each report. With more than one, a different node adds each partition of all reports.
     expected_growth: int  # Of the rows, by extensions.
     is_settled: bool
+    taper_ratio: float  # Multiplies the row count from which a key gets its full allowance of bytes.
 
 
 def choose_limits(
@@ -98,6 +100,7 @@ def choose_limits(
         _count_partitions(budget_bytes, host_count),
         1 if is_settled else _choose_expected_growth(has_few_hosts, host_bytes),
         is_settled,
+        _BACKGROUND_TAPER_RATIO if has_few_hosts and not is_settled else 1,
     )
 
 
