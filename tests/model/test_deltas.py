@@ -107,3 +107,8 @@ def test_frequent_value_is_filtered_in_a_column_with_too_many_to_list():
 )
 def test_sample_rate_bounds_the_points_per_second(row_count, duration_s, host_count, expected_rate):
     assert choose_sample_rate(row_count, duration_s, host_count) == pytest.approx(expected_rate)
+
+
+def test_sample_rate_falls_to_the_base_rate_while_training_is_behind():
+    rates = [choose_sample_rate(2_000_000, 2, 1, backlog_s) for backlog_s in (20, 40, 600)]
+    assert rates == pytest.approx([0.06, 0.03, 0.02])

@@ -12,12 +12,11 @@ from typing import Any
 
 import msgspec
 
-from draftmark.controller.model_messages import BuildModelRequest, TrainingQueue
+from draftmark.controller.model_messages import BuildModelRequest
 from draftmark.controller.remote_tasks import build_remote_model
-from draftmark.controller.view import ModelKind, ModelRecord, RowRange, TableView
+from draftmark.controller.view import ModelKind, ModelRecord, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.schema import TableSchema
 from draftmark.storage.hedging import run_hedged
 from draftmark.storage.model_transfer import SuspectNodes, order_holders
 from draftmark.tasks import cancel_tasks
@@ -58,14 +57,11 @@ class DeltaScheduler:
     async def close(self) -> None:
         await cancel_tasks(self._tasks)
 
-    async def run_jobs(
-        self, deltas: Collection[tuple[TableSchema, RowRange, tuple[int, ...]]], deadline_s: float
-    ) -> dict[str, DeltaJob]:
-        """Start a job for each (schema, rows, ids of the shards with rows). Return when each has ended or is late."""
-        node_ids, jobs = self._list_mergers() if deltas else [], {}
-        for schema, rows, shard_ids in deltas:
-            request = BuildModelRequest(schema, (rows,), ModelKind.DELTA, None, shard_ids, TrainingQueue.URGENT)
-            job = jobs[schema.table_id] = DeltaJob(request)
+    async def run_jobs(self, requests: Collection[BuildModelRequest], deadline_s: float) -> dict[str, DeltaJob]:
+        """Start a job for each table. Return when each has ended or is late."""
+        node_ids, jobs = self._list_mergers() if requests else [], {}
+        for request in requests:
+            job = jobs[request.schema.table_id] = DeltaJob(request)
             job.task = asyncio.create_task(self._run_job(job, node_ids, deadline_s))
             self._tasks.add(job.task)
             job.task.add_done_callback(self._tasks.discard)

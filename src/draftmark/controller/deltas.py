@@ -7,7 +7,8 @@ from collections import defaultdict
 from collections.abc import Collection, Sequence
 
 from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
-from draftmark.controller.view import Cut, Manifest, RowRange, TableView
+from draftmark.controller.model_messages import BuildModelRequest, TrainingQueue
+from draftmark.controller.view import Cut, Manifest, ModelKind, RowRange, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
@@ -21,6 +22,16 @@ LAG_TIMEOUT_S = 20.0
 _RETURN_TIMEOUT_S = 3.0
 
 RowCounts = dict[int, dict[str, int]]  # By shard id, then by table id.
+
+
+def _create_request(
+    schema: TableSchema, table: TableView, rows: RowRange, shard_ids: tuple[int, ...]
+) -> BuildModelRequest:
+    ticks = (model.rows.end.tick for model in table.models if model.kind is ModelKind.DELTA)
+    backlog_s, schema = (rows.end.tick - next(ticks, rows.end.tick)) / 1e6, table.get_model_schema(schema)
+    return BuildModelRequest(
+        schema, (rows,), ModelKind.DELTA, None, shard_ids, TrainingQueue.URGENT, backlog_s=backlog_s
+    )
 
 
 class DeltaCollector:
@@ -76,13 +87,13 @@ class DeltaCollector:
 
     def _list_deltas(
         self, manifest: Manifest, version_index: int, start: Cut, end: Cut, row_counts: RowCounts
-    ) -> list[tuple[TableSchema, RowRange, tuple[int, ...]]]:
+    ) -> list[BuildModelRequest]:
         counts_by_table: dict[str, dict[int, int]] = defaultdict(dict)
         for shard_id, table_counts in row_counts.items():
             for table_id, row_count in table_counts.items():
                 counts_by_table[table_id][shard_id] = row_count
         return [
-            (version.get_model_schema(schema), RowRange(start, end, sum(counts.values())), tuple(counts))
+            _create_request(schema, version, RowRange(start, end, sum(counts.values())), tuple(counts))
             for schema in self._context.topology.tables.values()
             if (counts := counts_by_table.get(schema.table_id))
             for version in manifest.tables.get(schema.table_id, TableView()).list_versions()[version_index:][:1]

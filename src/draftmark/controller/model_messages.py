@@ -89,6 +89,7 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     base: ExtensionBase | None = None
     avoided_node_ids: frozenset[str] = frozenset()  # The mergers of other long jobs, which have no memory to spare.
     job_id: str = ""  # If given, the job outlives the call, and a call with the same id waits for the same job.
+    backlog_s: float = 0.0  # For a new delta, the age of the table's oldest one.
 
     @property
     def row_count(self) -> int:

@@ -33,8 +33,10 @@ from draftmark.storage_types import StorageType
 BASE_SAMPLE_RATE = 0.02
 MAX_FULL_HOST_COUNT = 32  # With more hosts, traffic limits a delta's points and keys.
 _MIN_POINT_COUNT = 8192
-# A query's CPU follows the live points, and not their rate. So a stream on few hosts gets this many points a second.
-_POINTS_PER_S, _MAX_STREAM_SAMPLE_RATE = 60_000, 0.06
+# A query's CPU follows the live points, and not their rate. So a stream on few hosts has at most this many, if
+# the base rate allows it. They are spread over the age of its oldest delta, or over the usual age if that is more.
+_LIVE_POINT_COUNT, _USUAL_BACKLOG_S = 1_200_000, 20.0
+_MAX_STREAM_SAMPLE_RATE = 0.06
 # The merger's time and the queries' CPU follow the points, so they must not grow with the rate of a bulk load.
 _MAX_POINT_COUNT = 125_000
 _SUM_BLOCK_ROWS = 272
@@ -44,13 +46,14 @@ _MAX_COMBINATION_COUNT = 500_000  # A merged delta lists all its combinations, o
 _IDENTIFIER_SHARE, _MIN_IDENTIFIER_ROW_COUNT = 0.98, 1024
 
 
-def choose_sample_rate(row_count: int, duration_s: float = 0.0, host_count: int = 1) -> float:
+def choose_sample_rate(row_count: int, duration_s: float = 0.0, host_count: int = 1, backlog_s: float = 0.0) -> float:
     """Return the base inclusion probability for the `row_count` rows that all shards received in `duration_s`.
 
-    1.0 keeps every row. Whether it is the result depends only on `row_count`.
+    `backlog_s` is the age of the table's oldest delta. 1.0 keeps every row. Only `row_count` decides that.
     """
     row_count = max(row_count, 1)
-    stream_rate = _POINTS_PER_S * duration_s / row_count if host_count <= MAX_FULL_HOST_COUNT else 0.0
+    point_count = _LIVE_POINT_COUNT * duration_s / max(backlog_s, _USUAL_BACKLOG_S)
+    stream_rate = point_count / row_count if host_count <= MAX_FULL_HOST_COUNT else 0.0
     rate = max(BASE_SAMPLE_RATE, _MIN_POINT_COUNT / row_count, min(stream_rate, _MAX_STREAM_SAMPLE_RATE))
     return min(1.0, _MAX_POINT_COUNT / row_count, rate)
 

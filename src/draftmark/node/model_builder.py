@@ -177,7 +177,8 @@ class ModelBuilder:
     ) -> list[tuple[int, bytes]]:
         """Return (shard id, delta) pairs. With a `reference`, the deltas are compact."""
         duration_s = (request.rows.end.tick - request.rows.start.tick) / 1e6
-        sample_rate = choose_sample_rate(request.row_count, duration_s, self._context.topology.count_hosts())
+        host_count = self._context.topology.count_hosts()
+        sample_rate = choose_sample_rate(request.row_count, duration_s, host_count, request.backlog_s)
         work_s = request.row_count / _MIN_DELTA_ROWS_PER_S
         deadline_s = time.monotonic() + LAG_TIMEOUT_S + work_s
 
