@@ -48,7 +48,8 @@ class FakeGateway:
             process_index=index,
             **COMMON_CONFIG,
         )
-        self.load = ProcessLoad(table, index)
+        self.is_full = False
+        self.load = ProcessLoad(table, index, lambda: self.is_full)
         self.offloader = QueryOffloader(config, self.load, self._execute_statement, CollectorRegistry())
         self.stack = AsyncExitStack()
         self.outcome = RESULT  # None blocks.
@@ -147,6 +148,18 @@ def test_queries_are_offloaded_only_while_a_single_query_evaluates_models(open_g
             assert (len(busy.calls), len(idle.calls)) == (0, 1)
             await busy.offloader.execute_statement(QUERY, USER)
             assert (len(busy.calls), len(idle.calls)) == (1, 1)
+
+    asyncio.run(run())
+
+
+def test_queries_go_from_a_full_backlog_to_any_other_and_never_to_a_full_one(open_gateways):
+    async def run():
+        async with open_gateways() as (busy, idle):
+            for busy.is_full, idle.is_full, other_load in ((False, True, 0), (True, True, 0), (True, False, 10)):
+                busy.load.publish_load()
+                with idle.load.add_load(other_load):
+                    await busy.offloader.execute_statement(QUERY, USER)
+                assert len(idle.calls) == (not idle.is_full)
 
     asyncio.run(run())
 

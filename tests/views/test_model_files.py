@@ -18,7 +18,7 @@ from draftmark.errors import DraftmarkError
 from draftmark.node.model_service import open_model_service
 from draftmark.rpc import Empty, Method
 from draftmark.storage.host_slots import hold_slot
-from draftmark.storage.model_files import ModelFileStore, compute_digest
+from draftmark.storage.model_files import FileReference, ModelFileStore, compute_digest
 from draftmark.storage.model_transfer import (
     CHUNK_BYTES,
     COPY_MODEL_FILE,
@@ -87,6 +87,30 @@ def test_transfer_avoids_a_paused_node_and_a_corrupt_copy(tmp_path):
             download = FileDownload(contexts["2"], type(reference)(reference.digest, len(content), ("1", "2", "0")))
             assert await download.fetch_content() == content
             assert download.wire_bytes < len(content) / 10
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("is_other_copy_lost", [False, True])
+def test_transfer_leaves_a_silent_holder_unless_it_has_the_only_copy(tmp_path, monkeypatch, is_other_copy_lost):
+    content = random.Random(1).randbytes(1000) * (CHUNK_BYTES // 1000 + 1)
+    encoder, offsets = ChunkEncoder(), []
+
+    async def stall_first_transfer(request):
+        offsets.append(request.offset)
+        if offsets == [0, CHUNK_BYTES]:
+            await never_answer(request)
+        return await encoder.encode_chunk(request, memoryview(content))
+
+    async def scenario():
+        async with open_file_servers(tmp_path, 3) as (contexts, _):
+            digest = compute_digest(content)
+            if not is_other_copy_lost:
+                (tmp_path / "2" / "models" / digest).write_bytes(content)
+            contexts["1"].rpc_server.register(READ_MODEL_CHUNK, stall_first_transfer)
+            monkeypatch.setattr(contexts["0"].rpc_client, "probe_silence", lambda _: len(offsets) == 2)
+            download = FileDownload(contexts["0"], FileReference(digest, len(content), ("1", "2")))
+            assert await asyncio.wait_for(download.fetch_content(), 8) == content
 
     asyncio.run(scenario())
 

@@ -184,6 +184,9 @@ class QueryAdmission:
         if user_count := self._user_counts.pop(user_name) - 1:
             self._user_counts[user_name] = user_count
 
+    def is_full(self) -> bool:
+        return self._pending_count >= min(self._capacity, self._overload_capacity)
+
     def is_overloaded(self) -> bool:
         return self._overload_capacity < math.inf
 

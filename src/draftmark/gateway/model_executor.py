@@ -87,7 +87,7 @@ class ModelExecutor:
         self, run_query: Callable[[], GroupEstimates], expected_cost_s: float, backlog_entry: BacklogEntry
     ) -> GroupEstimates:
         if expected_cost_s <= MAX_INLINE_COST_S:
-            limit_s = min(_MIN_INLINE_LIMIT_S + _MAX_COST_RATIO * expected_cost_s, 2 * MAX_INLINE_COST_S)
+            limit_s = min(_MIN_INLINE_LIMIT_S + _MAX_COST_RATIO * expected_cost_s, MAX_ORDINARY_COST_S)
             with suppress(CpuLimitError), limit_cpu_time(limit_s):
                 return run_query()
         if expected_cost_s <= MAX_ORDINARY_COST_S:

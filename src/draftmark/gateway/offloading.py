@@ -19,7 +19,7 @@ from draftmark.arrow_streams import encode_stream
 from draftmark.config import GatewayConfig
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest, QueryResult, User
-from draftmark.gateway.process_load import OFFLOADED_QUERY_LOAD, QUERY_LOAD, ProcessLoad
+from draftmark.gateway.process_load import FULL_BACKLOG_LOAD, OFFLOADED_QUERY_LOAD, QUERY_LOAD, ProcessLoad
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer
 from draftmark.rpc.connection import ErrorBody
 from draftmark.table_sizes import measure_table
@@ -113,7 +113,7 @@ class QueryOffloader:
 
     def _choose_sibling(self) -> int | None:
         loads = self._table.loads
-        max_load = loads[self._index] - MIN_LOAD_DIFFERENCE
+        max_load = min(loads[self._index], FULL_BACKLOG_LOAD) - MIN_LOAD_DIFFERENCE
         if max_load < 0 or not self._sibling_indices or self._offloaded_count >= _MAX_OFFLOADED_COUNT:
             return None
         index = min(self._sibling_indices, key=lambda index: loads[index])

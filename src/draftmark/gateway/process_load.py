@@ -3,7 +3,7 @@
 import math
 import mmap
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from draftmark.config import MAX_GATEWAY_COUNT
@@ -11,6 +11,7 @@ from draftmark.config import MAX_GATEWAY_COUNT
 QUERY_LOAD = 1.0  # Of a query in progress, which may be waiting for the coordinator or for a scan.
 ESTIMATION_LOAD = 2.0  # Added to QUERY_LOAD while the query evaluates models.
 OFFLOADED_QUERY_LOAD = 0.25
+FULL_BACKLOG_LOAD = 1e6  # Added while the process would refuse a query.
 
 _THREAD_CORE_LOAD = 8.0  # Inserts, model loading and large results run in threads, which contend for the GIL.
 _AVERAGING_WINDOW_S = 0.5
@@ -27,9 +28,10 @@ class LoadTable:
 class ProcessLoad:
     """Publishes the load of this process in row `index` of `table`. Only the event loop may call it."""
 
-    def __init__(self, table: LoadTable, index: int) -> None:
+    def __init__(self, table: LoadTable, index: int, is_backlog_full: Callable[[], bool] = lambda: False) -> None:
         self.table = table
         self.index = index
+        self._is_backlog_full = is_backlog_full
         self._query_load = 0.0
         self._thread_core_count = 0.0  # The CPU time per second outside the event loop, as a moving average.
         self._sample_time_s = -math.inf
@@ -38,12 +40,12 @@ class ProcessLoad:
     @contextmanager
     def add_load(self, load: float) -> Iterator[None]:
         self._query_load += load
-        self._publish_load()
+        self.publish_load()
         try:
             yield
         finally:
             self._query_load -= load
-            self._publish_load()
+            self.publish_load()
 
     def exclude_thread_time(self, cpu_s: float) -> None:
         """Omit `cpu_s` from the moving average, because `add_load` has covered that work."""
@@ -54,9 +56,10 @@ class ProcessLoad:
         core_count = (cpu_s - self._sampled_cpu_s) / elapsed_s
         self._thread_core_count += (core_count - self._thread_core_count) * min(elapsed_s / _AVERAGING_WINDOW_S, 1)
         self._sampled_cpu_s = cpu_s
-        self._publish_load()
+        self.publish_load()
         self._sample_time_s = now_s
 
-    def _publish_load(self) -> None:
-        self.table.loads[self.index] = self._query_load + _THREAD_CORE_LOAD * max(self._thread_core_count, 0.0)
+    def publish_load(self) -> None:
+        load = self._query_load + _THREAD_CORE_LOAD * max(self._thread_core_count, 0.0)
+        self.table.loads[self.index] = load + FULL_BACKLOG_LOAD * self._is_backlog_full()
         self.table.sample_times_s[self.index] = time.monotonic()

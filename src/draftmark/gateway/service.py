@@ -106,7 +106,8 @@ class GatewayService:
         scanner = ShardScanner(context, self._shard_client)
         planner = ScanPlanner(scanner, self._writer, StatisticsCache(context, self._shard_client))
         refiner = Refiner(planner, self._admission, self.metrics)
-        load = ProcessLoad(load_table or LoadTable(), context.gateway_config.process_index)
+        process_index = context.gateway_config.process_index
+        self._load = load = ProcessLoad(load_table or LoadTable(), process_index, self._admission.is_full)
         self._engines = Engines(scanner, planner, ModelExecutor(load), refiner, Auditor(context, planner, self.metrics))
         self._query_runner = QueryRunner(self._view_cache, self._engines, self.metrics)
         self._deleter = RowDeleter(self._catalog, self._view_cache, self._engines)
@@ -183,6 +184,7 @@ class GatewayService:
             self._statement_limit.reserve(),
             self._admission.admit_query(user.name, get_timeout_s(request, 0)) as backlog_entry,
         ):
+            self._load.publish_load()
             statement = await _parse_statement(request.sql)
             if not isinstance(statement, Select | Explain):
                 backlog_entry.release()

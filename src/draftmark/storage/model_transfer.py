@@ -16,9 +16,10 @@ from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.wire.wire_format import CHUNK_BYTES, decode_chunk, encode_chunk
 from draftmark.rpc import Empty, Method
+from draftmark.rpc.client import PROBE_INTERVAL_S
 from draftmark.storage.hedging import run_hedged
 from draftmark.storage.model_files import Buffer, FileReference, compute_digest
-from draftmark.tasks import gather_or_cancel
+from draftmark.tasks import cancel_tasks, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -91,17 +92,33 @@ class FileDownload:
         self._reference = reference
 
     async def fetch_content(self) -> memoryview:
-        holders = list(self._reference.holders)
+        """A holder that becomes silent is left for the others, and is waited for only if they fail."""
+        holders, silent_holders = list(self._reference.holders), set()
         while True:
             holder, first_chunk = await self._fetch_first_chunk(holders)
+            transfer = asyncio.create_task(self._fetch_remainder(holder, first_chunk))
+            holders.remove(holder)
             try:
-                content = await self._fetch_remainder(holder, first_chunk)
+                if holders and holder not in silent_holders and await self._detect_silence(holder, transfer):
+                    silent_holders.add(holder)
+                    holders.append(holder)
+                    continue
+                content = await transfer
                 if await _compute_file_digest(content) != self._reference.digest:
                     raise DraftmarkError(ErrorCode.CORRUPT_DATA, "the content does not match the digest")
                 return content
             except DraftmarkError as error:
                 logger.warning("fetching model file %s from %s failed: %s", self._reference.digest, holder, error)
-                holders.remove(holder)
+            finally:
+                if not transfer.done():
+                    await cancel_tasks([transfer])
+
+    async def _detect_silence(self, holder: str, transfer: asyncio.Task[memoryview]) -> bool:
+        """Return False once `transfer` has ended, or True once `holder` ignores pings. A slow holder answers them."""
+        while not (await asyncio.wait([transfer], timeout=PROBE_INTERVAL_S))[0]:
+            if self._context.rpc_client.probe_silence(get_node_address(self._context, holder)):
+                return True
+        return False
 
     async def _fetch_first_chunk(self, holders: Sequence[str]) -> tuple[str, bytes]:
         # A holder verifies the whole file before it sends the first chunk.
