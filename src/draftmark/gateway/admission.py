@@ -20,7 +20,8 @@ MAX_UNCOUNTED_REQUEST_BYTES = 16 << 10  # The limit on connections bounds the to
 
 _SAMPLE_INTERVAL_S = 0.25
 _UTILIZATION_WINDOW_S = 1.0
-# The gateway is overloaded after this many consecutive samples with an excess. One stall does not cause that many.
+# The gateway is overloaded after this many consecutive samples with a refusal or an overdue query. One stall does
+# not cause that many.
 _OVERLOAD_SAMPLE_COUNT = 3
 _DRAINED_SHARE = 0.25  # Of the capacity under overload.
 _RECOVERY_FACTOR = 1.5  # Per sample interval.
@@ -108,22 +109,18 @@ class BacklogEntry:
 
     def __init__(self, admission: "QueryAdmission", user_name: str, timeout_s: float) -> None:
         self._admission = admission
-        self._user_name = user_name
         self._max_wait_s = max(MAX_WAIT_S, timeout_s)
-        self._is_released = False
+        self.user_name = user_name
+        self.overdue_time = time.monotonic() + self._max_wait_s
 
     def check_wait(self, wait_s: float, expected_cost_s: float = 0.0) -> None:
-        """Report a wait for the CPU, from any thread. Under overload, raise OVERLOADED if `wait_s` is excessive."""
-        if wait_s > max(self._max_wait_s, _MAX_WAIT_PER_COST * expected_cost_s):
-            self._admission.has_excess = True
-            if self._admission.is_overloaded():
-                message = f"the query waited {wait_s:.1f} s for the CPU of an overloaded gateway; retry later"
-                raise DraftmarkError(ErrorCode.OVERLOADED, message)
+        """Under overload, raise OVERLOADED if the query has waited too long for the CPU. Any thread may call it."""
+        if self._admission.is_overloaded() and wait_s > max(self._max_wait_s, _MAX_WAIT_PER_COST * expected_cost_s):
+            message = f"the query waited {wait_s:.1f} s for the CPU of an overloaded gateway; retry later"
+            raise DraftmarkError(ErrorCode.OVERLOADED, message)
 
     def release(self) -> None:
-        if not self._is_released:
-            self._is_released = True
-            self._admission.remove_query(self._user_name)
+        self._admission.remove_entry(self)
 
     def __enter__(self) -> "BacklogEntry":
         return self
@@ -144,9 +141,8 @@ class QueryAdmission:
 
     def __init__(self, view_read: SharedRead) -> None:
         self.utilization = 0.0  # The event loop's CPU time per second, as a moving average.
-        self.has_excess = False  # The current sample has a refusal or an excessive wait.
         self._view_read = view_read
-        self._pending_count = 0
+        self._entries: dict[BacklogEntry, None] = {}
         self._user_counts: dict[str, int] = {}
         self._capacity: float = MIN_PENDING_QUERY_COUNT
         self._overload_capacity = math.inf
@@ -156,11 +152,12 @@ class QueryAdmission:
         self._sample_process_cpu_s = time.process_time()
         self._sample_query_count = 0
         self._sample_min_pending_count = 0
+        self._has_sample_refusal = False
         self._excess_sample_count = 0
 
     def admit_query(self, user_name: str = "", timeout_s: float = 0.0) -> BacklogEntry:
         """Return the query's entry in the backlog, to be released early if it starts to wait for something else."""
-        now, pending_count = time.monotonic(), self._pending_count
+        now, pending_count = time.monotonic(), len(self._entries)
         self._sample_min_pending_count = min(self._sample_min_pending_count, pending_count)
         if now - self._sample_time >= _SAMPLE_INTERVAL_S:
             self._sample_load(now)
@@ -171,21 +168,22 @@ class QueryAdmission:
         if pending_count >= capacity and (
             pending_count >= self._capacity or pending_count - max(self._user_counts.values()) + user_count >= capacity
         ):
-            self.has_excess = True
+            self._has_sample_refusal = True
             message = f"the gateway is at its limit of {math.ceil(capacity)} pending queries; retry later"
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
         self._user_counts[user_name] = user_count + 1
-        self._pending_count += 1
         self._sample_query_count += 1
-        return BacklogEntry(self, user_name, timeout_s)
+        self._entries[entry := BacklogEntry(self, user_name, timeout_s)] = None
+        return entry
 
-    def remove_query(self, user_name: str) -> None:
-        self._pending_count -= 1
-        if user_count := self._user_counts.pop(user_name) - 1:
-            self._user_counts[user_name] = user_count
+    def remove_entry(self, entry: BacklogEntry) -> None:
+        if entry in self._entries:
+            del self._entries[entry]
+            if user_count := self._user_counts.pop(entry.user_name) - 1:
+                self._user_counts[entry.user_name] = user_count
 
     def is_full(self) -> bool:
-        return self._pending_count >= min(self._capacity, self._overload_capacity)
+        return len(self._entries) >= min(self._capacity, self._overload_capacity)
 
     def is_overloaded(self) -> bool:
         return self._overload_capacity < math.inf
@@ -202,15 +200,17 @@ class QueryAdmission:
         cost_s = max(process_cpu_s - self._sample_process_cpu_s, used_s)  # Includes the model threads.
         capacity = MAX_BACKLOG_S * self._sample_query_count / cost_s
         self._capacity = min(max(capacity, MIN_PENDING_QUERY_COUNT), MAX_PENDING_QUERY_COUNT)
-        self._update_overload_capacity(elapsed_s)
+        self._update_overload_capacity(now, elapsed_s)
         self._sample_time, self._sample_cpu_s, self._sample_process_cpu_s = now, cpu_s, process_cpu_s
-        self._sample_query_count, self._sample_min_pending_count, self.has_excess = 0, MAX_PENDING_QUERY_COUNT, False
+        self._sample_query_count, self._sample_min_pending_count = 0, MAX_PENDING_QUERY_COUNT
+        self._has_sample_refusal = False
 
-    def _update_overload_capacity(self, elapsed_s: float) -> None:
+    def _update_overload_capacity(self, now: float, elapsed_s: float) -> None:
         """It follows wall time, which includes the time that other processes or a hypervisor take."""
         capacity = max(MAX_OVERLOAD_BACKLOG_S * self._sample_query_count / elapsed_s, MIN_OVERLOAD_PENDING_QUERY_COUNT)
         is_drained = self._sample_min_pending_count <= _DRAINED_SHARE * capacity
-        self._excess_sample_count = self._excess_sample_count + 1 if self.has_excess and not is_drained else 0
+        has_excess = self._has_sample_refusal or any(entry.overdue_time < now for entry in self._entries)
+        self._excess_sample_count = self._excess_sample_count + 1 if has_excess and not is_drained else 0
         if self._excess_sample_count >= _OVERLOAD_SAMPLE_COUNT or (self.is_overloaded() and not is_drained):
             self._overload_capacity = capacity
         else:
