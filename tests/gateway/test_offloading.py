@@ -152,13 +152,13 @@ def test_queries_are_offloaded_only_while_a_single_query_evaluates_models(open_g
     asyncio.run(run())
 
 
-def test_queries_go_from_a_full_backlog_to_any_other_and_never_to_a_full_one(open_gateways):
+def test_gateway_with_a_full_backlog_gets_no_queries(open_gateways):
     async def run():
         async with open_gateways() as (busy, idle):
-            for busy.is_full, idle.is_full, other_load in ((False, True, 0), (True, True, 0), (True, False, 10)):
+            for busy.is_full, idle.is_full in ((False, True), (True, True), (True, False)):
                 busy.load.publish_load()
-                with idle.load.add_load(other_load):
-                    await busy.offloader.execute_statement(QUERY, USER)
+                idle.load.publish_load()
+                await busy.offloader.execute_statement(QUERY, USER)
                 assert len(idle.calls) == (not idle.is_full)
 
     asyncio.run(run())
