@@ -1,5 +1,6 @@
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 
 from draftmark.column_types import ColumnType
@@ -90,3 +91,17 @@ def test_dictionaries_that_differ_or_repeat_a_value_give_one_group_for_each_text
     }
     shards = [[repeating_chunk, build_chunk([0], ["b", "x", "y"])], [build_chunk([None], pa.array([], pa.string()))]]
     assert aggregate_shards(shards, ["lane"], [Measure("count")]) == {("a",): (2,), ("b",): (2,), (None,): (2,)}
+
+
+@pytest.mark.parametrize("function", ["count", "sum", "avg", "min", "max", "stddev"])
+def test_unused_codes_of_a_large_chunk_form_no_group(function):
+    random = np.random.default_rng(5)
+    lanes = pa.DictionaryArray.from_arrays(pa.array(random.choice([1, 4, None], 3000), pa.int32()), list("abcdef"))
+    values = pa.array(random.integers(-99, 99, 3000).astype(np.float64), mask=random.random(3000) < 0.2)
+    rows = pa.table({"lane": lanes, "n": random.choice([-3, 0, 8], 3000), "x": values})
+    arrow_aggregate = {"avg": ("x", "mean"), "stddev": ("x", "stddev", pc.VarianceOptions(ddof=1))}
+    expected = rows.group_by(["lane", "n"]).aggregate([arrow_aggregate.get(function, ("x", function))])
+    assert aggregate_shards([[rows]], ["lane", "n"], [Measure(function, "x")]) == {
+        (lane, number): (pytest.approx(value),)
+        for lane, number, value in zip(*expected.to_pydict().values(), strict=True)
+    }

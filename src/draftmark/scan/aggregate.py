@@ -15,8 +15,8 @@ import pyarrow.compute as pc
 from draftmark.arrow_streams import encode_stream
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import ByteScope, charge_bytes, check_budget
-from draftmark.scan.kernels import encode_buckets, view_read_only
-from draftmark.scan.predicates import collect_input_columns, match_rows
+from draftmark.scan.kernels import count_and_locate_groups, encode_buckets, view_read_only
+from draftmark.scan.predicates import collect_columns, collect_input_columns, match_rows
 from draftmark.scan.states import (
     Groups,
     build_state,
@@ -43,8 +43,11 @@ from draftmark.sql.aggregation import (
 )
 from draftmark.sql.arrays import (
     WIDE_INTEGER_TYPE,
+    compact_codes,
     convert_to_numpy,
+    create_table,
     encode_groups,
+    encode_keys,
     filter_table,
     find_rows,
     get_null_mask,
@@ -54,6 +57,7 @@ from draftmark.sql.evaluation.row_expressions import evaluate_rows
 from draftmark.sql.evaluation.time_buckets import get_grid
 from draftmark.sql.execution.cell_limit import MAX_CELL_COUNT, check_cell_count
 from draftmark.sql.expressions import SqlType
+from draftmark.storage_types import ARROW_TYPES
 from draftmark.table_sizes import measure_decoded_array
 
 MAX_PERCENTILE_VALUE_COUNT = 5_000_000
@@ -65,6 +69,7 @@ _MIN_BATCH_BYTES = 128 << 20  # Of all accumulators of a scan together.
 _COPY_COUNT = 2  # Merging or encoding a table copies it.
 _MAX_UNMEASURED_TEXT_BYTES = 1 << 20
 _MIN_ROWS_PER_EDGE = 32
+_MIN_ROWS_PER_CODE = 16  # With fewer, renumbering the codes costs less than the states of unused ones.
 _ALL_ROWS = And()
 
 
@@ -147,17 +152,33 @@ def _group_by_keys(keys: list[pa.Array], row_count: int) -> tuple[Groups, list[p
     return Groups(codes, len(row_indices) if keys else 1), [_compact_dictionary(key.take(row_indices)) for key in keys]
 
 
+def _group_rows(keys: list[pa.Array], row_count: int) -> tuple[Groups, np.ndarray, np.ndarray]:
+    """Return groups of which some may be empty, their row counts, and the index of one row of each other group."""
+    if not keys or not row_count:
+        groups = _group_by_keys(keys, row_count)[0]
+        return groups, groups.count_inputs(), np.empty(0, np.int64)
+    codes, code_count = encode_keys(keys, row_count)
+    if code_count * _MIN_ROWS_PER_CODE > row_count:
+        codes, row_indices = compact_codes(codes, code_count)
+        groups = Groups(codes, len(row_indices))
+        return groups, groups.count_inputs(), row_indices
+    totals, row_indices = np.zeros((code_count, 4), np.int64), np.full(code_count, -1)
+    count_and_locate_groups(view_read_only(codes), totals, row_indices)
+    return Groups(codes, code_count), totals.sum(axis=1), row_indices[row_indices >= 0]
+
+
 def _aggregate_rows(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
     """Aggregate rows whose columns have one chunk each."""
     columns = collect_input_columns(aggregation)
-    rows = filter_table(rows.select(sorted(columns)), match_rows(aggregation.predicate, rows))
+    if aggregation.predicate != _ALL_ROWS:
+        rows = filter_table(rows.select(sorted(columns)), match_rows(aggregation.predicate, rows))
     row_count = rows.num_rows
     if not columns:  # A table without columns does not keep its row count.
         rows = pa.table([pa.nulls(row_count)], names=[""])
     arrays = {name: rows[name].chunk(0) if row_count else pa.array([], rows[name].type) for name in columns}
-    groups, keys = _group_by_keys([_compute_key(key, arrays[key.column]) for key in aggregation.group_keys], row_count)
+    keys = [_compute_key(key, arrays[key.column]) for key in aggregation.group_keys]
+    groups, row_counts, row_indices = _group_rows(keys, row_count)
     check_cell_count(groups.group_count, len(aggregation.measures))
-    row_counts = groups.count_inputs()
     states = []
     for measure in aggregation.measures:
         check_budget()
@@ -180,7 +201,10 @@ def _aggregate_rows(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
             if pa.types.is_dictionary(values.type):
                 _charge_text_extremes(included_groups, included_values)
             states.append(build_state(measure.function, included_groups, counts, included_values))
-    return _StateTable(keys, states)
+    if keys and len(row_indices) < groups.group_count:
+        used_codes = pa.array(np.flatnonzero(row_counts))
+        states = [[part.take(used_codes) for part in state] for state in states]
+    return _StateTable([_compact_dictionary(key.take(row_indices)) for key in keys], states)
 
 
 def _evaluate_operand(expression: RowExpression, rows: pa.Table, is_included: np.ndarray | None) -> pa.Array:
@@ -217,7 +241,9 @@ class _Accumulator:
         self.aggregation = aggregation
         self._is_value_counts = is_value_counts
         self._build_table = _count_values if is_value_counts else _aggregate_rows
-        self._tables = [self._build_table(aggregation, schema.to_arrow().empty_table())]
+        names = sorted(collect_input_columns(aggregation) | collect_columns(aggregation.predicate))
+        arrays = [pa.array([], ARROW_TYPES[schema.get_column(name).storage_type]) for name in names]
+        self._tables = [self._build_table(aggregation, create_table(arrays, names, 0))]
         self._state_sizes = [len(state) for state in self._tables[0].states]
         self._charged_bytes = self._merged_bytes = 0
         self._min_batch_bytes = _MIN_BATCH_BYTES // accumulator_count

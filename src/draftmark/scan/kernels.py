@@ -36,6 +36,15 @@ def count_by_group(codes: np.ndarray, mask: np.ndarray, totals: np.ndarray) -> N
         totals[uint64(index), uint64(row) & last_column] += 1
 
 
+@create_kernel_decorator()
+def count_and_locate_groups(codes: np.ndarray, totals: np.ndarray, row_indices: np.ndarray) -> None:
+    """Count every row, without the offset of 1, and write the index of each group's last row."""
+    last_column = uint64(totals.shape[1] - 1)
+    for row in range(len(codes)):
+        totals[uint64(codes[row]), uint64(row) & last_column] += 1
+        row_indices[uint64(codes[row])] = row
+
+
 @create_kernel_decorator(error_model="numpy")
 def encode_buckets(values: np.ndarray, edges: np.ndarray, bucket_codes: np.ndarray, codes: np.ndarray) -> None:
     """Write the code of each value's bucket. `edges` cover `values`, and are about evenly spaced."""
@@ -55,6 +64,7 @@ def encode_buckets(values: np.ndarray, edges: np.ndarray, bucket_codes: np.ndarr
 def compile_scan_kernels() -> None:
     integers, mask, codes = view_read_only(np.empty(0, np.int64)), view_read_only(NO_MASK), np.empty(0, np.int32)
     count_by_group(integers, mask, np.zeros((1, 1), np.int64))
+    count_and_locate_groups(integers, np.zeros((1, 1), np.int64), np.zeros(1, np.int64))
     add_by_group(integers, mask, integers, np.zeros((1, 1), np.int64))
     add_by_group(integers, mask, integers.view(np.float64), np.zeros((1, 1)))
     encode_buckets(integers, np.arange(2), codes, codes)

@@ -82,10 +82,8 @@ def _encode_values(values: pa.Array, max_code_count: int) -> tuple[np.ndarray, i
     return codes, code_count + 1
 
 
-def encode_groups(keys: Sequence[pa.Array], row_count: int) -> tuple[np.ndarray, np.ndarray]:
-    """Return the group index of each row, and the index of one row of each group."""
-    if not keys or row_count == 0:
-        return np.zeros(row_count, dtype=np.int64), np.zeros(min(row_count, 1), dtype=np.int64)
+def encode_keys(keys: Sequence[pa.Array], row_count: int) -> tuple[np.ndarray, int]:
+    """Return a code for each row's combination of `keys`, and an upper bound of the codes. There must be a row."""
     max_code_count = 2 * row_count + 1024
     codes, code_count = _encode_values(keys[0], max_code_count)
     for key in keys[1:]:
@@ -95,8 +93,20 @@ def encode_groups(keys: Sequence[pa.Array], row_count: int) -> tuple[np.ndarray,
         code_count *= key_code_count
         if code_count > max_code_count:
             codes, code_count = _encode_by_hash(pa.array(codes))
+    return codes, code_count
+
+
+def encode_groups(keys: Sequence[pa.Array], row_count: int) -> tuple[np.ndarray, np.ndarray]:
+    """Return the group index of each row, and the index of one row of each group."""
+    if not keys or row_count == 0:
+        return np.zeros(row_count, dtype=np.int64), np.zeros(min(row_count, 1), dtype=np.int64)
+    return compact_codes(*encode_keys(keys, row_count))
+
+
+def compact_codes(codes: np.ndarray, code_count: int) -> tuple[np.ndarray, np.ndarray]:
+    """Return `codes` renumbered without gaps, and the index of one row with each."""
     row_indices = np.full(code_count, -1, dtype=np.int64)
-    row_indices[codes] = np.arange(row_count)
+    row_indices[codes] = np.arange(len(codes))
     is_used = row_indices >= 0
     if is_used.all():
         return codes, row_indices
