@@ -125,7 +125,7 @@ def test_extensions_keep_one_window_per_level(host_count, max_window_count, max_
     assert table.processed_rows[JobKind.MERGE] <= max_merge_count * table.count_rows(Cut(0), table.cut)
 
 
-@pytest.mark.parametrize(("host_count", "max_fixed_job_s"), [(50, 20), (50, 70), (500, 100)])
+@pytest.mark.parametrize(("host_count", "max_fixed_job_s"), [(12, 50), (50, 20), (50, 70), (50, 110), (500, 100)])
 def test_slow_jobs_still_extend_their_windows(host_count, max_fixed_job_s):
     table = SimulatedTable(extension_rate=1, host_count=host_count)
     table.trained_rows_per_s = 8_000_000
@@ -167,9 +167,9 @@ def test_backlog_of_deltas_is_divided_into_parallel_jobs():
     table = SimulatedTable()
     table.job_kinds = set()
     for _ in range(50):
-        table.advance_tick(1_000_000)
+        table.advance_tick(6_000_000)
     jobs = table.policy.plan_background([], {JobKind.FIRST_LEVEL})
-    assert [job.rows.row_count for job in jobs] == [60_000_000, 60_000_000]
+    assert [job.rows.row_count for job in jobs] == [360_000_000, 360_000_000]
 
 
 def test_single_row_inserts_keep_few_models():

@@ -18,9 +18,10 @@ MIN_FAST_ROW_COUNT = 5_000_000
 FIRST_LEVEL_ROWS_PER_HOST = 250_000
 MAX_FIRST_LEVEL_US_PER_HOST = 250_000
 # Deltas wait for the running first-level job, and then extend its window. Most of a job's time is independent of its
-# rows, so the next one catches up. Only a backlog of so many rows per host, within these limits, gets a parallel job.
-BACKLOG_ROWS_PER_HOST = 4_000_000
-MIN_BACKLOG_ROW_COUNT, MAX_BACKLOG_ROW_COUNT = 60_000_000, 360_000_000
+# rows, so the next one catches up. A parallel job adds a window and competes for the same cores, so it needs a backlog
+# of these sizes, and of this ratio to the rows of the running jobs.
+MIN_BACKLOG_ROW_COUNT, MIN_BACKLOG_ROWS_PER_HOST, MIN_BACKLOG_RATIO = 60_000_000, 4_000_000, 2
+MAX_FIRST_LEVEL_ROW_COUNT = 360_000_000
 IDLE_INTERVAL_US = 30_000_000
 # Settling joins models up to this size. A larger window is always trained as a settled one, so it is left as it is.
 MAX_SETTLE_ROW_COUNT = 8_000_000_000
@@ -179,10 +180,16 @@ class TrainingPolicy:
         yield from self._plan_settling(self.models[first_index:], JobKind.MERGE)
 
     def _plan_first_level(self, busy: list[RowRange]) -> Iterator[TrainingJob]:
-        is_waiting = any(job.kind in (JobKind.COALESCE, JobKind.FIRST_LEVEL) for job in self.running_jobs)
+        awaited_jobs = [job for job in self.running_jobs if job.kind in (JobKind.COALESCE, JobKind.FIRST_LEVEL)]
+        backlog_row_count = max(
+            MIN_BACKLOG_ROW_COUNT,
+            MIN_BACKLOG_ROWS_PER_HOST * self.host_count,
+            MIN_BACKLOG_RATIO * sum(job.rows.row_count for job in awaited_jobs),
+        )
         for run in self._find_trainable_runs(busy, lambda model: model.kind is ModelKind.DELTA):
             *full_groups, last_group = self._split_run(run, JobKind.FIRST_LEVEL)
-            for group in full_groups if is_waiting or full_groups else [last_group]:
+            is_waiting = full_groups or (awaited_jobs and _count_rows(last_group) < backlog_row_count)
+            for group in full_groups if is_waiting else [last_group]:
                 delay_us = self._compute_first_level_interval(_count_rows(group))
                 # The start of a coalesced delta, unlike its end, keeps the age of its oldest rows.
                 age_us = self.cut.tick - group[0].rows.start.tick
@@ -302,8 +309,7 @@ class TrainingPolicy:
     def _split_run(self, run: Run, kind: JobKind) -> list[Run]:
         max_row_count = min(MAX_SETTLE_ROW_COUNT, self.max_row_counts.get(kind, math.inf))
         if kind is JobKind.FIRST_LEVEL:
-            backlog_row_count = max(BACKLOG_ROWS_PER_HOST * self.host_count, MIN_BACKLOG_ROW_COUNT)
-            max_row_count = min(max_row_count, backlog_row_count, MAX_BACKLOG_ROW_COUNT)
+            max_row_count = min(max_row_count, MAX_FIRST_LEVEL_ROW_COUNT)
         groups: list[list[ModelRecord]] = []
         row_count = 0
         for model in run:
