@@ -1,0 +1,78 @@
+# Where a streaming gateway's CPU goes, and overload on slow hosts
+
+**Problem.** A query took 21 ms of gateway CPU on one host and 48 ms on 50 servers, against a target of 12. A slow gateway host
+queued queries for seconds instead of refusing them. **The CPU target is still missed, and estimation is 55 to 80% of it.**
+
+## The breakdown
+
+Thread CPU timers around each part of real gateway processes, exclusive of nested parts, in ms per query. They add about 0.3 ms.
+A sampling profiler was tried first; on a loaded host it counted run-queue time, and gave the idle event loop 18%.
+
+| | Small | One host | Separate servers |
+|---|---|---|---|
+| Commit; mix | 51de788; standard | 596d402; basic | 49e40ff; standard |
+| Nodes; `freight` rows; rows/s | 8; 20M to 80M; 1.5M | 32; 60M to 150M; 2M | 12; 1.0B in 14 windows and 21 deltas; 2M |
+| Queries/s per process | 25 | 25 | 14 |
+| **Total** | **13.6** | **19.7** | **56.9** (54 to 62 on four hosts) |
+| Estimation | 7.7 | 13.6 | About 45: window cells 18, delta points 12, window samples 5 |
+| Preparing each view | 0.5 | 0.8 | 2.8 |
+| Downloading and opening files | 0.2 | 0.2 | 1.6 |
+| Refinement, without the nodes' time | 0.7 | 0.4 | Under 0.4 |
+| Parsing and planning | 0.9 | 0.8 | 1.1 |
+| Finishing | 0.6 | 0.7 | 0.8 |
+| Admission, view, coordinator read, offloading | 1.0 | 1.0 | About 1 |
+| HTTP and Arrow | 0.9 | 0.8 | About 1 |
+| Audits | 0.01 | Under 0.03 | Under 0.4 |
+| Event loop, TLS, timers, garbage collection | 1.2 | 1.3 | 3 |
+
+In the small setup, `perf` put 38% of a process in the interpreter, 32% in compiled kernels, 9% in Linux and 7% in NumPy. Parsing and
+planning take four times as long as in a loop, probably because each query starts with cold caches. Outside estimation, no function
+takes over 2%. Even free estimation would leave 6 ms on one host, and the goal is 4.
+
+| Option | Result |
+|---|---|
+| Prepare each view once per host, and map it | The first guess, and wrong: it is 4 to 5% of the CPU. Not built, since each process has its own dictionary codes. |
+| Huge pages for the heap (`MADV_COLLAPSE`), side by side | 13.6 against 14.0 ms, and the processes no longer share their forked pages. Rejected. |
+| No periodic `malloc_trim` | Not built. It causes about a third of a process's 3,500 page faults a second, perhaps 0.2 ms a query, but bounds its memory. |
+| Queries on the event loop up to 50 ms instead of 25, side by side on `many_to_many` | 18.7 against 18.1 ms, and the same p99. Rejected. |
+| The same up to 100 ms, on alternate hosts of the separate servers | 54 to 62 against 49 to 65 ms. Rejected. |
+| A query on the loop restarts in a thread after at most 100 ms instead of 50 | Kept, but not timed. Restarts had wasted 0.4 ms on one host and 3 ms on the separate servers. |
+
+## Overload
+
+The backlog had always been allowed 64 queries, until three samples in a row had a refusal, and one sample without a refusal
+restored that. At 100 ms of wall time a query, 64 are over 6 s.
+
+- Overload now also begins when a pending query is over 1 s old in three samples. Samples are taken at arrivals, so one
+  burst is never refused. Reporting waits only when a query started missed mild overloads: too few samples had such a start.
+- The bound then grows back by half per sample, and only while the backlog drains. Leaving after some time without a refusal
+  cannot work: a bound of six refuses a few percent of Poisson arrivals at 70% utilization, for good.
+- Under overload, a query that has waited 1 s is refused, refinement stops, and the heaviest user's queries do not count against others.
+- A process with a full backlog gets no offloaded queries. Letting it offload to any sibling with room was worse: all chose the
+  same one, and 67% of the requests were forwarded, against 45% before and 24% now.
+
+Six gateways pinned to two cores of a loaded host, at 500 queries/s, one run each:
+
+| | Answers/s | Answered: p50 / p99, ms | Refused: p99, ms | 503s |
+|---|---|---|---|---|
+| 51de788 | 135 | 457 / 1,926 | 745 | 14 |
+| 4285c98: the bound and the waits | 139 | 359 / 931 | 489 | 0 |
+| b4d6f25, with costlier models and at a higher host load | 119 | 352 / 1,166 | 568 | 2 |
+
+[docs/benchmarks.md](../docs/benchmarks.md#64-gateway-cores) has 49e40ff on 64 cores. Its answers per second fell from 1,900 to 940 as the
+rate rose to 6,000. The models grew meanwhile, and a refusal costs about 0.8 ms; the two were not separated. At 1,600/s, p99 reached
+2.5 s with only six 429s, which led to the rule by age. That rule has not run on separate servers.
+
+Left: 0.1 to 1.4% of the queries got 503 under overload, when a view loaded late. A mild overload still has a p99 near 2 s.
+
+## A paused node
+
+- At 800 queries/s on the separate servers, p99 was 171 ms before a server's pause, 152 during it and 166 after it.
+- Ten downloads in that run waited 10 s for a holder that was paused after their first chunk. A download now leaves a holder that
+  ignores pings. A fixed hedge delay was rejected, since it would double the transfers of a slow receiver.
+- On one host, the ratio is mostly not the pause. The run starts from a settled table, and p99 rises with the deltas and the
+  first training jobs: it was 122, 165 and 198 ms before, during and after the pause. Idle time fell from 55% to 15% meanwhile.
+- In the small setup, the slowest 1% are refinements, which may take 200 ms. Without their scans, p99 was 94 ms instead of 201.
+- The local launcher gave each process its own session. Linux's autogroup then gives each an equal share, so the niceness of
+  training threads had no effect on the gateways. The nodes now share one session. A gateway's event loop then waited 1 to 3 ms per
+  query for a core, with 13% or more of the host idle. With the gateways in that session too, it waited 4 to 26 ms at 7 to 20% idle, on `many_to_many`.
