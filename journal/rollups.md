@@ -68,3 +68,16 @@ so each value that a 65,536-entry cache does not recognize costs a Python call.
 - On a cluster with 31M rows, the estimated top 20 customers by revenue had three wrong members, with `max_error_met`
   false. Before the rollups, `auto` had scanned that query in 0.3 s, since the models refused it. It now does so again
   unless the estimates meet `max_error`.
+
+## Sketches by a group column
+
+At first the daily sketches were divided by the smallest group column if bytes remained. 90 days of 40 carriers would take
+29 MB, so that never served `shipments`, whose distinct shipments by carrier took five scans and 11 s.
+
+| Layout | Result |
+|---|---|
+| Separate sketches by month and key, in up to as many bytes again | 1 MB a column for the carriers. Sketches took 700 instead of 190 ns a row of settled `shipments_3`, on a more loaded machine. Seed 4: `shipments_2` 90.8% certified, but `ad_bids` 89.6%, because its weekly count of campaigns by format had used the daily ones. |
+| By day if that fits, else by month, else without time | Chosen |
+
+Reports now merge in the buckets of their layout. Before, a merge chose its own finer buckets, in which two hosts' sketches of
+one layout bucket stayed apart if their first rows differed by a day.

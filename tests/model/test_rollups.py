@@ -13,7 +13,6 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.batches import Batch
 from draftmark.model.format.rollups import Rollups
 from draftmark.model.model_set import ModelSet, open_model
-from draftmark.model.training.rollups import merge_rollups
 from draftmark.model.training.sizing import choose_limits
 from draftmark.model.training.sketches import SketchBuilder, SketchLayout, merge_sketches
 from draftmark.model.training.window_training import WindowMerger, answer_request, combine_answers, split_answer
@@ -202,14 +201,40 @@ def test_cubes_count_each_occurrence_of_a_window():
     assert row["total_low"] == row["total_high"] == 2 * answer_query(single, sql)[0]["total"]
 
 
-def test_sketches_count_by_day_after_merging_windows():
+def assert_distinct_counts(model_set, rows, sql):
+    aggregation = plan_query(sql, model_set.schema)
+    truth, groups = compute_truth(model_set.schema, rows, aggregation), model_set.estimate_groups(aggregation, 0.99)
+    assert list_groups(groups).keys() == truth.keys()
+    for key, ((_, low, high),) in list_groups(groups).items():
+        assert low <= truth[key][0] <= high < 1.06 * low
+
+
+def test_sketches_count_by_day_after_an_extension():
     schema, rows = generate_table()
-    model = train_model(schema, rows)
-    model.rollups = merge_rollups(*(train_model(schema, part).rollups for part in (rows[:70_000], rows[70_000:])), 8)
-    sql = "SELECT date_trunc('day', ts), COUNT(DISTINCT user_id) AS n FROM events GROUP BY 1 ORDER BY 1"
-    truth = sorted(compute_truth(schema, rows, plan_query(sql)).items())
-    for row, (_, (expected,)) in zip(answer_query(ModelSet(schema, [model]), sql), truth, strict=True):
-        assert row["n"] == pytest.approx(expected, rel=0.025)
+    checkpoint = merge_reports(schema, rows[:70_000], 2).save_checkpoint()
+    model_set = ModelSet(schema, [open_model(merge_reports(schema, rows[70_000:], 2, checkpoint).build_model())])
+    assert_distinct_counts(model_set, rows, "SELECT ts::date, COUNT(DISTINCT user_id) FROM events GROUP BY 1")
+
+
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        "GROUP BY site",
+        "WHERE ts >= '2026-02-01' AND ts < '2026-03-01' GROUP BY site",
+        "WHERE site IS NULL OR site = 1 GROUP BY date_trunc('month', ts)",
+    ],
+)
+def test_sketches_count_by_a_small_group_column_and_month(clauses):
+    random = np.random.default_rng(4)
+    columns = {
+        "ts": pa.array(FIRST_DAY_US + random.integers(0, 85 * 24 * HOUR_US, ROW_COUNT), pa.timestamp("us")),
+        "site": pa.array(random.integers(0, 3, ROW_COUNT), mask=random.random(ROW_COUNT) < 0.001),
+        "user_id": random.integers(0, 50_000, ROW_COUNT),
+    }
+    schema, rows = infer_table(columns, "site")
+    model = open_model(merge_reports(schema, rows, 5).build_model())
+    assert len(model.rollups.sketches["user_id", "site"].time_ranges) == 3 * 4
+    assert_distinct_counts(ModelSet(schema, [model]), rows, f"SELECT COUNT(DISTINCT user_id) FROM events {clauses}")
 
 
 @pytest.mark.parametrize("condition", ["weight > 20", "ts < '2026-01-02 07:00'"])
@@ -252,7 +277,7 @@ def test_sketches_cover_at_the_stated_rate(value_count, confidence):
         builder.add_batch(Batch(schema, shard))
         parts.append(builder.build_sketches())
     model = train_model(schema, rows.take(user_ids[:: value_count // 100]))
-    model.rollups = Rollups(None, {"user_id": merge_sketches(*parts, day_count)})
+    model.rollups = Rollups(None, {("user_id", ""): merge_sketches(*parts, layout, None)})
     aggregation = plan_query("SELECT ts::date, COUNT(DISTINCT user_id) FROM events GROUP BY 1", schema)
     groups = list_groups(ModelSet(schema, [model]).estimate_groups(aggregation, confidence))
     _, lows, highs = np.array(list(groups.values()))[:, 0].T

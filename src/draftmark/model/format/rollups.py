@@ -24,6 +24,8 @@ LOG_REGISTER_COUNT = 14  # The relative standard error is 0.8%.
 
 _UPDATE_VALUE_COUNT = 16_384  # The library holds the GIL, which other threads can take between updates.
 
+SketchId = tuple[str, str]  # The counted column, and the group column that divides its sketches or NO_DIMENSION.
+
 
 @dataclass(frozen=True)
 class CubeLayout:
@@ -87,7 +89,7 @@ class Rollups:
     """They describe the rows of the mixture, so not the outliers."""
 
     cubes: Cubes | None
-    sketches: dict[str, Sketches]
+    sketches: dict[SketchId, Sketches]
 
 
 def update_sketch(sketch: hll_sketch, values: pa.Array) -> None:

@@ -28,10 +28,11 @@ _Selection = tuple[Sketches, np.ndarray, list[pa.Array]]  # With the indices and
 def _select_sketches(index: TableIndex, aggregation: Aggregation, name: str) -> dict[WindowModel, _Selection]:
     selections = {}
     for model in (window.model for window in index.windows):
-        if sketches := model.rollups.sketches.get(name):
+        for sketches in (each for (column, _), each in model.rollups.sketches.items() if column == name):
             cells = Cells(sketches.keys, sketches.time_ranges)
             if selected := select_cells(cells, index.schema.time_column, aggregation.predicate, aggregation.group_keys):
                 selections[model] = sketches, *selected
+                break
     return selections
 
 

@@ -74,7 +74,7 @@ class ReportTotals:
         self.exact_totals = list(map(np.add, self.exact_totals, report.exact_totals))
         self._outliers += [report.outliers] if report.outliers else []
         if self.rollups and report.rollups:
-            self.rollups = merge_rollups(self.rollups, report.rollups, self._rollup_plan.max_bucket_count)
+            self.rollups = merge_rollups(self.rollups, report.rollups, self._rollup_plan)
         self.rollups = self.rollups or report.rollups
 
     def create_report(self) -> Report:

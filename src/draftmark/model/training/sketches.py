@@ -1,7 +1,7 @@
 """HyperLogLog sketches of a column's distinct values, by time bucket and optionally by one small group column."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,7 +11,7 @@ from datasketches import HLL_4, hll_sketch, hll_union
 from draftmark.column_roles import is_identifier_name
 from draftmark.column_types import ColumnType
 from draftmark.model.batches import Batch
-from draftmark.model.format.rollups import LOG_REGISTER_COUNT, Sketches, update_sketch
+from draftmark.model.format.rollups import LOG_REGISTER_COUNT, NO_DIMENSION, Sketches, SketchId, update_sketch
 from draftmark.model.jit import compile_kernel
 from draftmark.model.training.rollup_dimensions import (
     MAX_BUCKET_COUNT,
@@ -29,6 +29,7 @@ from draftmark.storage_types import StorageType
 _SKETCH_BYTES = 2**LOG_REGISTER_COUNT // 2 + 100
 _MIN_VALUE_COUNT = 1000  # In the sample, unless the column is named like an identifier.
 _MIN_COLUMN_COUNT, _MAX_COLUMN_COUNT = 3, 6  # The first get wider buckets if they do not fit.
+_MAX_KEYED_COLUMN_COUNT, _MAX_KEYED_LAYOUT_COUNT = 2, 4  # Each layout costs up to one library call per row.
 _SAMPLE_SIZE = 100_000
 _CACHE_BITS = 16
 
@@ -46,6 +47,10 @@ class SketchLayout:
     def size_bytes(self) -> int:
         return _SKETCH_BYTES * len(self.bucket_starts) * self.key_count
 
+    def find_buckets(self, times: np.ndarray) -> np.ndarray:
+        """The first and last buckets are open-ended."""
+        return read_numbers(self.bucket_starts)[0][1:].searchsorted(times, "right")
+
 
 def _pack_sketches(time_ranges: np.ndarray, keys: dict[str, pa.Array], sketches: Iterable[hll_sketch]) -> Sketches:
     contents = [sketch.serialize_compact() for sketch in sketches]
@@ -56,7 +61,9 @@ def count_affordable_buckets(max_bytes: float, column_count: int) -> int:
     return min(max(int(max_bytes / _SKETCH_BYTES) // column_count, 1), MAX_BUCKET_COUNT)
 
 
-def plan_sketches(schema: TableSchema, summary: Summary, max_bytes: float, is_settled: bool) -> dict[str, SketchLayout]:
+def plan_sketches(
+    schema: TableSchema, summary: Summary, max_bytes: float, is_settled: bool
+) -> dict[SketchId, SketchLayout]:
     """Choose integer and text columns with many values: identifiers first, then group columns."""
     sample, ranks = summary.sample[:_SAMPLE_SIZE], {}
     for column in schema.columns:
@@ -76,11 +83,25 @@ def plan_sketches(schema: TableSchema, summary: Summary, max_bytes: float, is_se
     max_bucket_count = count_affordable_buckets(max_bytes, len(names[:_MIN_COLUMN_COUNT]))
     starts = list_bucket_starts(read_times(sample, schema.time_column), max_bucket_count)
     names = names[: max(sketch_count // len(starts), _MIN_COLUMN_COUNT)]
-    layouts = dict.fromkeys(names, SketchLayout(starts, {}))
-    key_column = min(schema.group_columns, key=lambda name: len(summary.dictionaries[name]), default=None)
-    if key_column and 1 < len(values := summary.dictionaries[key_column]) <= MAX_DIMENSION_SIZE:
-        keyed_count = max(sketch_count // len(starts) - len(names), 0) // (len(values) - 1)
-        layouts |= dict.fromkeys(names[:keyed_count], SketchLayout(starts, {key_column: values}))
+    return {(name, NO_DIMENSION): SketchLayout(starts, {}) for name in names}
+
+
+def plan_keyed_sketches(
+    schema: TableSchema, summary: Summary, sketched_names: Collection[str], max_bytes: float
+) -> dict[SketchId, SketchLayout]:
+    """Divide the first identifiers among `sketched_names` by small group columns, and by day or month if that fits."""
+    names = [name for name in sketched_names if is_identifier_name(schema.get_column(name).public_name)]
+    names = names[:_MAX_KEYED_COLUMN_COUNT]
+    starts = list_bucket_starts(read_times(summary.sample[:_SAMPLE_SIZE], schema.time_column))
+    months = pa.array(np.unique(starts.to_numpy().astype("datetime64[M]")).astype("datetime64[us]"))
+    layouts: dict[SketchId, SketchLayout] = {}
+    for key_column in schema.group_columns:
+        if 1 < len(values := summary.dictionaries[key_column]) <= MAX_DIMENSION_SIZE:
+            options = [SketchLayout(each, {key_column: values}) for each in (starts, months, months[:1])]
+            layout = next((each for each in options if len(names) * each.size_bytes <= max_bytes), options[-1])
+            for name in names:
+                if name != key_column and layout.size_bytes <= max_bytes and len(layouts) < _MAX_KEYED_LAYOUT_COUNT:
+                    layouts[name, key_column], max_bytes = layout, max_bytes - layout.size_bytes
     return layouts
 
 
@@ -114,7 +135,7 @@ class SketchBuilder:
     def add_batch(self, batch: Batch) -> None:
         layout, array = self._layout, batch.arrays[self._name]
         times = read_times(pa.record_batch(batch.arrays), batch.schema.time_column)
-        cells = encode_dimension(pa.array(times), layout.bucket_starts)
+        cells = layout.find_buckets(times)
         for name, values in layout.keys.items():
             cells = cells * len(values) + encode_dimension(batch.arrays[name], values)
         _extend_time_ranges(self._time_ranges, cells, times, times)
@@ -131,16 +152,20 @@ class SketchBuilder:
         return _pack_sketches(self._time_ranges[cells], keys, self._sketches.values())
 
 
-def merge_sketches(first: Sketches, second: Sketches, max_bucket_count: int) -> Sketches:
-    """Unite the sketches with equal keys that start and end in the same time buckets. The layouts may differ."""
+def merge_sketches(first: Sketches, second: Sketches, layout: SketchLayout, max_bucket_count: int | None) -> Sketches:
+    """Unite the sketches with equal keys that start and end in the same time buckets.
+
+    The buckets are those of `layout`. With a `max_bucket_count`, either side may have others, and new ones are chosen.
+    """
     ranges = np.concatenate([first.time_ranges, second.time_ranges])
     if not len(ranges):
         return first
-    keys = {name: pa.concat_arrays([first.keys[name], second.keys[name]]) for name in first.keys.keys() & second.keys}
-    # The outer ends of the open-ended buckets may be far from all other rows.
-    first_us, last_us = sorted([int(ranges[:, 1].min()), int(ranges[:, 0].max())])
-    width_us = choose_bucket_width(first_us, last_us, max_bucket_count)
-    buckets = ranges.clip(first_us, last_us) // width_us
+    keys = {name: pa.concat_arrays([first.keys[name], second.keys[name]]) for name in layout.keys}
+    buckets = layout.find_buckets(ranges)
+    if max_bucket_count:
+        # The outer ends of the open-ended buckets may be far from all other rows.
+        first_us, last_us = sorted([int(ranges[:, 1].min()), int(ranges[:, 0].max())])
+        buckets = ranges.clip(first_us, last_us) // choose_bucket_width(first_us, last_us, max_bucket_count)
     groups, indices = encode_groups([*map(pa.array, buckets.T), *keys.values()], len(ranges))
     time_ranges, unions = _allocate_time_ranges(len(indices)), [hll_union(LOG_REGISTER_COUNT) for _ in indices]
     _extend_time_ranges(time_ranges, groups, *ranges.T)
