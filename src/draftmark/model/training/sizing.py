@@ -22,14 +22,16 @@ _BACKGROUND_TAPER_RATIO = 0.3  # Such a window has only a part of a cell's rows,
 # bytes: less for a background window, and on many hosts less again for a small one, which is soon merged.
 _SETTLED_HOST_RATIO, _BACKGROUND_HOST_RATIO = 2.0, 0.75
 _FULL_RATIO_HOST_BYTES, _HOST_RATIO_EXPONENT = 250_000_000, 0.4
+_MANY_HOSTS_FACTOR = 0.9  # It keeps all levels together under 15% of the raw bytes on 500 hosts.
 _LARGE_HOST_BYTES, _LARGE_HOST_EXPONENT = 300_000_000, 0.85  # The ratio falls again, so later levels add little.
 _BIN_BUDGET_HOST_RATIO = 0.08
 _MIN_LIMITED_BYTES = 10_000_000
 
 # Shares of the budget. In a smaller one, the marginals gain the most from each byte.
 _SETTLED_DENSITY_SHARE, _BACKGROUND_DENSITY_SHARE = 0.12, 0.08
-_LARGE_SETTLED_DENSITY_SHARE, _LARGE_SETTLED_BYTES = 0.14, 60_000_000  # From this budget on, there are eight trees.
+_LARGE_SETTLED_DENSITY_SHARE, _LARGE_BUDGET_BYTES = 0.14, 60_000_000  # From this budget on, there are eight trees.
 _SETTLED_SAMPLE_SHARE, _BACKGROUND_SAMPLE_SHARE = 0.2, 0.11
+_MANY_HOSTS_DENSITY_SHARE, _MANY_HOSTS_SAMPLE_SHARE = 0.18, 0.06  # Of a large background window.
 _BUDGET_BYTES_PER_SAMPLED_ROW = 80
 _MAX_SAMPLE_RATE = 0.03
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_BYTES = 50_000, 200_000_000
@@ -76,7 +78,8 @@ def choose_limits(
 ) -> WindowLimits:
     """`host_count` hosts send a summary and a report each."""
     has_few_hosts, host_bytes = host_count <= MAX_PRECISE_HOST_COUNT, row_count * schema.raw_row_bytes / host_count
-    size_factor = 1 if has_few_hosts else min(host_bytes / _FULL_RATIO_HOST_BYTES, 1) ** _HOST_RATIO_EXPONENT
+    size_factor = _MANY_HOSTS_FACTOR * min(host_bytes / _FULL_RATIO_HOST_BYTES, 1) ** _HOST_RATIO_EXPONENT
+    size_factor = 1 if has_few_hosts else size_factor
     size_factor *= min(_LARGE_HOST_BYTES / host_bytes, 1) ** _LARGE_HOST_EXPONENT
     ratio = _SETTLED_HOST_RATIO if is_settled else _BACKGROUND_HOST_RATIO * size_factor
     budget_bytes = min(max_bytes, max(ratio * host_bytes, _MIN_LIMITED_BYTES))
@@ -85,11 +88,11 @@ def choose_limits(
         _MAX_SAMPLE_RATE * row_count,
         _MAX_SAMPLE_BYTES / schema.raw_row_bytes,
     )
-    settled_share = _LARGE_SETTLED_DENSITY_SHARE if budget_bytes >= _LARGE_SETTLED_BYTES else _SETTLED_DENSITY_SHARE
+    density_share, sample_share = _choose_shares(budget_bytes, has_few_hosts, is_settled)
     return WindowLimits(
         budget_bytes,
-        budget_bytes * (settled_share if is_settled else _BACKGROUND_DENSITY_SHARE),
-        budget_bytes * (_SETTLED_SAMPLE_SHARE if is_settled else _BACKGROUND_SAMPLE_SHARE),
+        budget_bytes * density_share,
+        budget_bytes * sample_share,
         budget_bytes if has_few_hosts else min(budget_bytes, _BIN_BUDGET_HOST_RATIO * host_bytes),
         host_count,
         min(max(sample_size, _MIN_SAMPLE_SIZE) / row_count, 1.0),
@@ -102,6 +105,16 @@ def choose_limits(
         is_settled,
         _BACKGROUND_TAPER_RATIO if has_few_hosts and not is_settled else 1,
     )
+
+
+def _choose_shares(budget_bytes: float, has_few_hosts: bool, is_settled: bool) -> tuple[float, float]:
+    """Return the shares of the density and of the retained sample."""
+    is_large = budget_bytes >= _LARGE_BUDGET_BYTES
+    if is_settled:
+        return _LARGE_SETTLED_DENSITY_SHARE if is_large else _SETTLED_DENSITY_SHARE, _SETTLED_SAMPLE_SHARE
+    if is_large and not has_few_hosts:
+        return _MANY_HOSTS_DENSITY_SHARE, _MANY_HOSTS_SAMPLE_SHARE
+    return _BACKGROUND_DENSITY_SHARE, _BACKGROUND_SAMPLE_SHARE
 
 
 def _choose_expected_growth(has_few_hosts: bool, host_bytes: float) -> int:
