@@ -1,5 +1,7 @@
 """A trained model: the mixture of a window's rows, and its outliers as exact points."""
 
+import copy
+from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
@@ -9,13 +11,26 @@ from draftmark.model.base_model import Model, ModelHeader
 from draftmark.model.container import unpack_arrays
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import Model as Mixture
-from draftmark.model.format.model import count_bytes
+from draftmark.model.format.model import Sample, count_bytes
 from draftmark.model.format.packed_mixture import PackedMixture, pack_mixture
 from draftmark.model.format.rollups import Rollups
 from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.key_tables import KeyTable
 from draftmark.model.keys import KeySet
 from draftmark.model.point_model import open_point_model
+
+_THINNING_STRIDE, _MIN_THINNED_ROW_COUNT = 8, 15_000
+
+
+def _thin_sample(sample: Sample) -> Sample:
+    columns = {name: values[::_THINNING_STRIDE].copy() for name, values in sample.columns.items()}
+    times, bin_starts = (
+        sample.times[::_THINNING_STRIDE].copy(),
+        (sample.bin_starts + _THINNING_STRIDE - 1) // _THINNING_STRIDE,
+    )
+    for values in (times, bin_starts, *columns.values()):
+        values.flags.writeable = False  # Kernels are compiled for the arrays of model files.
+    return Sample(sample.rate * len(times) / len(sample.times), times, bin_starts, columns)
 
 
 class WindowHeader(ModelHeader, tag="mixture"):
@@ -43,6 +58,16 @@ class WindowModel(Model):
     @cached_property
     def packed_mixture(self) -> PackedMixture:
         return pack_mixture(self.mixture)
+
+    @cached_property
+    def thinned_models(self) -> list["WindowModel"]:
+        """Copies of this model, each with an eighth of the previous one's sample. They share all other arrays."""
+        models, mixture = [], self.mixture
+        while len(mixture.sample.times) >= _THINNING_STRIDE * _MIN_THINNED_ROW_COUNT:
+            model, mixture = copy.copy(self), replace(mixture, sample=_thin_sample(mixture.sample))
+            model.mixture, model.packed_mixture, model.thinned_models = mixture, pack_mixture(mixture), []
+            models.append(model)
+        return models
 
     @cached_property
     def key_tables(self) -> list[KeyTable]:

@@ -20,6 +20,7 @@ from draftmark.model.query.operands import Operand
 from draftmark.model.query.points import Points, concatenate_points
 from draftmark.model.query.pools import DeltaPool, SamplePool, WindowPool
 from draftmark.model.query.regions import ALL_NUMBERS, Box, RangeSet, intersect_boxes
+from draftmark.model.query.thinning import thin_samples
 from draftmark.model.query.window_plans import WindowPlan
 from draftmark.model.simd.lanes import allocate_aligned
 from draftmark.query_budget import charge_bytes, check_budget
@@ -39,7 +40,7 @@ class FilterPlan:
         self.boxes, self._grouping, self._index = boxes, grouping, grouping.index
         self.windows: list[WindowPlan] = []
         self.deltas: list[DeltaPlan] = []
-        # Each of those belongs to one of these.
+        # Each of those belongs to one of these. A mixture's plan may be a copy with a smaller sample.
         self.mixtures: list[WindowPlan] = []
         self.pools: list[SamplePool] = []
         self.exact_deltas: list[DeltaPlan] = []
@@ -155,6 +156,7 @@ class FilterPlan:
         self.pools += map(DeltaPool, sampled_plans)
 
     def _plan_windows(self, conjunction: Conjunction) -> None:
+        mixtures = []
         for window in self._index.windows:
             restriction = conjunction.restrict_to(window)
             if restriction and (key_count := len((plan := WindowPlan(restriction)).keys)):
@@ -162,7 +164,8 @@ class FilterPlan:
                 self.windows.append(plan)
                 is_affordable = plan.part_count == 1 or self._part_count + plan.part_count <= _MAX_PART_COUNT
                 if is_affordable and len(plan.filtered_columns) <= _MAX_FILTER_COUNT:
-                    self.mixtures.append(plan)
+                    mixtures.append(plan)
                     self._part_count += plan.part_count
                 else:
                     self.pools.append(WindowPool(plan))
+        self.mixtures += thin_samples(mixtures, self._grouping.time_group_count)

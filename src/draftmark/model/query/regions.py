@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.columns import LOWEST_NUMBER, NULL_VALUE
+from draftmark.model.dictionaries import NULL_CODE
 from draftmark.model.integer_values import round_up_to_float
 from draftmark.scan.predicates import match_values
 from draftmark.sql.aggregation import And, ExpressionCondition, Or, Predicate, RangeCondition
@@ -128,5 +129,6 @@ def split_predicate(predicate: Predicate, get_dictionary: Callable[[str], pa.Arr
         assert isinstance(predicate, RangeCondition)
         values: ValueSet = _convert_ranges(predicate)
     else:
-        values = match_values(predicate, dictionary)
+        values = np.empty(len(dictionary), np.bool_)  # Arrow is much slower with a NULL, which has the first code.
+        values[NULL_CODE], values[1:] = predicate.matches_null, match_values(predicate, dictionary.slice(1))
     return [{predicate.column: values}] if values.any() else []

@@ -23,7 +23,7 @@ from draftmark.sql.aggregation import And, Measure, Or, Predicate, RangeConditio
 from draftmark.storage_types import StorageType
 
 _OVERFLOW_MARGIN = 1024.0  # Bounds and sampled sums can be many times the true total.
-_PREPARED_PROPERTIES = ("key_tables", "value_ranges", "number_bins", "packed_mixture")
+_PREPARED_PROPERTIES = ("key_tables", "value_ranges", "number_bins", "packed_mixture", "thinned_models")
 
 _Model = TypeVar("_Model", bound=WindowModel | DeltaRun, covariant=True)
 

@@ -17,7 +17,7 @@ class WindowFilters:
     def __init__(
         self, model: WindowModel, values: dict[str, np.ndarray | RangeSet], parent: "WindowFilters | None" = None
     ) -> None:
-        self._model, self._parent = model, parent
+        self.model, self._parent = model, parent
         self._own_shares: dict[int, np.ndarray] = {}
         self.own_lag_ranges: dict[str, np.ndarray] = {}
         for name, accepted in values.items():
@@ -43,7 +43,7 @@ class WindowFilters:
     def pass_counts(self) -> dict[int, float]:
         """The window's rows that pass each of `pass_shares`."""
         counts = {
-            column: count_passing_rows(self._model.packed_mixture, column, shares)
+            column: count_passing_rows(self.model.packed_mixture, column, shares)
             for column, shares in self._own_shares.items()
         }
         return (self._parent.pass_counts if self._parent else {}) | counts
@@ -52,8 +52,8 @@ class WindowFilters:
     def mask(self) -> np.ndarray:
         """The sampled rows that may pass `conditions`."""
         if self._parent is None:
-            return mark_rows(self._model.packed_mixture, self.conditions)
-        return self.mark_rows(0, len(self._model.mixture.sample.times))
+            return mark_rows(self.model.packed_mixture, self.conditions)
+        return self.mark_rows(0, len(self.model.mixture.sample.times))
 
     def mark_rows(self, first: int, stop: int) -> np.ndarray:
         """Return a mask that equals `mask` from row `first` to below `stop`."""
@@ -62,7 +62,7 @@ class WindowFilters:
         if not self._own_shares:
             return self._parent.mask
         return restrict_mask(
-            self._model.packed_mixture, self._parent.mask, create_conditions(self._own_shares), first, stop
+            self.model.packed_mixture, self._parent.mask, create_conditions(self._own_shares), first, stop
         )
 
     @LazyProperty
@@ -70,7 +70,7 @@ class WindowFilters:
         """The sampled rows within `lag_ranges`."""
         if self._parent and not self.own_lag_ranges:
             return self._parent.lag_mask
-        mask = self._parent.lag_mask.copy() if self._parent else mark_rows(self._model.packed_mixture, _NO_CONDITIONS)
+        mask = self._parent.lag_mask.copy() if self._parent else mark_rows(self.model.packed_mixture, _NO_CONDITIONS)
         for name, ranges in self.own_lag_ranges.items():
-            clear_rows(self._model.mixture.sample.columns[name], ranges, mask)
+            clear_rows(self.model.mixture.sample.columns[name], ranges, mask)
         return mask

@@ -1,5 +1,6 @@
 """One conjunction in one window: its keys, and a part for each value of the columns that they do not determine."""
 
+import copy
 import functools
 from collections.abc import Collection, Iterator, Sequence
 from itertools import product
@@ -44,7 +45,7 @@ def _has_cut_bins(filters: WindowFilters) -> bool:
 class WindowPlan:
     def __init__(self, restriction: Restriction[WindowModel]) -> None:
         self.restriction, self.model = restriction, restriction.model
-        self._encoding = self.model.mixture.structure.encoding
+        self._encoding, self._unthinned_mixture = self.model.mixture.structure.encoding, self.model.packed_mixture
         self.family_index, self.keys, self.key_ids, self.part_count = select_family(restriction)
         self.family = self.model.mixture.families[self.family_index]
         self.key_table = self.model.key_tables[self.family_index]
@@ -54,10 +55,17 @@ class WindowPlan:
 
     @LazyProperty
     def sample(self) -> WindowSample:
-        restriction, filters = self.restriction, self._filters
+        restriction, filters = self.restriction, self.filters
         if not restriction.codes.keys().isdisjoint(self.key_table.attributes):
             filters = self._create_filters(self.key_table.attributes, filters)
         return WindowSample(restriction, filters, restriction.conjunction.segments, restriction.positions)
+
+    def replace_model(self, model: WindowModel) -> "WindowPlan":
+        """Return this plan on one of its window's `thinned_models`. No sampled row may have been read yet."""
+        plan, restriction, filters = copy.copy(self), copy.copy(self.restriction), copy.copy(self.filters)
+        plan.model = restriction.model = filters.model = model
+        plan.restriction, plan.filters = restriction, filters
+        return plan
 
     def select_key_sample(self) -> WindowSample:
         """Return all sampled rows of the selected keys."""
@@ -119,9 +127,7 @@ class WindowPlan:
         if not (len(keys) and all(pass_counts.values())):
             return True
         time_groups = (
-            self._locate_times(filters)
-            if filters.own_lag_ranges and filters is not self._filters
-            else self._time_groups
+            self._locate_times(filters) if filters.own_lag_ranges and filters is not self.filters else self._time_groups
         )
         if time_groups.is_whole and groups.shape[1] > 1:
             indices, groups = indices * groups.shape[1] + self.restriction.first_time_group, groups.reshape(-1, 1)
@@ -159,7 +165,7 @@ class WindowPlan:
             and names[0] in self._encoding.column_indices
             and restriction.covers_time
             and not (restriction.positions or restriction.codes or restriction.ranges.keys() - names)
-            and not _has_cut_bins(self._filters)
+            and not _has_cut_bins(self.filters)
         )
 
     def collect_points(self, table: IdTable, names: Sequence[str]) -> Points:
@@ -167,7 +173,7 @@ class WindowPlan:
             return self.sample.collect_points(table, names)
         restriction, conjunction = self.restriction, self.restriction.conjunction
         column = self._encoding.column_indices[names[0]]
-        counts = self.model.mixture.fine_bins[column].counts * self._filters.pass_shares.get(column, 1)
+        counts = self.model.mixture.fine_bins[column].counts * self.filters.pass_shares.get(column, 1)
         bins = counts.nonzero()[0]
         group = table.find_indices(np.array([restriction.base_id]))[0] * conjunction.grouping.time_group_count
         groups = np.full(len(bins), group + restriction.first_time_group)
@@ -175,7 +181,7 @@ class WindowPlan:
         return Points(groups, counts.take(bins), np.zeros(len(bins)), counts.take(bins), columns)
 
     @LazyProperty
-    def _filters(self) -> WindowFilters:
+    def filters(self) -> WindowFilters:
         """The conditions that the keys do not resolve."""
         return self._create_filters(self.filtered_columns)
 
@@ -185,10 +191,10 @@ class WindowPlan:
 
     @LazyProperty
     def _time_groups(self) -> TimeGroups:
-        return self._locate_times(self._filters)
+        return self._locate_times(self.filters)
 
     def _locate_times(self, filters: WindowFilters) -> TimeGroups:
-        model, segments = self.model.packed_mixture, self.restriction.conjunction.segments
+        model, segments = self._unthinned_mixture, self.restriction.conjunction.segments
         lag_mask, dependence = _NO_MASK, np.empty(0)
         if filters.lag_ranges:
             squares = [self.model.mixture.lag_dependence[name] ** 2 for name in filters.lag_ranges]
@@ -202,7 +208,7 @@ class WindowPlan:
     def _iterate_parts(self) -> Iterator[tuple[int, WindowFilters]]:
         """Yield each part's digits and filters."""
         if self.part_count == 1:
-            yield 0, self._filters
+            yield 0, self.filters
             return
         restriction, grouping = self.restriction, self.restriction.conjunction.grouping
         names = [name for name in restriction.positions if name in self.filtered_columns]
@@ -216,7 +222,7 @@ class WindowPlan:
                     values[name] = axis.get_values(position) & restriction.get_values(name)
                 else:
                     values[name] = restriction.code_maps[name].find_indices(np.array([position]))
-            yield offset, WindowFilters(self.model, values, self._filters)
+            yield offset, WindowFilters(self.model, values, self.filters)
 
     def _create_filters(self, names: Collection[str], parent: WindowFilters | None = None) -> WindowFilters:
         values = self.restriction.codes | self.restriction.ranges
