@@ -11,7 +11,7 @@ import numpy as np
 
 from draftmark.model.cells.cell import Cell, add_cell
 from draftmark.model.cells.cell_errors import SQUARED_BIAS, VARIANCE, FittedCell, compute_errors
-from draftmark.model.cells.groups import compute_mean_and_variance, compute_row_squares, set_moments
+from draftmark.model.cells.groups import Triple, compute_mean_and_variance, compute_row_squares, set_moments
 from draftmark.model.cells.integration import Integral, integrate_key, prefetch_entries
 from draftmark.model.cells.marginals import OVERALL, count_moments, prefetch_profile, prefetch_totals, read_marginals
 from draftmark.model.cells.regression import FIT, fit_cell, rake_patterns, sum_supersets
@@ -19,18 +19,36 @@ from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_slices import (
     MIXTURE,
     TimeSlice,
+    Totals,
     allocate_time_slice,
     sum_arrivals,
     sum_marginals,
     sum_totals,
 )
 from draftmark.model.format.model import COUNT, COUNTS, MOMENT_COUNT, SERIES, SQUARE, SUM, TOTALS, VALID
-from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
+from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_callee, compile_inline, compile_kernel
+from draftmark.model.simd.structs import borrow_struct, keep_alive
+from draftmark.model.simd.vectors import allocate_vectors, read_lane, write_lane
 
 _MIN_TWO_TREE_ROW_COUNT = 300
 _MIN_VARIANCE_RATIO = 0.3
 _MIN_ENTRY_COUNT = 64
 _ROWS_PER_ENTRY = 12
+
+_PENDING_CELL = np.dtype(
+    [
+        ("group", "f8"),
+        ("time_group", "f8"),
+        ("row_count", "f8"),
+        ("key_row_count", "f8"),
+        ("squared_bias", "f8"),  # Of `row_count`.
+        ("dependence_change", "f8"),
+        ("tree_count", "f8"),
+        ("misfits", "f8", 2),  # [tree]
+        ("limits", "f8", 2),  # Of the passing rows.
+        ("totals", "f8", len(Totals._fields)),
+    ]
+)
 
 
 class _Workspace(NamedTuple):
@@ -44,10 +62,23 @@ class _Workspace(NamedTuple):
     table_patterns: np.ndarray  # [tree, time group + 1, pattern, moment]
     table: np.ndarray
     scales: np.ndarray
+    rates: np.ndarray  # [moment]
+    errors: np.ndarray
+    dependence_changes: np.ndarray  # [time group]
+    cells: np.ndarray  # _PENDING_CELL [lane]
+
+
+class _Batch(NamedTuple):
+    """The cells that are fitted together, one in each lane of these arrays of vectors."""
+
+    cell: np.ndarray  # One _PENDING_CELL.
+    time_slice: TimeSlice
+    overall: np.ndarray
+    tables: np.ndarray  # [tree, pattern, moment]
+    scales: np.ndarray
     factor: np.ndarray
     fits: np.ndarray  # [tree]
     errors: np.ndarray
-    dependence_changes: np.ndarray  # [time group]
 
 
 @compile_kernel
@@ -91,13 +122,28 @@ def calibrate_keys(
         table_patterns,
         np.empty(shape),
         np.empty(shape[0]),
-        np.empty((len(features) + 3 + MIXTURE + 1, len(features))),
-        np.zeros(2, FIT),
+        np.empty(MOMENT_COUNT),
         np.empty((2, 3)),
         np.zeros(groups.shape[1]),
+        np.empty(LANE_COUNT, _PENDING_CELL),
+    )
+    time_slice = allocate_time_slice(request.grid.parents.shape[1], size)
+    buckets, row_counts, means, cut_rows, cut_variances = time_slice
+    batch = _Batch(
+        allocate_vectors(workspace.cells[:1]),
+        TimeSlice(
+            buckets, row_counts, allocate_vectors(means), allocate_vectors(cut_rows), allocate_vectors(cut_variances)
+        ),
+        allocate_vectors(workspace.overall),
+        allocate_vectors(workspace.key_patterns),
+        allocate_vectors(workspace.scales),
+        allocate_vectors(np.empty((len(features) + 3 + MIXTURE + 1, len(features)))),
+        allocate_vectors(np.empty(2, FIT)),
+        allocate_vectors(workspace.errors),
     )
     arguments = request, keys, pass_counts, integrals, tree_count, key_groups, groups
-    _calibrate_keys(*arguments, allocate_time_slice(request.grid.parents.shape[1], size), workspace)
+    _calibrate_keys(*arguments, time_slice, workspace, borrow_struct(batch))
+    keep_alive(batch)
 
 
 @compile_inline
@@ -111,10 +157,12 @@ def _calibrate_keys(
     groups: np.ndarray,
     time_slice: TimeSlice,
     work: _Workspace,
+    batch: _Batch,
 ) -> None:
     tiers, tier_index, size = request.marginals.tiers, np.int64(0), len(request.filters.columns)
     min_variance = 1e-8 * integrals[0].split_values[0, SQUARE]  # Above the rounding of float32.
     table_squares = compute_row_squares(integrals[0].split_values[0, -MOMENT_COUNT:])
+    lane, has_sums, outputs = 0, False, (work.features, work.rates, work.errors, groups)
     table_variance = compute_mean_and_variance(integrals[0].split_values[0])[1]
     for tree in range(max_tree_count):
         patterns = work.table_patterns[tree]
@@ -130,8 +178,9 @@ def _calibrate_keys(
         if later < len(keys):
             _prefetch_key(request, tiers[_find_tier(tiers, tier_index, keys[later])], keys[later], integrals)
         tier = tiers[tier_index]
-        has_sums = tier.weight_counts[SERIES] > 1
-        features = work.features[: len(work.features) if has_sums else len(work.features) // size + size - 1]
+        if has_sums != (tier.weight_counts[SERIES] > 1):  # The cells of a batch have the same features.
+            _add_batch(request, batch, work.cells[:lane], has_sums, table_squares, *outputs)
+            lane, has_sums = 0, not has_sums
         tree_count = max_tree_count if pass_counts[position] >= _MIN_TWO_TREE_ROW_COUNT else 1
         entry_count = _MIN_ENTRY_COUNT + int(pass_counts[position] / _ROWS_PER_ENTRY) * (size > 2 or not has_sums)
         read_marginals(request, tier, key, work.sums, work.tables, work.overall)
@@ -164,21 +213,67 @@ def _calibrate_keys(
             )
             if limits[1] == 0:
                 continue
-            for tree in range(tree_count):
-                patterns = work.table_patterns[tree]
-                _follow_table(
-                    work.key_patterns[tree], patterns[-1], patterns[min(time_group, len(patterns) - 1)], work.table
-                )
-                fit_cell(request, time_slice, features, count, work.table, work.scales, work.factor, work.fits[tree])
-                work.fits[tree].misfit = integrals[tree].misfit
-            _blend_fits(work.fits[0], work.fits[tree_count - 1])
-            key_row_count, change = np.float64(request.marginals.row_counts[key]), work.dependence_changes[time_group]
-            fitted = FittedCell(count, key_row_count, has_sums, change, table_squares)
-            compute_errors(request, fitted, work.fits[0], work.table, work.overall, time_slice, work.errors)
-            for aggregate, moment in enumerate((COUNT, SUM)):
-                work.errors[SQUARED_BIAS, aggregate] += arrivals.squared_bias * work.fits[0].rates[moment] ** 2
-            cell = _create_cell(count, limits, work.fits[0].rates, work.errors)
-            add_cell(request, totals, time_group, cell, groups[key_groups[position], time_group])
+            cell = work.cells[lane]
+            for tree in range(max_tree_count):
+                own_tree = min(tree, tree_count - 1)
+                table, patterns = work.key_patterns[own_tree], work.table_patterns[own_tree]
+                if len(patterns) > 1:
+                    _follow_table(table, patterns[-1], patterns[time_group], work.table)
+                write_lane(work.table if len(patterns) > 1 else table, lane, batch.tables[tree])
+                cell.misfits[tree] = integrals[own_tree].misfit
+            cell.group, cell.time_group, cell.tree_count = key_groups[position], time_group, tree_count
+            cell.row_count, cell.key_row_count = count, request.marginals.row_counts[key]
+            cell.squared_bias, cell.dependence_change = arrivals.squared_bias, work.dependence_changes[time_group]
+            cell.limits[0], cell.limits[1] = limits
+            cell.totals[0], cell.totals[1], cell.totals[2], cell.totals[3], cell.totals[4] = totals
+            write_lane(work.cells[lane : lane + 1], lane, batch.cell)
+            write_lane(time_slice.means, lane, batch.time_slice.means)
+            write_lane(time_slice.cut_rows, lane, batch.time_slice.cut_rows)
+            write_lane(time_slice.cut_variances, lane, batch.time_slice.cut_variances)
+            write_lane(work.overall, lane, batch.overall)
+            if (lane := lane + 1) == LANE_COUNT:
+                _add_batch(request, batch, work.cells, has_sums, table_squares, *outputs)
+                lane = 0
+    _add_batch(request, batch, work.cells[:lane], has_sums, table_squares, *outputs)
+
+
+@compile_callee
+def _add_batch(
+    request: Request,
+    batch: _Batch,
+    cells: np.ndarray,
+    has_sums: bool,
+    table_squares: Triple,
+    features: np.ndarray,
+    rates: np.ndarray,
+    errors: np.ndarray,
+    groups: np.ndarray,
+) -> None:
+    """Fit and add the `cells` in the first lanes of `batch`. `rates` and `errors` are scratch space."""
+    size, cell, fits, tree_count = len(request.filters.columns), batch.cell[0], batch.fits, 0
+    for lane in range(len(cells)):
+        tree_count = max(tree_count, int(cells[lane].tree_count))
+    if not tree_count:
+        return
+    features = features[: len(features) if has_sums else len(features) // size + size - 1]
+    for tree in range(tree_count):
+        table = batch.tables[tree]
+        fit_cell(request, batch.time_slice, features, cell.row_count, table, batch.scales, batch.factor, fits[tree])
+        fits[tree].misfit = cell.misfits[tree]
+    _blend_fits(fits[0], fits[tree_count - 1])
+    fitted = FittedCell(cell.row_count, cell.key_row_count, has_sums, cell.dependence_change, table_squares)
+    compute_errors(
+        request, fitted, fits[0], batch.tables[tree_count - 1], batch.overall, batch.time_slice, batch.errors
+    )
+    for aggregate, moment in enumerate((COUNT, SUM)):
+        batch.errors[SQUARED_BIAS, aggregate] += cell.squared_bias * fits[0].rates[moment] ** 2
+    for lane in range(len(cells)):
+        own, time_group = cells[lane], int(cells[lane].time_group)
+        read_lane(fits[0].rates[:], lane, rates)
+        read_lane(batch.errors, lane, errors)
+        totals = Totals(int(own.totals[0]), own.totals[1], own.totals[2], own.totals[3], own.totals[4])
+        estimate = _create_cell(own.row_count, (own.limits[0], own.limits[1]), rates, errors)
+        add_cell(request, totals, time_group, estimate, groups[int(own.group), time_group])
 
 
 @compile_inline
@@ -263,7 +358,7 @@ def _blend_fits(fit: Record, other: Record) -> None:
     fit.misfit += weight * (other.misfit - fit.misfit)
     fit.interaction += weight * (other.interaction - fit.interaction)
     for index in range(3):
-        fit.disagreements[index] = 2 * np.sqrt(weight * (1 - weight)) * (other.rates[index] - fit.rates[index])
+        fit.disagreements[index] = 2 * math.sqrt(weight * (1 - weight)) * (other.rates[index] - fit.rates[index])
         fit.residuals[index] += weight * (other.residuals[index] - fit.residuals[index])
         fit.corrections[index] += weight * (other.corrections[index] - fit.corrections[index])
         fit.shifts[index] += weight * (other.shifts[index] - fit.shifts[index])

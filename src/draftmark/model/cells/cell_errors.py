@@ -1,5 +1,9 @@
-"""The error terms of a calibrated cell. docs/error-model.md derives them."""
+"""The error terms of a calibrated cell. docs/error-model.md derives them.
 
+The values of a cell are vectors, with one cell in each lane.
+"""
+
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +21,7 @@ from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_slices import SIGNIFICANT_CHI_SQUARE, TimeSlice
 from draftmark.model.format.model import COUNT, COUNTS, SERIES, SQUARE, SUM, TOTALS, VALID
 from draftmark.model.simd.lanes import TINY, Record, compile_inline
+from draftmark.model.simd.vectors import select_values
 
 VARIANCE, SQUARED_BIAS = range(2)
 
@@ -143,7 +148,7 @@ def _add_attribution_errors(
     variance = max(variance - share * (passing_mean - mean) ** 2 / (1.001 - share), share * passing_variance)
     # The regression divides the change by variance. All rows may as well change alike.
     ratio = passing_variance / variance
-    gap = share * (ratio - min(1.5 * np.sqrt(ratio), 1))
+    gap = share * (ratio - min(1.5 * math.sqrt(ratio), 1))
     square = max(change**2 - SIGNIFICANT_CHI_SQUARE * variance / row_count, 0)
     for aggregate in range(1, AGGREGATE_COUNT):
         squared_biases[aggregate] += (request.constants.attribution * gap) ** 2 * square
@@ -156,7 +161,7 @@ def _add_unsummed_errors(
     """Add the biases, per row, of dividing the total of a key whose marginals have only counts."""
     share, total = table[-1, SUM] / (table[0, SUM] + TINY), time_slice.means[TOTALS, 0, SUM]
     # The regression divides the mixture's error in the total by variance. It may as well be proportional to the sums.
-    gap = fit.rates[SUM] - share * total if 0 <= share <= 1 else 0.0
+    gap = select_values((share >= 0) * (share <= 1), fit.rates[SUM] - share * total, 0)
     for aggregate in range(1, AGGREGATE_COUNT):
         square = (request.dependence + _MIN_KEY_DEPENDENCE) ** 2 * fit.residuals[aggregate] + (2 * gap) ** 2
         squared_biases[aggregate] += request.constants.unsummed**2 * square
@@ -171,7 +176,7 @@ def _add_mixture_errors(
     for index in range(1, len(columns)):
         product *= table[1 << index >> 1, COUNT]
     gap, mean = abs(fit.rates[COUNT] - product), fit.rates[SUM] / (fit.rates[VALID] + TINY)
-    dependence = gap / (gap + np.sqrt(fit.residuals[COUNT] * fit.rates[COUNT]) + TINY) + _MIN_DEPENDENCE
+    dependence = gap / (gap + math.sqrt(fit.residuals[COUNT] * fit.rates[COUNT]) + TINY) + _MIN_DEPENDENCE
     time_variances = _find_two_largest(request.marginals.time_variances[0], columns[1:])
     relative_bias = (constants.mixture_drift * cell.dependence_change) ** 2
     relative_bias += constants.interaction**2 * max(fit.interaction - 2 * cluster_size / cell.row_count, 0)

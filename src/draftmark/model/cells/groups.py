@@ -6,6 +6,7 @@ import numpy as np
 
 from draftmark.model.format.model import COUNT, MOMENT_COUNT, SQUARE, SUM, VALID
 from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_inline, prefetch
+from draftmark.model.simd.vectors import convert_like
 
 # AVG is linearized as SUM - mean * VALID.
 COUNT_AGGREGATE, SUM_AGGREGATE, AVG_AGGREGATE, AGGREGATE_COUNT = range(4)
@@ -93,7 +94,7 @@ def compute_row_squares(moments: np.ndarray) -> Triple:
     """Return the mean square of one row's contribution to each aggregate."""
     inverse = 1 / (moments[COUNT] + TINY)
     centered = moments[SQUARE] - moments[SUM] ** 2 / (moments[VALID] + TINY)
-    return 1.0, abs(moments[SQUARE]) * inverse, abs(centered) * inverse
+    return convert_like(1.0, inverse), abs(moments[SQUARE]) * inverse, abs(centered) * inverse
 
 
 @compile_inline

@@ -1,4 +1,9 @@
-"""Adjusts one cell's table of patterns to its exact marginals. calibration.py defines tables and features."""
+"""Adjusts one cell's table of patterns to its exact marginals. calibration.py defines tables and features.
+
+The values of a cell may be vectors, with one cell in each lane.
+"""
+
+import math
 
 import numpy as np
 
@@ -16,6 +21,7 @@ from draftmark.model.format.model import (
     VALID,
 )
 from draftmark.model.simd.lanes import TINY, Record, compile_inline
+from draftmark.model.simd.vectors import select_values
 
 FIT = np.dtype(
     [
@@ -114,7 +120,8 @@ def _factor_products(table: np.ndarray, features: np.ndarray, means: np.ndarray,
             for earlier in range(column):
                 value -= factor[row, earlier] * factor[column, earlier]
             if row == column:
-                factor[row, row] = 1 / np.sqrt(value) if value > 1e-5 * table[subset, products[moment]] + TINY else 0
+                is_new = value > 1e-5 * table[subset, products[moment]] + TINY
+                factor[row, row] = select_values(is_new, 1 / math.sqrt(value), 0)
             else:
                 factor[row, column] = value * factor[column, column]
 
@@ -147,7 +154,7 @@ def _regress_answers(
             residual -= square
             cut_rows = time_slice.cut_rows[grid if column else ARRIVALS, index]
             if grid == SERIES:
-                cut_rows = np.sqrt(cut_rows * time_slice.cut_rows[grid, 0])
+                cut_rows = math.sqrt(cut_rows * time_slice.cut_rows[grid, 0])
             if moment == SUM:
                 row_variance = subset[VALID] * compute_mean_and_variance(subset)[1]
                 amplification = min(row_variance * inverse_variance, 100)
@@ -171,5 +178,5 @@ def _regress_answers(
         fit.rates[aggregate], fit.residuals[aggregate], fit.corrections[aggregate] = rate, abs(residual), correction
         fit.variances[aggregate], fit.shifts[aggregate] = feature_variance, weighted_shift / explained + sum_shift
     valid_rate = max(fit.rates[VALID], 0.1 * table[-1, VALID])
-    mean = fit.rates[SUM] / valid_rate if valid_rate == fit.rates[VALID] else mean
+    mean = select_values(valid_rate == fit.rates[VALID], fit.rates[SUM] / valid_rate, mean)
     set_moments(fit.rates, max(fit.rates[COUNT], valid_rate), valid_rate, mean, variance)

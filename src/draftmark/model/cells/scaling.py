@@ -31,6 +31,7 @@ _MIN_RESIDUAL = 1e-3  # Of the variance per row, where the mixture expects nearl
 _MIN_KEY_DEPENDENCE = 0.02
 _RARE_SHARE = 0.03
 _PREFETCH_DISTANCE = 3
+_CERTAIN_CALIBRATION_RATIO = 16  # A key that is so far past the limit at the table's rate needs no rate of its own.
 
 
 class _KeyMixtures(NamedTuple):
@@ -118,6 +119,7 @@ def _scale_keys(
     marginals, has_filters, stop = request.marginals, len(request.filters.columns) > 1, np.int64(0)
     table_squares = compute_row_squares(mixtures.split_values[0, MOMENT_COUNT:])
     table_variance = compute_mean_and_variance(mixtures.split_values[0])[1]
+    table_share = abs(mixtures.split_values[0, MOMENT_COUNT])
     max_time_share = max(request.time_groups.sums[:, ROWS]) / request.grid.row_counts[0]
     for tier_index in range(len(marginals.tiers)):
         tier, start = marginals.tiers[tier_index], stop
@@ -126,6 +128,10 @@ def _scale_keys(
         is_small = tier.bucket_counts[ARRIVALS] <= 1 and not has_profile
         is_small &= tier.max_entry_count < _MIN_OWN_ENTRY_COUNT or not tier.bucket_counts[TOTALS]
         for position in range(start, min(start + 1, stop) if is_small else stop):
+            table_count = marginals.row_counts[keys[position]] * max_time_share * table_share
+            if has_profile and table_count >= _CERTAIN_CALIBRATION_RATIO * calibration_limits[1]:
+                pass_counts[position] = table_count
+                continue
             later = min(position + _PREFETCH_DISTANCE, stop - 1)
             prefetch_group(groups, key_groups[later] * groups.shape[1], 3)
             prefetch_totals(request, tier, keys[later])

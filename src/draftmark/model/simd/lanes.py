@@ -16,9 +16,11 @@ CACHE_LINE_BYTES = 64
 
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "fastmath": {"reassoc", "contract", "nsz"}}
 compile_kernel = create_kernel_decorator(no_cfunc_wrapper=True, **_OPTIONS)
+WITHOUT_WRAPPERS: Any = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True}  # Only kernels can call the function.
 # These cannot allocate, and so count no references.
-_INLINE_OPTIONS: Any = _OPTIONS | {"_nrt": False, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+_INLINE_OPTIONS: Any = _OPTIONS | WITHOUT_WRAPPERS | {"_nrt": False}
 compile_inline: Any = numba.njit(forceinline=True, **_INLINE_OPTIONS)
+compile_callee: Any = numba.njit(**_INLINE_OPTIONS)  # For a large function with several calls.
 compile_intrinsic: Any = numba.extending.intrinsic
 Record = Any  # An item of a structured array. In kernels, its fields are attributes.
 
