@@ -6,6 +6,7 @@ import pyarrow.compute as pc
 import pytest
 
 from draftmark.model.model_set import ModelSet
+from draftmark.model.query import evaluation
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, Or, RangeCondition, TextCondition, TopGroups
 from tests.model.model_helpers import (
     HOUR_US,
@@ -96,3 +97,9 @@ def test_filtered_interval_does_not_exceed_that_of_its_time_range(predicate_name
     for key, cells in filtered.items():
         for (_, low, _), (_, _, limit) in zip(cells, unfiltered[key], strict=True):
             assert low is None or low <= limit * (1 + 1e-9)
+
+
+@pytest.mark.parametrize("measure_index", range(len(MEASURES)))
+def test_second_round_adds_the_groups_that_a_high_guess_omits(monkeypatch, measure_index):
+    monkeypatch.setattr(evaluation, "guess_threshold", lambda limits, *_: limits.max())
+    test_pruning_keeps_null_and_largest_groups("one_filter", measure_index, is_streaming=True)
