@@ -1,5 +1,6 @@
 """Limits a cell, which is one key in one time group, and adds it to its group."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +11,7 @@ from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_slices import Totals
 from draftmark.model.format.model import VALID
 from draftmark.model.simd.lanes import TINY, Record, compile_inline
+from draftmark.model.simd.vectors import select_values
 
 _MAX_ROUNDING_DEVIATION_COUNT = 7
 _SHARED_SAMPLE_ERROR_FACTOR = 10
@@ -50,11 +52,12 @@ def limit_moments(request: Request, totals: Totals, min_count: float, max_count:
         max_valid = min(max_valid, totals.valid_count + error) if totals.length else max_valid
         min_valid, max_valid = (min_valid, max_valid) if minimum <= maximum else (0.0, 0.0)
     low, high = min(minimum * min_valid, minimum * max_valid), max(maximum * min_valid, maximum * max_valid)
-    if totals.length and low < high:  # The sum is that of the touched buckets, less that of their other values.
+    if totals.length:  # The sum is that of the touched buckets, less that of their other values.
         other_count, (minimum, maximum) = totals.valid_count + error - min_valid, filters.value_range
-        slack = _MAX_ROUNDING_DEVIATION_COUNT * np.sqrt(totals.rounding_variance) + 1e-5 * abs(totals.total)
-        low = max(low, totals.total - slack - max(maximum, 0) * other_count)
-        high = min(high, totals.total + slack - min(minimum, 0) * other_count)
+        slack = _MAX_ROUNDING_DEVIATION_COUNT * math.sqrt(totals.rounding_variance) + 1e-5 * abs(totals.total)
+        is_open = low < high
+        low = select_values(is_open, max(low, totals.total - slack - max(maximum, 0) * other_count), low)
+        high = select_values(is_open, min(high, totals.total + slack - min(minimum, 0) * other_count), high)
     return (min_count, min_valid, low), (max_count, max_valid, high)
 
 

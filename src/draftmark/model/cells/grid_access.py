@@ -61,7 +61,7 @@ def bound_float16_error(count: float) -> float:
 
 @compile_inline
 def bound_float32_error(count: float) -> float:
-    return 1e-5 * count if count >= _MAX_FLOAT32_COUNT else 0.0
+    return 1e-5 * count * (count >= _MAX_FLOAT32_COUNT)
 
 
 @compile_inline

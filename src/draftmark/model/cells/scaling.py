@@ -17,7 +17,14 @@ from draftmark.model.cells.marginals import (
     sum_profile,
 )
 from draftmark.model.cells.request import Request
-from draftmark.model.cells.small_keys import KeyRates, PassRate, add_small_keys, compute_excess_variance
+from draftmark.model.cells.small_keys import (
+    KeyBatch,
+    KeyRates,
+    PassRate,
+    add_small_keys,
+    allocate_key_batch,
+    compute_excess_variance,
+)
 from draftmark.model.cells.table_trends import MEAN_SERIES, follow_share
 from draftmark.model.cells.time_groups import ROWS, WHOLE_SHARE
 from draftmark.model.cells.time_slices import Arrivals, TimeSlice, Totals, allocate_time_slice, sum_arrivals, sum_totals
@@ -47,6 +54,7 @@ class _Workspace(NamedTuple):
     table_rates: np.ndarray  # [time group, (in the group, over all time)]: the table's share of passing rows.
     mean_changes: np.ndarray  # [time group]: the table's mean in the group, less that over all time.
     dependences: np.ndarray  # [time group]: the squared dependence on the key and on its time.
+    batch: KeyBatch
 
 
 @compile_kernel
@@ -72,9 +80,8 @@ def scale_keys(
     mixtures = _KeyMixtures(request.component_weights[integral.tree], outer_values)
     time_slice = allocate_time_slice(request.grid.parents.shape[1], 1)
     arrays = np.empty(2 * MOMENT_COUNT), np.zeros((4, 3)), np.zeros(1, OVERALL)
-    work = _Workspace(
-        *arrays, time_slice, np.zeros((groups.shape[1], 2)), np.zeros(groups.shape[1]), np.empty(groups.shape[1])
-    )
+    group_arrays = np.zeros((groups.shape[1], 2)), np.zeros(groups.shape[1]), np.empty(groups.shape[1])
+    work = _Workspace(*arrays, time_slice, *group_arrays, allocate_key_batch())
     pass_counts = np.full(len(keys), -1.0)
     _follow_table(request, mixtures, work)
     _scale_keys(request, keys, mixtures, calibration_limits, key_groups, groups, work, pass_counts)
@@ -125,7 +132,9 @@ def _scale_keys(
         tier, start = marginals.tiers[tier_index], stop
         stop = find_position(keys, start, len(keys), tier.first_key + tier.key_count)
         has_profile = has_filters and tier.bucket_counts[PROFILE] > 0
-        is_small = tier.bucket_counts[ARRIVALS] <= 1 and not has_profile
+        has_exact_totals = tier.first_key < request.exact_totals.shape[1]
+        needs_buckets = tier.bucket_counts[ARRIVALS] > 1 and not (request.time_groups.is_whole and has_exact_totals)
+        is_small = not (needs_buckets or has_profile)
         is_small &= tier.max_entry_count < _MIN_OWN_ENTRY_COUNT or not tier.bucket_counts[TOTALS]
         for position in range(start, min(start + 1, stop) if is_small else stop):
             table_count = marginals.row_counts[keys[position]] * max_time_share * table_share
@@ -149,7 +158,7 @@ def _scale_keys(
                 pass_rate = _compute_pass_rate(request, rates, group, work)
                 if is_small:
                     cells = tier_index, keys[start:stop], rates, pass_rate, work.mean_changes[group], group
-                    add_small_keys(request, *cells, key_groups[start:stop], groups)
+                    add_small_keys(request, *cells, key_groups[start:stop], groups, work.batch)
                     continue
                 arrivals = sum_arrivals(request, tier_index, keys[position], group, work.time_slice)
                 if arrivals.max_count:

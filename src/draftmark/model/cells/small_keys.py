@@ -5,11 +5,19 @@ Most keys are such, so their errors are polynomials in their row count, with one
 
 from typing import NamedTuple
 
+import numba
 import numpy as np
 
 from draftmark.model.cells.cell import compute_moved_squares, limit_moments
 from draftmark.model.cells.grid_access import locate_values
-from draftmark.model.cells.groups import GROUP_PREFETCH_DISTANCE, add_errors, add_estimate, add_triple, prefetch_group
+from draftmark.model.cells.groups import (
+    GROUP,
+    GROUP_PREFETCH_DISTANCE,
+    add_errors,
+    add_estimate,
+    add_triple,
+    prefetch_group,
+)
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_groups import ROWS
 from draftmark.model.cells.time_slices import (
@@ -19,9 +27,11 @@ from draftmark.model.cells.time_slices import (
     read_exact_totals,
 )
 from draftmark.model.format.model import SUM, TOTALS, VALID
-from draftmark.model.simd.lanes import TINY, Record, compile_inline
+from draftmark.model.simd.lanes import LANE_COUNT, TINY, WITHOUT_WRAPPERS, Record, compile_inline
+from draftmark.model.simd.vectors import add_lanes_to_records, allocate_vectors, clear_vectors, write_item
 
 _EXCESS_CHI_SQUARE = 5
+_TOTALS_FIELD_COUNT = len(Totals._fields) - 1
 
 
 class KeyRates(NamedTuple):
@@ -45,6 +55,20 @@ class PassRate(NamedTuple):
     noise: float  # The variance of the passing rows is noise * n + dependence * n^2.
     dependence: float
     squared_bias: float  # Divided by n^2.
+
+
+class KeyBatch(NamedTuple):
+    """Scratch space for the keys that are estimated together, one in each lane."""
+
+    totals: np.ndarray  # A vector for each field of Totals but its length.
+    group: np.ndarray  # One GROUP of vectors.
+    indices: np.ndarray  # [lane]: flat, into the groups.
+
+
+@numba.njit(**WITHOUT_WRAPPERS)
+def allocate_key_batch() -> KeyBatch:
+    totals, group = allocate_vectors(np.empty(_TOTALS_FIELD_COUNT)), allocate_vectors(np.empty(1, GROUP))
+    return KeyBatch(totals, group, np.empty(LANE_COUNT, np.int64))
 
 
 @compile_inline
@@ -79,6 +103,7 @@ def add_small_keys(
     time_group: int,
     key_groups: np.ndarray,
     groups: np.ndarray,
+    batch: KeyBatch,
 ) -> None:
     """Add the cells of one tier's `keys` in one time group, whose mean differs by `mean_change` from the table's."""
     marginals, constants, weights, scale = request.marginals, request.constants, request.filters.weights, request.scale
@@ -104,13 +129,20 @@ def add_small_keys(
     count_bias = np.sqrt(squared_bias + (constants.shared_arrivals * pass_rate.share) ** 2 * shared_variation)
     mean_bias = scale * np.sqrt(mean_bias * (share * valid_share) ** 2 + squared_bias * moved_square)
     slope, variance = min(rates.passing_variance / rates.variance, 1), rates.passing_variance * scale**2
-    for position in range(len(keys) if time_share else 0):
-        key, later = np.uint64(keys[position]), np.uint64(min(position + GROUP_PREFETCH_DISTANCE, len(keys) - 1))
-        prefetch_group(groups, key_groups[later] * groups.shape[1] + time_group, 3 + (not request.sample_weight))
-        row_count, mean = np.float64(marginals.row_counts[key]), rates.passing_mean + slope * mean_change
-        totals = Totals(0, row_count, 0.0, 0.0, 0.0)
+    line_count, group = 3 + (not request.sample_weight), batch.group[0]
+    for first in range(0, len(keys) if time_share else 0, LANE_COUNT):
+        indices = batch.indices[: len(keys) - first]
+        for lane in range(len(indices)):
+            key, later = np.uint64(keys[first + lane]), min(first + lane + GROUP_PREFETCH_DISTANCE, len(keys) - 1)
+            prefetch_group(groups, key_groups[np.uint64(later)] * groups.shape[1] + time_group, line_count)
+            indices[lane] = key_groups[np.uint64(first + lane)] * groups.shape[1] + time_group
+            own = Totals(0, np.float64(marginals.row_counts[key]), 0.0, 0.0, 0.0)
+            own = _read_totals(request, tier, key, own.row_count, is_exact) if has_totals else own
+            for field, value in enumerate((own.row_count, own.valid_count, own.total, own.rounding_variance)):
+                write_item(value, lane, batch.totals, field)
+        row_count, mean = batch.totals[0], rates.passing_mean + slope * mean_change
+        totals = Totals(int(has_totals), row_count, batch.totals[1], batch.totals[2], batch.totals[3])
         if has_totals:
-            totals = _read_totals(request, tier, key, row_count, is_exact)
             mean += slope * (totals.total / (totals.valid_count + TINY) - rates.mean)
             if request.filters.passes_null:
                 valid_share = min(totals.valid_count / (row_count + TINY) * rates.valid_ratio, 1)
@@ -118,7 +150,8 @@ def add_small_keys(
         count, mean = row_count * share, min(max(mean, minimum), maximum)
         valid_count = count * valid_share
         total, mean = scale * min(max(valid_count * mean, lows[SUM]), highs[SUM]), scale * mean
-        group, row_mean = groups[np.uint64(key_groups[position]), time_group], valid_share * mean
+        row_mean = valid_share * mean
+        clear_vectors(batch.group)
         add_estimate(group, (count, valid_count, total, valid_count * variance + total * mean), request.sample_weight)
         add_triple(group.lows, (lows[0], lows[1], scale * lows[2]))
         add_triple(group.highs, (highs[0], highs[1], scale * highs[2]))
@@ -131,3 +164,5 @@ def add_small_keys(
         biases = count_bias, count_bias * abs(row_mean) + mean_bias, mean_bias
         variances = count_variance, sum_variance, mean_variance
         add_errors(group, mean, variances, (row_count * biases[0], row_count * biases[1], row_count * biases[2]))
+        for line in range(line_count):
+            add_lanes_to_records(batch.group, line * LANE_COUNT, groups, indices)

@@ -39,6 +39,8 @@ def select_family(restriction: Restriction[WindowModel]) -> Selection:
         if part_count <= max_part_count:
             table = tables[family]
             keys, ids = restriction.select_keys(table)
+            if len(candidates) == 1:
+                return Selection(family, keys, ids, part_count)
             cost = table.root_sum if len(keys) == len(table.row_counts) else np.sqrt(table.row_counts.take(keys)).sum()
             cost *= (_ENUMERATION_COST * part_count if part_count > 1 else 1) / _RESOLVED_COLUMN_GAIN**resolved_count
             if restriction.covers_time and not restriction.ranges and resolved_count == len(names):

@@ -195,11 +195,16 @@ def _view_doubles(typing_context: Any, array: Any) -> Any:
 
 
 @compile_inline
+def write_item(value: float, lane: int, vectors: np.ndarray, index: int) -> None:
+    """Set one lane of the vector at the flat `index`."""
+    _view_doubles(vectors)[np.uint64(index * LANE_COUNT + lane)] = value
+
+
+@compile_inline
 def write_lane(values: np.ndarray, lane: int, vectors: np.ndarray) -> None:
     """Copy the float64 fields of the contiguous `values` to one lane of as many `vectors`."""
-    source, target = _view_doubles(values), _view_doubles(vectors)
-    for index in range(len(source)):
-        target[np.uint64(index * LANE_COUNT + lane)] = source[index]
+    for index, value in enumerate(_view_doubles(values)):
+        write_item(value, lane, vectors, index)
 
 
 @compile_inline
@@ -208,3 +213,43 @@ def read_lane(vectors: np.ndarray, lane: int, values: np.ndarray) -> None:
     source, target = _view_doubles(vectors), _view_doubles(values)
     for index in range(len(target)):
         target[index] = source[np.uint64(index * LANE_COUNT + lane)]
+
+
+def _transpose_vectors(builder: Any, vectors: list[Any]) -> list[Any]:
+    mask_type, half = ir.VectorType(ir.IntType(32), LANE_COUNT), LANE_COUNT // 2
+    masks = [[start + lane // 2 + lane % 2 * LANE_COUNT for lane in range(LANE_COUNT)] for start in (0, half)]
+    for _ in range(half.bit_length()):
+        pairs = zip(vectors[:half], vectors[half:], strict=True)
+        vectors = [builder.shuffle_vector(*pair, mask_type(mask)) for pair in pairs for mask in masks]
+    return vectors
+
+
+@compile_intrinsic
+def add_lanes_to_records(typing_context: Any, vectors: Any, first_field: Any, records: Any, indices: Any) -> Any:
+    """Add LANE_COUNT fields of `vectors[0]`, from `first_field` on, to `records.flat[indices[lane]]` for each lane.
+
+    `indices` may be shorter than a vector.
+    """
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        source, target, positions = (
+            context.make_array(signature.args[i])(context, builder, arguments[i]) for i in (0, 2, 3)
+        )
+        integer = ir.IntType(64)
+        first = builder.gep(builder.bitcast(source.data, _DOUBLES.as_pointer()), [arguments[1]])
+        fields = [builder.load(builder.gep(first, [integer(offset)])) for offset in range(LANE_COUNT)]
+        for lane, addends in enumerate(_transpose_vectors(builder, fields)):
+            with builder.if_then(builder.icmp_signed(">", positions.nitems, integer(lane)), likely=True):
+                record = builder.gep(target.data, [builder.load(builder.gep(positions.data, [integer(lane)]))])
+                address = builder.gep(builder.bitcast(record, ir.DoubleType().as_pointer()), [arguments[1]])
+                address = builder.bitcast(address, _DOUBLES.as_pointer())
+                builder.store(builder.fadd(builder.load(address, align=8), addends), address, align=8)
+
+    return types.void(vectors, types.int64, records, indices), generate_code
+
+
+@compile_inline
+def clear_vectors(vectors: np.ndarray) -> None:
+    values = _view_doubles(vectors)
+    for index in range(len(values)):
+        values[index] = 0
