@@ -60,3 +60,22 @@ file is still on the loop.
 
 The rule that no exact scan fails through a cut link or a slow disk looked only at queries with `as_of`, and passed if none ran.
 It now covers every exact query, and fails without one.
+
+## A pause against its own baseline
+
+On eleven machines an exact query took 5.7 s through a pause, and 1.6 s before the first fault. That seemed to miss the goal by 2 s. But
+the query before the pause took 4.0 s: the tables had grown, and a slow disk had just ended. In the logs of a local run, elections followed pauses by 0.9 to 1.3 s.
+`experiments/paused_replica.py` therefore pairs each pause with the preceding 6 s, at 150,000 rows/s in ten batches.
+
+| Seed, host load | Added to the slowest query, s |
+|---|---|
+| 91, 34 | 0.76, 0.56, -0.39, 0.78, 1.44, 0.51, 1.45, 0.12, 0.75, 0.84 |
+| 92, 49 | 0.73, -0.92, 0.90, 1.07, 1.12, 1.14, 2.68, 0.65, 1.67, 0.73 |
+
+Without a pause, the slowest query of a window took 0.7 to 3.0 s. The 2.68 was not examined.
+
+Skipping the wait when the client has written nothing was not built: `exact` covers every client's acknowledged rows.
+
+Nodes that are short of CPU amplify a pause, since the next ticks carry the backlog. With `tests.faults run --mean-row-count 5000` (seed 81, host load 43),
+exact queries took 2 to 5 s between pauses, and passed the client's 8 s timeout after two pauses of the controller. In a similar run, a node's event loop used 85%
+of a core, and the thread for small deltas was most often in the wire codec.

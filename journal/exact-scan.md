@@ -39,3 +39,25 @@ On 31M `shipments` rows, daily distinct customers and distinct shipments by carr
 | Scan again for each hash partition of the values, after a refusal | Chosen. Memory stays as it was, and smaller counts take the same path as before. |
 
 On three nodes of a loaded machine, 6.3M shipments took 5.5 to 11 s, daily customers 16 s and distinct times by carrier 33 s, and each equalled DuckDB's count in the rows compared. The refused first scan took 2 to 4 s of that. Percentiles do not add up over partitions, and keep the limit.
+
+## Group codes without renumbering
+
+Numbering the groups of each chunk took a tenth of a node's samples: one pass to find a row of each code, one to renumber and one to count.
+With 16 or more rows a code, one kernel now counts and locates, the states use the raw codes, and the unused ones are dropped from the states.
+The empty table that gives a scan its types has only the columns that it reads.
+
+| `shipments_2`, 30M rows, 80 statements, five cores of a loaded host, one run each | Before | After |
+|---|---|---|
+| Median, ms | 98 | 87 |
+| Median with `as_of`, ms | 84 | 70 |
+| Median CPU, ms | 265 | 215 |
+| Mean CPU, ms | 412 | 373 |
+
+The host's load fell between the runs, and the gateway's unchanged CPU fell by 7% with it. So the gain is about a tenth.
+
+A wrong guess: one node took twice the CPU of the others, so the parts of the shards seemed to be uneven. That node was still training.
+Without training, two shards a node divide the work evenly. A third scan thread and three parts were dropped unmeasured.
+
+What remains has no single cause. Decoding and filtering take a fifth of a node's samples, and no other step over 7%. The wait for a new
+watermark adds 15 to 20 ms, a small scan costs the gateway 8 ms of CPU, and large merges run in one thread there. Scanning the served view during that
+wait, and keeping the result if the table has not changed, was not built. It would help only tables without ingest.

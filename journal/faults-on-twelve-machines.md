@@ -90,3 +90,8 @@ Four nodes and etcd on that host, with single rows inserted into a small table. 
 
 With etcd filled to a quota of 30 MiB, `/ready`, the status and `cluster status` named `NOSPACE` after 7 s, inserts were refused, and
 answers became `stale`. The documented recovery worked. `promtool` 2.42 accepts the 14 alert rules, and each fires on a synthetic series.
+
+## PostgreSQL errors that were counted as 500
+
+Local runs listed a few PostgreSQL queries under the status 500. Seed 71 reproduced seven, all SQLSTATE 22023: retention had passed their
+`as_of`, which the checker allows. The test client mapped every error that is not retryable to 500. It now keeps that for the class XX.

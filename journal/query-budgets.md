@@ -97,3 +97,36 @@ did not reuse the gaps between buffers of a few megabytes. Above 768 MiB the gat
 1,200 connections that each sent 2 MiB delayed another query by 2.0 s, which exceeds the timeout of a coordinator read.
 That is the probable cause of a 503 seen once in that test. Refused bodies are now discarded at one chunk per loop
 iteration. The delay fell only to 1.6 s, probably because the first 512 KiB of each is read before any handler runs.
+
+## Priority for new requests
+
+The tests above send one cheap query at a time from the process that also reads the large results, so a stall counted once.
+`python -m tests.limits` sends them at a fixed rate from another process. Its first version used one connection at 100 a second, and measured
+its own queue: seconds of delay wherever a query took over 10 ms. The figures below are single runs on a host at a load of 17 to 24.
+
+A cheap query releases the GIL dozens of times, and each time waits for one operation of a busy thread. Chunks bound one operation, but
+not their sum. So the threads of a query that is older than 50 ms now sleep in `check_budget` while the newest request runs, for at most half of their time.
+
+| Cheap query p50 / p99, ms (6 / 11 alone) | Before | With priority | With the other changes too |
+|---|---|---|---|
+| A constant of 500 KB | 353 / 979 | 20 / 264 | 8 / 24 |
+| 200 concatenations | 10 / 127 | 7 / 150 | 8 / 117 |
+| An `IN` list of 49,000 numbers | 50 / 233 | 71 / 302 | 13 / 38 |
+| Unread results, HTTP | 14 / 157 | 10 / 61 | 11 / 54 |
+| Unread results, PostgreSQL | 20 / 75 | 19 / 94 | 26 / 98 |
+| 1,200 bodies of 2 MiB | 22 / 743 | 16 / 602 | 17 / 603 |
+
+The other changes were not measured separately:
+
+- A constant text is charged before it is repeated, so the refusal takes 0.05 s in place of 2 s.
+- Long lists go through the recognizer of simple filters. sqlglot's compiled tokenizer and parser never release the GIL, and held it for
+  about 0.2 s. Any other statement of that size still does.
+- A long statement's syntax tree loses its parent links. A full collection took 0.4 s after such statements.
+- A large RPC body is not zero-filled, which was a quarter of the event loop's samples with unread results. The latency did not improve:
+  freeing buffers of 18 MB under the GIL, and encoding PostgreSQL rows on the event loop, remain.
+
+A wrong guess: 10 ms of priority would cover a cheap query. Between machines it took 15 ms, with its read of the coordinator. The limit
+became 30 ms after the run in docs/fault-testing.md.
+
+Pacing the bodies further was not built. The loop's time is spread over reading, parsing and answering 1,200 requests that arrive at once. Between
+machines the network paces them, and the longest delay was 0.36 s.
