@@ -1,6 +1,7 @@
 """One real gateway with the models of 60 TB: cold start, memory, query latency and interval widths.
 
-python -m experiments.history models/streaming
+python -m experiments.query_cpu build models/freight --state throughput --rows 1e8
+python -m experiments.history models/freight
 
 The windows are those that the training policy has after ingesting the rows. Each is a copy of the nearest real model
 in the directory, with its totals scaled and its event times mapped onto its own rows'. No row is stored, so the
@@ -26,6 +27,7 @@ from draftmark.cluster.processes import stop_processes
 from draftmark.controller.view import VIEW_KEY, Manifest, ModelRecord, TableView, ViewRecord, encode_view
 from draftmark.model.container import FORMAT_VERSION
 from draftmark.storage.model_files import FileReference, ModelFileStore, compute_digest
+from experiments.query_cpu import read_dataset
 from experiments.scaled_models import list_model_files, scale_models
 
 _SEED = 7
@@ -99,7 +101,8 @@ def _measure_queries(client, process, generator, query_count):
 @click.option("--rows", "row_count", default=940_000_000_000)
 @click.option("--queries", "query_count", default=1000)
 def main(model_directory, row_count, query_count):
-    generator = create_generator("freight", _SEED, row_count)
+    source = read_dataset(model_directory)
+    generator = create_generator(source.name, source.seed, row_count)
     with tempfile.TemporaryDirectory() as path:
         directory, cluster = ClusterDirectory(path), start_cluster(path, 1, settings={"audit_cores_per_shard": 0})
         try:
