@@ -1,0 +1,113 @@
+# Keeping training ahead of the ingest
+
+## The problem
+
+On 50 servers of one core, 1 of 20 first-level jobs extended a window. They took 18 to 111 s, the windows grew to 18, and a
+node reached 3.05 GB ([scale.md](scale.md#fifth-run)). Figures here are single runs on `freight`. Local ones are from a shared
+32-core EPYC host. Pairs such as 63 / 76 are percentages of the cells with 10,000+ and 100,000+ rows, as means per query.
+
+## Roofline
+
+CPU seconds of each step on its critical path, at commit 51de788. The last column includes generating the rows.
+
+| Step | 28M rows, 50 reports | 128M rows, 200 reports | 896M rows, 200 reports |
+|---|---|---|---|
+| A host's summary | 0.03 | 0.03 | 1.0 |
+| Adding the summaries | 0.5 | 2.6 | 3.8 |
+| Plan | 1.3 | 1.3 | 10 |
+| A host's report | 0.6 | 0.6 | 10 |
+| The largest partition; all partitions | 2.6; 10 | 9.4; 39 | About 55, by its bytes; 791 |
+| Adding the partitions, and assembly | 0.9 | 1.0 | 17 |
+| Sum | 6 | 15 | About 100 |
+
+So a job needed 6 s of 18 to 111. Slow cores and scans explain a factor of three to five. The rest was the schedule: after
+42 s, deltas got a job of their own, which learned a new structure and queued for the same slot on every host. The more
+jobs overlapped, the longer each took.
+
+Most of the 6 s is independent of the rows. One job at a time, with all pending rows, therefore catches up by itself.
+
+## The schedule
+
+| Option | Result |
+|---|---|
+| Pipeline the extensions, with two reports in one plan | Not built. New keys and time buckets change the plan, and it shortens no job. |
+| One job at a time, and a parallel one per 60M pending rows (cbd6420) | On 12 servers of two cores at 2M rows/s, three jobs took 10 to 17 s. One took 48 s beside a paused server, which started a parallel job. From then on, every job had 56M to 60M rows, took 94 to 125 s, and extended nothing. |
+| **A parallel job also needs twice the running jobs' rows, and takes all pending rows** | A steady chain never meets that, and jobs grow under overload, which makes a row cheaper. |
+| Never a parallel job | Not built. A backfill would leave the hosts idle during each plan and assembly. |
+
+The wrong guess was that a fixed backlog shows a need for parallel jobs. On busy hosts it shows a lack of cores.
+
+| Further change | Reason |
+|---|---|
+| An outgrown window waits for the merge before it, and is extended meanwhile | Overlapping merges each started a window too. |
+| Jobs are planned against the models that gateways are still prefetching | The swap cost each link of the chain a tick or more. |
+| The number of partitions follows the bytes of all reports, not of the model | 200 reports had 9 partitions, and now have 32. |
+| The nodes that reported first combine the partitions | Cores differ by a factor of two. |
+| Jobs of 400M rows or more rank ahead of scans on small hosts | On 500 hosts, they are the second level. At niceness 10, two scans leave them 14% of a core. |
+| A node reads its own replicas directly | On over 64 hosts, it sent itself up to two of its three shards, at niceness 10. |
+
+None of these six was measured alone.
+
+## Failovers
+
+A new controller discarded every running job. Now the manifest lists each job with a random id, and the merger keeps the
+job and its result for 30 s after its last caller has left. An id derived from the rows was rejected: after `recover-shard`,
+equal ranges and counts can hold other rows. A successor view and any invalidation clear the list.
+
+New tests suspend an extension, and then delete rows, or stop the controller or the merger. They found no wrong count or
+sum. A failed merger still loses its job and its checkpoint.
+
+## Memory
+
+A merger of a 247 MB window with a sample of 3M rows, in a process that starts with 0.25 GB:
+
+| After | Summaries | Plan | Checkpoint | Assembly |
+|---|---|---|---|---|
+| Peak GB | 0.8 | 1.4 | 1.9 | 1.9 |
+
+A report on 15M rows in that plan added 1.0 GB. Each queue could run one at the same time, also on another job's merger.
+Large tasks now share one slot per 4 GiB and avoid the running mergers, and a node retains at most 256 MiB of reports.
+A node can still become a merger while it reports for an earlier job. The merger's sums are not partitioned, so 4 GB limit
+a window to about 250 MB. Half of its memory is the sample; a smaller one is untried.
+
+## Accuracy on 500 hosts
+
+The fall from 58 / 71 to 47 / 62 was no regression. The second run had 22% of its rows in a first-level window, which has a
+fourteenth of the second level's bytes. Its 200 ad hoc queries of seed 41, on 1,168M rows:
+
+| The query's time range | Queries | Certified | Within 2%, 10,000+ rows |
+|---|---|---|---|
+| Within the second level | 53 | 63 / 76 | 92 |
+| Within the first level or the deltas | 37 | 41 / 60 | 77 |
+| Both, or none given | 94 | 42 / 56 | 73 |
+
+Variants of one level, with the same queries. Traffic is in percent of that level's raw bytes, with summaries and plans.
+
+| Level | Variant | MB | Traffic | Certified | Within 2% | Certified; within 2%, per cell with 10,000+ rows |
+|---|---|---|---|---|---|---|
+| First, 51de788 | | 22 | 4.6 | 47 / 62 | 79 / 89 | 45; 76 |
+| | **Planned for a growth of 4** | 20 | 4.3 | 47 / 61 | 80 / 87 | 55; 87 |
+| | A density of 5 MB, not 1.2 | | 6.0 | 49 / 65 | 81 / 91 | 46; 76 |
+| | A retained sample of 10 MB, not 1.6 | 30 | 4.6 | 48 / 62 | 79 / 89 | 46; 76 |
+| Second, cb782b5 | | 212 | 7.8 | 48 / 62 | 80 / 88 | 56; 87 |
+| | **A density of 36 MB, not 17, and half the sample** | 198 | 7.9 | 48 / 64 | 80 / 88 | 55; 86 |
+
+The last variant raised the queries within the second level from 63 / 76 to 65 / 80. With the deltas' 2.4%, the levels added
+to 14.6%, so both budgets were then lowered by a tenth. **The curve is flat: 1.4 points of traffic buy 2 certified points.**
+Neither 10% of traffic nor 65 / 80 is within reach of tuning. Cells under two or more filters certify 12 to 32%, against
+71 to 89% under fewer.
+
+One host's messages for a first level, in KB, of 41,000 KB of raw rows:
+
+| Summary: pairs; names; sample | Plan: names; key moments; the rest | Report: keys; density; the rest |
+|---|---|---|
+| 162; 77; 14 | 69; 111; 112 | 937; 203; 124 |
+
+Coding the summary and the plan against the previous job's would save at most 0.9 points, and is not built.
+
+## Reads
+
+A row is still read five times, against a target of three. The two summary reads take 5 to 10% of a report's CPU. The second
+level could take its summary from the first level's checkpoint, but the two checkpoints are on different nodes, and moving
+a sample of 130 MB costs the traffic that it saves. Hosts could cache first-level rows between the rounds, which would save
+0.03 s a job. Neither is built.
