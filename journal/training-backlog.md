@@ -73,7 +73,7 @@ a window to about 250 MB. Half of its memory is the sample; a smaller one is unt
 ## Accuracy on 500 hosts
 
 The fall from 58 / 71 to 47 / 62 was no regression. The second run had 22% of its rows in a first-level window, which has a
-fourteenth of the second level's bytes. Its 200 ad hoc queries of seed 41, on 1,168M rows:
+third of the second level's bytes per row. Its 200 ad hoc queries of seed 41, on 1,168M rows:
 
 | The query's time range | Queries | Certified | Within 2%, 10,000+ rows |
 |---|---|---|---|
