@@ -65,3 +65,7 @@ number near 10^18, and the linear rewrite does not.
 On 30.9M rows and one node, right after the load, all 82 queries equal DuckDB in `exact`. `model` answers 69 of them. The
 other 13 need scans of up to 2.3 s, which the default timeout of 300 ms would refuse, so without `timeout_ms` such a scan
 gets 10 s. `auto` then answers all 82.
+
+## Too many points
+
+Right after a bulk load of 31M rows, `origin_country <> destination_country` was charged 1,201 MiB for its points. That was `limit_exceeded`, for which `auto` scans only within the default 300 ms, so two of the 82 `shipments` queries were refused. It is now `needs_exact`, which gets 10 s. Thinning the points would let `model` mode answer too; it was not built, since deltas have no thinned copies.

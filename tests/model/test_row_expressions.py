@@ -126,3 +126,8 @@ def test_products_of_heavy_tails_cover_over_independent_tables():
 )
 def test_expression_without_an_honest_interval_is_refused(sql, message):
     build_table("settled").assert_refusal(sql, message)
+
+
+def test_points_past_the_memory_limit_need_a_scan(monkeypatch):
+    monkeypatch.setattr("draftmark.model.query.filter_plans.MAX_QUERY_BYTES", 100_000)
+    build_table("deltas").assert_refusal("SELECT COUNT(*) FROM events WHERE weight > quoted", "do not fit in memory")

@@ -20,10 +20,11 @@ from draftmark.model.query.operands import Operand
 from draftmark.model.query.points import Points, concatenate_points
 from draftmark.model.query.pools import DeltaPool, SamplePool, WindowPool
 from draftmark.model.query.regions import ALL_NUMBERS, Box, RangeSet, intersect_boxes
+from draftmark.model.query.table_index import build_exact_error
 from draftmark.model.query.thinning import thin_samples
 from draftmark.model.query.window_plans import WindowPlan
 from draftmark.model.simd.lanes import allocate_aligned
-from draftmark.query_budget import charge_bytes, check_budget
+from draftmark.query_budget import MAX_QUERY_BYTES, charge_bytes, check_budget
 from draftmark.sql.aggregation import Predicate
 from draftmark.storage_types import StorageType
 
@@ -33,6 +34,7 @@ _MAX_PART_COUNT = 1024
 _MAX_UNIT_RATIO = 2.0**400  # Of a column's largest value to the unit, so that no sum of squares overflows.
 _MAX_KEPT_CELL_COUNT, _MAX_KEPT_COLUMN_COUNT = 50_000, 4
 _POINT_BYTES = 200  # For each column of a collected point, with the copies that an aggregate makes.
+_MAX_POINT_SHARE = 0.9  # Of a query's memory. Past it a scan, which streams its rows, can still answer.
 
 
 class FilterPlan:
@@ -131,8 +133,10 @@ class FilterPlan:
         parts = []
         window_parts = (plan.collect_points(table, names) for plan in self.windows)
         for part in chain(window_parts, (plan.collect_points(table, names) for plan in self.deltas)):
-            charge_bytes(_POINT_BYTES * len(names) * len(part.groups), "the sampled rows")
             parts.append(part)
+            if _POINT_BYTES * len(names) * sum(len(each.groups) for each in parts) > _MAX_POINT_SHARE * MAX_QUERY_BYTES:
+                raise build_exact_error("the sampled rows that this query reads from the models do not fit in memory")
+            charge_bytes(_POINT_BYTES * len(names) * len(part.groups), "the sampled rows")
         multiplicities = [1 / plan.model.mixture.sample.rate for plan in self.windows if not plan.has_exact_bins(names)]
         multiplicities += [plan.max_contributions[0] for plan in self.deltas if not plan.run.is_exact]
         return concatenate_points(parts, names), max(multiplicities, default=0.0)
