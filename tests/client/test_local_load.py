@@ -2,6 +2,7 @@
 
 import os
 import uuid
+from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
@@ -78,19 +79,20 @@ def test_local_load_waits_until_a_slow_tick_is_published():
 
 
 @pytest.mark.parametrize(
-    ("kind", "row_count", "age_s", "expected"),
+    ("kind", "size_bytes", "age_s", "expected"),
     [
-        (ModelKind.DELTA, 10**8, 110, True),
-        (ModelKind.DELTA, 10**8, 130, False),
-        (ModelKind.DELTA, 8000, 130, True),
-        (ModelKind.WINDOW, 10**8, 130, True),
+        (ModelKind.DELTA, 300 << 20, 50, True),
+        (ModelKind.DELTA, 300 << 20, 70, False),
+        (ModelKind.DELTA, 200 << 20, 700, True),
+        (ModelKind.WINDOW, 300 << 20, 70, True),
     ],
 )
-def test_local_load_waits_for_a_training_backlog(kind, row_count, age_s, expected):
-    table = TableView((ModelRecord(RowRange(Cut(0), Cut(1), row_count), kind, None),))
-    view = ServedView(age_s * 10**6, "complete", LoadedManifest("", Manifest(tables={"t": table})))
-    overdue_row_count = view.count_delta_rows(SimpleNamespace(table_id="t"), admission.OVERDUE_DELTA_AGE_US)
-    assert admission.IngestAdmission().has_spare_capacity(view.tick, 0, overdue_row_count) is expected
+def test_local_load_waits_for_a_training_backlog(kind, size_bytes, age_s, expected):
+    ticks, file = (0, 10**6, age_s * 10**6), SimpleNamespace(size_bytes=size_bytes)
+    table = TableView(tuple(ModelRecord(RowRange(Cut(a), Cut(b), 1), kind, file) for a, b in pairwise(ticks)))
+    view = ServedView(ticks[-1], "complete", LoadedManifest("", Manifest(tables={"t": table})))
+    backlog_bytes = view.measure_backlog(SimpleNamespace(table_id="t"), admission.OVERDUE_DELTA_AGE_US)
+    assert admission.IngestAdmission().has_spare_capacity(view.tick, 0, backlog_bytes) is expected
 
 
 def test_delta_of_a_bulk_load_has_a_bounded_sample():

@@ -231,7 +231,7 @@ class GatewayService:
     ) -> InsertResult:
         if is_local:
             await self._writer.admit_local_batch(
-                schema, lambda min_age_us: self._view_cache.latest_view.count_delta_rows(schema, min_age_us)
+                schema, lambda min_age_us: self._view_cache.latest_view.measure_backlog(schema, min_age_us)
             )
         with self._count_errors(), self.metrics.insert_seconds.time():
             user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)

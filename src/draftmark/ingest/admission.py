@@ -14,10 +14,10 @@ MAX_TICK_AGE_S = 10.0
 MAX_BULK_BUFFERED_BYTES = MAX_BUFFERED_BYTES // 4
 # A slow delta makes the next one larger, and a late one fails queries. This bounds a delta at 4 s of a load's rows.
 MAX_BULK_VISIBILITY_LAG_S = 4.0
-# Local loads also wait while deltas of this age hold over this many rows, because each query reads their points.
-# On busy two-core servers, a delta waits up to 30 s for its job, which takes up to 85 s.
-OVERDUE_DELTA_AGE_US = 120_000_000
-MAX_BULK_OVERDUE_ROW_COUNT = 1_000_000
+# Local loads also wait while the table's deltas exceed this size, because each query reads their points. The size
+# counts only once a delta has this age, so that a stream whose training keeps up never blocks a load.
+MAX_BULK_BACKLOG_BYTES = 512 << 20
+OVERDUE_DELTA_AGE_US = 60_000_000
 _MAX_TRACKED_TICK_COUNT = 1024
 
 
@@ -42,11 +42,11 @@ class IngestAdmission:
         self.batch_count += 1
         self._buffered_bytes += size_bytes
 
-    def has_spare_capacity(self, published_tick: int, now_s: float, overdue_row_count: int = 0) -> bool:
+    def has_spare_capacity(self, published_tick: int, now_s: float, backlog_bytes: int = 0) -> bool:
         return (
             self._buffered_bytes <= MAX_BULK_BUFFERED_BYTES
             and self._measure_lag_s(published_tick, now_s) <= MAX_BULK_VISIBILITY_LAG_S
-            and overdue_row_count <= MAX_BULK_OVERDUE_ROW_COUNT
+            and backlog_bytes <= MAX_BULK_BACKLOG_BYTES
         )
 
     def _measure_lag_s(self, published_tick: int, now_s: float) -> float:

@@ -81,17 +81,17 @@ class BatchWriter:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._dispatcher.close()
 
-    async def admit_local_batch(self, schema: TableSchema, count_delta_rows: Callable[[int], int]) -> None:
+    async def admit_local_batch(self, schema: TableSchema, measure_backlog: Callable[[int], int]) -> None:
         """Check that a batch would be stored on this host, and wait until the cluster has capacity for it.
 
-        `count_delta_rows(min_age_us)` returns the table's rows of at least that age that are not yet in a window.
+        `measure_backlog(min_age_us)` returns the bytes of the table's deltas, or 0 if none has that age.
         """
         if schema.placement != "arrival":
             message = f"a local load needs placement = 'arrival', and table \"{schema.name}\" has '{schema.placement}'"
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
         deadline_s = time.monotonic() + MAX_LOCAL_WAIT_S
         while not self._admission.has_spare_capacity(
-            self._get_published_tick(), time.monotonic(), count_delta_rows(OVERDUE_DELTA_AGE_US)
+            self._get_published_tick(), time.monotonic(), measure_backlog(OVERDUE_DELTA_AGE_US)
         ):
             if time.monotonic() > deadline_s:
                 raise DraftmarkError(ErrorCode.OVERLOADED, "the cluster has no spare capacity for a local load")
