@@ -65,6 +65,7 @@ class TrainPieceRequest(msgspec.Struct, frozen=True):
     message: bytes  # The request of the merger, for a summary or for a report.
     retains_report: bool = False  # The node keeps the partitions of the report, and the output is a RetainedReport.
     is_large: bool = False  # The task takes several times the bytes of a large window in memory.
+    is_small: bool = False  # The task has its own slots, so that it does not wait for another table's bulk load.
 
 
 class ExtensionBase(msgspec.Struct, frozen=True):

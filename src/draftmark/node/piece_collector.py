@@ -43,6 +43,7 @@ _MAX_PARALLEL_GROUP_COUNT = 256
 _MAX_HELD_RESULT_COUNT = 6
 _MEMORY_BYTES_PER_RESULT = 1 << 30  # A large window's summary or report takes hundreds of megabytes.
 _REPLICA_ROUND_COUNT = 3
+_MAX_SMALL_ROW_COUNT = 1_000_000
 _MIN_LARGE_WINDOW_BYTES = 50_000_000
 
 
@@ -203,7 +204,8 @@ class PieceCollector:
         is_large = self._is_large and queue is not TrainingQueue.URGENT  # Deltas must not wait for a long job.
 
         def create_task(task_id: str) -> TrainPieceRequest:
-            return TrainPieceRequest(task_id, self._context.address, group, queue, message, retains_report, is_large)
+            address, is_small = self._context.address, self._request.row_count <= _MAX_SMALL_ROW_COUNT
+            return TrainPieceRequest(task_id, address, group, queue, message, retains_report, is_large, is_small)
 
         await self._run_task(group[0].node_id, TRAIN_PIECE, create_task, handle_result)
 

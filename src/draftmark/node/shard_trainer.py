@@ -102,7 +102,7 @@ class ShardTrainer:
         config = context.node_config
         name = hmac.digest(config.secret.encode(), f"slots {os.getuid()} {config.host_id}".encode(), "sha256")[:12]
         self._slot_prefix = f"{tempfile.gettempdir()}/draftmark-{name.hex()}"
-        self._executors = {queue: create_training_executor(self._slot_count + 2, queue) for queue in TrainingQueue}
+        self._executors = {queue: create_training_executor(2 * self._slot_count + 2, queue) for queue in TrainingQueue}
         # Training threads wait for other nodes' reads, so a shared pool could deadlock.
         self._read_executor = create_training_executor(len(TrainingQueue))
         self._count_executor = create_training_executor(2)
@@ -148,7 +148,7 @@ class ShardTrainer:
                 )
 
             async with (
-                self._hold_slot(request.queue, self._slot_count),
+                self._hold_slot(request.queue + "-small" * request.is_small, self._slot_count),
                 self._hold_slot("memory", self._large_slot_count) if request.is_large else nullcontext(),
             ):
                 content, _ = await gather_or_cancel([train_rows(), read_sources()])
