@@ -32,6 +32,8 @@ CPU seconds for 15M `freight` rows at 500,000 rows/s on 8 local nodes, under `'k
 | 8 | 61.3, 55.8, 53.1 | 11.5, 10.3, 9.8 |
 | 16 | 60.6, 58.5, 60.2 | 12.3, 10.9, 11.3 |
 
+That is 5% more, and the nodes of one host share a disk. So over 8 nodes on a single host keep one shard each.
+
 Three local nodes of 147 MB, doubled under a small load, were within 19% after 20 s. In the planner, 55 of 56 idle doublings
 (3 to 40 nodes) ended within 25%. The other, with five zones of two nodes, stopped at 34% with no swap of followers left.
 Swapping two primaries fixed it. Trying that for each node without a follower swap also moved primaries that a later round

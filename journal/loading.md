@@ -130,5 +130,66 @@ first run had 7 late deltas and the second 5. The probable cause is that one nod
 tick makes the next one larger. The lag also counted as zero with a single unpublished tick, or after 10 s of waiting.
 
 The limit of 20 s was a wrong guess. First-level jobs took up to 55 s, so the load alternated with training, and the 10
-servers' cores were half idle (120,000 rows per CPU second). The limits are now 4 s and 75 s, and a delta has at most 250,000
-base points. That combination has not run on separate servers, and coverage below a 2% sample was not measured again.
+servers' cores were half idle (120,000 rows per CPU second).
+
+### Where a row's CPU goes
+
+Nanoseconds per `freight` row until it is visible, on 40 two-core virtual machines (050c4c1, seed 21), and on four servers
+that each had two pinned cores of one host. The roofline adds up the same steps, each run alone in a loop.
+
+| Step | Separate machines | One host | Roofline |
+|---|---|---|---|
+| Loader: reading twice, validating, TLS | 560 | 500 | 240, without TLS |
+| Gateway: TLS, validating, hashing, encoding | 530 | 250 | 90, without TLS |
+| Nodes: three logs, three checkpoints and the delta | 1,820 | 740 | 410, without logs and messages |
+| Kernel threads and tunnels | 690 | | |
+| A first-level window | 2,200 to 4,400 | | 1,850 to 2,400 |
+
+So writing allows 280,000 rows/s per core, and writing with one pass of training 125,000 to 170,000. The guess that the write
+path was the limit was wrong. One first-level job, in CPU seconds on one host:
+
+| Hosts, rows each | Plan | Each host's report | Decoding it | Assembly |
+|---|---|---|---|---|
+| 10, 5M | 9.9 | 6.3 | 1.1 | 3.7 |
+| 40, 1.5M | 5.9 | 2.4 | 0.5 | 2.9 |
+| 40, 4M | 12.8 | 5.9 | 1.3 | 8.3 |
+
+| Change | Before | After |
+|---|---|---|
+| Dictionary indices renumbered without hashing, and no NULL mask for a column without NULLs: loader and gateway | 365 ns a row | 310 |
+| A request body copied once | 32 | 22 |
+| Compact deltas also above 500,000 rows per host: merging 80 shards | 0.60 s | 0.21 s |
+| 60,000 instead of 250,000 base points: the same merge; the file. The limit is 125,000. | 0.21 s; 29 MB | 0.16 s; 9 MB |
+| A segment's columns joined once, not appended to a bytearray (dropped) | 110 ns | 120 |
+| A trim threshold of 256 MiB and a top pad of 64 MiB (dropped): the nodes' system time; peak memory | 242 ns; 1.3 GB | 194; 1.6 GB |
+| Also huge pages for the heap (dropped) | 242 ns | 409 |
+
+With compact deltas and the limit on points, no delta was late in the five runs below.
+
+### Pacing
+
+Single runs. Each server loads 40M rows, or 30M in the first run, beside 100 queries/s on 8 gateway cores.
+
+| A load waits at | Commit | Servers | Rows/s per core: visible; into windows | Queries |
+|---|---|---|---|---|
+| Deltas older than 75 s | 56c2d7f, 100,000 points | 10 | About 135,000, with starts 15 s apart; 57,000 | p99 172 ms |
+| Older than 120 s | 050c4c1 | 10 | 131,000; 59,000 | p99 190 ms |
+| The same | 050c4c1 | 40 | Stopped at 95% after 140 s, and had not resumed at 347 s; 51,000 | None failed; p99 538 ms, and 1 s with 6 windows and 22 deltas |
+| **512 MiB of deltas, once one is 60 s old** | e89dcf1 | 10 | 118,000; 43,000 | p99 208 ms |
+| The same | e89dcf1 | 40 | 77,000; 51,000 | 243 of 25,831 failed; p99 1,066 ms |
+
+A limit on age cannot regulate: deltas keep ageing while the load waits, so it waits for nearly the whole backlog. A limit on
+bytes lets the load resume after each job. Between the two commits, parallel first-level jobs also became fewer and larger.
+
+The second run's history failed the checker's progress rules: the recorder was stopped 40 s after the load, before its final
+`OPTIMIZE TABLE` had ended. Jobs of 27,000 rows had waited up to 68 s for slots that the load's reports held. Jobs of up to 1M
+rows now have their own slots, the recorder got 90 s, and the last two histories passed.
+
+What remains:
+
+- **Training is limited by latency.** A job of 300M rows takes 180 to 200 s, of which one node plans for 21 to 39 s and
+  assembles for 27 s, and each of the other phases waits for the slowest host. The 40 servers were 39% idle over the load.
+- **A delta costs each query about 1.2 ms,** and under `arrival` no window is pruned. On 40 servers, p99 passed 300 ms at 540 MB of
+  deltas. A lower limit would trade the load's rate for it; that was not measured.
+- Saturated servers answer probes late, so 4 to 31 links a run were taken for cut, and up to two tasks were retried.
+- The second shards appear during the first 30 s, and 14 to 36 replicas then move.
