@@ -56,6 +56,8 @@ With smaller steps of the constants, all give 76.8 / 94.0 on `freight` and 80.7 
 - A rare text value with 166 rows in three hours was shown as 3 [1, 16] on its day. A Poisson test of its sampled rows changed
   nothing, since it had three. Short categories now get up to 256 free time buckets, and a significant arrival variance is no
   longer pooled with that of larger tiers.
+- The noise of a cut bin used the cell's own values. In `many_to_many`, `weight_kg <> 20000` cuts the bin of the costliest rows, and
+  hourly sums were 2 to 4% off at ±0.5%. `edge_noise` uses that bin's mean, for 0.1 points of `freight`.
 
 ## A second round, with 900 queries
 
@@ -80,3 +82,4 @@ Eight trees cost no query CPU, because a query integrates two and each has fewer
   misses. Without a measure, other trees are chosen and the counts are right.
 - Cluster sizes are measured between fine time buckets. A shipment's five events span days, so `customer_id` gets 1.1 instead of
   5, and a frequent customer's count in a week missed in 3 of 10 queries, by about 1.2 half-widths.
+- The hourly counts of that `many_to_many` query, at 2M rows, are within about 0.1% but cover only 78%.

@@ -363,3 +363,10 @@ def cause_series_mix(table):
     table.values += 0.07 * (is_late - 0.5) * np.where(table.x, 1, -0.3 / 0.7)
     table.budget_bytes = 1_000_000
     return table.format_periods("x = 1", 3)
+
+
+@register_scenario(*SAMPLE_TERMS, *BIN_TERMS)
+def cause_edge_noise(table):
+    table.accounts //= 10
+    table.values *= 1 + 100 * (table.x > 0.99)
+    return table.format_periods("x < 0.992", 3)

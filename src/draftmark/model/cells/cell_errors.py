@@ -56,7 +56,8 @@ def compute_errors(
     for aggregate in range(AGGREGATE_COUNT):
         magnitude = fit.rates[SQUARE] * fit.rates[VALID] if aggregate else fit.rates[COUNT] ** 2
         errors[SQUARED_BIAS, aggregate] = (constants.rounding * _FLOAT16_ERROR) ** 2 * magnitude
-    count_edge, measure_edge = _add_bin_errors(request, cell, fit, table, overall, time_slice, errors[SQUARED_BIAS])
+    edges = _add_bin_errors(request, cell, fit, table, overall, time_slice, errors[SQUARED_BIAS])
+    count_edge, measure_edge, offset_variance = edges
     _add_mixture_errors(request, cell, fit, table, largest, errors[SQUARED_BIAS])
     if not cell.has_sums:
         _add_unsummed_errors(request, fit, table, time_slice, errors[SQUARED_BIAS])
@@ -67,7 +68,7 @@ def compute_errors(
         residual, row_variance = fit.residuals[aggregate], (aggregate > 0) * squares[AVG_AGGREGATE]
         variation = (aggregate > 0) * min(residual, fit.residuals[AVG_AGGREGATE])
         noise = cluster_size * (residual - variation + count_edge * abs(squares[aggregate] - row_variance))
-        noise += measure_cluster_size * (variation + measure_edge * row_variance)
+        noise += measure_cluster_size * (variation + measure_edge * row_variance + (aggregate > 0) * offset_variance)
         noise = cell.row_count * noise + max(squares[aggregate], cell.min_squares[aggregate])
         errors[VARIANCE, aggregate] = constants.noise**2 * noise + fit.variances[aggregate]
         errors[SQUARED_BIAS, aggregate] *= cell.row_count**2
@@ -100,11 +101,14 @@ def _add_bin_errors(
     overall: np.ndarray,
     time_slice: TimeSlice,
     squared_biases: np.ndarray,
-) -> tuple[float, float]:
-    """Add the biases of cut bins, per row. Return their noise per row in the count, and in units of the measure's."""
+) -> Triple:
+    """Add the biases of cut bins, per row.
+
+    Return their noise per row: in the count, in units of the measure's, and from their values' offset from the mean.
+    """
     constants, columns, time_share = request.constants, request.filters.columns, cell.row_count / cell.key_row_count
     (mean, variance), valid_share = compute_mean_and_variance(fit.rates), fit.rates[VALID] / fit.rates[COUNT]
-    drift, count_edge, measure_edge = 0.0, 0.0, 0.0
+    drift, count_edge, measure_edge, offset_variance = 0.0, 0.0, 0.0, 0.0
     for index in range(1, len(columns)):
         share, overall_share = table[1 << index >> 1, COUNT], overall[index].passing[COUNT] / cell.key_row_count
         middle = (share + overall_share) / 2
@@ -120,6 +124,10 @@ def _add_bin_errors(
         drifted += (constants.bin_drift * edge * item.drift_count / overall_edge) ** 2 * abs(1 - time_share)
         uncertain = (constants.key_bin * edge * item.uncertain[0] / overall_edge) ** 2
         base = mean * (columns[index] == columns[0])  # The offsets of the measure's own bins are their values.
+        offset_square = abs(item.edges[2] - base * (2 * item.edges[1] - base * overall_edge)) / overall_edge
+        offset_variance += (
+            (constants.edge_noise * sensitivity) ** 2 * edge * abs(1 - time_share) * valid_share * offset_square
+        )
         for moved, sums in ((drifted, item.edges), (uncertain, item.uncertain)):
             weight, inverse = sensitivity**2 * moved, 1 / (sums[0] + TINY)
             offset = sums[1] * inverse - base
@@ -129,7 +137,7 @@ def _add_bin_errors(
             squared_biases[2] += weight * (moved_squares[2] + valid_share**2 * square)
         for aggregate in range(1, AGGREGATE_COUNT):
             squared_biases[aggregate] += (constants.bin_mean * sensitivity * edge * item.slope / overall_edge) ** 2
-    return count_edge, measure_edge
+    return count_edge, measure_edge, offset_variance
 
 
 @compile_inline

@@ -30,6 +30,7 @@ class ErrorConstants(NamedTuple):
     bin_mean: float = 0.8
     bin_slope: float = 1.0
     drift: float = 0.45
+    edge_noise: float = 1.4
     bin_drift: float = 1.0
     moved_rows: float = 0.5
     # The mixture
