@@ -61,3 +61,7 @@ Without training, two shards a node divide the work evenly. A third scan thread 
 What remains has no single cause. Decoding and filtering take a fifth of a node's samples, and no other step over 7%. The wait for a new
 watermark adds 15 to 20 ms, a small scan costs the gateway 8 ms of CPU, and large merges run in one thread there. Scanning the served view during that
 wait, and keeping the result if the table has not changed, was not built. It would help only tables without ingest.
+
+Matching ClickHouse is still **missed**. On `payments` (30M rows, seed 61, commit 1d8759b, one run on five cores of a host at a load of 36 to 49), the median was 95 ms,
+73 with `as_of`, against ClickHouse's 39. The mean was 130 against 68 ms, and the mean CPU time 252 against 239 ms. So long scans cost about the
+same CPU, and short ones pay the fixed costs above.
