@@ -2,7 +2,7 @@
 
 Pairs are the certified percentages of cells with 10,000+ and 100,000+ rows, as means over 280 to 350 ad hoc queries of
 seed 3. Each is one run, and is uncertain by about a point. Baselines came from 32 simulated hosts. Most variants came from
-six reports with the limits of 32 hosts, or from new trees beside the baseline's marginals. No report seed was run.
+six reports with the limits of 32 hosts, or from new trees beside the baseline's marginals. The report seed, 61, was run once at the end, and met every required settled row.
 
 ## The problem
 
@@ -83,3 +83,5 @@ Eight trees cost no query CPU, because a query integrates two and each has fewer
 - Cluster sizes are measured between fine time buckets. A shipment's five events span days, so `customer_id` gets 1.1 instead of
   5, and a frequent customer's count in a week missed in 3 of 10 queries, by about 1.2 half-widths.
 - The hourly counts of that `many_to_many` query, at 2M rows, are within about 0.1% but cover only 78%.
+- On the report seed, `ad_bids` has 0.09% gross misses per query, near the limit of 0.1%. They are 17 cells of eight queries, 5 to
+  11% off, nearly all grouped by publisher or campaign. Choosing trees by the keys' dependence is the first thing to try again.
