@@ -81,3 +81,5 @@ At first the daily sketches were divided by the smallest group column if bytes r
 
 Reports now merge in the buckets of their layout. Before, a merge chose its own finer buckets, in which two hosts' sketches of
 one layout bucket stayed apart if their first rows differed by a day.
+
+On the unused seed 5, at 614c5ba, the certified shares are 90.9, 93.8 and 93.7% on `shipments_2` to `shipments_4`, and 93.8% on `ad_bids`. They include changes to the mixture since the baseline. `shipments_2` had 89.9% on seed 3 without these sketches.
