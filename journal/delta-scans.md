@@ -77,13 +77,13 @@ together. Error terms were scaled inside the estimator. Deltas hold 45% of the r
 | `wide` | 32 / 59 | 35 / 62 | 36 / 67 | 42 / 78 | 88 / 96 |
 
 So deltas are the limit, and three times the points would not reach 55 / 75. Rows must enter windows sooner. A window's pass rates
-as the prior of the deltas' strata were not tried.
+as the prior of the deltas' strata were not tried. With fewer rows in deltas, [windows are the limit](streaming-accuracy.md).
 
 ## Failures and wrong guesses
 
 - **A margin of 1.2 for variances that rest on many points.** The suite's test of coverage passed on 18 tables of only deltas.
-  But at 100,000+ rows, several attack tables covered only 87 to 94% per query, as all queries share one sample. The margin of 1.5 was not
-  run on the same samples. It stays.
+  But at 100,000+ rows, several attack tables covered only 87 to 94% per query, as all queries share one sample. The margin of 1.5
+  [holds](streaming-accuracy.md#coverage-of-deltas) on these tables.
 - **The scan waits for memory.** With the data in the first cache level, scalar additions still took 3 ns per point and weight.
 - **A model occurs once in a view.** Two ticks with identical rows have one digest, and so one object. Listing the deltas from a
   dictionary counted 100 rows for 200. The model tests passed, and a cluster test caught it.
