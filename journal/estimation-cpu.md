@@ -75,6 +75,29 @@ A new numba type of eight doubles lets the scalar formulas run in vectors unchan
 rows and three attack tables (seed 12, 200 queries per mix, settled and streaming), the second step changed no coverage or
 certified share in two decimals. Those windows are rarely thinned, so `test_thinning.py` forces it.
 
+## Whole mixes
+
+Medians of three runs of `experiments.query_cpu measure --seed 62`, with both versions running at once at load averages of 30 to
+79; mean / p99 in ms. `docs/benchmarks.md` has all tables from a later run.
+
+| Models | Standard, cbd6420 | Standard, e182f73 | Ad hoc, cbd6420 | Ad hoc, e182f73 |
+|---|---|---|---|---|
+| `freight`, settled | 5.7 / 27 | 4.8 / 19 | 5.3 / 18 | 4.2 / 12 |
+| `freight`, `throughput` | 11.1 / 70 | 7.5 / 39 | 8.9 / 34 | 6.6 / 21 |
+| `freight`, Large | 11.1 / 59 | 8.4 / 46 | 8.7 / 37 | 6.7 / 25 |
+| `freight`, Many | 13.1 / 79 | 9.7 / 48 | 11.3 / 45 | 8.9 / 30 |
+| `freight`, 60 TB | 54 / 469 | 31 / 232 | | |
+| `many_to_many`, settled | 5.6 / 27 | 4.3 / 18 | 4.8 / 18 | 4.1 / 14 |
+| `many_to_many`, `throughput` | 9.4 / 56 | 7.2 / 39 | 9.3 / 39 | 5.9 / 22 |
+| `shipments_4`, settled | 4.3 / 12 | 3.8 / 10 | 2.7 / 7 | 2.4 / 6 |
+| `shipments_4`, `throughput` | 5.7 / 17 | 5.0 / 14 | 3.6 / 10 | 3.2 / 8 |
+
+**The target is still missed.** `lineitem`, measured here for the first time, is the worst table at 9.7 / 37: queries by supplier
+take 20 ms, spread over the small keys, the deltas' ratios and the bounds of every group. At 60 TB, calibrating up to 2,900 keys in each
+window was 43% of the time before the vectors.
+
+Preparing a view is unchanged. A new delta takes 6 to 37 ms, mostly for its sums by key, and a view without a new file 1 ms.
+
 ## Failures and wrong guesses
 
 - **Arithmetic is the bottleneck.** Vectors cut calibration by a third in a quiet profile, but gave 6% in lockstep.
@@ -94,10 +117,10 @@ certified share in two decimals. Those windows are rarely thinned, so `test_thin
 
 | Option | Why not |
 |---|---|
-| Scaling instead of calibrating in windows with few of the query's rows | At 60 TB only 5 of 17 windows are negligible, and a lane that exists only there would lose its precision. |
+| Scaling instead of calibrating in windows with few of the query's rows | Sizes are geometric, so only the newest windows are negligible, and a lane that exists only there would lose its precision. |
 | Thinning the deltas' points | Deltas already limit the certified share under ingest. |
 | One kernel call per window, planning included | About 6% by the profile. It is the next step for small tables. |
-| One pass over the groups for the small keys of all windows | Those keys are 12% of a query by lane. |
+| One pass over the groups for the small keys of all windows | Those keys are about a tenth of a query by lane. |
 
 The structural lever that remains is outside this code: fewer windows, since the cost is linear in them, or windows that
 share their bins and trees, whose keys could then be added before they are estimated.
