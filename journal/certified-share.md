@@ -85,3 +85,6 @@ Eight trees cost no query CPU, because a query integrates two and each has fewer
 - The hourly counts of that `many_to_many` query, at 2M rows, are within about 0.1% but cover only 78%.
 - On the report seed, `ad_bids` has 0.09% gross misses per query, near the limit of 0.1%. They are 17 cells of eight queries, 5 to
   11% off, nearly all grouped by publisher or campaign. Choosing trees by the keys' dependence is the first thing to try again.
+- Two own queries of `shipments` cover too little, on two seeds. The counts of `core_carrier_weight_month` miss 10 of 49 sampled
+  cells, probably through the same cluster size (1.7 for `weight_kg`). `core_carrier_ltl_revenue` misses 5 of 57, since
+  `series_mix` only just covers the weekend's change. No miss exceeds 2.2% or 1.6 half-widths.
