@@ -97,3 +97,11 @@ reference's codes. CPU seconds per tick of `freight`, in two alternating runs:
 
 Half of the rest is decompression, which still grows with the hosts. A gateway's preparation per tick does not grow with the
 deltas: 17 to 32 ms with 8, and 19 to 35 ms with 58, or 62 ms when the oldest leave.
+
+## What still misses
+
+On seed 61 at e182f73, the `throughput` state certifies 50.0 / 79.1% on `shipments_4` and 54.9 / 82.1% on `freight`; the other
+seven tables meet 55 / 75. Under two filters, `shipments_4` has 27 / 60%, against 62 / 88% settled. Exact deltas gained it only a point in
+the `streaming` state, so the likely limit is the bytes of small windows, whose keys include 200,000 customers. That was not decomposed again.
+
+Its deltas also take its streaming models to 6.7% of the raw bytes, since each has the totals of every customer and column.
