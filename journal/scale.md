@@ -108,7 +108,7 @@ slow host its full share, so one such host sets the p99.
 
 ### Fifth run
 
-Commit 4698666 had that fix, extended windows and cheaper queries; [docs/benchmarks.md](../docs/benchmarks.md#50-separate-servers)
+Commit 4698666 had that fix, extended windows and cheaper queries; docs/benchmarks.md at 51de788
 has its tables. No query failed at 400 a second, and p99 was 226 ms. The run was shorter than the fourth, with half the rows and
 no `OPTIMIZE TABLE`, so it does not show what any one change gains. This time the cut included a query gateway host.
 
@@ -119,6 +119,38 @@ no `OPTIMIZE TABLE`, so it does not show what any one change gains. This time th
 - A node process reached 3.05 GB, and an ingest gateway that also ran the `exact` queries 3.8 GB.
 - The hypervisor took up to 22% of a node's time, and 13% of a gateway host's.
 - One client began the higher rates 15 s early, so each full rate lasted only 2 to 6 s.
+
+### Sixth run
+
+Commit abfa58f chained the jobs ([training-backlog.md](training-backlog.md)); [docs/benchmarks.md](../docs/benchmarks.md#50-separate-servers)
+has its tables. It had half the gateway cores and twice the duration. No query failed for 395 s, and then many did.
+
+| First-level job, M rows | Beside | Summaries | Plan | Reports | Combination | Assembly | Total, s | Extended |
+|---|---|---|---|---|---|---|---|---|
+| 65 | The backfill | 7 | 7 | 7 | 6 | 6 | 35 | The first |
+| 182 | The backfill | 5 | 5 | 10 | 7 | 3 | 32 | Yes |
+| 54 | Scans | 5 | 6 | 12 | 12 | 9 | 48 | Yes |
+| 82 | Scans, a paused server | 2 | 3 | 15 | 11 | 6 | 41 | Yes |
+| 71 | Scans, cut links | 6 | 5 | 19 | 17 | 9 | 59 | Yes |
+| 107 | Scans, the merge, a failover | 8 | 33 | 38 | 23 | 13 | 116 | No: its base was being merged |
+| 214 | Scans, the merge, two lost nodes | 11 | 63 | 198 | 105 | 42 | 422 | No: it started in parallel |
+
+The new controller resumed both running jobs, and no query failed during any injected fault. These went wrong:
+
+- **A job's time is not independent of its rows.** That was the wrong guess. A new window's size grows faster than its rows
+  (35, 74 and 190 MB), and every phase follows the size. So a late job makes the next one later.
+- **The rule for parallel jobs fired 7 s before the running job ended.** The 214M rows would have extended a window of 74 MB.
+- **First-level tasks are exempt from the memory slot,** so hosts could build two large reports at once. They peaked at 3.0 GB
+  at the median. Hosts also do not trim their heap after a report.
+- **Coalescing has no size limit.** A node that coalesced 340M rows of deltas grew from 2.0 to 3.7 GB in 20 s and died without a log line,
+  presumably killed for lack of memory.
+- **A lost report is noticed only by the combination,** minutes after its node died, and is then trained again.
+- **Mergers still serve scans.** Plans took about five times their local CPU time.
+- `OPTIMIZE TABLE` waited for the first level, and had not started when the load ended.
+
+Untried remedies, in order: limit a first-level window to about 50 MB on many hosts, limit the rows of a coalesced delta,
+start no parallel job on one-slot hosts, and let first-level tasks share the memory slot. On 500 servers a first-level window is
+smaller, but a backfill or a late job reaches these sizes too, so **the run on 500 machines should wait for them**.
 
 ## 1,000 nodes, with version 0.2.0
 

@@ -24,7 +24,8 @@ So a job needed 6 s of 18 to 111. Slow cores and scans explain a factor of three
 42 s, deltas got a job of their own, which learned a new structure and queued for the same slot on every host. The more
 jobs overlapped, the longer each took.
 
-Most of the 6 s is independent of the rows. One job at a time, with all pending rows, therefore catches up by itself.
+Most of the 6 s is independent of the rows. One job at a time, with all pending rows, should therefore catch up by itself.
+On 50 servers it did until a merge ran beside it; [the sixth run](scale.md#sixth-run) shows why it then failed.
 
 ## The schedule
 
@@ -32,7 +33,7 @@ Most of the 6 s is independent of the rows. One job at a time, with all pending 
 |---|---|
 | Pipeline the extensions, with two reports in one plan | Not built. New keys and time buckets change the plan, and it shortens no job. |
 | One job at a time, and a parallel one per 60M pending rows (cbd6420) | On 12 servers of two cores at 2M rows/s, three jobs took 10 to 17 s. One took 48 s beside a paused server, which started a parallel job. From then on, every job had 56M to 60M rows, took 94 to 125 s, and extended nothing. |
-| **A parallel job also needs twice the running jobs' rows, and takes all pending rows** | A steady chain never meets that, and jobs grow under overload, which makes a row cheaper. |
+| **A parallel job also needs twice the running jobs' rows, and takes all pending rows** | A steady chain never meets that. On 50 servers, one slow job still did, and the parallel job took 422 s. |
 | Never a parallel job | Not built. A backfill would leave the hosts idle during each plan and assembly. |
 
 The wrong guess was that a fixed backlog shows a need for parallel jobs. On busy hosts it shows a lack of cores.
@@ -93,7 +94,8 @@ Variants of one level, with the same queries. Traffic is in percent of that leve
 | | **A density of 36 MB, not 17, and half the sample** | 198 | 7.9 | 48 / 64 | 80 / 88 | 55; 86 |
 
 The last variant raised the queries within the second level from 63 / 76 to 65 / 80. With the deltas' 2.4%, the levels added
-to 14.6%, so both budgets were then lowered by a tenth. **The curve is flat: 1.4 points of traffic buy 2 certified points.**
+to 14.6%, so both budgets were then lowered by a tenth. On seed 5 at 1,000M rows, without a first-level window, the result certifies
+64 / 79 with 6.9% for the second level. **The curve is flat: 1.4 points of traffic buy 2 certified points.**
 Neither 10% of traffic nor 65 / 80 is within reach of tuning. Cells under two or more filters certify 12 to 32%, against
 71 to 89% under fewer.
 
