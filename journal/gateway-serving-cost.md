@@ -13,7 +13,7 @@ A sampling profiler was tried first; on a loaded host it counted run-queue time,
 | Commit; mix | 51de788; standard | 596d402; basic | 49e40ff; standard |
 | Nodes; `freight` rows; rows/s | 8; 20M to 80M; 1.5M | 32; 60M to 150M; 2M | 12; 1.0B in 14 windows and 21 deltas; 2M |
 | Queries/s per process | 25 | 25 | 14 |
-| **Total** | **13.6** | **19.7** | **56.9** (54 to 62 on four hosts) |
+| **Total** | **13.6** | **19.7** | **56.9** on one host, with up to 100 ms on the loop |
 | Estimation | 7.7 | 13.6 | About 45: window cells 18, delta points 12, window samples 5 |
 | Preparing each view | 0.5 | 0.8 | 2.8 |
 | Downloading and opening files | 0.2 | 0.2 | 1.6 |
@@ -76,3 +76,11 @@ Left: 0.1 to 1.4% of the queries got 503 under overload, when a view loaded late
 - The local launcher gave each process its own session. Linux's autogroup then gives each an equal share, so the niceness of
   training threads had no effect on the gateways. The nodes now share one session. A gateway's event loop then waited 1 to 3 ms per
   query for a core, with 13% or more of the host idle. With the gateways in that session too, it waited 4 to 26 ms at 7 to 20% idle, on `many_to_many`.
+
+## Result on one host
+
+[docs/benchmarks.md](../docs/benchmarks.md#one-host) has abfa58f against 0.2.0. The earlier figures, of 56f60e1 with seed 54, were a p99 of 298, 224
+and 197 ms, of 384, 259 and 224 ms during the pause, and 21 to 22 ms of CPU. Now they are 128 to 137, 130 to 143 and 19 to 20 ms. Cheaper
+estimation, denser deltas and the shared session all came in between, and **their effects were not separated**: the one run with a
+session per node had a p99 of several seconds, but its hypervisor withheld half of the CPU. So it did, less, in a `freight` run with one
+session for all processes (p99 624 ms). `many_to_many` had a p99 of 408 ms at 596d402 with that one session, and has 140 ms now.
