@@ -5,8 +5,17 @@ import pytest
 
 from draftmark.cluster.admin import update_settings
 from draftmark.controller.model_budget import ModelBudget
-from draftmark.controller.training_policy import JobKind, TrainingPolicy
-from draftmark.controller.view import Cut, Manifest, ModelKind, ModelRecord, RowRange, TableView, decode_view
+from draftmark.controller.training_policy import JobKind, TrainingJob, TrainingPolicy
+from draftmark.controller.view import (
+    Cut,
+    Manifest,
+    ModelKind,
+    ModelRecord,
+    RowRange,
+    TableView,
+    WindowOrigin,
+    decode_view,
+)
 from draftmark.coordinator.records import ClusterSettings, decode_record
 from draftmark.model.training.sizing import MAX_WINDOW_BYTES, compute_budget_bytes
 from draftmark.storage.model_files import FileReference
@@ -52,6 +61,19 @@ def test_settled_sizes_meet_the_targets():
         assert compute_budget_bytes(SCHEMA, row_count, True) < max_share * row_count * SCHEMA.raw_row_bytes
     sizes = [compute_budget_bytes(SCHEMA, int(1.5**power), True) for power in range(75)]
     assert sizes == sorted(sizes) and sizes[-1] == MAX_WINDOW_BYTES
+
+
+@pytest.mark.parametrize(
+    ("host_count", "kind", "is_limited"),
+    [(50, JobKind.FIRST_LEVEL, True), (50, JobKind.MERGE, False), (40, JobKind.FIRST_LEVEL, False)],
+)
+def test_first_level_windows_have_a_fixed_limit_on_many_hosts(host_count, kind, is_limited):
+    base, window = (create_window(RowRange(Cut(tick), Cut(tick + 1), 300_000_000), 1) for tick in (1, 2))
+    base = msgspec.structs.replace(base, origin=WindowOrigin(300_000_000, "node-0"))
+    job = TrainingJob(kind, (window,), ModelKind.WINDOW, base)
+    budget = ModelBudget(ClusterSettings().model_budget_bytes, {}, Manifest({}), host_count)
+    assert (budget.compute_job_bytes(SCHEMA, job) <= 50_000_000) == is_limited
+    assert (budget.describe_base(SCHEMA, job).max_bytes <= 150_000_000) == is_limited
 
 
 def test_default_budget_does_not_limit_one_large_table():

@@ -10,7 +10,13 @@ import pytest
 
 from draftmark.bench.simulated_cluster import create_result
 from draftmark.controller.job_retries import JobRetries
-from draftmark.controller.training_policy import MAX_SETTLE_ROW_COUNT, JobKind, TrainingPolicy
+from draftmark.controller.training_policy import (
+    MAX_COALESCED_BYTES,
+    MAX_SETTLE_ROW_COUNT,
+    JobKind,
+    TrainingJob,
+    TrainingPolicy,
+)
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.storage.model_files import FileReference
 
@@ -161,6 +167,32 @@ def test_deltas_are_coalesced_while_training_is_unavailable():
     for _ in range(300):
         table.advance_tick(1_000_000)
     assert table.max_delta_count <= 16
+
+
+def test_coalescing_limits_the_bytes_of_its_inputs():
+    generator, view, job_count = random.Random(7), TableView(), 0
+    for tick in range(1, 301):
+        file = msgspec.structs.replace(FILE, size_bytes=generator.randrange(5_000_000, 15_000_000))
+        delta = ModelRecord(RowRange(Cut(tick), Cut(tick + 1), 4_000_000), ModelKind.DELTA, file)
+        view = msgspec.structs.replace(view, models=(*view.models, delta))
+        for job in TrainingPolicy(view.models, Cut(tick + 1), None, 8192).plan_background([], {JobKind.COALESCE}):
+            size_bytes = sum(model.file.size_bytes for model in job.inputs)
+            assert size_bytes <= MAX_COALESCED_BYTES
+            view = view.replace_models(create_result(job, msgspec.structs.replace(FILE, size_bytes=size_bytes)))
+            job_count += 1
+    assert job_count >= 20 and len(view.models) <= 50
+
+
+@pytest.mark.parametrize(("has_merge", "expected_job_count"), [(False, 2), (True, 1)])
+def test_first_level_jobs_on_many_hosts_are_parallel_only_without_a_merge(has_merge, expected_job_count):
+    table = SimulatedTable(host_count=50)
+    table.job_kinds = set()
+    for _ in range(300):
+        table.advance_tick(1_000_000)
+    jobs = [TrainingJob(JobKind.MERGE, table.view.models[:1], ModelKind.WINDOW)] * has_merge
+    for _ in range(2):
+        jobs += dataclasses.replace(table.policy, running_jobs=jobs).plan_background([], {JobKind.FIRST_LEVEL})
+    assert sum(job.kind is JobKind.FIRST_LEVEL for job in jobs) == expected_job_count
 
 
 def test_backlog_of_deltas_is_divided_into_parallel_jobs():

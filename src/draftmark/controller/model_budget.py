@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable, Mapping
 
 from draftmark.controller.model_messages import ExtensionBase
-from draftmark.controller.training_policy import TrainingJob
+from draftmark.controller.training_policy import GROWTH_REFERENCE_HOST_COUNT, JobKind, TrainingJob
 from draftmark.controller.view import Manifest, ModelKind, ModelRecord, RowRange
 from draftmark.model.training.sizing import compute_budget_bytes
 from draftmark.schema import TableSchema
@@ -15,6 +15,8 @@ _RETRAINING_SHARE = 0.75
 _MAX_WINDOW_SHARE = 0.25
 _OVERSIZE_RATIO = 1.2  # Less than _RETRAINING_SHARE / _TARGET_SHARE, so that an excess implies an oversized window.
 _MAX_EXTENDED_RATIO = 1.6  # Of a window's bytes to its origin's. Gateways fetch the whole file after each extension.
+# On many hosts, a job's time and memory follow its window's bytes. Unlimited, each late job would be slower.
+MAX_FIRST_LEVEL_BYTES, MAX_EXTENDED_FIRST_LEVEL_BYTES = 50_000_000, 150_000_000
 
 
 def compute_extended_bytes(schema: TableSchema, origin_row_count: int, row_count: int) -> int:
@@ -34,7 +36,10 @@ def _estimate_demand_bytes(schema: TableSchema, model: ModelRecord) -> int:
 
 
 class ModelBudget:
-    def __init__(self, budget_bytes: int, schemas: Mapping[str, TableSchema], manifest: Manifest) -> None:
+    def __init__(
+        self, budget_bytes: int, schemas: Mapping[str, TableSchema], manifest: Manifest, host_count: int = 1
+    ) -> None:
+        self._has_many_hosts = host_count > GROWTH_REFERENCE_HOST_COUNT
         self._budget_bytes = budget_bytes
         self._windows = [
             (schemas[table_id], model)
@@ -53,6 +58,11 @@ class ModelBudget:
         )
         return min(default_bytes, self._compute_limit([default_bytes, *other_demands]))
 
+    def compute_job_bytes(self, schema: TableSchema, job: TrainingJob) -> int:
+        """Return the byte limit of the window that `job` builds if it extends none."""
+        max_bytes = self.compute_max_bytes(schema, job.rows, job.output_kind)
+        return min(max_bytes, MAX_FIRST_LEVEL_BYTES) if self._has_fixed_limit(job) else max_bytes
+
     def describe_base(self, schema: TableSchema, job: TrainingJob) -> ExtensionBase | None:
         if not (job.base and job.base.file and job.base.origin):
             return None
@@ -61,6 +71,8 @@ class ModelBudget:
             self.compute_max_bytes(schema, job.reserved_rows, job.output_kind),
             compute_extended_bytes(schema, origin_row_count, job.reserved_rows.row_count),
         )
+        if self._has_fixed_limit(job):
+            max_bytes = min(max_bytes, MAX_EXTENDED_FIRST_LEVEL_BYTES)
         return ExtensionBase(job.base.rows, job.base.file.digest, origin_row_count, max_bytes)
 
     def compute_oversize_bytes(self) -> float:
@@ -69,6 +81,9 @@ class ModelBudget:
         if used_bytes <= _RETRAINING_SHARE * self._budget_bytes:
             return math.inf
         return _OVERSIZE_RATIO * self._compute_limit(_estimate_demand_bytes(*window) for window in self._windows)
+
+    def _has_fixed_limit(self, job: TrainingJob) -> bool:
+        return self._has_many_hosts and job.kind is JobKind.FIRST_LEVEL
 
     def _compute_limit(self, demands: Iterable[int]) -> int:
         """Return the largest limit under which `demands` sum to at most the target."""

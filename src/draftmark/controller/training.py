@@ -165,12 +165,12 @@ class Trainer:
         digests = {model.file.digest for model in upcoming if model.file}
         self._announced_at_s = {key: value for key, value in self._announced_at_s.items() if key in digests}
         self._host_count = self._context.topology.count_hosts()
-        budget = ModelBudget(self._context.topology.settings.model_budget_bytes, schemas, manifest)
+        budget = ModelBudget(self._context.topology.settings.model_budget_bytes, schemas, manifest, self._host_count)
         oversize_bytes = budget.compute_oversize_bytes()
 
         def start_job(job: TrainingJob, schema: TableSchema, node_id: str, job_id: str) -> None:
             is_trained = self._get_pool(job) not in (None, JobKind.COALESCE)
-            max_bytes = budget.compute_max_bytes(schema, job.rows, job.output_kind) if is_trained else None
+            max_bytes = budget.compute_job_bytes(schema, job) if is_trained else None
             retries = self._tables[schema.table_id].retries[job.kind]
             request = BuildModelRequest(
                 schema=schema,

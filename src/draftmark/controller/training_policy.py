@@ -36,6 +36,7 @@ GROWTH_REFERENCE_HOST_COUNT = 40  # With more hosts, a level costs more traffic,
 GROWTH_EXPONENT = 0.2
 MAX_INPUT_RATIO = 16  # Of a merge's largest input to its newest, so that recent rows stay in small, precise windows.
 COALESCE_GROWTH = 2.5
+MAX_COALESCED_BYTES = 128 << 20  # Of a job's input files. Its node needs several times as much memory.
 MAX_SMALL_DELTA_COUNT = 3
 MAX_DELTA_COUNT = 12
 MAX_SETTLE_AMPLIFICATION = 4  # Rows that an idle table retrains per unsettled row.
@@ -189,7 +190,10 @@ class TrainingPolicy:
         for run in self._find_trainable_runs(busy, lambda model: model.kind is ModelKind.DELTA):
             *full_groups, last_group = self._split_run(run, JobKind.FIRST_LEVEL)
             is_waiting = full_groups or (awaited_jobs and _count_rows(last_group) < backlog_row_count)
-            for group in full_groups if is_waiting else [last_group]:
+            groups = full_groups if is_waiting else [last_group]
+            if groups and self.host_count > GROWTH_REFERENCE_HOST_COUNT:
+                groups = groups[:1] if self._can_start_job(bool(full_groups)) else []
+            for group in groups:
                 delay_us = self._compute_first_level_interval(_count_rows(group))
                 # The start of a coalesced delta, unlike its end, keeps the age of its oldest rows.
                 age_us = self.cut.tick - group[0].rows.start.tick
@@ -197,6 +201,11 @@ class TrainingPolicy:
                 if age_us >= delay_us and (is_final or _count_rows(group) > self.max_exact_row_count):
                     base = self._find_base(group, busy)
                     yield TrainingJob(JobKind.FIRST_LEVEL, group, ModelKind.WINDOW, base)
+
+    def _can_start_job(self, has_full_group: bool) -> bool:
+        """On many hosts, parallel first-level jobs need a full group of deltas, and no merge that they would delay."""
+        kinds = {job.kind for job in self.running_jobs}
+        return JobKind.FIRST_LEVEL not in kinds or (has_full_group and max(kinds) is JobKind.FIRST_LEVEL)
 
     def _compute_first_level_interval(self, row_count: int) -> int:
         if row_count < FIRST_LEVEL_ROWS_PER_HOST * self.host_count:
@@ -250,7 +259,8 @@ class TrainingPolicy:
             # Gateways fetch a coalesced delta again, so large deltas are coalesced only if training falls behind.
             is_small = _count_rows(run) <= len(run) * self.max_exact_row_count
             if len(run) > (MAX_SMALL_DELTA_COUNT if is_small else MAX_DELTA_COUNT):
-                merge = max(self._list_merges(run, JobKind.COALESCE), key=lambda merge: merge.growth, default=None)
+                merges = self._list_merges(run, JobKind.COALESCE, MAX_COALESCED_BYTES)
+                merge = max(merges, key=lambda merge: merge.growth, default=None)
                 if merge and merge.growth >= COALESCE_GROWTH:
                     yield TrainingJob(JobKind.COALESCE, merge.inputs, ModelKind.DELTA)
 
@@ -295,14 +305,16 @@ class TrainingPolicy:
     def _find_trainable_runs(self, busy: list[RowRange], is_eligible: Callable[[ModelRecord], bool]) -> list[Run]:
         return self._find_runs(busy, lambda model: is_eligible(model) and self.is_readable(model.rows))
 
-    def _list_merges(self, run: Run, kind: JobKind) -> Iterator[_Merge]:
+    def _list_merges(self, run: Run, kind: JobKind, max_bytes: float = math.inf) -> Iterator[_Merge]:
         max_row_count = self.max_row_counts.get(kind, math.inf)
         for first, model in enumerate(run):
             row_count = largest_row_count = model.rows.row_count
+            size_bytes = _get_size_bytes(model)
             for last in range(first + 1, min(len(run), first + 4 * MAX_WINDOW_COUNT)):
                 row_count += run[last].rows.row_count
                 largest_row_count = max(largest_row_count, run[last].rows.row_count)
-                if row_count > max_row_count or not self._fits_retention(model, run[last]):
+                size_bytes += _get_size_bytes(run[last])
+                if row_count > max_row_count or size_bytes > max_bytes or not self._fits_retention(model, run[last]):
                     break
                 yield _Merge(run[first : last + 1], row_count, largest_row_count)
 
@@ -347,6 +359,10 @@ def _is_outgrown(run: Run) -> bool:
     origin_row_counts = [(model.origin or model.rows).row_count for model in run]
     row_count = _count_rows(run)
     return row_count > sum(origin_row_counts) and row_count >= MAX_EXTENSION_GROWTH * max(origin_row_counts)
+
+
+def _get_size_bytes(model: ModelRecord) -> int:
+    return model.file.size_bytes if model.file else 0
 
 
 def _count_rows(run: Sequence[ModelRecord]) -> int:

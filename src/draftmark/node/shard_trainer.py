@@ -33,6 +33,7 @@ from draftmark.controller.model_messages import (
 from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task, write_task_output, write_task_result
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.heap import trim_heap
 from draftmark.model.compact_delta import CompactDeltaBuilder
 from draftmark.model.delta import build_delta
 from draftmark.model.training.window_training import answer_request, split_answer
@@ -156,6 +157,8 @@ class ShardTrainer:
             future = self._executors[request.queue].submit(split_answer, request.message, content)
             self._reports.add_report(request.task_id, await asyncio.wrap_future(future))
             content = msgspec.msgpack.encode(RetainedReport(request.task_id, request.sources))
+        if request.is_large:
+            self._executors[request.queue].submit(trim_heap)
         await write_task_result(self._context.rpc_client, request.output_address, request.task_id, content)
         return Empty()
 
