@@ -122,8 +122,8 @@ no `OPTIMIZE TABLE`, so it does not show what any one change gains. This time th
 
 ### Sixth run
 
-Commit abfa58f chained the jobs ([training-backlog.md](training-backlog.md)); [docs/benchmarks.md](../docs/benchmarks.md#50-separate-servers)
-has its tables. It had half the gateway cores and twice the duration. No query failed for 395 s, and then many did.
+Commit abfa58f chained the jobs ([training-backlog.md](training-backlog.md)). The run, with seed 8106,
+had half the gateway cores and twice the duration. No query failed for 395 s, and then many did.
 
 | First-level job, M rows | Beside | Summaries | Plan | Reports | Combination | Assembly | Total, s | Extended |
 |---|---|---|---|---|---|---|---|---|
@@ -148,9 +148,47 @@ The new controller resumed both running jobs, and no query failed during any inj
 - **Mergers still serve scans.** Plans took about five times their local CPU time.
 - `OPTIMIZE TABLE` waited for the first level, and had not started when the load ended.
 
-Untried remedies, in order: limit a first-level window to about 50 MB on many hosts, limit the rows of a coalesced delta,
+The remedies proposed then, in order: limit a first-level window to about 50 MB on many hosts, limit the rows of a coalesced delta,
 start no parallel job on one-slot hosts, and let first-level tasks share the memory slot. On 500 servers a first-level window is
 smaller, but a backfill or a late job reaches these sizes too, so **the run on 500 machines should wait for them**.
+
+### Seventh run
+
+Commit 117f0c7 limits a coalescing job to 128 MiB of files, and hosts trim their heap after a large task. On over 40 hosts,
+a first-level window has at most 50 MB (150 MB once extended), and no parallel first-level job starts beside a merge.
+The run repeated the sixth with seed 8207 and without `OPTIMIZE TABLE`. No change was measured alone.
+
+| | Sixth | Seventh |
+|---|---|---|
+| p99 up to 340 s, ms | 216 | 220 |
+| Failed from 340 to 600 s; p99, ms | 10.8%; refused | 22 of 104,053; 529 |
+| Node peak, median; largest, GB | 3.0; 3.7, and died | 2.8; 3.3 |
+| Acknowledged to visible, at most, s | 9.9 | 13.3 |
+| Ad hoc cells with 10,000+ / 100,000+ rows within 2%, mean per query | 81 / 94 | 75 / 89 |
+| ... certified | 52 / 72 | 50 / 65 |
+
+| First-level job, M rows | Beside | Summaries | Plan | Reports | Combination | Assembly | Total, s | MB | Extended |
+|---|---|---|---|---|---|---|---|---|---|
+| 83 | The backfill | 5 | 9 | 14 | 7 | 4 | 40 | 49 | The first |
+| 217 | Scans, a paused server | 2 | 3 | 31 | 36 | 14 | 93 | 142 | Yes |
+| 153 | Scans, cut links | 8 | 6 | 33 | 23 | 13 | 87 | 125 | Yes |
+| 178 | Scans, a failover, a lost node | 5 | 6 | 52 | 46 | 14 | 130 | 143 | Yes |
+| 258 | Scans, the merge | 12 | 13 | 58 | 24 | 18 | 127 | 50 | No: its base was being merged |
+| 231 | Scans, the merge | 13 | 12 | 165 | 15 | 6 | 213 | 72 | Yes |
+
+No node died and no promise was broken, but **training still does not keep up beside a merge**.
+
+- The merge of the outgrown window of 632M rows did not finish in six minutes. Its rows and start follow from the policy:
+  a job is logged only when it ends.
+- The last reports took 165 s. The node with the highest peak missed a heartbeat meanwhile and its host was at 98% of its
+  memory at the end, so it is the likely straggler. That was not confirmed.
+- Extensions took twice as long as in the sixth run, from a first window of 49 MB instead of 35. A lower limit is untried.
+- Accuracy fell. Longer jobs leave more rows in deltas, and a limited window has fewer bytes per row; the seed differs too.
+- Gateways refused 7.1% of the queries in the last 25 s. From 612 s their hosts also computed the generator's totals.
+
+Two options were rejected. A limit on a new window's rows, from 1.6M to 3.2M per host, makes each window outgrow its origin
+sooner: in `test_slow_jobs_still_extend_their_windows`, 8 to 11 jobs started a window where 6 may. The memory slot would
+make first-level tasks wait for a merge's report, so they stay exempt. The run on 500 machines should still wait.
 
 ## 1,000 nodes, with version 0.2.0
 
