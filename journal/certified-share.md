@@ -88,3 +88,8 @@ Eight trees cost no query CPU, because a query integrates two and each has fewer
 - Two own queries of `shipments` cover too little, on two seeds. The counts of `core_carrier_weight_month` miss 10 of 49 sampled
   cells, probably through the same cluster size (1.7 for `weight_kg`). `core_carrier_ltl_revenue` misses 5 of 57, since
   `series_mix` only just covers the weekend's change. No miss exceeds 2.2% or 1.6 half-widths.
+- Settled `flights` has 0.13% gross misses per cell and 0.23% per query on a cluster (seeds 71 to 73), over the limit of 0.1%. For
+  carrier 9E, `origin = 'JFK' AND arr_delay <= 15` counts 10,455 ± 92 for a truth of 10,108. The estimate predates the narrower terms,
+  which moved it from 2.9 to 3.6 half-widths. NULL has its own bin, so that guess was wrong. The estimates for NULL, `<= 15` and
+  `> 15` add up to 15,227, where the carrier has 14,651 rows at JFK. So the mixture's interaction of the two columns is the likely
+  cause, and that sum could serve as a check of it. `bench suite --table flights --state settled --seed 73 --mix own --hosts 1` shows it.
