@@ -23,7 +23,7 @@ from draftmark.bench.datasets import create_generator
 Report = dict[str, Any]
 
 _INGEST_MARGIN_S = 12  # `bench load` starts later than `bench ingest`, because it first generates its queries.
-_DEFAULT_INGEST_BYTES_PER_S = 128_000_000
+DEFAULT_INGEST_BYTES_PER_S = 128_000_000
 _LOAD_PROCESS_COUNT = 6
 _STREAM_PROCESS_COUNT = 3
 
@@ -90,7 +90,7 @@ class Benchmark:
     def run_traffic(self, fault: str) -> tuple[Report, Report]:
         """Return the reports of the queries and of the concurrent ingest. `fault` starts after a third of the run."""
         options = self._options
-        rows_per_s = options.ingest_rate or _DEFAULT_INGEST_BYTES_PER_S // self._schema.raw_row_bytes
+        rows_per_s = options.ingest_rate or DEFAULT_INGEST_BYTES_PER_S // self._schema.raw_row_bytes
         row_count = rows_per_s * (options.warmup + options.duration + _INGEST_MARGIN_S)
         arguments = [f"--{name}={getattr(options, name)}" for name in ("rate", "duration", "warmup", "check")]
         arguments += [f"--query-seed={options.seed + self._row_count}", f"--fault={fault}", "--fault-node=1"]

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -18,7 +19,7 @@ from draftmark.bench.ingest import IngestPlan, IngestRun
 from draftmark.bench.load_client import Outcome, ScheduledQuery, send_queries
 from draftmark.bench.query import Query
 from draftmark.bench.query_builder import QueryBuilder
-from draftmark.bench.query_mix import draw_queries
+from draftmark.bench.query_mix import draw_queries, iterate_queries
 from draftmark.bench.report import summarize_latencies
 from draftmark.bench.summary import summarize_cells
 from draftmark.bench.target import CpuMeter, Target, start_workers, wait_for_start
@@ -96,7 +97,7 @@ def run_load(target: Target, plan: LoadPlan) -> dict[str, Any]:
         **report,
         **_check_answers(target, queries, outcomes),
         **ingest_report,
-        **_summarize_outcomes(outcomes),
+        **summarize_outcomes(outcomes),
         "complete_queries_per_s": status_counts["complete"] / plan.duration_s,
         # Includes the gateways' work for ingest and for loading models.
         "gateway_cpu_ms_per_query": 1000 * cpu_s["gateway"] / len(outcomes),
@@ -117,13 +118,26 @@ def build_schedule(plan: LoadPlan) -> tuple[list[Query], list[ScheduledQuery]]:
     ).tolist()
     generator = plan.dataset.create_generator()
     builder = QueryBuilder(generator, plan.query_seed, plan.queried_row_count)
-    queries = draw_queries(builder, plan.mix, plan.distinct_query_count or len(offsets_s))
     if plan.distinct_query_count:
+        queries = draw_queries(builder, plan.mix, plan.distinct_query_count)
         queries = [queries[index] for index in random.integers(0, len(queries), len(offsets_s))]
+    else:
+        queries = _draw_timed_queries(builder, plan, offsets_s)
     checked = set((warmup_count + random.permutation(timed_count)[: plan.checked_answer_count]).tolist())
     return queries, [
         ScheduledQuery(index, offsets_s[index], query.sql, index in checked) for index, query in enumerate(queries)
     ]
+
+
+def _draw_timed_queries(builder: QueryBuilder, plan: LoadPlan, offsets_s: Sequence[float]) -> list[Query]:
+    """With `plan.ingest`, each query's time range ends at the newest row that is sent before its second."""
+    queries: list[Query] = []
+    mix = iterate_queries(builder, plan.mix)
+    for second, query_count in Counter(map(int, offsets_s)).items():
+        if plan.ingest and plan.ingest.rows_per_s:
+            builder.follow_stream(plan.ingest.rows.start + max(1, int(second * plan.ingest.rows_per_s)))
+        queries += islice(mix, query_count)
+    return queries
 
 
 def _run_fault(target: Target, fault: Fault, table_name: str) -> tuple[float, float]:
@@ -134,7 +148,7 @@ def _run_fault(target: Target, fault: Fault, table_name: str) -> tuple[float, fl
     return fault.start_s, time.monotonic() - start_s
 
 
-def _summarize_outcomes(outcomes: Sequence[Outcome]) -> dict[str, Any]:
+def summarize_outcomes(outcomes: Sequence[Outcome]) -> dict[str, Any]:
     """A refused, partial or stale answer is a failure, and counts as an infinite latency."""
     latencies_s = [outcome.latency_s if outcome.status == "complete" else np.inf for outcome in outcomes]
     return {
@@ -149,7 +163,7 @@ def _summarize_groups(label_name: str, labels: Sequence[Any], outcomes: Sequence
     groups: dict[Any, list[Outcome]] = {}
     for label, outcome in zip(labels, outcomes, strict=True):
         groups.setdefault(label, []).append(outcome)
-    return [{label_name: label} | _summarize_outcomes(group) for label, group in sorted(groups.items())]
+    return [{label_name: label} | summarize_outcomes(group) for label, group in sorted(groups.items())]
 
 
 def _check_answers(target: Target, queries: Sequence[Query], outcomes: Sequence[Outcome]) -> dict[str, Any]:
