@@ -21,6 +21,7 @@ LAYERS = [
     "gateway",
     "protocols",
     "client",
+    "backup",
     "cluster",
     "bench",
     "cli",

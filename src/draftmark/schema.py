@@ -46,6 +46,15 @@ class Column(msgspec.Struct, frozen=True):
         return "TIMESTAMPTZ" if self.has_time_zone else self.type.upper()
 
 
+class TableOrigin(msgspec.Struct, frozen=True):
+    """The backup from which a table was restored."""
+
+    table_id: str
+    tick: int
+    key_namespace: str  # See the properties of TableSchema.
+    key_mask: int
+
+
 class TableSchema(msgspec.Struct, frozen=True):
     """A table definition. Every field and method refers to a column by `Column.name`.
 
@@ -65,6 +74,17 @@ class TableSchema(msgspec.Struct, frozen=True):
     # a replica has their tombstones once it has closed `tombstone_tick`.
     deletion_count: int = 0
     tombstone_tick: int = 0
+    origin: TableOrigin | None = None
+
+    @property
+    def key_namespace(self) -> str:
+        """What idempotency keys are hashed with. A restored table keeps it, since a backup has only the hashes."""
+        return self.origin.key_namespace if self.origin else self.table_id
+
+    @property
+    def key_mask(self) -> int:
+        """XORed into those hashes, which separates the keys of a restored table from those of its source."""
+        return self.origin.key_mask if self.origin else 0
 
     @property
     def placement_column(self) -> str | None:

@@ -7,9 +7,9 @@ from types import MappingProxyType
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from draftmark.column_types import ColumnType
+from draftmark.column_values import decode_values
 from draftmark.schema import Column, TableSchema
 
 SECOND_US = 1_000_000
@@ -96,11 +96,7 @@ def format_create_table(schema: TableSchema) -> str:
 
 
 def _decode_column(column: Column, values: pa.ChunkedArray) -> pa.ChunkedArray | pa.Array:
-    if column.type is ColumnType.NUMERIC:
-        return values.cast(pa.decimal128(19)).combine_chunks().view(pa.decimal128(column.precision, column.scale))
-    if column.type is ColumnType.BOOLEAN:
-        return pc.equal(values, "true")
-    return values.cast(pa.date32()) if column.type is ColumnType.DATE else values
+    return values if column.type is ColumnType.TEXT else decode_values(column, values.combine_chunks())
 
 
 def build_schema(name: str, column_types: Mapping[str, ColumnType], group_columns: tuple[str, ...]) -> TableSchema:

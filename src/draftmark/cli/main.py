@@ -9,6 +9,7 @@ from draftmark.cli.terminal import escape_unprintable
 from draftmark.errors import DraftmarkError
 
 COMMANDS = {
+    "backup": "draftmark.cli.backup:backup",
     "bench": "draftmark.cli.bench:bench",
     "cluster": "draftmark.cli.cluster:cluster",
     "consume": "draftmark.cli.consume:consume",
@@ -16,6 +17,7 @@ COMMANDS = {
     "gateway": "draftmark.cli.serve:gateway",
     "load": "draftmark.cli.load:load",
     "node": "draftmark.cli.serve:node",
+    "restore": "draftmark.cli.backup:restore",
     "sql": "draftmark.cli.sql:sql",
 }
 

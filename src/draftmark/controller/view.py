@@ -118,6 +118,12 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     def rebuilding_row_count(self) -> int:
         return sum(model.rows.row_count for model in self.models if model.needs_rebuild)
 
+    def measure_backlog(self, overdue_tick: int) -> int:
+        """Return the bytes of the deltas, or 0 if all of them start after `overdue_tick`."""
+        deltas = [record for record in self.models if record.kind is ModelKind.DELTA]
+        is_overdue = any(record.rows.start.tick <= overdue_tick for record in deltas)
+        return sum(record.file.size_bytes for record in deltas if record.file) if is_overdue else 0
+
     def list_versions(self) -> "tuple[TableView, ...]":
         return (self, self.successor) if self.successor else (self,)
 

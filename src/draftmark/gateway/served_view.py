@@ -107,9 +107,7 @@ class ServedView:
 
     def measure_backlog(self, schema: TableSchema, min_age_us: int) -> int:
         """Return the bytes of the table's deltas, or 0 if all of their rows are newer than `min_age_us`."""
-        deltas = [record for record in self._get_table_view(schema).models if record.kind is ModelKind.DELTA]
-        is_overdue = any(record.rows.start.tick <= self.tick - min_age_us for record in deltas)
-        return sum(record.file.size_bytes for record in deltas if record.file) if is_overdue else 0
+        return self._get_table_view(schema).measure_backlog(self.tick - min_age_us)
 
     def get_table_statistics(self, schema: TableSchema) -> TableStatistics:
         view = self._get_table_view(schema)

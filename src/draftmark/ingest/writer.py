@@ -14,6 +14,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import TOPOLOGY_PREFIX, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.admission import OVERDUE_DELTA_AGE_US, IngestAdmission
 from draftmark.ingest.dispatcher import Dispatcher, PieceTicks
@@ -46,6 +47,10 @@ CHUNK_BYTES = 8 << 20
 MAX_INLINE_BYTES = 2 << 20  # A smaller batch is hashed on the event loop, which is cheaper than a thread switch.
 LEASE_RETRY_S = 0.1
 MAX_LOCAL_WAIT_S = 15.0
+# A backup sets it to a tick. Batches with permanent keys wait until it is deleted, or that tick is published.
+BARRIER_KEY = TOPOLOGY_PREFIX + "backup_barrier"
+MAX_BARRIER_DURATION_S = 25.0
+_MAX_BARRIER_WAIT_S = 8.0
 _CAPACITY_POLL_S = 0.1
 _BATCH_ID_BYTES = 12
 
@@ -104,6 +109,8 @@ class BatchWriter:
         After OVERLOADED or IDEMPOTENCY_CONFLICT this call has stored nothing. After another error the batch may be
         partly stored, and a call with the same `idempotency_key` completes it. Cancellation does not stop the write.
         """
+        if idempotency_key and idempotency_key.startswith(PERMANENT_KEY_PREFIX):
+            await self._wait_for_barrier()
         size_bytes = rows.get_total_buffer_size()
         self._admission.admit_batch(size_bytes, self._get_published_tick(), time.monotonic())
         task = asyncio.create_task(self._write_admitted_batch(schema, rows, size_bytes, idempotency_key))
@@ -121,6 +128,13 @@ class BatchWriter:
         return (
             await self._get_routing_maps(schema).find_shards(compute_slots(keys), through_tick) if len(keys) else set()
         )
+
+    async def _wait_for_barrier(self) -> None:
+        deadline_s = time.monotonic() + _MAX_BARRIER_WAIT_S
+        while decode_record(self._context.topology.get_value(BARRIER_KEY) or b"0", int) > self._get_published_tick():
+            if time.monotonic() > deadline_s:
+                raise DraftmarkError(ErrorCode.OVERLOADED, "a backup is choosing its watermark; retry the batch")
+            await asyncio.sleep(_CAPACITY_POLL_S)
 
     def _discard_task(self, task: asyncio.Task[tuple[int, int]]) -> None:
         self._tasks.discard(task)
@@ -212,8 +226,9 @@ class BatchWriter:
         """Return the batch's key and home shard."""
         if batch.idempotency_key is None:
             return secrets.token_bytes(BATCH_KEY_BYTES), random.choice(self._shards.list_writable_shards())
-        name = f"{batch.schema.table_id}/{batch.idempotency_key}".encode(errors="surrogatepass")
-        batch_key = hashlib.blake2b(name, digest_size=BATCH_KEY_BYTES).digest()
+        name = f"{batch.schema.key_namespace}/{batch.idempotency_key}".encode(errors="surrogatepass")
+        key_hash = int.from_bytes(hashlib.blake2b(name, digest_size=BATCH_KEY_BYTES).digest(), "little")
+        batch_key = (key_hash ^ batch.schema.key_mask).to_bytes(BATCH_KEY_BYTES, "little")
         shard_id = maps.home_shard_ids[int.from_bytes(batch_key[8:], "little") % len(maps.home_shard_ids)]
         return batch_key, shard_id
 

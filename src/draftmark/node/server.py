@@ -13,6 +13,7 @@ from draftmark.controller.publisher import Publisher
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.context import ProcessContext, open_context, register_node
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node.backup_service import open_backup_service
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.model_service import open_model_service
 from draftmark.node.query_log_store import QueryLogStore
@@ -36,6 +37,7 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
             open_context(config, coordinator) as context,
             open_replica_host(context, directory) as host,
             open_model_service(context, host) as distributor,
+            open_backup_service(context, host),
         ):
             register_write_service(context, host)
             register_scan_service(context, host)

@@ -14,10 +14,11 @@ import numpy as np
 import xxhash
 
 from draftmark.storage.data_files import DataFile, FileInfo, write_data_file
-from draftmark.storage.shard_state import MAX_TICK, FinishedRecord
+from draftmark.storage.shard_state import MAX_TICK, PACKED_RECORD, FinishedRecord
 
-_RECORD = struct.Struct("<16s16sqqq")
-_RECORD_TYPE = np.dtype([("key_prefix", ">u4"), ("middle", "V44"), ("expiry_age_us", "<i8")])
+RECORD_TYPE = np.dtype(
+    [("key", "<u8", 2), ("digest", "V16"), ("first_tick", "<i8"), ("last_tick", "<i8"), ("expiry_age_us", "<i8")]
+)
 _RECORDS_PER_BUCKET = 64
 
 
@@ -60,28 +61,33 @@ class BatchArchive:
             data = self.file.read_range(*self._locate_bucket(batch_key))
         if batch_key not in data:
             return None
-        records = [FinishedRecord(*fields) for key, *fields in _RECORD.iter_unpack(data) if key == batch_key]
+        records = [FinishedRecord(*fields) for key, *fields in PACKED_RECORD.iter_unpack(data) if key == batch_key]
         unexpired = (record for record in records if record.expiry_age_us > age_us)
         return max(unexpired, key=lambda record: record.first_tick, default=None)
 
+    def read_records(self) -> np.ndarray:
+        return np.frombuffer(self.file.read_contents(), RECORD_TYPE, self.info.record_count)
+
+
+def pack_records(records: Mapping[bytes, FinishedRecord]) -> np.ndarray:
+    return np.frombuffer(b"".join(PACKED_RECORD.pack(key, *record) for key, record in records.items()), RECORD_TYPE)
+
 
 def write_archive(directory: Path, records: Mapping[bytes, FinishedRecord]) -> BatchArchive:
-    packed = b"".join(_RECORD.pack(key, *record) for key, record in records.items())
-    return _write_records(directory, np.frombuffer(packed, _RECORD_TYPE))
+    return _write_records(directory, pack_records(records))
 
 
 def merge_archives(directory: Path, archives: Sequence[BatchArchive], age_us: int) -> BatchArchive:
     """Write the unexpired records of `archives`, of which there must be one, to a new file."""
-    packed = b"".join(archive.file.read_contents()[: -archive.info.file.footer_bytes] for archive in archives)
-    records = np.frombuffer(packed, _RECORD_TYPE)
+    records = np.concatenate([archive.read_records() for archive in archives])
     return _write_records(directory, records[records["expiry_age_us"] > age_us])
 
 
 def _write_records(directory: Path, records: np.ndarray) -> BatchArchive:
     bucket_count = len(records) // _RECORDS_PER_BUCKET + 1
-    buckets = records["key_prefix"].astype(np.int64) * bucket_count >> 32
+    buckets = records["key"][:, 0].astype("<u4").view(">u4").astype(np.int64) * bucket_count >> 32
     body = records[np.argsort(buckets)].tobytes()
-    stops = (np.cumsum(np.bincount(buckets, minlength=bucket_count)) * _RECORD.size).tolist()
+    stops = (np.cumsum(np.bincount(buckets, minlength=bucket_count)) * PACKED_RECORD.size).tolist()
     footer = b"".join(
         struct.pack("<QQ", stop, xxhash.xxh3_64_intdigest(body[start:stop])) for start, stop in pairwise([0, *stops])
     )

@@ -101,6 +101,12 @@ class PurgeRows(_TaggedStruct, frozen=True, tag=8):
     deletion_count: int
 
 
+class ImportRecords(_TaggedStruct, frozen=True, tag=9):
+    """On the home shard: add finished batch records from a backup, in the layout of `batch_archive`."""
+
+    records: bytes
+
+
 class BatchOpened(_TaggedStruct, frozen=True, tag=1):
     digest: bytes
     routing: Routing
@@ -125,7 +131,17 @@ class Applied(_TaggedStruct, frozen=True, tag=5):
     open_tick: int
 
 
-Command = OpenBatch | AppendRows | FinishBatch | ReleasePieces | CloseTick | DropRows | AddTombstone | PurgeRows
+Command = (
+    OpenBatch
+    | AppendRows
+    | FinishBatch
+    | ReleasePieces
+    | CloseTick
+    | DropRows
+    | AddTombstone
+    | PurgeRows
+    | ImportRecords
+)
 Result = BatchOpened | BatchFinished | TooManyBatches | RowsAppended | Applied
 
 _ENTRY_DECODER = msgspec.msgpack.Decoder(list[Command])

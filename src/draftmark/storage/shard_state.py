@@ -10,6 +10,7 @@ whose clock jumps forward therefore cannot shorten the deduplication window.
 """
 
 import copy
+import struct
 from collections.abc import Callable
 from itertools import takewhile
 from typing import NamedTuple
@@ -26,6 +27,7 @@ from draftmark.storage.commands import (
     Command,
     DropRows,
     FinishBatch,
+    ImportRecords,
     OpenBatch,
     PurgeRows,
     ReleasePieces,
@@ -43,6 +45,7 @@ MAX_AGE_STEP_US = 10_000_000
 MAX_OPEN_BATCH_COUNT = 100_000
 MAX_TICK = 2**63 - 1
 ABANDONED_TICK = 0  # The last tick of a permanent batch that expired unfinished. Any of its pieces may be stored.
+PACKED_RECORD = struct.Struct("<16s16sqqq")  # A batch key and its FinishedRecord.
 
 
 class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -52,6 +55,9 @@ class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_permanent: bool = False
     opened_tick: int = 1
     truncated_tick: int = 0  # A retry stores the pieces up to this tick again.
+
+    def to_abandoned(self) -> "FinishedRecord":
+        return FinishedRecord(self.digest, self.opened_tick, ABANDONED_TICK, MAX_TICK)
 
 
 class FinishedRecord(NamedTuple):
@@ -126,7 +132,16 @@ class ShardState(msgspec.Struct):
                 self._add_tombstone(command)
             case PurgeRows(table_id, deletion_count):
                 self.purged_counts[table_id] = max(deletion_count, self.purged_counts.get(table_id, 0))
+            case ImportRecords():
+                self._import_records(command)
         return Applied(self.open_tick), None
+
+    def _import_records(self, command: ImportRecords) -> None:
+        """A key has several records if it was used again after TRUNCATE; the latest one counts."""
+        for key, *fields in PACKED_RECORD.iter_unpack(command.records):
+            record = FinishedRecord(*fields)
+            if record.first_tick >= self.finished_records.get(key, record).first_tick:
+                self.finished_records[key] = record
 
     def _add_tombstone(self, command: AddTombstone) -> None:
         table_id = command.schema.table_id
@@ -222,8 +237,6 @@ class ShardState(msgspec.Struct):
         }
         for key, _ in list(takewhile(lambda item: item[1].expiry_age_us <= self.age_us, self.open_records.items())):
             if (expired := self.open_records.pop(key)).is_permanent:
-                self.finished_records[key] = FinishedRecord(
-                    expired.digest, expired.opened_tick, ABANDONED_TICK, MAX_TICK
-                )
+                self.finished_records[key] = expired.to_abandoned()
         for key, _ in list(takewhile(lambda item: item[1][1] <= self.age_us, self.stored_pieces.items())):
             del self.stored_pieces[key]

@@ -16,6 +16,7 @@ from draftmark.scan.predicates import collect_columns, match_rows, order_conjunc
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.sql.arrays import filter_table
+from draftmark.storage.batch_archive import pack_records
 from draftmark.storage.checkpoints import (
     SNAPSHOT_MANIFEST_SUFFIX,
     Checkpoint,
@@ -178,6 +179,26 @@ class ShardStore:
                 return row_count + sum(map(len, _read_blocks(schema, blocks, [], _ALL_ROWS, tombstones)))
 
         return count_rows
+
+    def has_rows(self, table_id: str, after_tick: int, through_tick: int) -> bool:
+        """Return whether a segment or a block overlaps (after_tick, through_tick]."""
+        return after_tick < through_tick and any(self._select_rows(table_id, after_tick, through_tick))
+
+    def has_open_permanent_batch(self, after_tick: int, through_tick: int) -> bool:
+        records = self._state.open_records.values()
+        return any(record.is_permanent and after_tick < record.opened_tick <= through_tick for record in records)
+
+    def open_permanent_records(self) -> Callable[[], np.ndarray]:
+        """Return a function that reads, in any thread, the records of permanent batches. An open one is abandoned."""
+        opened = {key: each.to_abandoned() for key, each in self._state.open_records.items() if each.is_permanent}
+        recent, archives = self._state.finished_records | opened, self._checkpoint.archives
+
+        def read_records() -> np.ndarray:
+            with self._detect_damage():
+                records = np.concatenate([pack_records(recent), *(archive.read_records() for archive in archives)])
+            return records[records["expiry_age_us"] == MAX_TICK]
+
+        return read_records
 
     def describe_segments(self, table_id: str) -> SegmentStatistics:
         blocks = self._buffers[table_id].unflushed if table_id in self._buffers else []

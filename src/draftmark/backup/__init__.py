@@ -1,0 +1,1 @@
+"""The commands that direct a backup and a restore. docs/backup.md describes the format."""

@@ -1,0 +1,109 @@
+"""Finds a watermark at which the rows, the permanent idempotency keys and the stream positions agree.
+
+The pieces of a batch can fall into different ticks. A barrier therefore makes the gateways hold back new batches with
+permanent keys for two ticks. Nothing relies on it: each shard later verifies that no such batch has a row in the
+quiet period. journal/backup.md has the argument.
+"""
+
+import asyncio
+import time
+from dataclasses import dataclass
+
+from draftmark.controller.deletions import get_deletion_key
+from draftmark.controller.view import VIEW_KEY, Manifest, TableView, ViewRecord, decode_manifest, decode_view
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record
+from draftmark.coordinator.table_records import STREAMS_PREFIX
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.catalog import USERS_PREFIX
+from draftmark.gateway.users import UserRecord
+from draftmark.ingest.streams import StreamPosition
+from draftmark.ingest.writer import BARRIER_KEY, MAX_BARRIER_DURATION_S
+from draftmark.node.backup_service import QuietPeriod
+from draftmark.schema import TableSchema
+from draftmark.sql.aggregation import And
+from draftmark.storage.commands import AddTombstone, decode_entry
+from draftmark.storage.model_transfer import FileDownload
+
+_WATERMARK_TIMEOUT_S = 30.0
+
+
+@dataclass(frozen=True)
+class ClusterState:
+    period: QuietPeriod
+    manifest: Manifest  # Of the view at `tick`.
+    schemas: list[TableSchema]
+    users: list[UserRecord]
+    streams: dict[str, dict[str, StreamPosition]]  # By table id and name.
+
+    @property
+    def tick(self) -> int:
+        return self.period.through_tick
+
+    def get_table_view(self, table_id: str) -> TableView:
+        return self.manifest.tables.get(table_id, TableView())
+
+
+async def read_issued_tick(context: ProcessContext) -> int:
+    entry = await context.coordinator.read_entry(TICK_KEY)
+    return decode_record(entry.value, int) if entry else 0
+
+
+async def wait_for_view(context: ProcessContext, min_tick: int) -> ViewRecord:
+    deadline_s = time.monotonic() + _WATERMARK_TIMEOUT_S
+    while time.monotonic() < deadline_s:
+        entry = await context.coordinator.read_entry(VIEW_KEY)
+        if entry and (view := decode_view(entry.value, ViewRecord)).tick >= min_tick:
+            return view
+        await asyncio.sleep(0.05)
+    raise DraftmarkError(ErrorCode.UNAVAILABLE, "the cluster's watermark is not advancing")
+
+
+async def fetch_manifest(context: ProcessContext, view: ViewRecord) -> Manifest:
+    return decode_manifest(await FileDownload(context, view.manifest).fetch_content())
+
+
+def check_complete(context: ProcessContext, manifest: Manifest) -> None:
+    if manifest.lagging_shards:
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"shard-{min(manifest.lagging_shards)} is lagging")
+    for shard_id, epoch in context.topology.epochs.items():
+        if epoch.generation != manifest.shard_generations.get(shard_id, 0):
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"shard-{shard_id} is being recovered")
+
+
+async def capture_state(context: ProcessContext, drain_time_s: float) -> ClusterState:
+    """Return a state that covers every acknowledged row. Batches in progress get `drain_time_s` to finish."""
+    coordinator = context.coordinator
+    check_complete(context, await fetch_manifest(context, await wait_for_view(context, 0)))
+    expiry_tick = await read_issued_tick(context) + int(MAX_BARRIER_DURATION_S * 1e6)
+    revision = await coordinator.commit_transaction({}, {BARRIER_KEY: encode_record(expiry_tick)})
+    try:
+        await asyncio.sleep(drain_time_s)
+        first_view = await wait_for_view(context, await read_issued_tick(context) + 1)
+        stream_entries = await coordinator.read_prefix(STREAMS_PREFIX)
+        view = await wait_for_view(context, await read_issued_tick(context) + 1)
+        period = QuietPeriod(first_view.tick, view.tick, await read_issued_tick(context) + 1)
+    finally:
+        await coordinator.commit_transaction({BARRIER_KEY: revision or 0}, {BARRIER_KEY: None})
+    manifest = await fetch_manifest(context, view)
+    await context.topology.refresh()
+    check_complete(context, manifest)
+    schemas = [schema for _, schema in sorted(context.topology.tables.items())]
+    for schema in schemas:
+        if table := manifest.tables.get(schema.table_id):
+            await _check_no_pending_truncation(context, schema, table)
+    users = [decode_record(entry.value, UserRecord) for entry in (await coordinator.read_prefix(USERS_PREFIX)).values()]
+    streams: dict[str, dict[str, StreamPosition]] = {}
+    for key, entry in stream_entries.items():
+        _, table_id, name = key.split("/")
+        streams.setdefault(table_id, {})[name] = decode_record(entry.value, StreamPosition)
+    return ClusterState(period, manifest, schemas, users, streams)
+
+
+async def _check_no_pending_truncation(context: ProcessContext, schema: TableSchema, table: TableView) -> None:
+    """Such a schema has already invalidated the idempotency keys of rows that the view still covers."""
+    for number in range(table.deletions.count + 1, schema.deletion_count + 1):
+        entry = await context.coordinator.read_entry(get_deletion_key(schema.table_id, number))
+        for command in decode_entry(entry.value) if entry else ():
+            if isinstance(command, AddTombstone) and command.predicate == And():
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, f'table "{schema.name}" is being truncated')

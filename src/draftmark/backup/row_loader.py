@@ -1,0 +1,85 @@
+"""Has the nodes insert the row files of a backup, as fast as the cluster can model them."""
+
+import asyncio
+import random
+import time
+from collections import Counter
+from functools import partial
+
+from draftmark.backup.cluster_state import fetch_manifest, wait_for_view
+from draftmark.backup.retries import ReportProgress, retry_step
+from draftmark.controller.view import Manifest, TableView
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError
+from draftmark.ingest.admission import OVERDUE_DELTA_AGE_US, IngestAdmission
+from draftmark.node.backup_service import RESTORE_ROWS, RestoreRowsRequest
+from draftmark.schema import TableSchema
+from draftmark.storage.backup_location import BackupLocation
+from draftmark.storage.model_transfer import SuspectNodes
+from draftmark.tasks import gather_bounded
+
+_CALL_TIMEOUT_S = 45.0
+_VIEW_POLL_INTERVAL_S = 0.25
+
+
+class RowLoader:
+    def __init__(
+        self,
+        context: ProcessContext,
+        location: BackupLocation,
+        files: list[tuple[TableSchema, str, int]],  # (target table, file name, row count)
+        report_progress: ReportProgress,
+    ) -> None:
+        self._context = context
+        self._location = location
+        self._files = files
+        self._report_progress = report_progress
+        self._total_row_count = sum(row_count for *_, row_count in files)
+        self._finished_row_count = 0
+        self._call_counts: Counter[str] = Counter()
+        self._suspects = SuspectNodes()
+        self._admission = IngestAdmission()
+        self._view_lock = asyncio.Lock()
+        self._view_read_at_s = -_VIEW_POLL_INTERVAL_S
+        self._tick, self._manifest = 0, Manifest()
+
+    async def load_files(self) -> None:
+        await gather_bounded((self._load_file(*file) for file in self._files), len(self._context.topology.nodes))
+
+    async def _load_file(self, schema: TableSchema, name: str, row_count: int) -> None:
+        index = 0
+        while row_count > 0:
+            request = RestoreRowsRequest(schema, self._location, name, index)
+            row_count -= await retry_step(partial(self._load_row_group, request), lambda: self._finished_row_count)
+            index += 1
+
+    async def _load_row_group(self, request: RestoreRowsRequest) -> int:
+        while not await self._has_capacity(request.schema):
+            await asyncio.sleep(_VIEW_POLL_INTERVAL_S)
+        node = min(
+            self._context.topology.nodes.values(),
+            key=lambda each: (each.node_id in self._suspects, self._call_counts[each.node_id], random.random()),
+        )
+        self._call_counts[node.node_id] += 1
+        try:
+            response = await self._context.rpc_client.call(node.address, RESTORE_ROWS, request, _CALL_TIMEOUT_S)
+        except DraftmarkError:
+            self._suspects.add(node.node_id)
+            raise
+        finally:
+            self._call_counts[node.node_id] -= 1
+        self._admission.record_acknowledgement(response.last_tick, time.monotonic())
+        self._finished_row_count += response.row_count
+        self._report_progress(self._finished_row_count, self._total_row_count)
+        return response.row_count
+
+    async def _has_capacity(self, schema: TableSchema) -> bool:
+        """Apply the limits of a local load."""
+        if not self._view_lock.locked() and time.monotonic() - self._view_read_at_s >= _VIEW_POLL_INTERVAL_S:
+            async with self._view_lock:
+                if (view := await wait_for_view(self._context, 0)).tick != self._tick:
+                    self._tick, self._manifest = view.tick, await fetch_manifest(self._context, view)
+                self._view_read_at_s = time.monotonic()
+        table = self._manifest.tables.get(schema.table_id, TableView())
+        backlog_bytes = table.measure_backlog(self._tick - OVERDUE_DELTA_AGE_US)
+        return not table.is_behind and self._admission.has_spare_capacity(self._tick, time.monotonic(), backlog_bytes)

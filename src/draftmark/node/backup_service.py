@@ -1,0 +1,195 @@
+"""A node's part in backup and restore: it writes its replicas' rows and batch records, and inserts row groups."""
+
+import asyncio
+import os
+import time
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager
+from typing import NamedTuple, TypeVar
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import xxhash
+import zstandard
+
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.keys import PERMANENT_KEY_PREFIX
+from draftmark.ingest.writer import BatchWriter
+from draftmark.node.replica_host import ReplicaHost
+from draftmark.replication.client import ShardClient
+from draftmark.rpc import Method
+from draftmark.schema import TableSchema
+from draftmark.storage.backup_location import BackupLocation
+from draftmark.storage.backup_rows import encode_parquet, read_row_group
+from draftmark.storage.shard_state import ABANDONED_TICK, MAX_TICK
+from draftmark.storage.shard_store import ShardStore
+
+ResultT = TypeVar("ResultT")
+
+MIN_FILE_RAW_BYTES = 128 << 20  # A file ends with the first segment that takes it past this size.
+_CATCH_UP_TIMEOUT_S = 5.0
+_OPEN_BATCH_TIMEOUT_S = 10.0
+_ABANDONED_BATCH_AGE_US = 60_000_000  # A backup does not wait for an unfinished batch that is older.
+
+
+class SplitRowsRequest(msgspec.Struct, frozen=True):
+    shard_id: int
+    ranges: list[tuple[str, int, int]]  # (table_id, after_tick, through_tick)
+    raw_row_bytes: dict[str, int]  # By table id.
+
+
+class ExportRowsRequest(msgspec.Struct, frozen=True):
+    shard_id: int
+    schema: TableSchema
+    after_tick: int
+    through_tick: int
+    row_count: int
+    location: BackupLocation
+    file_name: str
+
+
+class QuietPeriod(NamedTuple):
+    """The ticks in (after_tick, through_tick], in which no batch with a permanent key should have stored a row."""
+
+    after_tick: int
+    through_tick: int
+    max_opened_tick: int  # A batch that was opened later has no row up to `through_tick`.
+
+
+class ExportRecordsRequest(msgspec.Struct, frozen=True):
+    shard_id: int
+    period: QuietPeriod
+    location: BackupLocation
+    file_name: str
+
+
+class ExportRecordsResponse(msgspec.Struct, frozen=True):
+    size_bytes: int = 0  # 0 if no file was needed.
+    abandoned_count: int = 0
+
+
+class RestoreRowsRequest(msgspec.Struct, frozen=True):
+    schema: TableSchema
+    location: BackupLocation
+    file_name: str
+    row_group_index: int
+
+
+class RestoreRowsResponse(msgspec.Struct, frozen=True):
+    row_count: int
+    last_tick: int
+
+
+# The response has the ranges of the files, without those that hold no row.
+SPLIT_ROWS = Method("split_rows", SplitRowsRequest, list[tuple[str, int, int]])
+EXPORT_ROWS = Method("export_rows", ExportRowsRequest, int)  # The response is the size of the file.
+EXPORT_RECORDS = Method("export_records", ExportRecordsRequest, ExportRecordsResponse)
+RESTORE_ROWS = Method("restore_rows", RestoreRowsRequest, RestoreRowsResponse)
+
+
+class _BackupService:
+    def __init__(self, context: ProcessContext, host: ReplicaHost) -> None:
+        self._context = context
+        self._host = host
+        self._executor = ThreadPoolExecutor(2, "backup", initializer=os.nice, initargs=(10,))
+        self._writer: BatchWriter | None = None
+
+    async def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+        if self._writer is not None:
+            await self._writer.close()
+
+    async def split_rows(self, request: SplitRowsRequest) -> list[tuple[str, int, int]]:
+        store = await self._wait_for_store(request.shard_id, max((tick for *_, tick in request.ranges), default=0))
+        ranges = []
+        for table_id, after_tick, through_tick in request.ranges:
+            row_count = MIN_FILE_RAW_BYTES // request.raw_row_bytes[table_id]
+            while store.has_rows(table_id, after_tick, through_tick):
+                split_tick = store.find_split_tick(table_id, after_tick, through_tick, row_count)
+                ranges.append((table_id, after_tick, split_tick))
+                after_tick = split_tick
+        return ranges
+
+    async def export_rows(self, request: ExportRowsRequest) -> int:
+        schema = request.schema
+        store = await self._wait_for_store(request.shard_id, max(request.through_tick, schema.tombstone_tick))
+        names = [column.name for column in schema.columns if not column.is_dropped]
+        chunks = store.read_rows(schema, request.after_tick, request.through_tick, names)
+
+        def write_rows() -> int:
+            content, row_count = encode_parquet(schema, chunks)
+            if row_count != request.row_count:
+                message = f"{request.file_name} would have {row_count} rows, expected {request.row_count}"
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
+            request.location.write_file(request.file_name, content)
+            return len(content)
+
+        return await self._run_in_thread(write_rows)
+
+    async def export_records(self, request: ExportRecordsRequest) -> ExportRecordsResponse:
+        period = request.period
+        conflict = DraftmarkError(ErrorCode.UNAVAILABLE, "a load or a stream was storing a batch at the watermark")
+        deadline_s = time.monotonic() + _OPEN_BATCH_TIMEOUT_S
+        while True:
+            store = await self._wait_for_store(request.shard_id, period.max_opened_tick)
+            if not store.has_open_permanent_batch(period.after_tick - _ABANDONED_BATCH_AGE_US, period.max_opened_tick):
+                break
+            if time.monotonic() > deadline_s:
+                raise conflict
+            await asyncio.sleep(0.05)
+        read_records = store.open_permanent_records()
+
+        def write_records() -> ExportRecordsResponse:
+            records = read_records()
+            records = records[records["first_tick"] <= period.through_tick]
+            if np.any(records["last_tick"] > period.after_tick):
+                raise conflict
+            if len(records) == 0:
+                return ExportRecordsResponse()
+            content = zstandard.ZstdCompressor(write_checksum=True).compress(records.tobytes())
+            request.location.write_file(request.file_name, content)
+            return ExportRecordsResponse(len(content), int(np.sum(records["last_tick"] == ABANDONED_TICK)))
+
+        return await self._run_in_thread(write_records)
+
+    async def restore_rows(self, request: RestoreRowsRequest) -> RestoreRowsResponse:
+        def read_rows() -> pa.Table:
+            with request.location.open_file(request.file_name) as file:
+                return read_row_group(request.schema, file, request.row_group_index)
+
+        rows = await self._run_in_thread(read_rows)
+        if self._writer is None:  # The caller paces the batches by the watermark, so this writer does not.
+            self._writer = BatchWriter(self._context, ShardClient(self._context), lambda: MAX_TICK)
+            await self._writer.start()
+        name = f"{request.schema.table_id}/{request.file_name}/{request.row_group_index}"
+        key = f"{PERMANENT_KEY_PREFIX}restore:{xxhash.xxh3_128_hexdigest(name.encode())}"
+        _, last_tick = await self._writer.write_batch(request.schema, rows, key)
+        return RestoreRowsResponse(rows.num_rows, last_tick)
+
+    async def _wait_for_store(self, shard_id: int, tick: int) -> ShardStore:
+        await self._host.get_store(shard_id).wait_closed(tick, _CATCH_UP_TIMEOUT_S)
+        store = self._host.get_store(shard_id)
+        await store.wait_closed(tick, timeout_s=0)  # The replica may have been rebuilt during the wait.
+        return store
+
+    async def _run_in_thread(self, function: Callable[[], ResultT]) -> ResultT:
+        try:
+            return await asyncio.wrap_future(self._executor.submit(function))
+        except DraftmarkError as error:
+            raise DraftmarkError(error.code, f"{self._context.process_name}: {error.message}") from None
+
+
+@asynccontextmanager
+async def open_backup_service(context: ProcessContext, host: ReplicaHost) -> AsyncIterator[None]:
+    service = _BackupService(context, host)
+    context.rpc_server.register(SPLIT_ROWS, service.split_rows)
+    context.rpc_server.register(EXPORT_ROWS, service.export_rows)
+    context.rpc_server.register(EXPORT_RECORDS, service.export_records)
+    context.rpc_server.register(RESTORE_ROWS, service.restore_rows)
+    try:
+        yield
+    finally:
+        await service.close()
