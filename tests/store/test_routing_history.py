@@ -81,3 +81,15 @@ async def test_only_the_records_of_dropped_tables_are_deleted(cluster):
         await cluster.coordinator.commit_transaction({}, {key: b"1"})
     await delete_orphaned_records(cluster.context)
     assert await cluster.coordinator.list_keys("") == [get_table_key(SCHEMA.name), *kept]
+
+
+def test_a_gateway_that_lacks_the_newest_shard_can_balance_a_map_that_uses_it():
+    async def run_scenario():
+        coordinator, versions = MemoryCoordinator(), []
+        for shard_ids in ((0, 1, 2, 3), (0, 1, 2)):
+            maps = RoutingMaps(coordinator, "t")
+            maps.observe_traffic(np.zeros(10_000, np.uint16))
+            versions.append(await maps.select_version((shard_ids, ())))
+        assert versions == [0, 0]
+
+    asyncio.run(run_scenario())

@@ -107,7 +107,9 @@ class RoutingMaps:
         await history.load_maps()
         tick_entry = await self._coordinator.read_entry(TICK_KEY)
         tick = decode_record(tick_entry.value, int) if tick_entry else 0
-        routing_map = RoutingMap(*shard_sets, history.newest_map.spread_slots)
+        # The newest map can spread slots over a shard that is not in this process's topology yet.
+        shard_ids = tuple(sorted({*shard_sets[0], *history.newest_map.shard_ids}))
+        routing_map = RoutingMap(shard_ids, shard_sets[1], history.newest_map.spread_slots)
         if self._window_row_count >= MIN_SAMPLE_ROWS_PER_SHARD * len(routing_map.shard_ids):
             self._unbalanced_row_count = 0
             is_due = tick - history.newest_tick >= PACED_BALANCING_INTERVAL_US

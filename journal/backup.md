@@ -1,0 +1,64 @@
+# Backup and restore
+
+**Problem.** The cluster had no backup. One of 60 TB takes hours, so it must run under ingest, deletions and failovers, resume,
+and write only new rows the next time. A restored cluster must also continue its streams and loads without a lost or repeated row.
+
+## Which rows a file holds
+
+| Option | Result |
+|---|---|
+| Copy segment files | Not built. They are not Parquet, differ between replicas, and compaction renames them, which defeats increments. |
+| A journal of finished parts | Not built. At 250,000 files it is about 40 MB (computed), to be rewritten on S3 or split. |
+| **A file's name determines its rows** | Chosen. A listing is the journal. |
+
+The name has the shard, its generation, a range of ticks, the row count and a digest of the columns. A closed range can only lose
+rows, so a file is current if the shard still counts as many. That one rule covers `DELETE`, `TRUNCATE` and retention, and
+counting reads no row unless a tombstone is unpurged. Two replicas write different row orders under one name, so integrity
+comes from Parquet's page checksums, not from a hash in the index. The files' counts must add up to the published view's.
+
+A backup pins nothing. If a purge or retention removes rows under it, it takes a new watermark and keeps its valid files.
+Field ids would let files survive a column's rename, but a plain reader would then show a dropped column under a reused name.
+
+There is no lock. An index is named by its tick, and a run deletes only files that it listed before it chose its watermark.
+
+## Streams and loaded files
+
+A batch's pieces can fall into different ticks, so under a busy stream nearly every watermark cuts a batch. The restored cluster
+could neither repeat nor skip that batch.
+
+| Option | Why not |
+|---|---|
+| Store which pieces are in the backup | A finished record has no routing, and the target has other shards. |
+| Subtract the stored rows when the batch is resent | Ambiguous for equal rows of different batches. |
+| **Hold back permanent keys for two ticks** | Chosen. It delays streams and loads by about 5 s per backup. |
+
+The command waits for a view V, reads the positions, and waits for a view W that was issued after that read. A batch that was
+acknowledged before the read has its rows by W, and one that was reserved later has none by V. So the positions agree with W if no
+permanent batch starts by W and ends after V. Each home shard verifies that, and a violation repeats the step with twice the drain
+time. The barrier is therefore only an optimization, and a slow gateway or its expiry cannot corrupt a backup.
+
+Records hold only a hash of the table id and the key. A restored table needs a new id, since shards discard the rows of a dropped one.
+The first idea was to keep hashing with the old id. That loses rows: after `DROP TABLE` and a restore into the same cluster,
+the shards still have the records of files loaded after the backup, and would skip them. Each restore therefore XORs a random mask
+into the half of the hash that does not select the home shard.
+
+## Restore
+
+Nodes run the gateways' `BatchWriter` on one row group at a time, under a permanent key. That gives routing, failover and
+resumption without new protocol. A temporary table name keeps queries from calling a half-restored table complete.
+
+## Measurements
+
+One run on a shared 32-core host at a load average of 25 to 44, with `freight` under `'key'` (64 raw bytes a row):
+
+| Step | Seconds | Written |
+|---|---|---|
+| Backup of 20M rows from three nodes | 11.6 | 377 MB |
+| The same after 2M more rows | 9.0 | 38 MB |
+| Restore into five nodes | 34.8 | |
+
+A second restore was killed after 7 s and resumed, and lost a node 5 s later. A backup of that cluster was also killed and resumed.
+DuckDB gave both backups the same count and sum of row hashes.
+
+That run logged an `IndexError` in `balance_map`: a writer whose topology lacked the newest shard inherited a spread over it. Gateways
+had the same fault whenever a cluster grew. A new map now includes the shards of the newest one.
