@@ -17,7 +17,7 @@ from draftmark.client import Client, connect
 from draftmark.client.answer import Answer
 from draftmark.cluster import read_cluster_file, restart_node, start_cluster, stop_cluster
 from draftmark.errors import DraftmarkError
-from draftmark.gateway.api import InsertResult
+from draftmark.ingest.insert_result import InsertResult
 
 STATEMENTS = (
     "ALTER TABLE t SET (group_columns = 'carrier, lane')",

@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from draftmark.client import Client
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.api import InsertResult
+from draftmark.ingest.insert_result import InsertResult
 
 _AMOUNTS = np.arange(5000)
 _AMOUNT_SUM = int(_AMOUNTS.sum())

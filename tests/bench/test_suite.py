@@ -8,7 +8,7 @@ from click.testing import CliRunner
 from draftmark.bench.offline_models import build_estimator
 from draftmark.bench.suite_cluster import count_visible_rows
 from draftmark.cli.main import main
-from draftmark.gateway.api import InsertResult
+from draftmark.ingest.insert_result import InsertResult
 
 OFFLINE_OPTIONS = ["--attack-rows", "5e4", "--hosts", "2", "--state", "settled", "--mix", "own", "--queries", "900"]
 

@@ -21,7 +21,7 @@ from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.report import summarize_latencies
 from draftmark.bench.target import CpuMeter, SubmitTask, Target, start_workers, wait_for_start
 from draftmark.errors import DraftmarkError
-from draftmark.gateway.api import InsertResult
+from draftmark.ingest.insert_result import InsertResult
 
 _POLL_INTERVAL_S = 0.1
 _VISIBILITY_TIMEOUT_S = 120.0

@@ -15,7 +15,7 @@ from draftmark.bench.target import Target, fetch_table_sizes
 from draftmark.client import Client
 from draftmark.client.answer import Answer
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.api import InsertResult
+from draftmark.ingest.insert_result import InsertResult
 
 STEP_COUNT = 10
 _BATCH_RAW_BYTES = 8 << 20

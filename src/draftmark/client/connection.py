@@ -17,10 +17,10 @@ from draftmark.client.answer import Answer, decode_answer
 from draftmark.client.batching import MAX_PART_BYTES, MAX_PART_ROW_COUNT, VALUE_BYTES, cut_parts, derive_part_key
 from draftmark.client.transport import Transport
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.api import InsertResult
 from draftmark.ingest.decoding.columnar import drop_pandas_index, is_nested_type
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.sequence import convert_blocks
+from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
 

@@ -10,6 +10,7 @@ import msgspec
 import pyarrow as pa
 
 from draftmark.access import Grants, Privilege, Role
+from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
 
@@ -58,12 +59,6 @@ class QueryResult:
     @cached_property
     def size_bytes(self) -> int:
         return self.table.get_total_buffer_size() + sum(map(sys.getsizeof, self.group_ids or ()))
-
-
-class InsertResult(msgspec.Struct, frozen=True):
-    row_count: int
-    first_watermark: str
-    watermark: str
 
 
 @dataclass(frozen=True)

@@ -17,7 +17,7 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor, ResultT
 from draftmark.gateway.admission import BacklogEntry, CapacityLimit, QueryAdmission
-from draftmark.gateway.api import InsertResult, QueryRequest, QueryResult, ScramCredentials, User
+from draftmark.gateway.api import QueryRequest, QueryResult, ScramCredentials, User
 from draftmark.gateway.auditor import Auditor
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog, describe_command
@@ -55,6 +55,7 @@ from draftmark.gateway.users import (
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
 from draftmark.gateway.warmup import warm_up_models
 from draftmark.heap import trim_heap_periodically
+from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.ingest.writer import BatchWriter
 from draftmark.query_budget import QueryBudget
