@@ -126,6 +126,18 @@ def test_empty_table():
         assert estimate_groups(model_set, *measures, keys=keys) == {}
 
 
+@pytest.mark.parametrize("build_model", BUILDERS)
+def test_query_with_an_older_schema_reads_models_with_added_columns(build_model):
+    schema = msgspec.structs.replace(SCHEMA, columns=(*SCHEMA.columns, Column("s", ColumnType.TEXT)))
+    rows = generate_rows(2, 9000).append_column("s", [["x"] * 9000]).cast(schema.to_arrow())
+    models = [sample_model(SCHEMA, generate_rows(1, 9000), 0.2), build_model(schema, rows)]
+    older, newer = (
+        estimate_groups(ModelSet(each, models), Measure("count"), keys=(ColumnKey("status"),))
+        for each in (SCHEMA, schema)
+    )
+    assert older == newer
+
+
 def test_added_columns_are_null_in_older_models():
     schema = msgspec.structs.replace(
         SCHEMA, columns=(*SCHEMA.columns, Column("s", ColumnType.TEXT), Column("d", ColumnType.DOUBLE))

@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.base_model import Model
 from draftmark.model.cells.constants import DEFAULT_CONSTANTS, ErrorConstants
@@ -43,6 +45,9 @@ class ModelSet:
     def __init__(
         self, schema: TableSchema, models: Sequence[Model], constants: ErrorConstants = DEFAULT_CONSTANTS
     ) -> None:
+        # A query that waits for a watermark can get models with columns that were added after it was planned.
+        columns = max([schema.columns, *(model.schema.columns for model in models)], key=len)
+        schema = replace(schema, columns=schema.columns + columns[len(schema.columns) :])
         self.schema, self._constants = schema, constants
         self.models = [model for model in models if model.row_count]
         outliers = [model.outliers for model in self.models if isinstance(model, WindowModel) and model.outliers]
