@@ -11,7 +11,7 @@ from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.training.blocks import DENSITY_FAMILY
 from draftmark.model.training.drift import EXTRAPOLATED_GROWTH
 from draftmark.model.training.outliers import find_outliers
-from draftmark.model.training.reports import decode_blocks, report_rows
+from draftmark.model.training.reports import decode_slices, report_rows
 from draftmark.model.training.sizing import choose_limits
 from draftmark.model.training.window_training import WindowMerger, answer_request
 from draftmark.node.checkpoint_store import CheckpointStore
@@ -55,8 +55,9 @@ def test_extended_window_has_the_sums_of_all_its_rows(hour_step, time_column, tm
         checkpoint = CheckpointStore(tmp_path).write_checkpoint(merger)
     plan, totals = checkpoint.read_state().plan, checkpoint.read_totals()
     expected = report_rows(schema, plan, steps, 0)
-    for block_id, block in decode_blocks(plan, expected):
-        pairs = list(zip(checkpoint.read_block(block_id), block, strict=True))
+    for block_slice, block in decode_slices(plan, expected):
+        block_id = block_slice.block_id
+        pairs = list(zip(block_slice.select_sums(checkpoint.read_block(block_id)), block, strict=True))
         # The products of a density replace NULL with each report's own mean.
         for sums, expected_sums in pairs[: 2 if block_id[0] == DENSITY_FAMILY else None]:
             np.testing.assert_allclose(sums, expected_sums, rtol=1e-3 * (sums.ndim > 2), atol=0.1)

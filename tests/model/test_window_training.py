@@ -1,5 +1,6 @@
 """The messages and the stored sums of a window, against direct NumPy sums."""
 
+from dataclasses import replace
 from itertools import chain
 
 import msgspec
@@ -18,7 +19,7 @@ from draftmark.model.training.reports import (
     Report,
     RowSummer,
     combine_reports,
-    decode_blocks,
+    decode_slices,
     encode_blocks,
     report_rows,
 )
@@ -102,14 +103,17 @@ def test_density_sums_match_numpy(plan):
 
 
 @pytest.mark.parametrize("row_count", [1, 3000, len(ROWS)])
-def test_merger_decodes_the_values_that_the_host_rounded(plan, row_count):
+@pytest.mark.parametrize("partition_count", [1, 32])
+def test_merger_decodes_the_values_that_the_host_rounded(plan, row_count, partition_count):
+    plan = replace(plan, partition_count=partition_count)
     summer, blocks = sum_rows(plan, ROWS[:row_count])
     coded_blocks = list(encode_blocks(plan, summer.statistics[-1].counts, blocks.items(), 7))
-    decoded = dict(decode_blocks(plan, Report(7, [], summer.statistics, [], coded_blocks, b"")))
-    assert decoded.keys() == blocks.keys()
+    decoded = dict(decode_slices(plan, Report(7, [], summer.statistics, [], coded_blocks, b"")))
+    assert len(decoded) > len(blocks) or partition_count == 1
     for block_id, block in blocks.items():
-        for actual, expected in zip(decoded[block_id], block, strict=True):
-            np.testing.assert_array_equal(actual, expected)
+        parts = [sums for block_slice, sums in decoded.items() if block_slice.block_id == block_id]
+        for expected, *actual in zip(block, *parts, strict=True):
+            np.testing.assert_array_equal(np.concatenate(actual), expected)
 
 
 def test_sums_ignore_batch_sizes_offsets_and_values_under_nulls(plan, monkeypatch):
@@ -134,12 +138,12 @@ def test_combined_report_has_the_exact_counts_and_totals_of_all_rows(plan):
     report, (summer, expected_blocks) = combine_reports(SCHEMA, plan, parts, 9), sum_rows(plan, ROWS)
     np.testing.assert_array_equal(report.statistics[-1].counts, summer.statistics[-1].counts)
     np.testing.assert_allclose(np.hstack(report.exact_totals), np.hstack(summer.get_exact_totals()))
-    blocks = dict(decode_blocks(plan, report))
     list(encode_blocks(plan, summer.statistics[-1].counts, expected_blocks.items(), 0))  # Fills in the implied counts.
-    for block_id, expected in expected_blocks.items():
-        is_density = block_id[0] == DENSITY_FAMILY
+    for block_slice, block in decode_slices(plan, report):
+        expected = block_slice.select_sums(expected_blocks[block_slice.block_id])
+        is_density = block_slice.block_id[0] == DENSITY_FAMILY
         for name in ("time_counts", "histograms") if is_density else ("arrivals", "counts", "histogram", "node_counts"):
-            np.testing.assert_array_equal(getattr(blocks[block_id], name), getattr(expected, name))
+            np.testing.assert_array_equal(getattr(block, name), getattr(expected, name))
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ from draftmark.model.training import sizing
 from draftmark.model.training.checkpoint import Checkpoint
 from draftmark.model.training.window_training import ReportRequest, SummaryRequest
 from draftmark.model.wire.wire_format import decompress_message
-from draftmark.node import model_builder, piece_collector, report_partitions, shard_groups, shard_trainer
+from draftmark.node import delta_fetcher, model_builder, piece_collector, report_partitions, shard_groups, shard_trainer
 from draftmark.node.shard_groups import group_sources
 from draftmark.sql.aggregation import Aggregation, And, Measure
 from tests.views.harness import TIMEOUT_S, InProcessCluster, run_scenario, wait_until
@@ -152,7 +152,7 @@ def test_other_nodes_combine_each_partition_exactly_once(tmp_path, monkeypatch, 
 
 def test_on_many_hosts_a_node_trains_several_of_its_replicas_without_sending_rows(tmp_path, monkeypatch):
     monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 10**12)
-    monkeypatch.setattr(shard_groups, "_MAX_SPREAD_HOST_COUNT", 2)
+    monkeypatch.setattr(shard_groups, "MAX_SPREAD_HOST_COUNT", 2)
     monkeypatch.setattr(shard_trainer.ShardTrainer, "send_rows", None)
     source_counts, train_piece = [], shard_trainer.ShardTrainer.train_piece
     monkeypatch.setattr(
@@ -221,6 +221,32 @@ def test_many_hosts_send_compact_deltas_against_a_shared_reference(tmp_path, mon
 
     asyncio.run(scenario())
     assert any(offer.digest and not offer.content for offer in offers)
+
+
+@pytest.mark.parametrize("failure", [None, "error", "stall"])
+def test_on_many_hosts_a_node_builds_one_delta_of_several_replicas(tmp_path, monkeypatch, failure):
+    monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 10**12)
+    monkeypatch.setattr(delta_fetcher, "MAX_FULL_HOST_COUNT", 2)
+    monkeypatch.setattr(delta_fetcher, "_GROUP_HEDGE_AFTER_S", 0.2)
+    shard_counts, build_delta = [], shard_trainer.ShardTrainer.build_delta
+
+    async def build_or_fail(trainer, request):
+        shard_counts.append(len(request.shard_rows))
+        if failure and len(request.shard_rows) > 1:
+            await asyncio.sleep(TIMEOUT_S * (failure == "stall"))
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "injected failure")
+        return await build_delta(trainer, request)
+
+    monkeypatch.setattr(shard_trainer.ShardTrainer, "build_delta", build_or_fail)
+
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        for row_count in (30_000, 60_000):
+            view = await cluster.acquire_view(await cluster.insert_rows(schema, 30_000))
+            assert count_values(view, schema) == row_count
+
+    run_scenario(tmp_path, scenario, node_count=6)
+    assert max(shard_counts) > 1
 
 
 @pytest.mark.parametrize("is_restarted", [True, False])

@@ -11,6 +11,7 @@ from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
 
 MIN_LARGE_VALUE_COUNT = 500_000
+MAX_SPREAD_HOST_COUNT = 64  # Up to this many hosts, spreading the work matters more than fewer reports.
 
 
 class ShardRows(msgspec.Struct, frozen=True):
@@ -27,7 +28,7 @@ class CountRowsRequest(msgspec.Struct, frozen=True):
 
 
 class DeltaRequest(msgspec.Struct, frozen=True):
-    rows: ShardRows
+    shard_rows: tuple[ShardRows, ...]  # Of replicas on the node that receives the request.
     sample_rate: float
     is_large: bool
     offer: ReferenceOffer | None = None  # If given, the delta is a compact one.
@@ -88,7 +89,7 @@ class BuildModelRequest(msgspec.Struct, frozen=True):
     memory_share: float = 1.0  # Of the memory that the merger would use otherwise.
     task_id: str = ""
     base: ExtensionBase | None = None
-    avoided_node_ids: frozenset[str] = frozenset()  # The mergers of other long jobs, which have no memory to spare.
+    avoided_node_ids: frozenset[str] = frozenset()  # They have no memory or CPU time to spare for reports.
     job_id: str = ""  # If given, the job outlives the call, and a call with the same id waits for the same job.
     backlog_s: float = 0.0  # For a new delta, the age of the table's oldest one.
 
@@ -163,7 +164,7 @@ class ControllerReport(msgspec.Struct, frozen=True):
 
 
 COUNT_ROWS = Method("count_rows_v2", CountRowsRequest, list[int])
-BUILD_DELTA = Method("build_delta_v2", DeltaRequest, bytes, "training")  # The response is empty if there are no rows.
+BUILD_DELTA = Method("build_delta_v3", DeltaRequest, bytes, "training")  # The response is empty if there are no rows.
 SEND_ROWS = Method("send_rows", SendRowsRequest, Empty, "training")
 TRAIN_PIECE = Method("train_piece_v2", TrainPieceRequest, Empty, "training")
 READ_PARTITION = Method("read_report_partition", ReadPartitionRequest, bytes, "training")

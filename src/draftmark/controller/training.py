@@ -16,7 +16,7 @@ import msgspec
 
 from draftmark.controller.job_retries import JobRetries
 from draftmark.controller.model_budget import ModelBudget
-from draftmark.controller.model_messages import CANCEL_JOB, BuildModelRequest, TrainingQueue
+from draftmark.controller.model_messages import CANCEL_JOB, MAX_SPREAD_HOST_COUNT, BuildModelRequest, TrainingQueue
 from draftmark.controller.remote_tasks import build_remote_model
 from draftmark.controller.training_policy import MAX_WINDOW_COUNT, JobKind, TrainingJob, TrainingPolicy
 from draftmark.controller.view import Cut, JobRecord, Manifest, ModelKind, ModelRecord, TableView, join_ranges
@@ -166,7 +166,7 @@ class Trainer:
         self._announced_at_s = {key: value for key, value in self._announced_at_s.items() if key in digests}
         self._host_count = self._context.topology.count_hosts()
         budget = ModelBudget(self._context.topology.settings.model_budget_bytes, schemas, manifest, self._host_count)
-        oversize_bytes = budget.compute_oversize_bytes()
+        oversize_bytes, tick_node_ids = budget.compute_oversize_bytes(), self._list_tick_nodes(manifest)
 
         def start_job(job: TrainingJob, schema: TableSchema, node_id: str, job_id: str) -> None:
             is_trained = self._get_pool(job) not in (None, JobKind.COALESCE)
@@ -183,7 +183,7 @@ class Trainer:
                 memory_share=retries.memory_share,
                 # The extension itself may be what fails.
                 base=budget.describe_base(schema, job) if retries.failure_count < 2 else None,
-                avoided_node_ids=frozenset(
+                avoided_node_ids=tick_node_ids.union(
                     each.node_id for each in self._list_jobs() if is_trained and each.job.kind > JobKind.FIRST_LEVEL
                 ),
                 job_id=job_id if is_trained else "",
@@ -203,7 +203,7 @@ class Trainer:
             for job in self._plan_jobs(schemas[table_id], table, cut, oversize_bytes)
         ]
         pool_counts = Counter(self._get_pool(running.job) for running in self._list_jobs())
-        node_counts = Counter(running.node_id for running in self._list_jobs())
+        node_counts = Counter([*tick_node_ids, *(running.node_id for running in self._list_jobs())])
         for job, schema in sorted(planned, key=lambda entry: entry[0].priority):
             state, pool = self._tables[schema.table_id], self._get_pool(job)
             is_first = all(running.job.kind is not job.kind for running in state.jobs)
@@ -212,6 +212,13 @@ class Trainer:
                 pool_counts[pool] += 1
                 node_counts[node_id] += 1
                 start_job(job, schema, node_id, uuid.uuid4().hex)
+
+    def _list_tick_nodes(self, manifest: Manifest) -> frozenset[str]:
+        """On many hosts, return the nodes that each tick keeps busy: the controller, and the newest deltas' holders."""
+        if self._host_count <= MAX_SPREAD_HOST_COUNT:
+            return frozenset()
+        files = (model.file for table in manifest.tables.values() for model in table.models[-1:] if model.file)
+        return frozenset([self._context.node_config.node_id, *(node_id for file in files for node_id in file.holders)])
 
     def _count_slots(self, pool: JobKind | None, is_first_job: bool) -> int:
         if pool is None:

@@ -11,15 +11,11 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-from draftmark.controller.deltas import LAG_TIMEOUT_S
 from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.key_limit import sketch_keys
 from draftmark.controller.model_messages import (
-    BUILD_DELTA,
     BuildModelRequest,
     CombineReportsRequest,
-    DeltaRequest,
-    ShardRows,
     TrainingQueue,
 )
 from draftmark.controller.remote_tasks import OutputReceiver
@@ -29,15 +25,15 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.heap import trim_heap
 from draftmark.model import container
 from draftmark.model.compact_delta import MAX_CACHED_REFERENCE_COUNT, KeyReference, needs_compact_deltas
-from draftmark.model.delta import choose_sample_rate, merge_deltas
+from draftmark.model.delta import merge_deltas
 from draftmark.model.model_set import open_model
 from draftmark.model.training.sizing import choose_limits
 from draftmark.model.training.window_training import WindowMerger
 from draftmark.node.checkpoint_store import CheckpointStore
+from draftmark.node.delta_fetcher import DeltaFetcher
 from draftmark.node.piece_collector import PieceCollector
 from draftmark.node.report_partitions import combine_partition
 from draftmark.node.shard_trainer import count_training_slots, create_delta_executors, create_training_executor
-from draftmark.replication.client import ShardClient
 from draftmark.rpc import Empty
 from draftmark.storage.model_files import FileReference
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
@@ -49,9 +45,6 @@ ResultT = TypeVar("ResultT")
 
 _MAX_PARALLEL_FILE_COUNT = 4
 _THREAD_COUNT = 4
-_DELTA_HEDGE_AFTER_S = 2.5  # The primary has just answered, so it is more likely overloaded than paused.
-_MIN_DELTA_ROWS_PER_S = 200_000
-_RETRY_DELAY_S = 0.2
 _MEMORY_SHARE = 0.6  # Of the available memory. The host also fits pieces, and serves its replicas.
 _MIN_MEMORY_BYTES = 128 << 20
 _MEMORY_BYTES_PER_MODEL_BYTE = 8  # The merger takes 4.5, and its node may also report on another large window.
@@ -97,7 +90,7 @@ class ModelBuilder:
         self._context = context
         self._distributor = distributor
         self._receiver = receiver
-        self._shard_client = ShardClient(context)
+        self._delta_fetcher = DeltaFetcher(context, distributor.suspects)
         self._executors = {queue: create_training_executor(_THREAD_COUNT, queue) for queue in TrainingQueue}
         self._delta_executors = create_delta_executors()
         self._key_references: dict[tuple[str, tuple[str, ...]], KeyReference] = {}  # By table id and group columns.
@@ -154,10 +147,10 @@ class ModelBuilder:
         if request.delta_files:
             return await self._compute(request, merge_deltas, schema, await self._download_deltas(request))
         if not needs_compact_deltas(request.row_count, self._context.topology.count_hosts()):
-            deltas = await self._fetch_deltas(request, None)
+            deltas = await self._delta_fetcher.fetch_deltas(request, None)
             return await self._compute(request, merge_deltas, schema, [delta for _, delta in deltas])
         reference = self._key_references.pop(key := (schema.table_id, schema.group_columns), KeyReference())
-        deltas = await self._fetch_deltas(request, reference)
+        deltas = await self._delta_fetcher.fetch_deltas(request, reference)
         content, self._key_references[key] = await self._compute(request, reference.merge_deltas, schema, deltas)
         if len(self._key_references) > MAX_CACHED_REFERENCE_COUNT:
             del self._key_references[next(iter(self._key_references))]
@@ -171,34 +164,6 @@ class ModelBuilder:
                 return bytes(await FileDownload(self._context, file).fetch_content())
 
         return await gather_or_cancel(map(download, request.delta_files))
-
-    async def _fetch_deltas(
-        self, request: BuildModelRequest, reference: KeyReference | None
-    ) -> list[tuple[int, bytes]]:
-        """Return (shard id, delta) pairs. With a `reference`, the deltas are compact."""
-        duration_s = (request.rows.end.tick - request.rows.start.tick) / 1e6
-        host_count = self._context.topology.count_hosts()
-        sample_rate = choose_sample_rate(request.row_count, duration_s, host_count, request.backlog_s)
-        work_s = request.row_count / _MIN_DELTA_ROWS_PER_S
-        deadline_s = time.monotonic() + LAG_TIMEOUT_S + work_s
-
-        async def fetch_delta(rows: ShardRows) -> bytes:
-            task = DeltaRequest(
-                rows, sample_rate, request.is_large, reference.get_offer(rows.shard_id) if reference else None
-            )
-            while True:
-                try:
-                    return await self._shard_client.call_replica(
-                        rows.shard_id, BUILD_DELTA, task, deadline_s - time.monotonic(), _DELTA_HEDGE_AFTER_S + work_s
-                    )
-                except DraftmarkError as error:
-                    if not error.retryable or time.monotonic() + _RETRY_DELAY_S >= deadline_s:
-                        raise
-                await asyncio.sleep(_RETRY_DELAY_S)
-
-        shard_rows = request.list_shard_rows()
-        deltas = await gather_or_cancel(map(fetch_delta, shard_rows))
-        return [(rows.shard_id, delta) for rows, delta in zip(shard_rows, deltas, strict=True) if delta]
 
     async def _train_window(
         self, request: BuildModelRequest, memory: _MemoryLimits, stopwatch: _Stopwatch

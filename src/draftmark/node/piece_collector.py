@@ -13,6 +13,7 @@ import msgspec
 
 from draftmark.controller.model_messages import (
     COMBINE_REPORTS,
+    MAX_SPREAD_HOST_COUNT,
     RELEASE_REPORT,
     TRAIN_PIECE,
     BuildModelRequest,
@@ -28,7 +29,7 @@ from draftmark.controller.replica_placement import REPLICA_COUNT
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.report_partitions import fetch_partition
-from draftmark.node.shard_groups import Group, group_sources
+from draftmark.node.shard_groups import Group, group_sources, list_primary_nodes
 from draftmark.rpc import Empty, Method
 from draftmark.storage.model_transfer import SuspectNodes, get_node_address
 from draftmark.tasks import gather_bounded, gather_or_cancel
@@ -92,12 +93,13 @@ class PieceCollector:
     def plan_groups(self, slot_count: int) -> list[Group]:
         topology = self._context.topology
         # Merging a large window and reporting on it each take much memory, so no node does both if others can report.
-        is_avoided = self._is_large and topology.count_hosts() > REPLICA_COUNT
+        is_avoided = topology.count_hosts() > (REPLICA_COUNT if self._is_large else MAX_SPREAD_HOST_COUNT)
         avoided_ids = {self._context.node_config.node_id, *self._request.avoided_node_ids} if is_avoided else set()
-        candidates = []
+        candidates, primary_ids = [], list_primary_nodes(topology)
         for rows in self._request.list_shard_rows():
             node_ids = self._list_replicas(rows.shard_id)
             node_ids = [node_id for node_id in node_ids if node_id not in self._suspects] or node_ids or [""]
+            node_ids = [node_id for node_id in node_ids if node_id in primary_ids] or node_ids
             node_ids = [node_id for node_id in node_ids if node_id not in avoided_ids] or node_ids
             candidates.append([RowSource(node_id, rows) for node_id in node_ids])
         hosts = defaultdict(str, {node_id: node.host_id for node_id, node in topology.nodes.items()})
@@ -172,6 +174,7 @@ class PieceCollector:
         """Prefer the nodes that reported first: they have the fastest or the least loaded cores."""
         controller = self._context.topology.controller
         busy_ids = {self._context.node_config.node_id, controller.node_id if controller else ""}
+        busy_ids |= self._request.avoided_node_ids
         node_ids = dict.fromkeys(report.node_id for report in reports)
         return sorted(node_ids, key=lambda node_id: (node_id in self._suspects, node_id in busy_ids))
 

@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from concurrent.futures import Executor
+from functools import partial
 
 from draftmark.controller.model_messages import (
     READ_PARTITION,
@@ -14,13 +15,15 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.training.window_training import combine_answers
 from draftmark.rpc import Empty
+from draftmark.storage.hedging import run_hedged
 from draftmark.storage.model_transfer import get_node_address
 from draftmark.tasks import gather_bounded
 
 _MAX_RETENTION_S = 3600.0  # Of a report whose merger has failed to release it.
 _MAX_STORED_BYTES = 256 << 20  # About six reports on the largest window.
 _READ_TIMEOUT_S, _CHECK_TIMEOUT_S = 30.0, 5.0
-_MAX_PARALLEL_READ_COUNT = 64
+_MAX_PARALLEL_READ_COUNT = 32
+_READ_ATTEMPT_COUNT = 2
 
 
 class ReportStore:
@@ -59,7 +62,9 @@ async def combine_partition(context: ProcessContext, executor: Executor, request
     answers: list[bytes] = []
 
     async def fetch_answer(node_id: str, report_id: str) -> None:
-        answers.append(await fetch_partition(context, node_id, report_id, request.partition))
+        # All combining nodes connect to all reporting ones at once, so a connection attempt can time out.
+        fetch = partial(fetch_partition, context, node_id, report_id, request.partition)
+        answers.append(await run_hedged([fetch] * _READ_ATTEMPT_COUNT, _READ_TIMEOUT_S))
 
     await gather_bounded((fetch_answer(*report) for report in request.reports), _MAX_PARALLEL_READ_COUNT)
     future = executor.submit(combine_answers, request.message, answers, secrets.randbits(63))

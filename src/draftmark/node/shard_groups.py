@@ -7,14 +7,14 @@ share a host, so no row crosses the network.
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
-from draftmark.controller.model_messages import RowSource
+from draftmark.controller.model_messages import MAX_SPREAD_HOST_COUNT, RowSource
+from draftmark.coordinator.topology import Topology
 
 Group = tuple[RowSource, ...]  # The first source's node trains.
 Candidates = Sequence[Sequence[RowSource]]  # The replicas of each shard, the preferred one first.
 
 _MIN_GROUP_ROW_COUNT = 2_500_000
 _MIN_SPREAD_HOST_ROW_COUNT = 50_000_000  # With fewer rows on a host, its piece is over 1% of their raw bytes.
-_MAX_SPREAD_HOST_COUNT = 64  # Up to this many hosts, spreading the work matters more than fewer pieces.
 
 
 def group_sources(
@@ -24,7 +24,7 @@ def group_sources(
     sources_by_host: dict[str, list[RowSource]] = defaultdict(list)
     for preferred, *_ in candidates:
         sources_by_host[hosts[preferred.node_id]].append(preferred)
-    if len(sources_by_host) > max(_MAX_SPREAD_HOST_COUNT, row_count / _MIN_SPREAD_HOST_ROW_COUNT):
+    if len(sources_by_host) > max(MAX_SPREAD_HOST_COUNT, row_count / _MIN_SPREAD_HOST_ROW_COUNT):
         sources_by_host, slot_count = _cover_with_few_hosts(candidates, hosts), 1
     groups: list[Group] = []
     for sources in sources_by_host.values():
@@ -36,15 +36,30 @@ def group_sources(
 
 
 def _cover_with_few_hosts(candidates: Candidates, hosts: Mapping[str, str]) -> dict[str, list[RowSource]]:
-    """Repeatedly choose the host that has a replica of the most remaining shards."""
-    remaining: dict[str, dict[int, RowSource]] = defaultdict(dict)
-    for index, sources in enumerate(candidates):
-        for source in sources:
-            remaining[hosts[source.node_id]].setdefault(index, source)
-    sources_by_host = {}
-    while chosen := max(remaining.values(), key=len).copy():
-        sources_by_host[hosts[next(iter(chosen.values())).node_id]] = list(chosen.values())
-        for index in chosen:
-            for source in candidates[index]:
-                remaining[hosts[source.node_id]].pop(index, None)
-    return sources_by_host
+    cover = cover_shards({index: [hosts[each.node_id] for each in sources] for index, sources in enumerate(candidates)})
+    return {
+        host_id: [next(each for each in candidates[index] if hosts[each.node_id] == host_id) for index in indices]
+        for host_id, indices in cover.items()
+    }
+
+
+def cover_shards(holder_ids: Mapping[int, Sequence[str]]) -> dict[str, list[int]]:
+    """Assign each shard to one of its holders, by repeatedly choosing the holder of the most remaining shards."""
+    remaining: dict[str, set[int]] = defaultdict(set)
+    for shard_id, ids in holder_ids.items():
+        for holder_id in ids:
+            remaining[holder_id].add(shard_id)
+    cover = {}
+    for count in range(max(map(len, remaining.values()), default=0), 0, -1):
+        for holder_id, shard_ids in remaining.items():
+            if len(shard_ids) == count:
+                cover[holder_id] = sorted(shard_ids)
+                for shard_id in cover[holder_id]:
+                    for other_id in holder_ids[shard_id]:
+                        remaining[other_id].discard(shard_id)
+    return cover
+
+
+def list_primary_nodes(topology: Topology) -> set[str]:
+    """Return the nodes that are the primary of a shard. Within seconds of its failure, a node is not among them."""
+    return {epoch.primary for epoch in topology.epochs.values()}

@@ -123,7 +123,8 @@ class ShardTrainer:
             raise DraftmarkError(ErrorCode.OVERLOADED, f"{_MAX_DELTA_QUEUE_LENGTH} deltas are queued on this node")
         self._delta_queue_length += 1
         try:
-            with closing(RowPipe(await self._open_rows(request.rows), has_writer=False)) as pipe:
+            chunks = [await self._open_rows(rows) for rows in request.shard_rows]
+            with closing(RowPipe(itertools.chain(*chunks), has_writer=False)) as pipe:
                 build = functools.partial(self._sample_rows, request)
                 executor = self._delta_executors[request.is_large]
                 return await asyncio.get_running_loop().run_in_executor(executor, _model_rows, build, pipe)
@@ -175,7 +176,7 @@ class ShardTrainer:
 
     def _sample_rows(self, request: DeltaRequest, chunks: Iterator[pa.Table]) -> bytes:
         # Samples must be independent between shards and ticks, or their errors would not cancel.
-        arguments = request.rows.schema, chunks, request.sample_rate, secrets.randbits(63)
+        arguments = request.shard_rows[0].schema, chunks, request.sample_rate, secrets.randbits(63)
         return (
             self._compact_builder.build_delta(*arguments, request.offer) if request.offer else build_delta(*arguments)
         )

@@ -1,13 +1,16 @@
 """The additive parameters of a window, as a sequence of blocks that are summed, coded and merged one at a time."""
 
+import math
 import threading
 from collections import defaultdict
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
 from draftmark.model.format.bins import create_time_grid
 from draftmark.model.format.model import TOTALS
+from draftmark.model.simd.lanes import Record
 from draftmark.model.training.budget import count_grid_values
 from draftmark.model.training.density_sums import (
     DensitySums,
@@ -26,6 +29,81 @@ DENSITY_FAMILY = -1
 BlockId = tuple[int, int]  # (family, tier), or (DENSITY_FAMILY, tree).
 Block = DensitySums | TierSums
 
+_SLICES_PER_PARTITION = 3
+_MAX_SLICE_VALUE_COUNT = 1 << 18  # The sums of a slice stay in the cache while it is decoded and added.
+
+
+class BlockSlice(NamedTuple):
+    """The unit of coding: a range of one tier's keys, or all components of one tree."""
+
+    block_id: BlockId
+    start: int
+    stop: int
+    partition: int
+
+    def select_sums(self, block: Block) -> Block:
+        return type(block)(*(sums[self.start : self.stop] for sums in block))
+
+
+def list_block_ids(plan: Plan) -> list[BlockId]:
+    block_ids = [(DENSITY_FAMILY, index) for index in range(len(plan.structure.trees))]
+    for family_index, family in enumerate(plan.families):
+        tier_indices = np.flatnonzero(family.tiers["bucket_counts"][:, TOTALS]).tolist()
+        block_ids += [(family_index, index) for index in tier_indices]
+    return block_ids
+
+
+def list_slices(plan: Plan) -> list[BlockSlice]:
+    """Return the slices of all blocks. Partitions are ranges of them that take similar times to decode."""
+    block_ids, slices, position = list_block_ids(plan), [], 0.0
+    value_counts = {index: count_grid_values(family.tiers).sum(1) for index, family in enumerate(plan.families)}
+    component_counts = np.array([len(tree.split_nodes) + 1 for tree in plan.structure.trees])
+    value_counts[DENSITY_FAMILY] = component_counts * plan.structure.layout.starts[-1]
+    sizes = [int(value_counts[family_index][index]) for family_index, index in block_ids]
+    costs = [_estimate_cost(plan, *item) for item in zip(block_ids, sizes, strict=True)]
+    partition_cost = sum(costs) / plan.partition_count
+    for block_id, size, cost in zip(block_ids, sizes, costs, strict=True):
+        key_count = _count_keys(plan, block_id)
+        slice_count = 1 + int(max(size / _MAX_SLICE_VALUE_COUNT, _SLICES_PER_PARTITION * cost / partition_cost))
+        slice_count = 1 if block_id[0] == DENSITY_FAMILY else max(min(slice_count, key_count), 1)
+        for index in range(slice_count):
+            start, stop = key_count * index // slice_count, key_count * (index + 1) // slice_count
+            partition = int((position + cost * (index + 0.5) / slice_count) / partition_cost)
+            slices.append(BlockSlice(block_id, start, stop, min(partition, plan.partition_count - 1)))
+        position += cost
+    return slices
+
+
+def _estimate_cost(plan: Plan, block_id: BlockId, value_count: int) -> float:
+    """A value takes longer to decode the more rows it has: from 40 ns in small keys to 140 ns in the largest."""
+    family_index, index = (0, 0) if block_id[0] == DENSITY_FAMILY else block_id
+    sizes = plan.families[family_index].sizes
+    row_count = float(sizes.mean_row_counts[index] * sizes.key_counts[index])
+    # Hosts must agree on the result. Square roots round the same on every platform, unlike powers.
+    return 1 + math.sqrt(value_count * math.sqrt(value_count * row_count))
+
+
+def _count_keys(plan: Plan, block_id: BlockId) -> int:
+    family_index, index = block_id
+    if family_index == DENSITY_FAMILY:
+        return len(plan.structure.trees[index].split_nodes) + 1
+    return int(plan.families[family_index].tiers["key_count"][index])
+
+
+def _slice_tier(plan: Plan, block_slice: BlockSlice) -> Record:
+    family_index, index = block_slice.block_id
+    tier = plan.families[family_index].tiers[index].copy()
+    tier["first_key"] += block_slice.start
+    tier["key_count"] = block_slice.stop - block_slice.start
+    return tier
+
+
+def allocate_slice(plan: Plan, block_slice: BlockSlice) -> Block:
+    structure, (family_index, index) = plan.structure, block_slice.block_id
+    if family_index == DENSITY_FAMILY:
+        return allocate_density_sums(structure, structure.trees[index])
+    return allocate_tier_sums(_slice_tier(plan, block_slice), len(structure.trees))
+
 
 class BlockLayout:
     """The blocks of a plan. `time_counts` has one host's rows in each fine time bin, which predict its blocks."""
@@ -41,34 +119,12 @@ class BlockLayout:
             Geometry(self._grid, encoding.bin_parents, family.slot_starts, split_nodes) for family in plan.families
         ]
 
-    def list_block_ids(self) -> list[BlockId]:
-        block_ids = [(DENSITY_FAMILY, index) for index in range(len(self._plan.structure.trees))]
-        for family_index, family in enumerate(self._plan.families):
-            tier_indices = np.flatnonzero(family.tiers["bucket_counts"][:, TOTALS]).tolist()
-            block_ids += [(family_index, index) for index in tier_indices]
-        return block_ids
-
-    def partition_blocks(self) -> dict[BlockId, int]:
-        """Return each block's partition. Partitions are ranges of blocks with similar numbers of values."""
-        structure, block_ids = self._plan.structure, self.list_block_ids()
-        value_counts = {
-            index: count_grid_values(family.tiers).sum(1) for index, family in enumerate(self._plan.families)
-        }
-        component_counts = np.array([len(tree.split_nodes) + 1 for tree in structure.trees])
-        value_counts[DENSITY_FAMILY] = component_counts * structure.layout.starts[-1]
-        sizes = np.array([value_counts[family_index][index] for family_index, index in block_ids], np.int64)
-        partitions = (sizes.cumsum() - sizes) * self._plan.partition_count // (sizes.sum() + 1)
-        return dict(zip(block_ids, partitions.tolist(), strict=True))
-
     def allocate_block(self, block_id: BlockId) -> Block:
-        structure, (family_index, index) = self._plan.structure, block_id
-        if family_index == DENSITY_FAMILY:
-            return allocate_density_sums(structure, structure.trees[index])
-        return allocate_tier_sums(self._plan.families[family_index].tiers[index], len(structure.trees))
+        return allocate_slice(self._plan, BlockSlice(block_id, 0, _count_keys(self._plan, block_id), 0))
 
     def allocate_blocks(self, family_index: int | None = None) -> Iterator[tuple[BlockId, Block]]:
         """Yield the zeroed blocks of one family, or of all."""
-        for block_id in self.list_block_ids():
+        for block_id in list_block_ids(self._plan):
             if family_index in (None, block_id[0]):
                 yield block_id, self.allocate_block(block_id)
 
@@ -93,16 +149,17 @@ class BlockLayout:
                 add_tier_rows(tier, geometry, create_slot_maps(tier, geometry), rows, order, starts, block)
                 yield (family_index, index), block
 
-    def exchange_block(self, coder: Coder, block_id: BlockId, block: Block) -> None:
-        """Encode or decode `block` in place. Afterwards, the sender's equals the receiver's."""
-        plan, grid, (family_index, index) = self._plan, self._grid, block_id
+    def exchange_slice(self, coder: Coder, block_slice: BlockSlice, block: Block) -> None:
+        """Encode or decode in place `block`, the sums of `block_slice`. The sender's then equal the receiver's."""
+        plan, grid, (family_index, index) = self._plan, self._grid, block_slice.block_id
         if isinstance(block, DensitySums):
             structure, level = plan.structure, plan.structure.component_time_level
             counts = grid.row_counts[grid.starts[level] : grid.starts[level + 1]]
             exchange_density_sums(coder, structure.layout, structure.trees[index], counts, plan.rounding_ratio, block)
             return
         family, geometry = plan.families[family_index], self._geometries[family_index]
-        tier, host_share = family.tiers[index], grid.row_counts[0] / plan.families[0].sizes.mean_row_counts[0]
+        tier = _slice_tier(plan, block_slice)
+        host_share = grid.row_counts[0] / plan.families[0].sizes.mean_row_counts[0]
         expected_row_count = host_share * family.sizes.mean_row_counts[index]
         exchange_tier_counts(
             coder, tier, geometry, create_slot_maps(tier, geometry), plan.predictions, expected_row_count, block
@@ -120,14 +177,25 @@ class BlockTotals:
         self._locks: dict[BlockId, threading.Lock] = defaultdict(threading.Lock)
 
     def add_block(self, block_id: BlockId, block: Block) -> None:
-        family_index, index = (0, 0) if block_id[0] == DENSITY_FAMILY else block_id
-        family = self._plan.families[family_index]
-        is_small = family.tiers["first_key"][index] >= family.large_key_count
         with self._locks[block_id]:
             if block_id in self.blocks:
                 add_to_block(self.blocks[block_id], block)
             else:
-                self.blocks[block_id] = type(block)(*(sums.astype(np.float32) for sums in block)) if is_small else block
+                dtype = self._choose_dtype(block_id)
+                self.blocks[block_id] = type(block)(*(sums.astype(dtype, copy=False) for sums in block))
+
+    def add_slice(self, block_slice: BlockSlice, block: Block) -> None:
+        block_id = block_slice.block_id
+        with self._locks[block_id]:
+            if block_id not in self.blocks:
+                key_count, dtype = _count_keys(self._plan, block_id), self._choose_dtype(block_id)
+                self.blocks[block_id] = type(block)(*(np.zeros((key_count, *sums.shape[1:]), dtype) for sums in block))
+            add_to_block(block_slice.select_sums(self.blocks[block_id]), block)
+
+    def _choose_dtype(self, block_id: BlockId) -> type:
+        family_index, index = (0, 0) if block_id[0] == DENSITY_FAMILY else block_id
+        family = self._plan.families[family_index]
+        return np.float32 if family.tiers["first_key"][index] >= family.large_key_count else np.float64
 
 
 def add_to_block(target: Block, addend: Block) -> None:

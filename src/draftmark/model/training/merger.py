@@ -13,7 +13,7 @@ from draftmark.model.training.categories import encode_category
 from draftmark.model.training.checkpoint import Checkpoint, ContentWriter, WindowState
 from draftmark.model.training.plan import FamilyPlan, TrainingSample
 from draftmark.model.training.projection import Projection
-from draftmark.model.training.reports import COMBINED_ROUNDING_SHARE, Report, ReportTotals, decode_blocks
+from draftmark.model.training.reports import COMBINED_ROUNDING_SHARE, Report, ReportTotals, decode_slices
 from draftmark.model.window_model import WindowHeader
 from draftmark.schema import TableSchema
 
@@ -36,8 +36,8 @@ class ReportMerger:
                 self._totals.add_report(report)
             ratio = self._plan.rounding_ratio * (1 + COMBINED_ROUNDING_SHARE * report.is_combined)
             self._rounding_ratio = max(self._rounding_ratio, ratio)
-        for block_id, block in decode_blocks(self._plan, report):
-            self._blocks.add_block(block_id, block)
+        for block_slice, block in decode_slices(self._plan, report):
+            self._blocks.add_slice(block_slice, block)
 
     def add_earlier_sums(self, projection: Projection) -> None:
         """Call this before any report is added."""

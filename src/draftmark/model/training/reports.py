@@ -14,7 +14,16 @@ from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.model import count_bytes
 from draftmark.model.format.rollups import Rollups
-from draftmark.model.training.blocks import Block, BlockId, BlockLayout, BlockTotals, add_to_block
+from draftmark.model.training.blocks import (
+    Block,
+    BlockId,
+    BlockLayout,
+    BlockSlice,
+    BlockTotals,
+    add_to_block,
+    allocate_slice,
+    list_slices,
+)
 from draftmark.model.training.budget import count_grid_values
 from draftmark.model.training.outliers import remove_outliers
 from draftmark.model.training.plan import Plan
@@ -40,7 +49,7 @@ class Report:
     column_summaries: list[ColumnSummary]
     statistics: list[FineBins]  # [column], and last the time column.
     exact_totals: list[np.ndarray]  # [family][weight, key]
-    coded_blocks: list[np.ndarray]
+    coded_blocks: list[np.ndarray]  # [slice]
     outliers: bytes  # A delta with every row, or empty.
     # If set, `coded_blocks` has only this partition. Past the first, the other fields have only the counts by time.
     partition: int | None = None
@@ -160,9 +169,8 @@ def report_rows(schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], see
 def split_report(plan: Plan, report: Report) -> list[Report]:
     """Return a report for each partition."""
     coded_blocks: list[list[np.ndarray]] = [[] for _ in range(plan.partition_count)]
-    partitions = BlockLayout(plan, report.time_counts).partition_blocks().values()
-    for partition, content in zip(partitions, report.coded_blocks, strict=True):
-        coded_blocks[partition].append(content)
+    for block_slice, content in zip(list_slices(plan), report.coded_blocks, strict=True):
+        coded_blocks[block_slice.partition].append(content)
     stripped = Report(report.seed, [], _create_time_statistics(report.time_counts), [], [], b"")
     return [
         replace(stripped if partition else report, coded_blocks=contents, partition=partition)
@@ -175,17 +183,14 @@ def _create_time_statistics(time_counts: np.ndarray) -> list[FineBins]:
 
 
 def combine_reports(schema: TableSchema, plan: Plan, reports: Sequence[Report], seed: int) -> Report:
-    """Return the sum of the hosts' `reports` of one partition. Only two decoded blocks are in memory at a time."""
-
-    def sum_blocks() -> Iterator[tuple[BlockId, Block]]:
-        first_blocks, *other_blocks = (decode_blocks(plan, report) for report in reports)
-        for block_id, block in first_blocks:
-            for blocks in other_blocks:
-                add_to_block(block, next(blocks)[1])
-            yield block_id, block
-
+    """Return the sum of the hosts' `reports` of one partition."""
     partition, time_counts = reports[0].partition, np.sum([report.time_counts for report in reports], 0)
-    coded_blocks = list(encode_blocks(_refine_rounding(plan), time_counts, sum_blocks(), seed))
+    slices = _select_slices(plan, partition)
+    blocks = dict(_decode_slices(plan, reports[0], slices))
+    for report in reports[1:]:
+        for block_slice, block in _decode_slices(plan, report, slices):
+            add_to_block(blocks[block_slice], block)
+    coded_blocks = list(_encode_slices(_refine_rounding(plan), time_counts, blocks.items(), seed))
     if partition:
         return Report(
             seed, [], _create_time_statistics(time_counts), [], coded_blocks, b"", partition, is_combined=True
@@ -208,26 +213,35 @@ def _create_coders(mode: int, seed: int) -> Callable[[int], Coder]:
 def encode_blocks(
     plan: Plan, time_counts: np.ndarray, blocks: Iterable[tuple[BlockId, Block]], seed: int
 ) -> Iterator[np.ndarray]:
-    """Yield the bytes of each of `blocks`, and round its sums in place to what the merger will decode."""
+    """Yield the bytes of each slice of `blocks`, and round its sums in place to what the merger will decode."""
+    slices = {key: list(group) for key, group in itertools.groupby(list_slices(plan), lambda each: each.block_id)}
+    sliced_blocks = ((each, each.select_sums(block)) for block_id, block in blocks for each in slices[block_id])
+    return _encode_slices(plan, time_counts, sliced_blocks, seed)
+
+
+def _encode_slices(
+    plan: Plan, time_counts: np.ndarray, blocks: Iterable[tuple[BlockSlice, Block]], seed: int
+) -> Iterator[np.ndarray]:
     layout, get_coder = BlockLayout(plan, time_counts), _create_coders(ENCODE, seed)
-    partitions = layout.partition_blocks()
-    for block_id, block in blocks:
+    for block_slice, block in blocks:
         # No value's code is as long as two float64. Only the written pages of the buffer take memory.
-        coder = start_stream(get_coder(partitions[block_id]), np.empty(2 * count_bytes(block) + 4096, np.uint8))
-        layout.exchange_block(coder, block_id, block)
+        coder = start_stream(get_coder(block_slice.partition), np.empty(2 * count_bytes(block) + 4096, np.uint8))
+        layout.exchange_slice(coder, block_slice, block)
         yield finish_encoding(coder)
 
 
-def decode_blocks(plan: Plan, report: Report) -> Iterator[tuple[BlockId, Block]]:
+def decode_slices(plan: Plan, report: Report) -> Iterator[tuple[BlockSlice, Block]]:
+    return _decode_slices(plan, report, _select_slices(plan, report.partition))
+
+
+def _select_slices(plan: Plan, partition: int | None) -> list[BlockSlice]:
+    return [block_slice for block_slice in list_slices(plan) if partition in (None, block_slice.partition)]
+
+
+def _decode_slices(plan: Plan, report: Report, slices: list[BlockSlice]) -> Iterator[tuple[BlockSlice, Block]]:
     plan = _refine_rounding(plan) if report.is_combined else plan
     layout, get_coder = BlockLayout(plan, report.time_counts), _create_coders(DECODE, report.seed)
-    partitions = layout.partition_blocks()
-    block_ids = [block_id for block_id, partition in partitions.items() if report.partition in (None, partition)]
-
-    def decode_block(block_id: BlockId, content: np.ndarray) -> tuple[BlockId, Block]:
-        coder = start_stream(get_coder(partitions[block_id]), content)
-        layout.exchange_block(coder, block_id, block := layout.allocate_block(block_id))
-        return block_id, block
-
-    # Unlike a generator, starmap keeps no reference to the last block.
-    return itertools.starmap(decode_block, zip(block_ids, report.coded_blocks, strict=True))
+    for block_slice, content in zip(slices, report.coded_blocks, strict=True):
+        coder = start_stream(get_coder(block_slice.partition), content)
+        layout.exchange_slice(coder, block_slice, block := allocate_slice(plan, block_slice))
+        yield block_slice, block

@@ -44,6 +44,7 @@ _EXACT_TOTALS_TRAFFIC_SHARE = 0.003
 # Decoding takes about 0.4 s per megabyte of reports, so the merger does it alone only for few hosts.
 MAX_DIRECT_REPORT_COUNT = 16
 _MIN_PARTITION_COUNT, _MAX_PARTITION_COUNT = 4, 32
+_MIN_PARTITION_BYTES = 800_000  # Of the budget. Each partition costs every host a connection and about 3 KB.
 _REPORTED_BYTES_PER_PARTITION = 60_000_000  # The budget times the hosts: about a second of decoding.
 
 
@@ -127,4 +128,4 @@ def _count_partitions(budget_bytes: float, host_count: int) -> int:
     if host_count <= MAX_DIRECT_REPORT_COUNT:
         return 1
     count = min(int(budget_bytes * host_count / _REPORTED_BYTES_PER_PARTITION), host_count // 2, _MAX_PARTITION_COUNT)
-    return max(count, _MIN_PARTITION_COUNT)
+    return max(min(count, int(budget_bytes / _MIN_PARTITION_BYTES)), _MIN_PARTITION_COUNT)

@@ -1,0 +1,115 @@
+"""Fetches the parts of a tick's delta: one for each shard, or on many hosts one for each group of shards."""
+
+import asyncio
+import time
+from collections import defaultdict
+from functools import partial
+
+from draftmark.controller.deltas import LAG_TIMEOUT_S
+from draftmark.controller.election import select_candidates
+from draftmark.controller.model_messages import BUILD_DELTA, BuildModelRequest, DeltaRequest, ShardRows
+from draftmark.coordinator.context import ProcessContext
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.compact_delta import KeyReference
+from draftmark.model.delta import MAX_FULL_HOST_COUNT, choose_sample_rate
+from draftmark.node.shard_groups import cover_shards, list_primary_nodes
+from draftmark.replication.client import ShardClient
+from draftmark.rpc.client import PROBE_INTERVAL_S
+from draftmark.storage.hedging import run_hedged
+from draftmark.storage.model_transfer import SuspectNodes, get_node_address
+from draftmark.tasks import cancel_tasks, gather_or_cancel
+
+_HEDGE_AFTER_S = 2.5  # The primary has just answered, so it is more likely overloaded than paused.
+_GROUP_HEDGE_AFTER_S = 5.0  # A new merger first opens hundreds of connections.
+_GROUP_PROBE_DELAY_S = 1.0
+_MIN_ROWS_PER_S = 200_000
+_MAX_GROUPED_ROWS_PER_NODE = 200_000  # With more, a part's fixed cost matters less than using every node.
+_RETRY_DELAY_S = 0.2
+
+Parts = list[tuple[int, bytes]]  # (shard id, delta). A group has the id of its first shard.
+
+
+class DeltaFetcher:
+    def __init__(self, context: ProcessContext, suspects: SuspectNodes) -> None:
+        self._context = context
+        self._suspects = suspects
+        self._shard_client = ShardClient(context)
+        self._members: dict[int, list[str]] = {}
+        self._groups: dict[int, tuple[str, int]] = {}  # By shard id: its group's node and first shard.
+
+    async def fetch_deltas(self, request: BuildModelRequest, reference: KeyReference | None) -> Parts:
+        """Return the parts that have rows. With a `reference`, they are compact."""
+        topology = self._context.topology
+        duration_s, host_count = (request.rows.end.tick - request.rows.start.tick) / 1e6, topology.count_hosts()
+        sample_rate = choose_sample_rate(request.row_count, duration_s, host_count, request.backlog_s)
+        work_s, is_large = request.row_count / _MIN_ROWS_PER_S, request.is_large
+        deadline_s = time.monotonic() + LAG_TIMEOUT_S + work_s
+
+        def create_task(part_id: int, shard_rows: list[ShardRows]) -> DeltaRequest:
+            offer = reference.get_offer(part_id) if reference else None
+            return DeltaRequest(tuple(shard_rows), sample_rate, is_large, offer)
+
+        async def fetch_shards(shard_rows: list[ShardRows]) -> Parts:
+            return await gather_or_cancel(
+                self._fetch_shard(create_task(rows.shard_id, [rows]), deadline_s, _HEDGE_AFTER_S + work_s)
+                for rows in shard_rows
+            )
+
+        async def fetch_group(node_id: str, part_id: int, shard_rows: list[ShardRows]) -> Parts:
+            if node_id in self._suspects or node_id not in primary_ids:
+                return await fetch_shards(shard_rows)
+            call_node = partial(self._call_node, node_id, part_id, create_task(part_id, shard_rows), deadline_s)
+            hedge_after_s = _GROUP_HEDGE_AFTER_S + work_s / len(grouped_rows)
+            return await run_hedged([call_node, partial(fetch_shards, shard_rows)], hedge_after_s)
+
+        if host_count <= MAX_FULL_HOST_COUNT or request.row_count > _MAX_GROUPED_ROWS_PER_NODE * len(topology.nodes):
+            results = [await fetch_shards(request.list_shard_rows())]
+        else:
+            groups, grouped_rows, primary_ids = self._update_groups(), defaultdict(list), list_primary_nodes(topology)
+            for rows in request.list_shard_rows():
+                grouped_rows[groups.get(rows.shard_id, ("", rows.shard_id))].append(rows)
+            results = await gather_or_cancel(fetch_group(*group, rows) for group, rows in grouped_rows.items())
+        return [(part_id, delta) for parts in results for part_id, delta in parts if delta]
+
+    def _update_groups(self) -> dict[int, tuple[str, int]]:
+        """The groups ignore failures and failovers, so that their connections and key references stay in use."""
+        topology = self._context.topology
+        members = {key: sorted(epoch.members) for key, epoch in sorted(topology.epochs.items()) if epoch.members}
+        if members != self._members:
+            busy_ids = {self._context.node_config.node_id, *select_candidates(topology)}
+            candidates = {key: [each for each in ids if each not in busy_ids] or ids for key, ids in members.items()}
+            self._members = members
+            self._groups = {
+                shard_id: (node_id, shard_ids[0])
+                for node_id, shard_ids in cover_shards(candidates).items()
+                for shard_id in shard_ids
+            }
+        return self._groups
+
+    async def _call_node(self, node_id: str, part_id: int, task: DeltaRequest, deadline_s: float) -> Parts:
+        client, address = self._context.rpc_client, get_node_address(self._context, node_id)
+        call = asyncio.create_task(client.call(address, BUILD_DELTA, task, deadline_s - time.monotonic()))
+        try:
+            await asyncio.wait([call], timeout=_GROUP_PROBE_DELAY_S)
+            while not call.done():
+                if client.probe_silence(address):
+                    raise DraftmarkError(ErrorCode.UNAVAILABLE, f"node {node_id} does not answer pings")
+                await asyncio.wait([call], timeout=PROBE_INTERVAL_S)
+            return [(part_id, call.result())]
+        except DraftmarkError:
+            self._suspects.add(node_id)
+            raise
+        finally:
+            if not call.done():
+                await cancel_tasks([call])
+
+    async def _fetch_shard(self, task: DeltaRequest, deadline_s: float, hedge_after_s: float) -> tuple[int, bytes]:
+        shard_id, call_replica = task.shard_rows[0].shard_id, self._shard_client.call_replica
+        while True:
+            try:
+                timeout_s = deadline_s - time.monotonic()
+                return shard_id, await call_replica(shard_id, BUILD_DELTA, task, timeout_s, hedge_after_s)
+            except DraftmarkError as error:
+                if not error.retryable or time.monotonic() + _RETRY_DELAY_S >= deadline_s:
+                    raise
+            await asyncio.sleep(_RETRY_DELAY_S)
