@@ -212,7 +212,8 @@ def sample_rows(
 
 def build_delta(schema: TableSchema, chunks: Iterable[pa.Table], sample_rate: float, seed: int) -> bytes:
     """Return the result of `sample_rows` as a message."""
-    return compress_message(*sample_rows(schema, chunks, sample_rate, seed))
+    is_urgent = sample_rate >= _MAX_STREAM_SAMPLE_RATE  # At a lower rate, the stream is large and its traffic matters.
+    return compress_message(*sample_rows(schema, chunks, sample_rate, seed), is_urgent)
 
 
 def merge_deltas(schema: TableSchema, deltas: Iterable[bytes]) -> bytes:

@@ -24,8 +24,8 @@ from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
-# The event loop releases the GIL at every socket write, and then waits this long for it beside a training thread.
-_SWITCH_INTERVAL_S = 0.0005
+# The event loop and a tick's deltas release the GIL often, and then wait this long for it beside a training thread.
+_SWITCH_INTERVAL_S = 0.0001
 
 
 async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -> None:

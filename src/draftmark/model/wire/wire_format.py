@@ -18,6 +18,9 @@ CHUNK_BYTES = 4 << 20
 _FORMAT_VERSION = 3
 _MIN_SECTION_BYTES = 512
 _MIN_SECTIONED_BYTES = 8192  # In smaller content, the sections' fixed cost in time outweighs their gain.
+# Sections release the GIL hundreds of times, and wait for it each time on a busy node; see journal/ticks-under-load.md.
+_MIN_SECTIONED_FILE_BYTES = 1 << 20
+_MIN_SECTIONED_URGENT_BYTES = 512 << 10
 _MAX_SECTIONS_PER_ARRAY = 64
 
 
@@ -37,7 +40,7 @@ class _Chunk(msgspec.Struct, array_like=True):
 
 def encode_chunk(content: memoryview, offset: int) -> bytes:
     """Encode the CHUNK_BYTES from `offset`, which is a multiple of that size."""
-    return _encode_range(content, offset, min(offset + CHUNK_BYTES, len(content)))
+    return _encode_range(content, offset, min(offset + CHUNK_BYTES, len(content)), _MIN_SECTIONED_FILE_BYTES)
 
 
 def decode_chunk(message: bytes, content: memoryview) -> None:
@@ -47,9 +50,10 @@ def decode_chunk(message: bytes, content: memoryview) -> None:
         _restore_chunk(chunk, np.frombuffer(content, np.uint8, chunk.size_bytes, chunk.start))
 
 
-def compress_message(header: Any, arrays: Mapping[str, np.ndarray] | None = None) -> bytes:
+def compress_message(header: Any, arrays: Mapping[str, np.ndarray] | None = None, is_urgent: bool = False) -> bytes:
+    """With `is_urgent`, a small message is about a third larger, and is coded in one call."""
     content = memoryview(pack_arrays(header, arrays))
-    return _encode_range(content, 0, len(content))
+    return _encode_range(content, 0, len(content), _MIN_SECTIONED_URGENT_BYTES if is_urgent else _MIN_SECTIONED_BYTES)
 
 
 def decompress_message(message: bytes, header_type: Any, is_writable: bool = False) -> tuple[Any, Arrays]:
@@ -62,10 +66,10 @@ def decompress_message(message: bytes, header_type: Any, is_writable: bool = Fal
     return unpack_arrays(content, header_type, is_writable)
 
 
-def _encode_range(content: memoryview, start: int, stop: int) -> bytes:
+def _encode_range(content: memoryview, start: int, stop: int, min_sectioned_bytes: int) -> bytes:
     remainder, sections = np.frombuffer(content[start:stop], np.uint8).copy(), []
     compressor = create_plane_compressor()
-    for first, last, dtype in _list_sections(content):
+    for first, last, dtype in _list_sections(content) if len(content) >= min_sectioned_bytes else ():
         first, last = max(first, start) - start, min(last, stop) - start
         if last - first >= _MIN_SECTION_BYTES:
             values = remainder[first:last].view(dtype)
@@ -77,8 +81,6 @@ def _encode_range(content: memoryview, start: int, stop: int) -> bytes:
 
 def _list_sections(content: memoryview) -> Iterator[tuple[int, int, np.dtype]]:
     """Yield the byte ranges of the numeric arrays. The few long rows of a matrix are columns, so each is a section."""
-    if len(content) < _MIN_SECTIONED_BYTES:
-        return
     try:
         _, locations = locate_arrays(content)
     except DraftmarkError:
