@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import scan_collectors, scanner
 from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.scan_costs import ScanExtent
@@ -48,3 +49,22 @@ async def test_pieces_cover_each_row_once(cluster, session, open_gateway, monkey
     assert len(rows.table["id"].unique()) == rows.table.num_rows == 2990
     assert len(after_ticks) >= 3
     assert not is_split or len(node_ids) > 1
+
+
+@pytest.mark.anyio
+async def test_exact_scan_waits_for_an_election_if_no_replica_has_its_tick(cluster, session, open_gateway, monkeypatch):
+    call_replica, failed_shard_ids = ShardClient.call_replica, set()
+
+    async def fail_first_call(client, shard_id, method, *arguments):
+        if method is SCAN_SHARD and shard_id not in failed_shard_ids:
+            failed_shard_ids.add(shard_id)
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "the tick is not closed on this replica")
+        return await call_replica(client, shard_id, method, *arguments)
+
+    monkeypatch.setattr(ShardClient, "call_replica", fail_first_call)
+    table = session.create_table("id BIGINT", "group_columns = 'id'")
+    session.insert_columns(table, id=np.arange(100))
+    async with open_gateway() as gateway:
+        user = await gateway.authenticate_token(cluster.token)
+        result = await gateway.execute_statement(QueryRequest(f"SELECT SUM(id) AS s FROM {table}", "exact"), user)
+    assert failed_shard_ids and result.table["s"][0].as_py() == 4950

@@ -43,6 +43,9 @@ _MAX_PIECE_GROWTH = 4
 _MIN_HEDGE_AFTER_S = 0.25
 _HEDGE_AFTER_S_PER_ROW = 500e-9
 _MAX_HEDGE_DELAY_S = 0.75  # Past the planned duration of a piece.
+# If a primary fails just after it closes a tick, its followers can scan that tick only after their election.
+_FAILOVER_TIMEOUT_S = 4.0
+_RETRY_DELAY_S = 0.1
 _MAX_UNANNOUNCED_BYTES = 32 << 20  # Shards share this; further payloads are charged first and then fetched one by one.
 _MAX_CHEAP_ROW_COUNT = 100_000
 _MAX_CHEAP_PREVIEW_ROW_COUNT = 1000
@@ -276,9 +279,17 @@ class ShardScanner:
         if timeout_s <= 0:
             raise DraftmarkError(ErrorCode.TIMEOUT, f"timeout_ms expired before shard-{request.shard_id} was scanned")
         scan.open_requests[request.scan_id] = request = replace(request, timeout_s=timeout_s)
-        response = await self._shard_client.call_replica(
-            request.shard_id, SCAN_SHARD, request, timeout_s, hedge_after_s, node_id
-        )
+        retry_deadline = min(scan.job.deadline, start_time + _FAILOVER_TIMEOUT_S * scan.job.is_background)
+        while True:
+            try:
+                response = await self._shard_client.call_replica(
+                    request.shard_id, SCAN_SHARD, request, scan.job.deadline - time.monotonic(), hedge_after_s, node_id
+                )
+                break
+            except DraftmarkError as error:
+                if error.code is not ErrorCode.UNAVAILABLE or time.monotonic() + 2 * _RETRY_DELAY_S > retry_deadline:
+                    raise
+            await asyncio.sleep(_RETRY_DELAY_S)
         if time.monotonic() - start_time >= min(hedge_after_s, _MIN_HEDGE_AFTER_S):
             self._cancel_scan(request, response.node_id)
         if response.payload is not None:
