@@ -24,6 +24,7 @@ MIN_MODEL_TIMEOUT_S = 10.0  # A model answer may take this long even if timeout_
 _MAX_UNPOOLED_BYTES = 8 << 20  # A query of this size is never refused because of other queries.
 _MIN_ALLOCATION_S_PER_BYTE = 1e-10
 _MIN_FORECAST_STEP_COUNT = 3
+_EARLY_FORECAST_SHARE = 0.25  # Before that many steps, the others are taken to cost this share of the cheapest one.
 _MAX_UNPACED_S = 0.05  # The threads of an older query yield to new requests.
 _SIZE_ADVICE = "select fewer rows, groups, aggregates or long texts"
 
@@ -190,21 +191,24 @@ def limit_cpu_time(limit_s: float, may_continue: Callable[[], bool] = lambda: Fa
 class ModelForecast:
     """Refuses a model computation of `step_count` similar steps once its first steps predict a missed deadline."""
 
-    def __init__(self, step_count: int, description: str) -> None:
+    def __init__(self, step_count: int, description: str, setup_cpu_s: float = 0.0) -> None:
+        """`setup_cpu_s` is the CPU time of preceding work that resembles a step."""
         self._step_count = step_count
         self._description = description
         self._finished_count = 0
         self._start_cpu_s = self._last_cpu_s = time.thread_time()
-        self._max_step_s = 0.0
+        self._max_step_s, self._min_step_s = 0.0, setup_cpu_s
 
     def finish_step(self) -> None:
-        cpu_s, remaining_s = time.thread_time(), 0.0
+        cpu_s = time.thread_time()
+        self._min_step_s = min(self._min_step_s, cpu_s - self._last_cpu_s)
         self._max_step_s, self._last_cpu_s = max(self._max_step_s, cpu_s - self._last_cpu_s), cpu_s
         self._finished_count += 1
+        step_s = _EARLY_FORECAST_SHARE * self._min_step_s
         if self._finished_count >= _MIN_FORECAST_STEP_COUNT:
             # The slowest step is left out, since it may have compiled a kernel or filled a cache.
             step_s = (cpu_s - self._start_cpu_s - self._max_step_s) / (self._finished_count - 1)
-            remaining_s = step_s * max(self._step_count - self._finished_count, 0)
+        remaining_s = step_s * max(self._step_count - self._finished_count, 0)
         if remaining_s and time.monotonic() + remaining_s > get_deadline():
             raise DraftmarkError(
                 ErrorCode.NEEDS_EXACT,

@@ -51,12 +51,15 @@ def test_bytes_are_limited_per_query_user_and_process():
         charge_bytes(MAX_QUERY_BYTES, "the groups")
 
 
-@pytest.mark.parametrize(("step_costs_s", "is_refused"), [([1, 1, 1], True), ([30, 0.01, 0.01], False)])
-def test_forecast_refuses_by_the_typical_step(monkeypatch, step_costs_s, is_refused):
+@pytest.mark.parametrize(
+    ("setup_cpu_s", "step_costs_s", "is_refused"),
+    [(0, [1, 1, 1], True), (0, [30, 0.01, 0.01], False), (3, [3], True), (1, [30, 1], False), (30, [0.01], False)],
+)
+def test_forecast_refuses_by_the_typical_step(monkeypatch, setup_cpu_s, step_costs_s, is_refused):
     spent_s = []
     monkeypatch.setattr(time, "thread_time", lambda: sum(spent_s))
     with QueryBudget("a", time.monotonic() + 60), expect_error(ErrorCode.NEEDS_EXACT) if is_refused else nullcontext():
-        forecast = ModelForecast(100, "MIN")
+        forecast = ModelForecast(100, "MIN", setup_cpu_s)
         for cost_s in step_costs_s:
             spent_s.append(cost_s)
             forecast.finish_step()

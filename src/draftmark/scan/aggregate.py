@@ -228,6 +228,9 @@ def _count_values(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
         partition = aggregation.value_partition
         is_counted = match_partition(values, *partition) if partition else values.is_valid()
         keys = [key.filter(is_counted) for key in keys]
+    if len(keys) == 1 and keys[0].type == pa.float64():  # Vectorized sorting is several times faster than hashing.
+        distinct_values, counts = np.unique(convert_to_numpy(keys[0]), return_counts=True)
+        return _StateTable([pa.array(distinct_values)], [[pa.array(counts)]])
     groups, keys = _group_by_keys(keys, len(keys[-1]))
     return _StateTable(keys, [[pa.array(groups.count_inputs())]])
 

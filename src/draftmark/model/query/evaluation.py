@@ -1,5 +1,6 @@
 """The evaluation of one aggregation: its groups, and the passes over the models that its measures need."""
 
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
@@ -83,6 +84,7 @@ class Evaluation:
     """`listed` are the groups that may hold a matching row, as indices of [id in `table`, time group]."""
 
     def __init__(self, index: TableIndex, aggregation: Aggregation, settings: Settings) -> None:
+        start_cpu_s = time.thread_time()
         self.index, self.settings, self._predicate = index, settings, aggregation.predicate
         for measure in aggregation.measures:
             index.check_overflow(measure)
@@ -110,6 +112,7 @@ class Evaluation:
         self.time_groups = self.listed - indices * grouping.time_group_count
         self.ids = self.table.ids.take(indices)
         self.keys = grouping.decode_keys(self.ids, self.time_groups)
+        self.setup_cpu_s = time.thread_time() - start_cpu_s
 
     def get_plan(self, measure_filter: Predicate) -> FilterPlan:
         """Besides those without a filter, only the latest plan and pass are kept."""

@@ -120,9 +120,11 @@ class FilterPlan:
         """Return the GROUP of each id in `table` and time group, flattened."""
         groups = self._allocate_groups(table)
         for window in self.mixtures:
+            check_budget()
             if operand.column is None or operand.counts_values or window.has_sums(operand.column):
                 window.add_estimates(table, operand, groups, constants)
         for pool in self.pools:
+            check_budget()
             pool.add_estimates(table, operand, groups)
         for delta in self.exact_deltas:
             delta.add_exact_rows(table, operand, groups)

@@ -127,7 +127,8 @@ def bound_measures(evaluation: Evaluation, measures: Sequence[Measure]) -> tuple
     """Take the measures by filter and column, and counts of rows last, so that each pass runs once."""
     filter_ranks = {each: rank for rank, each in enumerate(dict.fromkeys(measure.filter for measure in measures))}
     ordered = sorted(measures, key=lambda each: (filter_ranks[each.filter], each.column is None, each.column or ""))
-    forecast = ModelForecast(len(measures), f"{len(measures)} aggregates of {len(evaluation.listed):,} groups")
+    description = f"{len(measures)} aggregates of {len(evaluation.listed):,} groups"
+    forecast = ModelForecast(len(measures), description, evaluation.setup_cpu_s)
     intervals = {}
     for measure in ordered:
         intervals[measure] = bound_measure(evaluation, measure)

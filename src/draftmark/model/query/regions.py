@@ -10,6 +10,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.columns import LOWEST_NUMBER, NULL_VALUE
 from draftmark.model.dictionaries import NULL_CODE
 from draftmark.model.integer_values import round_up_to_float
+from draftmark.query_budget import check_budget
 from draftmark.scan.predicates import match_values
 from draftmark.sql.aggregation import And, ExpressionCondition, Or, Predicate, RangeCondition
 
@@ -91,6 +92,7 @@ def _unite_boxes(boxes: list[Box]) -> list[Box]:
             by_column[column] = ~(~by_column[column] & ~values) if column in by_column else values  # type: ignore[operator]
     united: list[Box] = []
     for box in [{column: values} for column, values in by_column.items()] + [box for box in boxes if len(box) != 1]:
+        check_budget()
         pieces = [box]
         for earlier in united:
             pieces = _check_box_count([piece for part in pieces for piece in _subtract_box(part, earlier)])

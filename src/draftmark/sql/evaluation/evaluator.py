@@ -4,6 +4,7 @@ If the true value of every input is within its bounds, the true value of the res
 The bounds of a condition are "certainly true" and "possibly true".
 """
 
+from collections.abc import Iterable
 from decimal import Decimal
 from functools import reduce
 from itertools import product
@@ -45,6 +46,7 @@ from draftmark.sql.expressions import (
     build_needs_exact_error,
     walk_expression,
 )
+from draftmark.table_sizes import measure_decoded_array
 
 # These are monotonic in each argument, so their extremes are at the corners of the arguments' bounds.
 _MONOTONIC_OPERATORS = frozenset(
@@ -303,6 +305,25 @@ def evaluate_expression(expression: Expression, frame: Frame) -> Interval:
             vectors = (evaluate_vector(expression, frame.take_rows(indices, slot_indices)) for indices in chunks)
             return concatenate_intervals([store_vector(vector, expression.type) for vector in vectors])
     return store_vector(evaluate_vector(expression, frame), expression.type)
+
+
+def _measure_concatenation(expression: Expression, frame: Frame) -> int | None:
+    """Return the bytes of a concatenation of constants and columns. Return None for other texts, or with a NULL."""
+    if type(expression) is Constant and expression.value is not None:
+        return frame.row_count * len(expression.value)
+    if type(expression) is Slot and not (texts := frame.columns[expression.index].estimate).null_count:
+        return measure_decoded_array(texts) if pa.types.is_dictionary(texts.type) else texts.nbytes
+    if type(expression) is Call and expression.name == "||":
+        sizes = [_measure_concatenation(argument, frame) for argument in expression.arguments]
+        return None if None in sizes else sum(filter(None, sizes))
+    return None
+
+
+def check_concatenation_bytes(expressions: Iterable[Expression], frame: Frame) -> None:
+    """Refuse `expressions` before any is evaluated, if their concatenations alone exceed the query's memory."""
+    if calls := [each for each in expressions if type(each) is Call and each.name == "||"]:
+        with ByteScope():
+            charge_bytes(sum(_measure_concatenation(call, frame) or 0 for call in calls), "the texts")
 
 
 def evaluate_condition(condition: Expression, frame: Frame) -> tuple[np.ndarray, np.ndarray, np.ndarray]:

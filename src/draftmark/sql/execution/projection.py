@@ -7,7 +7,7 @@ from functools import cached_property
 import numpy as np
 
 from draftmark.sql.aggregation import GroupEstimates
-from draftmark.sql.evaluation.evaluator import evaluate_expression
+from draftmark.sql.evaluation.evaluator import check_concatenation_bytes, evaluate_expression
 from draftmark.sql.evaluation.frames import Frame, fill_mask, is_exact_interval
 from draftmark.sql.execution.cell_limit import check_cell_count
 from draftmark.sql.execution.contenders import compute_selection_errors
@@ -63,6 +63,7 @@ class Projection:
 
 def _evaluate_outputs(stage: Stage, frame: Frame) -> Frame:
     check_cell_count(frame.row_count, len(stage.outputs))
+    check_concatenation_bytes(stage.outputs, frame)
     return replace(frame, columns=[evaluate_expression(output, frame) for output in stage.outputs])
 
 
