@@ -6,8 +6,8 @@ import numpy as np
 
 from draftmark.model.format.structure import Structure
 from draftmark.model.simd.lanes import CACHE_LINE_BYTES, allocate_aligned, compile_inline, compile_kernel, prefetch
+from draftmark.model.training.routing import route_rows
 from draftmark.model.training.row_encoding import EncodedRows, sort_rows
-from draftmark.model.training.trees import route_rows
 
 _PREFETCH_DISTANCE = 12
 
@@ -23,8 +23,7 @@ class PackedRows(NamedTuple):
 
 def find_leaves(structure: Structure, top_bins: np.ndarray) -> np.ndarray:
     """Return the leaf node of [tree, row]."""
-    features = structure.feature_columns, structure.feature_values
-    return np.array([route_rows(top_bins, *features, tree) for tree in structure.trees])
+    return route_rows(top_bins, structure.feature_columns, structure.feature_values, structure.trees)
 
 
 def pack_rows(structure: Structure, parts: list[EncodedRows]) -> tuple[PackedRows, np.ndarray, np.ndarray]:

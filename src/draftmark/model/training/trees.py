@@ -10,9 +10,10 @@ from draftmark.model.format.structure import Encoding, HistogramLayout, Structur
 from draftmark.model.simd.lanes import TINY, compile_kernel
 from draftmark.model.simd.matrices import multiply_rows
 from draftmark.model.training.binning import compute_correlation_ratio, measure_refinement, standardize_scores
+from draftmark.model.training.routing import route_rows
 from draftmark.model.training.row_encoding import EncodedRows, sort_rows
 
-# The number of trees doubles from 2 at each budget. Small windows are frequent, and a tree costs 70 ns a row.
+# The number of trees doubles from 2 at each budget. Small windows are frequent, and a tree costs 30 ns a row.
 _DOUBLING_BUDGET_BYTES = (2.4e6, 8e6)
 _CHOSEN_COLUMN_SHARE = 0.2
 _MAX_BIN_COUNT = 90  # Of a column in the components' histograms.
@@ -26,7 +27,6 @@ _MAX_INDICATOR_COUNT = 8
 _VARIANCE_WEIGHT = 0.005
 _CONTEXT_WEIGHT = 0.2
 _LOW_PRIORITY = 0.003
-_BATCH_SIZE = 128
 
 
 def learn_structure(
@@ -66,7 +66,7 @@ def learn_structure(
         )
         split_nodes = np.argsort(children)[np.count_nonzero(children == 0) :].astype(np.uint16)
         tree = Tree(children, split_nodes, features, thresholds, np.zeros((column_count, column_count)))
-        order, starts = sort_rows(route_rows(top_bins, feature_columns, feature_values, tree), len(children))
+        order, starts = sort_rows(route_rows(top_bins, feature_columns, feature_values, [tree])[0], len(children))
         tree.misfits[:], variances = _measure_misfits(top_bins, order, starts, scores)
         trees.append(tree)
         key_variances = variances * dependence**2
@@ -82,7 +82,7 @@ def update_misfits(structure: Structure, sample: EncodedRows) -> Structure:
     """Return `structure` with the misfits that its trees have on `sample`."""
     trees, top_bins = [], sample.top_bins
     for tree in structure.trees:
-        leaves = route_rows(top_bins, structure.feature_columns, structure.feature_values, tree)
+        (leaves,) = route_rows(top_bins, structure.feature_columns, structure.feature_values, [tree])
         misfits, _ = _measure_misfits(top_bins, *sort_rows(leaves, len(tree.children)), structure.scores)
         trees.append(tree._replace(misfits=misfits))
     return replace(structure, trees=tuple(trees))
@@ -244,25 +244,3 @@ def _measure_misfits(
             misfits[first % size, second % size] += weight * excess * (0.25 if max(first, second) < size else 1)
             weight_sums[first % size, second % size] += weight / 4
     return np.maximum(misfits, 0) * weight_sums * (1 - np.eye(size)), np.diag(weight_sums)
-
-
-@compile_kernel
-def route_rows(top_bins: np.ndarray, feature_columns: np.ndarray, feature_values: np.ndarray, tree: Tree) -> np.ndarray:
-    """Return each row's leaf node. The rows of a batch descend together, so that their loads overlap."""
-    children, _, features, thresholds, _ = tree
-    columns, flat_bins, column_count = feature_columns[features], top_bins.ravel(), np.uint64(top_bins.shape[1])
-    nodes, active = np.zeros(len(top_bins), np.uint16), np.empty(_BATCH_SIZE, np.uint32)
-    for start in range(0, len(top_bins) if children[0] else 0, _BATCH_SIZE):
-        active_count = min(_BATCH_SIZE, len(top_bins) - start)
-        for position in range(active_count):
-            active[position] = start + position
-        while active_count:
-            previous_count, active_count = active_count, 0
-            for position in range(previous_count):
-                row = active[position]
-                node = nodes[row]
-                value = feature_values[features[node], flat_bins[row * column_count + columns[node]]]
-                node = np.uint16(children[node] + (value > thresholds[node]))
-                nodes[row], active[np.uint64(active_count)] = node, row
-                active_count += children[node] > 0
-    return nodes
