@@ -118,6 +118,11 @@ def _describe_buffers(array: pa.Array) -> tuple[int, ...]:
     return value_format, values.address, validity_address, array.offset, 0, len(array.dictionary) if is_text else 0
 
 
+def get_max_batch_size(schema: TableSchema) -> int:
+    """Return a bound on the rows of a batch from `iterate_batches`."""
+    return 2 * BATCH_VALUE_COUNT // len(schema.columns)
+
+
 def iterate_batches(schema: TableSchema, chunks: Iterable[pa.Table]) -> Iterator[Batch]:
     """Regroup `chunks` into batches of about BATCH_VALUE_COUNT values."""
     pending: list[pa.Table] = []

@@ -4,6 +4,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.model.jit import compile_hot_kernel
+
 MAX_DENSE_ID_COUNT = 1 << 18
 
 
@@ -14,3 +16,17 @@ def find_indices(ids: np.ndarray, listed_ids: np.ndarray, id_count: int) -> np.n
     indices = np.full(id_count, len(listed_ids), np.int32)
     indices[listed_ids] = np.arange(len(listed_ids), dtype=np.int32)
     return indices.take(ids)
+
+
+@compile_hot_kernel
+def gather_values(values: np.ndarray, ids: np.ndarray, result: np.ndarray) -> None:
+    """Write `values[ids]` to `result`, without the bounds checks and the int64 copy of `ids` that NumPy makes."""
+    for index in range(len(ids)):
+        result[index] = values[np.uint32(ids[index])]
+
+
+@compile_hot_kernel
+def add_counts(ids: np.ndarray, counts: np.ndarray) -> None:
+    """Add the number of occurrences of each id to `counts`, without bounds checks."""
+    for index in range(len(ids)):
+        counts[np.uint32(ids[index])] += 1

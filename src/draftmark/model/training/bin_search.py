@@ -68,8 +68,8 @@ def search_bins(search: BinSearch, values: np.ndarray, bins: np.ndarray) -> None
 
 
 @compile_kernel
-def add_bin_values(bins: np.ndarray, values: np.ndarray, scaled_values: np.ndarray, statistics: FineBins) -> None:
-    """`scaled_values` are `values` in the unit of their measure. Other columns pass none, and get no sums."""
+def add_bin_values(bins: np.ndarray, values: np.ndarray, unit: float, statistics: FineBins) -> None:
+    """Sums are in the `unit` of the measure. Other columns pass 0, and get no sums."""
     counts, minima, maxima, sums, squares = statistics
     for row in range(len(bins)):
         index, value = bins[row], values[row]
@@ -78,6 +78,6 @@ def add_bin_values(bins: np.ndarray, values: np.ndarray, scaled_values: np.ndarr
             minima[index] = value
         if value > maxima[index]:
             maxima[index] = value
-        if len(scaled_values):
-            sums[index] += scaled_values[row]
-            squares[index] += scaled_values[row] ** 2
+        if unit:
+            sums[index] += value / unit
+            squares[index] += (value / unit) ** 2

@@ -10,18 +10,20 @@ import numpy as np
 
 from draftmark.model.format.bins import create_time_grid
 from draftmark.model.format.model import TOTALS
+from draftmark.model.lookup import gather_values
 from draftmark.model.simd.lanes import Record
 from draftmark.model.training.budget import count_grid_values
 from draftmark.model.training.density_sums import (
     DensitySums,
     add_density_rows,
     allocate_density_sums,
+    coarsen_bins,
     exchange_density_sums,
 )
-from draftmark.model.training.packed_rows import pack_rows
+from draftmark.model.training.packed_rows import RowBuffer
 from draftmark.model.training.plan import Plan
 from draftmark.model.training.range_coder import Coder
-from draftmark.model.training.row_encoding import EncodedRows, sort_rows
+from draftmark.model.training.row_encoding import sort_rows
 from draftmark.model.training.tier_exchange import exchange_tier_counts, exchange_tier_sums
 from draftmark.model.training.tier_sums import Geometry, TierSums, add_tier_rows, allocate_tier_sums, create_slot_maps
 
@@ -128,25 +130,21 @@ class BlockLayout:
             if family_index in (None, block_id[0]):
                 yield block_id, self.allocate_block(block_id)
 
-    def sum_blocks(self, parts: list[EncodedRows], keys: list[np.ndarray]) -> Iterator[tuple[BlockId, Block]]:
-        """Yield every block with the sums of `parts`, which it clears. `keys` is [part][family, row]."""
-        if not parts:
-            yield from self.allocate_blocks()
-            return
-        structure = self._plan.structure
-        rows, time_order, leaves = pack_rows(structure, parts)
-        time_buckets = self._grid.parents[structure.component_time_level]
+    def sum_blocks(self, buffer: RowBuffer) -> Iterator[tuple[BlockId, Block]]:
+        """Yield every block with the sums of the rows in `buffer`, whose `bins` it overwrites."""
+        structure, rows, row_count = self._plan.structure, buffer.records, buffer.row_count
+        bins = buffer.bins[:row_count]
+        coarsen_bins(structure.layout, self._grid.parents[structure.component_time_level], bins)
         for (_, index), block in self.allocate_blocks(DENSITY_FAMILY):
             components = np.cumsum(structure.trees[index].children == 0, dtype=np.int32) - 1
-            order, starts = sort_rows(components.take(leaves[index]), components[-1] + 1, time_order)
-            add_density_rows(structure.layout, rows, time_buckets, order, starts, block)
+            gather_values(components, buffer.leaves[index, :row_count], labels := np.empty(row_count, np.int32))
+            add_density_rows(structure.layout, bins, *sort_rows(labels, components[-1] + 1), block)
             yield (DENSITY_FAMILY, index), block
         for family_index, (family, geometry) in enumerate(zip(self._plan.families, self._geometries, strict=True)):
-            row_keys = np.concatenate([part_keys[family_index] for part_keys in keys])
-            order, starts = sort_rows(row_keys, family.host_key_count + 1, time_order)
+            order, starts = sort_rows(buffer.keys[family_index, :row_count], family.host_key_count + 1)
             for (_, index), block in self.allocate_blocks(family_index):
                 tier = family.tiers[index]
-                add_tier_rows(tier, geometry, create_slot_maps(tier, geometry), rows, order, starts, block)
+                add_tier_rows(tier, geometry, rows, order, starts, block)
                 yield (family_index, index), block
 
     def exchange_slice(self, coder: Coder, block_slice: BlockSlice, block: Block) -> None:

@@ -6,8 +6,8 @@ import numpy as np
 
 from draftmark.model.format.model import CORRELATION_SCALE, HISTOGRAM_SCALE, Density
 from draftmark.model.format.structure import HistogramLayout, Structure, Tree
-from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
-from draftmark.model.training.packed_rows import PackedRows, prefetch_record
+from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel, prefetch_range
+from draftmark.model.training.packed_rows import PREFETCH_DISTANCE
 from draftmark.model.training.range_coder import Coder, exchange_partition, exchange_real
 
 _COUNT_KIND, _HISTOGRAM_KIND, _PRODUCT_KIND = 13, 14, 15
@@ -46,49 +46,77 @@ def _compute_score_moments(layout: HistogramLayout, histogram: np.ndarray, momen
 
 
 @compile_kernel
+def coarsen_bins(layout: HistogramLayout, time_buckets: np.ndarray, bins: np.ndarray) -> None:
+    """Replace each row's top bins and time bin by its histogram bins and time bucket."""
+    size = np.uint64(len(layout.parents))
+    for row in range(len(bins)):
+        for column in range(size):
+            bins[row, column] = layout.parents[column, bins[row, column]]
+        bins[row, size] = time_buckets[bins[row, size]]
+
+
+@compile_kernel
 def add_density_rows(
-    layout: HistogramLayout,
-    rows: PackedRows,
-    time_buckets: np.ndarray,
-    order: np.ndarray,
-    starts: np.ndarray,
-    sums: DensitySums,
+    layout: HistogramLayout, bins: np.ndarray, order: np.ndarray, starts: np.ndarray, sums: DensitySums
 ) -> None:
-    """Fill `sums`, which are zero. `order[starts[component] : starts[component + 1]]` are each component's rows."""
+    """Fill `sums`, which are zero. `order[starts[component] : starts[component + 1]]` are each component's rows.
+
+    `bins` is the result of `coarsen_bins`.
+    """
     size = len(layout.scores)
     moments, centered = np.empty((2, size)), np.empty((size, _BATCH_SIZE), np.float32)
-    for component in range(len(sums.histograms)):
-        first, row_count = starts[component], starts[component + 1] - starts[component]
-        histogram, bins = sums.histograms[component], np.empty((row_count, size), np.uint16)
-        for index in range(row_count):
-            prefetch_record(rows, order, first + index, size + 1)
-            row = order[np.uint64(first + index)]
-            sums.time_counts[component, time_buckets[rows.bins[row, np.uint64(size)]]] += 1
-            for column in range(size):
-                bins[index, column] = histogram_bin = layout.parents[column, rows.bins[row, column]]
-                histogram[np.uint64(layout.starts[column] + histogram_bin)] += 1
-        if row_count:
-            _compute_score_moments(layout, histogram, moments)
-        for start in range(0, row_count, _BATCH_SIZE):
-            _add_products(layout, bins[start : start + _BATCH_SIZE], moments[0], centered, sums.products[component])
+    counts, scores = np.zeros(layout.scores.shape, np.uint32), np.empty_like(layout.scores)
+    for component in np.flatnonzero(np.diff(starts)):
+        first, stop = starts[component], starts[component + 1]
+        _count_bins(bins, order, first, stop, counts, sums.time_counts[component])
+        for column in range(size):
+            for index in range(layout.starts[column + 1] - layout.starts[column]):
+                sums.histograms[component, np.uint64(layout.starts[column] + index)] = counts[column, index]
+                counts[column, index] = 0
+        _compute_score_moments(layout, sums.histograms[component], moments)
+        for column in range(size):
+            for index in range(layout.starts[column + 1] - layout.starts[column]):
+                score = layout.scores[column, index] - np.float32(moments[0, column])
+                scores[column, index] = np.float32(0) if np.isnan(score) else score
+        for start in range(first, stop, _BATCH_SIZE):
+            rows = order[start : min(start + _BATCH_SIZE, stop)]
+            _add_products(scores, bins, rows, moments[0], centered, sums.products[component])
+
+
+@compile_inline
+def _count_bins(
+    bins: np.ndarray, order: np.ndarray, first: int, stop: int, counts: np.ndarray, time_counts: np.ndarray
+) -> None:
+    for index in range(first, stop):
+        ahead = np.int64(order[np.uint64(min(index + PREFETCH_DISTANCE, len(order) - 1))]) * bins.shape[1]
+        prefetch_range(bins, ahead, ahead + bins.shape[1])
+        row = order[np.uint64(index)]
+        time_counts[bins[row, np.uint64(len(counts))]] += 1
+        for column in range(len(counts)):
+            counts[column, bins[row, column]] += 1
 
 
 @compile_inline
 def _add_products(
-    layout: HistogramLayout, bins: np.ndarray, means: np.ndarray, centered: np.ndarray, products: np.ndarray
+    scores: np.ndarray,
+    bins: np.ndarray,
+    rows: np.ndarray,
+    means: np.ndarray,
+    centered: np.ndarray,
+    products: np.ndarray,
 ) -> None:
-    """Add the products of the scores of `bins` [row, column]. `centered` is scratch space."""
-    pair = 0
+    """Add the products of the scores of `rows`. `scores` are relative to `means`. `centered` is scratch space."""
+    pair, padded_count = 0, (len(rows) + 31) & -32  # Whole iterations of the vectorized loop.
     for first in range(len(means)):
-        mean = np.float32(means[first])
-        for index in range(len(bins)):
-            score = layout.scores[first, bins[index, first]] - mean
-            centered[first, index] = np.float32(0) if np.isnan(score) else score
+        for index in range(len(rows)):
+            centered[first, index] = scores[first, bins[rows[index], first]]
+        for index in range(np.uint64(len(rows)), np.uint64(padded_count)):
+            centered[first, index] = 0
         for second in range(first):
             total = np.float32(0)
-            for index in range(len(bins)):
+            for index in range(padded_count):
                 total += centered[first, index] * centered[second, index]
-            products[pair] += total + len(bins) * means[first] * means[second]
+            products[pair] += total + len(rows) * means[first] * means[second]
             pair += 1
 
 

@@ -11,7 +11,7 @@ from draftmark.model.lookup import find_indices
 from draftmark.model.training.budget import FamilySizes
 from draftmark.model.training.predictions import KeyMoments, SlotPredictions
 from draftmark.model.training.rollups import RollupPlan
-from draftmark.model.training.row_encoding import EncodedRows
+from draftmark.model.training.row_encoding import BinnedRows, EncodedRows
 
 MAX_FLOAT32_COUNT = 2**24
 
@@ -26,7 +26,7 @@ class FamilyKeys:
     slot_starts: np.ndarray
     sizes: FamilySizes
 
-    def find_keys(self, encoding: Encoding, rows: EncodedRows, key_count: int) -> np.ndarray:
+    def find_keys(self, encoding: Encoding, rows: BinnedRows, key_count: int) -> np.ndarray:
         """Return each row's key, or `key_count` if it is not among the first `key_count`."""
         codes = {name: rows.fine_bins[encoding.column_indices[name]] for name in self.key_codes}
         return self.look_up_codes(encoding, codes, key_count) if codes else np.zeros(len(rows.time_bins), np.int32)

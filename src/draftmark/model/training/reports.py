@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 import pyarrow as pa
 
-from draftmark.model.batches import Batch, iterate_batches
+from draftmark.model.batches import Batch, get_max_batch_size, iterate_batches
 from draftmark.model.columns import ColumnSummary, merge_summaries
 from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.format.bins import FineBins
@@ -26,10 +26,11 @@ from draftmark.model.training.blocks import (
 )
 from draftmark.model.training.budget import count_grid_values
 from draftmark.model.training.outliers import remove_outliers
+from draftmark.model.training.packed_rows import RowBuffer
 from draftmark.model.training.plan import Plan
 from draftmark.model.training.range_coder import DECODE, ENCODE, Coder, create_coder, finish_encoding, start_stream
 from draftmark.model.training.rollups import RollupBuilder, merge_rollups
-from draftmark.model.training.row_encoding import EncodedRows, RowEncoder
+from draftmark.model.training.row_encoding import RowEncoder, iterate_weights, pad_weight_count
 from draftmark.model.training.tier_sums import add_key_totals
 from draftmark.schema import TableSchema
 
@@ -38,7 +39,7 @@ COMBINED_ROUNDING_SHARE = 0.125
 
 # Each pass over the pending rows visits every block, and keeps it in memory for the next pass. A larger model therefore
 # gets larger passes.
-_MIN_PASS_BYTES, _PASS_BYTES_PER_GRID_VALUE = 60_000_000, 3
+_MIN_PASS_BYTES, _PASS_BYTES_PER_GRID_VALUE = 60_000_000, 5
 
 
 @dataclass
@@ -111,32 +112,34 @@ class RowSummer:
     def __init__(self, schema: TableSchema, plan: Plan) -> None:
         self._schema, self._plan, encoding = schema, plan, plan.structure.encoding
         self._encoder, self._totals = RowEncoder(encoding), BlockTotals(plan)
-        self._pending_rows: list[EncodedRows] = []
-        self._pending_keys: list[np.ndarray] = []
         self._row_count = 0
         value_count = sum(count_grid_values(family.tiers).sum() for family in plan.families)
-        self._pass_bytes = _MIN_PASS_BYTES + _PASS_BYTES_PER_GRID_VALUE * value_count
+        pass_bytes = int(_MIN_PASS_BYTES + _PASS_BYTES_PER_GRID_VALUE * value_count)
+        self._buffer = RowBuffer(plan.structure, len(plan.families), pass_bytes, get_max_batch_size(schema))
         self.statistics = self._encoder.statistics
         self.column_summaries: list[ColumnSummary] = []
         self._family_starts = np.cumsum([0, *(family.exact_key_count for family in plan.families)])
-        self._key_totals = np.zeros((self._family_starts[-1], encoding.weight_count))
+        self._key_totals = np.zeros((self._family_starts[-1], pad_weight_count(encoding.weight_count)))
 
     def add_batch(self, batch: Batch) -> None:
-        if count_bytes([self._pending_rows, self._pending_keys]) > self._pass_bytes:
+        if self._buffer.is_full:
             for block_id, block in self._sum_pending_rows():
                 self._totals.add_block(block_id, block)
+            self._buffer.row_count = 0
         parts = [(self.column_summaries, self._row_count), (batch.summarize_columns(max_text_count=0), batch.row_count)]
         self.column_summaries = merge_summaries(self._schema, parts)
         self._row_count += batch.row_count
-        rows, weights = self._encoder.encode_batch(pa.record_batch(batch.arrays))
-        encoding = self._plan.structure.encoding
+        encoding, columns = self._plan.structure.encoding, pa.record_batch(batch.arrays)
+        rows, first_row = self._encoder.find_bins(columns), self._buffer.row_count
         keys = np.array([family.find_keys(encoding, rows, family.host_key_count) for family in self._plan.families])
-        add_key_totals(keys, self._family_starts, weights, self._key_totals)
-        self._pending_rows.append(replace(rows, fine_bins=[]))
-        self._pending_keys.append(keys)
+        self._buffer.append_rows(rows, keys)
+        for start, weights in iterate_weights(encoding, columns):
+            add_key_totals(keys, start, self._family_starts, weights, self._key_totals)
+            self._buffer.write_records(first_row + start, weights)
 
     def get_exact_totals(self) -> list[np.ndarray]:
-        return np.split(self._key_totals.T, self._family_starts[1:-1], axis=1)
+        totals = self._key_totals.T[: self._plan.structure.encoding.weight_count]
+        return np.split(totals, self._family_starts[1:-1], axis=1)
 
     def finish_blocks(self) -> Iterator[tuple[BlockId, Block]]:
         for block_id, block in self._sum_pending_rows():
@@ -145,8 +148,7 @@ class RowSummer:
             yield block_id, block
 
     def _sum_pending_rows(self) -> Iterator[tuple[BlockId, Block]]:
-        keys, self._pending_keys = self._pending_keys, []
-        return BlockLayout(self._plan, self.statistics[-1].counts).sum_blocks(self._pending_rows, keys)
+        return BlockLayout(self._plan, self.statistics[-1].counts).sum_blocks(self._buffer)
 
 
 def report_rows(schema: TableSchema, plan: Plan, chunks: Iterable[pa.Table], seed: int) -> Report:

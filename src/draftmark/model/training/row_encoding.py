@@ -1,5 +1,6 @@
 """Converts Arrow rows to bins and weights."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,6 +9,7 @@ import pyarrow as pa
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.format.bins import FineBins
 from draftmark.model.format.structure import ColumnEncoding, Encoding
+from draftmark.model.lookup import add_counts, gather_values
 from draftmark.model.simd.lanes import LANE_COUNT, compile_kernel
 from draftmark.model.training.bin_search import add_bin_values, create_bin_search, search_bins
 from draftmark.model.training.categories import encode_category
@@ -15,14 +17,19 @@ from draftmark.model.training.categories import encode_category
 PLACEHOLDER_COLUMN = ""  # The all-NULL category of a table that has no other column to encode.
 
 _BATCH_SIZE = 256
-_SLICE_VALUE_COUNT = 4_000_000
+_WEIGHT_SLICE_VALUE_COUNT = 400_000  # A slice stays in the cache while it is consumed.
+_MIN_WEIGHT_SLICE_SIZE = 10_000
 
 
 @dataclass
-class EncodedRows:
+class BinnedRows:
     fine_bins: list[np.ndarray]  # [column][row]
     top_bins: np.ndarray  # [row, column]
     time_bins: np.ndarray  # [row]
+
+
+@dataclass
+class EncodedRows(BinnedRows):
     weights: np.ndarray  # float32 [row, weight], padded by `pad_weight_count`.
 
     def slice_rows(self, row_count: int) -> "EncodedRows":
@@ -59,80 +66,72 @@ class RowEncoder:
 
     def __init__(self, encoding: Encoding) -> None:
         self._encoding = encoding
-        self._top_bins = [column.levels.map_fine_bins(-1) for column in encoding.columns]
+        self._top_bins = [column.levels.map_fine_bins(-1).astype(np.uint16) for column in encoding.columns]
         bounds = enumerate(column.bounds for column in encoding.columns)
         self._searches = {index: create_bin_search(item) for index, item in bounds if item is not None}
         self._time_search = create_bin_search(encoding.time_bounds)
         self.statistics = [_allocate_statistics(column.levels.edges[-1], column.bounds) for column in encoding.columns]
         self.statistics.append(_allocate_statistics(len(encoding.time_bounds) + 1, encoding.time_bounds))
 
-    def encode_batch(self, rows: pa.RecordBatch) -> tuple[EncodedRows, np.ndarray]:
-        """Return the encoded `rows`, and their weights as float64 [weight, row]."""
+    def find_bins(self, rows: pa.RecordBatch) -> BinnedRows:
         encoding, all_fine_bins = self._encoding, []
-        weights = np.empty((encoding.weight_count, len(rows)))
         top_bins = np.empty((len(encoding.columns), len(rows)), np.uint16)
-        for index, (column, statistics) in enumerate(zip(encoding.columns, self.statistics, strict=False)):
+        for index, column in enumerate(encoding.columns):
             if column.bounds is None:
                 is_placeholder = column.name == PLACEHOLDER_COLUMN
                 fine_bins = np.zeros(len(rows), np.int32) if is_placeholder else _read_codes(column, rows)
-                statistics.counts[:] += np.bincount(fine_bins, minlength=len(statistics.counts))
+                add_counts(fine_bins, self.statistics[index].counts)
             else:
-                fine_bins = self._encode_numbers(index, rows[column.name], weights)
+                fine_bins = self._find_number_bins(index, rows[column.name])
             all_fine_bins.append(fine_bins)
-            self._top_bins[index].take(fine_bins, out=top_bins[index], mode="clip")
-        weights[0] = 1
+            gather_values(self._top_bins[index], fine_bins, top_bins[index])
         times = read_times(rows, encoding.time_column)
-        time_bins = np.zeros(len(rows), np.uint16)
+        time_bins = np.empty(len(rows), np.uint16)
         search_bins(self._time_search, times, time_bins)
-        add_bin_values(time_bins, times, np.empty(0), self.statistics[-1])
-        encoded = EncodedRows(
-            all_fine_bins,
-            np.zeros(top_bins.shape[::-1], np.uint16),
-            time_bins,
-            np.zeros((len(rows), pad_weight_count(len(weights))), np.float32),
-        )
-        _transpose_matrix(top_bins, encoded.top_bins)
-        _transpose_matrix(weights, encoded.weights)
-        return encoded, weights
+        add_bin_values(time_bins, times, 0.0, self.statistics[-1])
+        binned = BinnedRows(all_fine_bins, np.empty(top_bins.shape[::-1], np.uint16), time_bins)
+        _transpose_matrix(top_bins, binned.top_bins)
+        return binned
 
-    def _encode_numbers(self, index: int, array: pa.Array, weights: np.ndarray) -> np.ndarray:
-        """Return the fine bins of the column `index`. If it is a measure, fill its `weights`."""
-        encoding, name = self._encoding, self._encoding.columns[index].name
+    def _find_number_bins(self, index: int, array: pa.Array) -> np.ndarray:
         values, is_valid = read_numbers(array)
-        fine_bins, scaled_values = np.zeros(len(values), np.uint16), np.empty(0)
+        fine_bins = np.empty(len(values), np.uint16)
         search_bins(self._searches[index], values, fine_bins)
         fine_bins += 1
-        fine_bins *= is_valid
-        if name in encoding.measure_units:
-            _, valid_weight, sum_weight = encoding.measure_weights[name]
-            scaled_values = np.divide(values, encoding.measure_units[name], out=weights[sum_weight])
-            if valid_weight:
-                weights[valid_weight] = is_valid
-        add_bin_values(fine_bins, values, scaled_values, self.statistics[index])
+        if array.null_count:
+            fine_bins *= is_valid
+        unit = self._encoding.measure_units.get(self._encoding.columns[index].name, 0)
+        add_bin_values(fine_bins, values, float(unit), self.statistics[index])
         return fine_bins
 
 
+def iterate_weights(encoding: Encoding, rows: pa.RecordBatch) -> Iterator[tuple[int, np.ndarray]]:
+    """Yield the first row of each slice of `rows`, and its weights as float64 [weight, row]."""
+    measures = {name: read_numbers(rows[name]) for name in encoding.measure_units}
+    step = max(_WEIGHT_SLICE_VALUE_COUNT // encoding.weight_count, _MIN_WEIGHT_SLICE_SIZE)
+    for start in range(0, len(rows), step):
+        weights = np.empty((encoding.weight_count, min(step, len(rows) - start)))
+        weights[0] = 1
+        for name, (values, is_valid) in measures.items():
+            _, valid_weight, sum_weight = encoding.measure_weights[name]
+            np.divide(values[start : start + step], encoding.measure_units[name], out=weights[sum_weight])
+            if valid_weight:
+                weights[valid_weight] = is_valid[start : start + step]
+        yield start, weights
+
+
 def encode_rows(encoding: Encoding, rows: pa.RecordBatch) -> EncodedRows:
-    encoder, step = RowEncoder(encoding), _SLICE_VALUE_COUNT // rows.num_columns
-    return _concatenate_rows([encoder.encode_batch(rows.slice(start, step))[0] for start in range(0, len(rows), step)])
+    binned = RowEncoder(encoding).find_bins(rows)
+    all_weights = np.zeros((len(rows), pad_weight_count(encoding.weight_count)), np.float32)
+    for start, weights in iterate_weights(encoding, rows):
+        _transpose_matrix(weights, all_weights[start : start + weights.shape[1]])
+    return EncodedRows(binned.fine_bins, binned.top_bins, binned.time_bins, all_weights)
 
 
-def _concatenate_rows(parts: list[EncodedRows]) -> EncodedRows:
-    if len(parts) == 1:
-        return parts[0]
-    return EncodedRows(
-        [np.concatenate(bins) for bins in zip(*(part.fine_bins for part in parts), strict=True)],
-        np.concatenate([part.top_bins for part in parts]),
-        np.concatenate([part.time_bins for part in parts]),
-        np.concatenate([part.weights for part in parts]),
-    )
-
-
-def sort_rows(labels: np.ndarray, label_count: int, indices: np.ndarray | None = None) -> tuple[np.ndarray, np.ndarray]:
-    """Return the stable order of `labels`, or of `labels[indices]`, and each label's start within it."""
-    starts, order = np.zeros(label_count + 2, np.int64), np.zeros(len(labels), np.uint32)
-    indices = np.arange(len(labels), dtype=np.uint32) if indices is None else indices
-    _sort_labels(labels.astype(np.int32, copy=False), indices, order, starts)
+def sort_rows(labels: np.ndarray, label_count: int) -> tuple[np.ndarray, np.ndarray]:
+    """Return the stable order of `labels`, and each label's start within it."""
+    starts, order = np.zeros(label_count + 2, np.int64), np.empty(len(labels), np.uint32)
+    _sort_labels(labels.astype(np.int32, copy=False), order, starts)
     return order, starts[:-1]
 
 
@@ -145,13 +144,12 @@ def _allocate_statistics(bin_count: int, bounds: np.ndarray | None) -> FineBins:
 
 
 @compile_kernel
-def _sort_labels(labels: np.ndarray, indices: np.ndarray, order: np.ndarray, starts: np.ndarray) -> None:
+def _sort_labels(labels: np.ndarray, order: np.ndarray, starts: np.ndarray) -> None:
     for label in labels:
         starts[np.uint32(label + 2)] += 1
     for index in range(1, len(starts)):
         starts[index] += starts[index - 1]
-    for row, index in enumerate(indices):
-        label = labels[index]
+    for row, label in enumerate(labels):
         order[np.uint64(starts[np.uint32(label + 1)])] = row
         starts[np.uint32(label + 1)] += 1
 

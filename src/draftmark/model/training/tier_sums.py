@@ -6,11 +6,12 @@ import numpy as np
 
 from draftmark.model.format.bins import TimeGrid
 from draftmark.model.format.model import ARRIVALS, COUNTS, HISTOGRAM, PROFILE, SERIES, TOTALS
-from draftmark.model.simd.lanes import LANE_COUNT, Record, add_lanes, allocate_aligned, compile_inline, compile_kernel
-from draftmark.model.training.packed_rows import PackedRows, prefetch_record
+from draftmark.model.simd.lanes import LANE_COUNT, Record, allocate_aligned, compile_inline, compile_kernel
+from draftmark.model.simd.lines import LINE_SIZE, add_line, add_to_doubles, load_line, take_line
+from draftmark.model.training.packed_rows import PREFETCH_DISTANCE, PackedRows, prefetch_record
 from draftmark.model.training.row_encoding import pad_weight_count
 
-_MAX_RUN_LENGTH = 4096  # A run is summed in float32.
+_MAX_RUN_LENGTH = 2048  # Up to twice as many rows are summed in float32.
 _MIN_RUN_ROWS_PER_SLOT = 3
 _TOTALS_BLOCK_SIZE = 128
 
@@ -67,42 +68,56 @@ def allocate_tier_sums(tier: Record, tree_count: int) -> TierSums:
     )
 
 
-@compile_kernel
+class _Scratch(NamedTuple):
+    """Partial sums of one key, as float32 [line of weights, slot, weight within the line]."""
+
+    coarse: np.ndarray  # Of a run.
+    profile: np.ndarray  # Of the runs since the last flush.
+    run_profile: np.ndarray  # Of a long run, for one line at a time.
+
+
 def add_tier_rows(
+    tier: Record, geometry: Geometry, rows: PackedRows, order: np.ndarray, starts: np.ndarray, sums: TierSums
+) -> None:
+    """`order[starts[key] : starts[key + 1]]` are the rows of each key of the family. Time order makes it fast."""
+    if starts[tier["first_key"]] < starts[tier["first_key"] + tier["key_count"]]:
+        _, slot_count, width = sums.profile.shape
+        line_count = -(-width // LINE_SIZE)
+        shapes = (line_count, sums.counts.shape[2]), (line_count, slot_count), (1, slot_count)
+        scratch = _Scratch(*(allocate_aligned((*shape, LINE_SIZE), np.float32) for shape in shapes))
+        _add_keys(tier, geometry, create_slot_maps(tier, geometry), rows, order, starts, scratch, sums)
+
+
+@compile_kernel
+def _add_keys(
     tier: Record,
     geometry: Geometry,
     maps: SlotMaps,
     rows: PackedRows,
     order: np.ndarray,
     starts: np.ndarray,
+    scratch: _Scratch,
     sums: TierSums,
 ) -> None:
-    """`order[starts[key] : starts[key + 1]]` are the rows of each key of the family, in time order.
-
-    A run is a sequence of one key's rows within one time bucket of COUNTS.
-    """
+    """A run is a sequence of one key's rows within one time bucket of COUNTS."""
     buckets, levels = geometry.time_grid.parents, tier.time_levels
     ancestors = _find_ancestors(geometry.split_nodes, tier.reported_split_count)
-    run_sums = np.zeros(sums.profile.shape[1:], np.float32)
     for key in range(tier.key_count):
         start, stop = starts[tier.first_key + key], starts[tier.first_key + key + 1]
+        flushed_stop = start
         while start < stop:
             time_bin = rows.bins[order[start], rows.time_field]
             run_stop = _add_run_totals(tier, buckets, ancestors, rows, order, start, stop, key, sums)
-            slot_count, run = sums.counts.shape[2], order[start:run_stop]
-            first_cells = (
-                (key * sums.counts.shape[1] + buckets[levels[COUNTS], time_bin]) * slot_count,
-                (key * sums.series.shape[1] + buckets[levels[SERIES], time_bin]) * slot_count,
-                key * sums.profile.shape[1],
-            )
-            if sums.profile.shape[2] > 1 and len(run) * len(maps.columns) > _MIN_RUN_ROWS_PER_SLOT * len(run_sums):
-                _add_long_run(maps, rows, run, first_cells, run_sums, sums)
-            else:
-                _add_short_run(maps, rows, run, first_cells, sums)
-            histogram = sums.histogram[key]
-            for row in run[: len(run) if len(histogram) else 0]:
-                for column in maps.columns:
-                    histogram[maps.histogram_slots[column, rows.bins[row, column]]] += 1
+            if len(maps.columns):
+                _add_run_slots(maps, rows, order, start, run_stop, scratch)
+                _flush_run(
+                    scratch.coarse, key, buckets[levels[COUNTS], time_bin], buckets[levels[SERIES], time_bin], sums
+                )
+                if run_stop == stop or run_stop - flushed_stop >= _MAX_RUN_LENGTH:
+                    _flush_sums(scratch.profile, sums.profile, key * sums.profile.shape[1])
+                    flushed_stop = run_stop
+                if sums.histogram.shape[1]:
+                    _add_run_histogram(maps, rows, order, start, run_stop, key, sums.histogram)
             start = run_stop
         for tree in range(len(ancestors)):
             counts = sums.node_counts[key, tree]
@@ -112,21 +127,16 @@ def add_tier_rows(
 
 
 @compile_inline
-def _add_weights(target: np.ndarray, cell: int, source: np.ndarray, source_index: int) -> None:
-    """Add to one cell of `target`, whose last axis is the weight, from a flat index of `source`."""
-    width = target.shape[-1]
-    for lane in range(0, width - LANE_COUNT + 1, LANE_COUNT):
-        add_lanes(target, cell * width + lane, source, source_index + lane, 1)
-    remainder = width & (LANE_COUNT - 1)
-    if remainder:
-        target.flat[cell * width + width - 1] += source.flat[source_index + width - 1]
-    if remainder == 2:
-        target.flat[cell * width + width - 2] += source.flat[source_index + width - 2]
-
-
-@compile_inline
-def _locate_weights(rows: PackedRows, row: int) -> int:
-    return row * rows.weights.shape[1] + rows.first_weight
+def _add_weights(target: np.ndarray, target_index: int, source: np.ndarray, source_index: int, width: int) -> None:
+    """Add `width` values, a result of `pad_weight_count`. Indices are flat."""
+    lane = 0
+    while lane + LANE_COUNT <= width:
+        add_to_doubles(target, target_index + lane, source, source_index + lane)
+        lane += LANE_COUNT
+    if lane < width:
+        target.flat[target_index + lane] += source.flat[source_index + lane]
+    if lane + 1 < width:
+        target.flat[target_index + lane + 1] += source.flat[source_index + lane + 1]
 
 
 @compile_inline
@@ -148,62 +158,79 @@ def _add_run_totals(
         buckets[levels[TOTALS]],
         buckets[levels[COUNTS]],
     )
-    arrivals, node_counts = sums.arrivals[key], sums.node_counts[key]
+    arrivals, node_counts, width = sums.arrivals[key], sums.node_counts[key], sums.totals.shape[2]
     run_bucket, stop = run_buckets[rows.bins[order[start], time_field]], min(stop, start + _MAX_RUN_LENGTH)
     for index in range(start, stop):
-        prefetch_record(rows, order, index, rows.bins.shape[1])
+        prefetch_record(rows, order, index + PREFETCH_DISTANCE)
         row = order[np.uint64(index)]
         time_bin = rows.bins[row, time_field]
         if run_buckets[time_bin] != run_bucket:
             return index
         arrivals[arrival_buckets[time_bin]] += 1
         cell = key * sums.totals.shape[1] + total_buckets[time_bin]
-        _add_weights(sums.totals, cell, rows.weights, _locate_weights(rows, row))
+        _add_weights(sums.totals, cell * width, rows.weights, row * rows.weights.shape[1], width)
         for tree in range(len(ancestors) if tier.reported_split_count else 0):
             node_counts[tree, ancestors[tree, rows.bins[row, np.uint64(rows.time_field + 1 + tree)]]] += 1
     return stop
 
 
 @compile_inline
-def _add_short_run(
-    maps: SlotMaps, rows: PackedRows, run: np.ndarray, first_cells: tuple[int, int, int], sums: TierSums
+def _add_run_slots(
+    maps: SlotMaps, rows: PackedRows, order: np.ndarray, start: int, stop: int, scratch: _Scratch
 ) -> None:
-    """The row counts of SERIES may be omitted, since the coding derives them from COUNTS."""
-    counts_cell, series_cell, profile_cell = first_cells
-    for row in run:
-        source_index = _locate_weights(rows, row)
-        for column in maps.columns:
-            top_bin = rows.bins[row, column]
-            coarse_slot, profile_slot = maps.coarse_slots[column, top_bin], maps.profile_slots[column, top_bin]
-            sums.counts.flat[counts_cell + coarse_slot] += 1
-            if sums.profile.shape[2] == 1:
-                sums.profile.flat[profile_cell + profile_slot] += 1
+    """Add a run to `scratch`, and prefetch as many following rows. A long run is summed by profile slot first."""
+    is_long = (stop - start) * len(maps.columns) > _MIN_RUN_ROWS_PER_SLOT * len(maps.parents)
+    for line in range(len(scratch.profile)):
+        coarse, profile = scratch.coarse[line], scratch.profile[line]
+        weight_count = rows.weight_count - line * LINE_SIZE
+        for index in range(start, stop):
+            prefetch_record(rows, order, stop + PREFETCH_DISTANCE + index - start)
+            row = order[np.uint64(index)]
+            weights = load_line(rows.weights, row * rows.weights.shape[1] + line * LINE_SIZE, weight_count)
+            if is_long:
+                for column in maps.columns:
+                    add_line(
+                        scratch.run_profile, maps.profile_slots[column, rows.bins[row, column]] * LINE_SIZE, weights
+                    )
             else:
-                _add_weights(sums.series, series_cell + coarse_slot, rows.weights, source_index)
-                _add_weights(sums.profile, profile_cell + profile_slot, rows.weights, source_index)
+                for column in maps.columns:
+                    top_bin = rows.bins[row, column]
+                    add_line(coarse, maps.coarse_slots[column, top_bin] * LINE_SIZE, weights)
+                    add_line(profile, maps.profile_slots[column, top_bin] * LINE_SIZE, weights)
+        for slot in range(len(maps.parents) if is_long else 0):
+            weights = take_line(scratch.run_profile, slot * LINE_SIZE)
+            add_line(coarse, maps.parents[slot] * LINE_SIZE, weights)
+            add_line(profile, slot * LINE_SIZE, weights)
 
 
 @compile_inline
-def _add_long_run(
-    maps: SlotMaps,
-    rows: PackedRows,
-    run: np.ndarray,
-    first_cells: tuple[int, int, int],
-    run_sums: np.ndarray,
-    sums: TierSums,
+def _add_run_histogram(
+    maps: SlotMaps, rows: PackedRows, order: np.ndarray, start: int, stop: int, key: int, histograms: np.ndarray
 ) -> None:
-    """Sum the run by profile slot, and then add each slot to all three grids. `run_sums` is zero before and after."""
-    counts_cell, series_cell, profile_cell = first_cells
-    for row in run:
+    histogram = histograms[key]
+    for row in order[start:stop]:
         for column in maps.columns:
-            slot = maps.profile_slots[column, rows.bins[row, column]]
-            _add_weights(run_sums, slot, rows.weights, _locate_weights(rows, row))
-    for slot, parent in enumerate(maps.parents):
-        if run_sums[slot, 0]:
-            sums.counts.flat[counts_cell + parent] += run_sums[slot, 0]
-            _add_weights(sums.series, series_cell + parent, run_sums, slot * run_sums.shape[1])
-            _add_weights(sums.profile, profile_cell + slot, run_sums, slot * run_sums.shape[1])
-            run_sums[slot] = 0
+            histogram[maps.histogram_slots[column, rows.bins[row, column]]] += 1
+
+
+@compile_inline
+def _flush_run(coarse: np.ndarray, key: int, counts_bucket: int, series_bucket: int, sums: TierSums) -> None:
+    counts = sums.counts[key, counts_bucket]
+    for slot in range(len(counts)):
+        counts[slot] += coarse[0, slot, 0]
+    _flush_sums(coarse, sums.series, (key * sums.series.shape[1] + series_bucket) * len(counts))
+
+
+@compile_inline
+def _flush_sums(partial_sums: np.ndarray, target: np.ndarray, first_cell: int) -> None:
+    """Move an array of `_Scratch` to the cells of `target` from `first_cell` on. Its last axis is the weight."""
+    width = target.shape[-1]
+    for line in range(len(partial_sums)):
+        source, first_index = partial_sums[line], first_cell * width + line * LINE_SIZE
+        line_width = min(width - line * LINE_SIZE, LINE_SIZE)
+        for slot in range(len(source)):
+            _add_weights(target, first_index + slot * width, source, slot * LINE_SIZE, line_width)
+            take_line(source, slot * LINE_SIZE)
 
 
 @compile_kernel
@@ -218,19 +245,22 @@ def _find_ancestors(split_nodes: np.ndarray, split_count: int) -> np.ndarray:
 
 
 @compile_kernel
-def add_key_totals(keys: np.ndarray, family_starts: np.ndarray, weights: np.ndarray, totals: np.ndarray) -> None:
-    """Add the float64 `weights` [weight, row] to `totals` [key of any family, weight], skipping later `keys`.
+def add_key_totals(
+    keys: np.ndarray, first_row: int, family_starts: np.ndarray, weights: np.ndarray, totals: np.ndarray
+) -> None:
+    """Add the float64 `weights` [weight, row] to `totals` [key of any family, padded weight], skipping later `keys`.
 
-    `keys` is [family, row].
+    `keys` is [family, `first_row` + row].
     """
-    block = np.empty((_TOTALS_BLOCK_SIZE, len(weights)))
-    for start in range(0, keys.shape[1], len(block)):
-        size = min(len(block), keys.shape[1] - start)
+    width = totals.shape[1]
+    block = np.zeros((_TOTALS_BLOCK_SIZE, width))
+    for start in range(0, weights.shape[1], len(block)):
+        size = min(len(block), weights.shape[1] - start)
         for weight in range(len(weights)):
             for index in range(size):
                 block[index, weight] = weights[weight, np.uint64(start + index)]
         for index in range(size):
             for family in range(len(keys)):
-                key = family_starts[family] + keys[family, np.uint64(start + index)]
-                for weight in range(len(weights) if key < family_starts[family + 1] else 0):
-                    totals[np.uint64(key), weight] += block[index, weight]
+                key = family_starts[family] + keys[family, np.uint64(first_row + start + index)]
+                if key < family_starts[family + 1]:
+                    _add_weights(totals, key * width, block, index * width, width)
