@@ -244,3 +244,16 @@ def test_counts_of_a_trillion_rows_are_exact():
     filtered = Aggregation(RangeCondition("pieces", ((6, None),)), (), (Measure("sum", "weight"),))
     estimate = list_groups(model_set.estimate_groups(filtered, 0.95))[()][0][0]
     assert estimate == pytest.approx(factor * compute_truth(SCHEMA, rows, filtered)[()][0], rel=0.01)
+
+
+@pytest.mark.parametrize("row_count", [1, 9, 1003])
+def test_leaves_match_a_descent_in_numpy(plan, row_count):
+    structure = plan.structure
+    top_bins = encode_rows(structure.encoding, ROWS[:row_count].to_batches()[0]).top_bins
+    for tree, leaves in zip(structure.trees, find_leaves(structure, top_bins), strict=True):
+        nodes = np.zeros(row_count, np.int64)
+        while len(rows := np.flatnonzero(tree.children[nodes])):
+            features = tree.features[nodes[rows]]
+            values = structure.feature_values[features, top_bins[rows, structure.feature_columns[features]]]
+            nodes[rows] = tree.children[nodes[rows]] + (values > tree.thresholds[nodes[rows]])
+        np.testing.assert_array_equal(leaves, nodes)

@@ -143,8 +143,8 @@ class BlockLayout:
         for family_index, (family, geometry) in enumerate(zip(self._plan.families, self._geometries, strict=True)):
             order, starts = sort_rows(buffer.keys[family_index, :row_count], family.host_key_count + 1)
             for (_, index), block in self.allocate_blocks(family_index):
-                tier = family.tiers[index]
-                add_tier_rows(tier, geometry, rows, order, starts, block)
+                assert isinstance(block, TierSums)
+                add_tier_rows(family.tiers[index], geometry, rows, order, starts, block)
                 yield (family_index, index), block
 
     def exchange_slice(self, coder: Coder, block_slice: BlockSlice, block: Block) -> None:
