@@ -33,8 +33,8 @@ class CoordinatorServers:
         os.kill(self.directory.read_last_pid(name), signal_number)
 
     @asynccontextmanager
-    async def connect(self):
-        coordinator = connect_coordinator(self.config.coordinator, self.config.secret)
+    async def connect(self, fence=None):
+        coordinator = connect_coordinator(self.config.coordinator, self.config.secret, fence)
         try:
             yield coordinator
         finally:

@@ -1,6 +1,6 @@
 """Emulates a power loss on one host: servers log each fsync, and the test then truncates what was not synced.
 
-It does not undo unsynced directory entries or overwrites.
+It does not undo unsynced directory entries or overwrites. It skips SQLite's files, whose syncs it cannot observe.
 """
 
 import os
@@ -31,6 +31,8 @@ def mark_files_synced(directory: Path, log_path: Path) -> None:
 def discard_unsynced_bytes(directory: Path, log_path: Path) -> None:
     synced_sizes = dict(map(int, line.split()) for line in log_path.read_bytes().split(b"\n")[:-1])
     for path in list_files(directory):
+        if ".sqlite" in path.name:
+            continue
         status = path.stat()
         os.truncate(path, min(status.st_size, synced_sizes.get(status.st_ino, 0)))
 

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from tests.cluster.commands import allocate_port_range, run_command
-from tests.coordinator.servers import run_coordinator_servers
+from tests.coordinator.servers import CoordinatorServers, run_coordinator_servers
 from tests.faults.local_cluster import ClusterCommands
 from tests.faults.transport import GatewayAddress
 
@@ -21,7 +21,12 @@ GATEWAY_COUNT = 2
 class TlsCluster(ClusterCommands):
     """Every host is on the loopback address, with its own host id, ports and data directory."""
 
-    def __init__(self, directory: Path, coordinator_options: list[str]) -> None:
+    def __init__(self, directory: Path, etcd: CoordinatorServers) -> None:
+        self.etcd = etcd
+        coordinator_options = [
+            f"--coordinator={','.join(etcd.config.coordinator.endpoints)}",
+            f"--coordinator-tls-directory={etcd.directory.etcd_tls_directory}",
+        ]
         credentials = directory / "credentials"
         run_command("cluster", "create-credentials", "--output-directory", credentials, "127.0.0.1")
         self.tls_directory = credentials / "hosts" / "127.0.0.1"
@@ -42,9 +47,9 @@ class TlsCluster(ClusterCommands):
         options = [f"--data-directory={self._directory / f'host{host_index}'}", f"--port={port}"]
         self._start_server(f"host{host_index}", "node", f"--count={NODES_PER_HOST}", *options)
 
-    def start_gateways(self) -> None:
+    def start_gateways(self, gateway_count: int = GATEWAY_COUNT) -> None:
         self._start_server(
-            *("gateways", "gateway", f"--count={GATEWAY_COUNT}", f"--token-file={self.token_file}"),
+            *("gateways", "gateway", f"--count={gateway_count}", f"--token-file={self.token_file}"),
             *(f"--http-port={self._http_port}", f"--postgres-port={self._http_port + GATEWAY_COUNT}"),
             f"--cache-directory={self._directory / 'cache'}",
         )
@@ -65,11 +70,7 @@ def open_tls_cluster(directory: Path) -> Iterator[TlsCluster]:
     """Start etcd only, and end every server afterwards."""
     (directory / "etcd").mkdir()
     with run_coordinator_servers(directory / "etcd", "etcd") as etcd:
-        options = [
-            f"--coordinator={','.join(etcd.config.coordinator.endpoints)}",
-            f"--coordinator-tls-directory={etcd.directory.etcd_tls_directory}",
-        ]
-        cluster = TlsCluster(directory, options)
+        cluster = TlsCluster(directory, etcd)
         try:
             yield cluster
         finally:

@@ -5,7 +5,7 @@ import pytest
 
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import TICK_KEY, encode_record, get_table_key
-from draftmark.coordinator.table_records import ROUTING_PREFIX, WIDENINGS_PREFIX, delete_orphaned_records
+from draftmark.coordinator.table_records import ROUTING_PREFIX, WIDENINGS_PREFIX, delete_table_records
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.hashing import SLOT_COUNT
 from draftmark.ingest.routing import RoutingMap
@@ -79,7 +79,7 @@ async def test_only_the_records_of_dropped_tables_are_deleted(cluster):
     await cluster.coordinator.commit_transaction({}, {get_table_key(SCHEMA.name): encode_record(SCHEMA)})
     for key in kept + orphaned:
         await cluster.coordinator.commit_transaction({}, {key: b"1"})
-    await delete_orphaned_records(cluster.context)
+    await delete_table_records(cluster.coordinator, {"dropped", "empty"})
     assert await cluster.coordinator.list_keys("") == [get_table_key(SCHEMA.name), *kept]
 
 

@@ -15,6 +15,7 @@ from draftmark.controller.health import read_published_manifest
 from draftmark.coordinator.context import open_context
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import SETTINGS_KEY, ClusterSettings, encode_record, get_table_key
+from draftmark.coordinator.table_records import plan_table_drop
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.view_cache import ViewCache
 from draftmark.ingest.writer import BatchWriter
@@ -126,7 +127,7 @@ class InProcessCluster:
         return schema
 
     async def drop_table(self, schema):
-        await self.coordinator.commit_transaction({}, {get_table_key(schema.name): None})
+        await self.coordinator.commit_transaction({}, plan_table_drop(schema))
 
     async def insert_rows(self, schema, row_count, lane_count=200):
         """Return the tick that covers the rows."""

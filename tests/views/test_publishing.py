@@ -4,6 +4,8 @@ import pytest
 
 from draftmark.controller import job_retries, retention, training, training_policy
 from draftmark.controller.view import ModelKind
+from draftmark.coordinator.records import get_table_key
+from draftmark.coordinator.table_records import DROPPED_TABLES_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
 from draftmark.node import model_builder
@@ -191,6 +193,26 @@ def test_retention_and_drop_table_remove_models_and_then_rows(tmp_path, monkeypa
         view = await cluster.acquire_view()
         assert [count_modelled_rows(view, schema) for schema in (expiring, recreated, kept)] == [0, 0, 100]
         assert view.get_retained_tick(expiring) >= ticks[0] and view.get_retained_tick(kept) == 0
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_rows_of_a_table_without_a_record_or_a_tombstone_are_kept(tmp_path, monkeypatch):
+    monkeypatch.setattr(retention, "GRACE_PERIOD_S", 0.3)
+    monkeypatch.setattr(retention, "TOMBSTONE_LIFETIME_S", 1)
+
+    async def scenario(cluster):
+        unlisted, dropped = await cluster.create_table("unlisted"), await cluster.create_table("dropped")
+        await cluster.acquire_view(max([await cluster.insert_rows(schema, 100) for schema in (unlisted, dropped)]))
+        await cluster.coordinator.commit_transaction({}, {get_table_key(unlisted.name): None})
+        await cluster.drop_table(dropped)
+
+        async def is_drop_finished():
+            has_tombstone = await cluster.coordinator.list_keys(DROPPED_TABLES_PREFIX)
+            return not has_tombstone and await count_stored_rows(cluster, dropped) == 0
+
+        await wait_until(is_drop_finished)
+        assert await count_stored_rows(cluster, unlisted) == 100
 
     run_scenario(tmp_path, scenario)
 

@@ -15,7 +15,7 @@ from rich.console import Console
 from rich.table import Table
 
 from draftmark.cli.options import DIRECTORY, Command, add_connection_options
-from draftmark.cluster import admin, local
+from draftmark.cluster import admin, local, rebuild
 from draftmark.cluster.certificates import issue_certificate
 from draftmark.cluster.credentials import create_secret_file
 from draftmark.cluster.directory import ClusterDirectory
@@ -178,6 +178,33 @@ def recover_shard(
         raise click.UsageError(f"acknowledged rows that {from_node} lacks will be lost; pass --accept-data-loss")
     _run_with_context(config, lambda context: force_recovery(context.coordinator, shard_id, from_node))
     click.echo(f"Shard {shard_id} is recovering from {from_node}.")
+
+
+@cluster.command("rebuild-coordinator")
+@_add_cluster_options
+@click.option(
+    "--timeout", "timeout_s", type=click.FloatRange(0), default=60, show_default=True, help="Seconds to wait for nodes."
+)
+@click.option("--accept-data-loss", is_flag=True, help="Proceed even if missing nodes may hold the only recent copies.")
+def rebuild_coordinator(
+    config: ProcessConfig, directory: Path | None, timeout_s: float, accept_data_loss: bool
+) -> None:
+    """Fill a coordinator that has lost its data from the nodes' disks."""
+
+    def report_progress(node_count: int) -> None:
+        click.echo(f"{node_count} node(s) have answered.")
+
+    async def run_rebuild(context: ProcessContext, node_count: int | None = None) -> None:
+        plan = await rebuild.rebuild_coordinator(context, timeout_s, accept_data_loss, report_progress, node_count)
+        click.echo(f"The coordinator is rebuilt, with {len(plan.values)} records.")
+        if plan.missing_node_ids and not directory:
+            node_ids = rebuild.format_node_ids(plan.missing_node_ids)
+            click.echo(f"Start {node_ids}, on an empty directory if the data is lost. Their shards wait for them.")
+
+    if directory:
+        local.rebuild_local_coordinator(directory, run_rebuild)
+    else:
+        _run_with_context(config, run_rebuild)
 
 
 @cluster.command("settings")

@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Collection, Mapping
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
 import msgspec
 
@@ -66,6 +66,7 @@ async def update_settings(context: ProcessContext, changes: Mapping[str, object]
     while (settings := apply_setting_changes(topology.settings, changes)) != topology.settings:
         expected = {SETTINGS_KEY: topology.get_revision(SETTINGS_KEY)}
         await topology.commit_transaction(expected, {SETTINGS_KEY: encode_record(settings)})
+        await _request_copies(context)
     return settings
 
 
@@ -80,6 +81,7 @@ async def set_draining(context: ProcessContext, node_id: str, is_draining: bool)
             )
         record = encode_record(msgspec.structs.replace(node, is_draining=is_draining))
         await topology.commit_transaction({key: topology.get_revision(key)}, {key: record})
+        await _request_copies(context)
 
 
 async def drain_node(context: ProcessContext, node_id: str, report_progress: Callable[[int], object]) -> None:
@@ -111,6 +113,13 @@ async def unregister_node(context: ProcessContext, node_id: str) -> None:
     if replica_count := count_replicas(context.topology)[node_id]:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{node_id} still holds {replica_count} replicas")
     await context.coordinator.commit_transaction({}, {get_node_key(node_id): None})
+    await _request_copies(context)
+
+
+async def _request_copies(context: ProcessContext) -> None:
+    """Administration must work while nodes are down. The controller then has the change copied later."""
+    with suppress(DraftmarkError, TimeoutError):
+        await asyncio.wait_for(context.copies.refresh_copies(), _PING_TIMEOUT_S)
 
 
 def _get_node(topology: Topology, node_id: str) -> NodeRecord:

@@ -20,11 +20,14 @@ from draftmark.cluster.processes import (
     start_processes,
     stop_processes,
 )
+from draftmark.cluster.rebuild import require_empty_coordinator
 from draftmark.cluster.status import fetch_gateway_status
 from draftmark.config import MAX_GATEWAY_COUNT, CoordinatorKind
+from draftmark.coordinator.base import INCARNATION_KEY
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import ClusterSettings
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node.data_directory import DataDirectory
 from draftmark.replication.client import ShardClient
 
 logger = logging.getLogger(__name__)
@@ -129,6 +132,25 @@ def remove_node(directory: Path | str, node_id: str, report_progress: Callable[[
     asyncio.run(drain_and_remove())
 
 
+def rebuild_local_coordinator(directory: Path | str, rebuild: Callable[[ProcessContext, int], Awaitable[None]]) -> None:
+    """Start the coordinator and the nodes that have data, run `rebuild` with their count, then start the rest."""
+    cluster = ClusterDirectory(directory)
+    cluster.read_layout()
+    with cluster.lock():
+        layout = cluster.read_layout()
+        with _open_startup(cluster, layout) as startup:
+            startup.start_missing(layout.coordinators)
+            startup.wait_for(lambda context: require_empty_coordinator(context.coordinator))
+            _stop_in_order(cluster, layout, [*layout.gateways, *layout.nodes])
+            startup.start_missing(node_ids := _list_nodes_with_data(cluster, layout))
+            startup.wait_for(lambda context: rebuild(context, len(node_ids)))
+    start_cluster(directory)
+
+
+def _list_nodes_with_data(cluster: ClusterDirectory, layout: Layout) -> list[str]:
+    return [name for name in layout.nodes if DataDirectory(cluster.get_data_directory(name)).read_identity()]
+
+
 def create_layout(
     cluster: ClusterDirectory, node_count: int, gateway_count: int, coordinator: CoordinatorKind, host_count: int = 1
 ) -> Layout:
@@ -186,6 +208,10 @@ class _Startup:
 
     def start_coordinators(self, settings: Settings) -> None:
         async def write_settings(context: ProcessContext) -> None:
+            has_data = bool(_list_nodes_with_data(self._cluster, self._layout))
+            if has_data and await context.coordinator.read_entry(INCARNATION_KEY) is None:
+                message = "the coordinator has lost its data; run `draftmark cluster rebuild-coordinator`"
+                raise DraftmarkError(ErrorCode.CORRUPT_DATA, message)
             initial_settings = {} if context.topology.shards else {"initial_node_count": len(self._layout.nodes)}
             await admin.update_settings(context, {**initial_settings, **settings})
 

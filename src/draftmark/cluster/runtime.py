@@ -19,6 +19,7 @@ import pyarrow as pa
 import uvloop
 
 from draftmark.config import GatewayConfig, NodeConfig
+from draftmark.coordinator.incarnations import IncarnationEndedError
 from draftmark.logs import configure_logging
 
 logger = logging.getLogger(__name__)
@@ -70,13 +71,18 @@ def fork_process(run: Callable[[], object]) -> int:
     os._exit(1)
 
 
-def run_configured_server(config: ServerConfig, log_file: Path | None) -> NoReturn:
+def run_configured_server(config: ServerConfig, log_file: Path | None, can_exec: bool = False) -> NoReturn:
     entry_point = pkgutil.resolve_name(_ENTRY_POINTS[type(config)])
-    run_server(get_process_name(config), lambda: entry_point(config), log_file)
+    run_server(get_process_name(config), lambda: entry_point(config), log_file, can_exec)
 
 
-def run_server(name: str, serve: Callable[[], Coroutine[None, None, None]], log_file: Path | None) -> NoReturn:
-    """Run `serve` until SIGTERM or SIGINT cancels it (exit status 0) or it fails (1). SIGUSR1 dumps the stacks."""
+def run_server(
+    name: str, serve: Callable[[], Coroutine[None, None, None]], log_file: Path | None, can_exec: bool = False
+) -> NoReturn:
+    """Run `serve` until SIGTERM or SIGINT cancels it (exit status 0) or it fails (1). SIGUSR1 dumps the stacks.
+
+    A server that must restart executes its command line again if `can_exec`, and otherwise exits with EX_TEMPFAIL.
+    """
     os.umask(0o077)
     configure_logging(name, log_file)
     faulthandler.enable()
@@ -88,6 +94,8 @@ def run_server(name: str, serve: Callable[[], Coroutine[None, None, None]], log_
     asyncio.set_event_loop(loop)
     exit_status = loop.run_until_complete(_serve_until_signal(serve))
     logging.shutdown()
+    if can_exec and exit_status == os.EX_TEMPFAIL:
+        os.execv(sys.executable, sys.orig_argv)
     os._exit(exit_status)  # A normal exit would join threads that are still training or scanning.
 
 
@@ -112,6 +120,9 @@ async def _serve_until_signal(serve: Callable[[], Coroutine[None, None, None]]) 
         await task
     except asyncio.CancelledError:
         pass
+    except IncarnationEndedError as error:
+        logger.critical("a restart is required: %s", error)
+        return os.EX_TEMPFAIL
     except Exception as error:
         logger.critical("exiting after a failure: %s", error, exc_info=True)
         return 1

@@ -22,7 +22,7 @@ from draftmark.cluster.runtime import (
     run_server,
 )
 from draftmark.config import NodeConfig
-from draftmark.coordinator.context import connect_coordinator
+from draftmark.coordinator.incarnations import serve_incarnation
 from draftmark.coordinator.relay import serve_relay
 from draftmark.logs import configure_logging
 from draftmark.rpc import format_address
@@ -43,7 +43,7 @@ def run_servers(configs: Sequence[ServerConfig], log_directory: Path | None) -> 
         log_directory.mkdir(0o700, parents=True, exist_ok=True)
     preload_modules(configs)
     if len(configs) == 1:
-        run_configured_server(configs[0], _get_log_file(log_directory, get_process_name(configs[0])))
+        run_configured_server(configs[0], _get_log_file(log_directory, get_process_name(configs[0])), can_exec=True)
     configure_logging("supervisor", None, may_fork=True)
     processes = _list_processes(configs)
     children: dict[int, str] = {}
@@ -74,11 +74,8 @@ def _list_processes(configs: Sequence[ServerConfig]) -> dict[str, RunProcess]:
     if nodes := [config for config in configs if isinstance(config, NodeConfig)]:
         first, listener = nodes[0], socket.create_server(("127.0.0.1", 0), backlog=4096)
         name = f"{first.node_id}-relay"
-        processes[name] = partial(
-            run_server,
-            name,
-            lambda: serve_relay(connect_coordinator(first.coordinator, first.secret), first.secret, listener),
-        )
+        serve = partial(serve_relay, secret=first.secret, listener=listener)
+        processes[name] = partial(run_server, name, partial(serve_incarnation, first, serve))
         configs = [replace(config, relay_address=format_address(*listener.getsockname())) for config in nodes]
     return processes | {get_process_name(config): partial(run_configured_server, config) for config in configs}
 

@@ -19,6 +19,7 @@ from draftmark.controller.recovery import OFFER_MANIFEST, TableRecords, recount_
 from draftmark.controller.retention import RowReclaimer
 from draftmark.controller.table_updater import TableUpdater
 from draftmark.controller.view import (
+    RECOVERY_VIEW_KEY,
     VIEW_KEY,
     Cut,
     Manifest,
@@ -62,7 +63,7 @@ class Publisher:
         self._updater = TableUpdater(context, shard_client, liveness.suspects, self._is_prefetched, self._expedite_tick)
         self._collector = DeltaCollector(context, self._updater.delta_schedulers, shard_client)
         self._reclaimer = RowReclaimer(context, shard_client)
-        self._records = TableRecords(term)
+        self._records = TableRecords(term, context.copies)
         self._auditor = FileAuditor(context, distributor, liveness)
         self._demand_changed = Signal()
         self._staging_changed = Signal()
@@ -130,15 +131,16 @@ class Publisher:
     async def _load_view(self) -> None:
         await self._records.load_records()
         entry = await self._context.coordinator.read_entry(VIEW_KEY)
-        if entry is None:
+        self._revisions[VIEW_KEY] = entry.revision if entry else 0
+        if (entry := entry or await self._context.coordinator.read_entry(RECOVERY_VIEW_KEY)) is None:
             return
         record = decode_view(entry.value, ViewRecord)
-        self._revisions[VIEW_KEY] = entry.revision
         if self._loading_digest != record.manifest.digest:
             self._loading_digest, self._offered_manifest = record.manifest.digest, None
         if self._offered_manifest is not None:
             logger.warning("no node serves the manifest; restored it from a gateway")
             self._tick, self._manifest = record.tick, self._offered_manifest
+            self._published_tick = 0 if self._revisions[VIEW_KEY] else record.tick  # A recovery view is outdated.
             return
         try:
             content = await FileDownload(self._context, record.manifest).fetch_content()
@@ -262,7 +264,9 @@ class Publisher:
         if VIEW_KEY not in self._revisions:
             entry = await self._context.coordinator.read_entry(VIEW_KEY)
             self._revisions[VIEW_KEY] = entry.revision if entry else 0
-        await self._write_key(VIEW_KEY, encode_view(ViewRecord(tick, staged[1])))
+        view = encode_view(ViewRecord(tick, staged[1]))
+        await self._records.store_recovery_view(view)
+        await self._write_key(VIEW_KEY, view)
         self._published, self._published_tick = staged, tick
 
     async def _write_key(self, key: str, value: bytes) -> None:

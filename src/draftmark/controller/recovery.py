@@ -7,6 +7,7 @@ import msgspec
 from draftmark.controller.election import Term
 from draftmark.controller.model_messages import COUNT_ROWS, CountRowsRequest
 from draftmark.controller.view import (
+    RECOVERY_VIEW_KEY,
     AppliedDeletions,
     Coarsening,
     Cut,
@@ -17,6 +18,7 @@ from draftmark.controller.view import (
     TableView,
 )
 from draftmark.coordinator.base import MAX_TRANSACTION_KEY_COUNT
+from draftmark.coordinator.copies import CopyClient
 from draftmark.coordinator.records import decode_record, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.client import ShardClient
@@ -37,8 +39,10 @@ _MIN_COUNTED_ROWS_PER_S = 100_000  # A shard evaluates its tombstones on the row
 class TableRecords:
     """Keeps in the coordinator the parts of the manifest that the rows do not determine."""
 
-    def __init__(self, term: Term) -> None:
+    def __init__(self, term: Term, copies: CopyClient) -> None:
         self._term = term
+        self._copies = copies
+        self._copied_values: dict[str, bytes] = {}
         self._values: dict[str, bytes] = {}
 
     async def load_records(self) -> None:
@@ -61,9 +65,19 @@ class TableRecords:
         keys = [key for key in values.keys() | self._values.keys() if values.get(key) != self._values.get(key)]
         for start in range(0, len(keys), MAX_TRANSACTION_KEY_COUNT):
             writes = {key: values.get(key) for key in keys[start : start + MAX_TRANSACTION_KEY_COUNT]}
-            if await self._term.commit_transaction({}, writes) is None:
-                raise DraftmarkError(ErrorCode.UNAVAILABLE, "this node lost the election")
+            await self._commit_writes(writes)
         self._values = values
+
+    async def store_recovery_view(self, view: bytes) -> None:
+        """Call this before `view` is published, so that a rebuilt coordinator brings back no row that it omits."""
+        if self._values != self._copied_values:
+            await self._copies.wait_for_copies(await self._commit_writes({RECOVERY_VIEW_KEY: view}))
+            self._copied_values = self._values
+
+    async def _commit_writes(self, writes: Mapping[str, bytes | None]) -> int:
+        if (revision := await self._term.commit_transaction({}, writes)) is None:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "this node lost the election")
+        return revision
 
     def restore_table(self, table_id: str, tick: int) -> TableView:
         """List the retained rows through `tick` as one model without a file. `recount_rows` sets its row count."""

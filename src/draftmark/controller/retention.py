@@ -5,8 +5,9 @@ import logging
 from collections.abc import Callable, Iterable
 
 from draftmark.controller.view import Manifest
+from draftmark.coordinator.base import delete_keys
 from draftmark.coordinator.context import ProcessContext
-from draftmark.coordinator.table_records import delete_orphaned_records
+from draftmark.coordinator.table_records import DROPPED_TABLES_PREFIX, delete_table_records, read_drop_times
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import CLOSE_TICK, DROP_ROWS, WRITE, CloseTickRequest, DropRowsRequest, WriteRequest
 from draftmark.replication.client import ShardClient
@@ -18,6 +19,7 @@ from draftmark.tasks import gather_or_cancel
 logger = logging.getLogger(__name__)
 
 GRACE_PERIOD_S = 60.0
+TOMBSTONE_LIFETIME_S = 7 * 86_400  # A paused gateway may still write rows or records of a dropped table.
 _CALL_TIMEOUT_S = 10.0
 
 
@@ -37,7 +39,6 @@ class RowReclaimer:
                 await self._delete_expired_rows(manifest)
                 await self._purge_deleted_rows(manifest)
                 await self._delete_dropped_tables(tick, manifest)
-                await delete_orphaned_records(self._context)
             except DraftmarkError as error:
                 logger.warning("deleting rows will be retried: %s", error)
 
@@ -70,15 +71,21 @@ class RowReclaimer:
 
     async def _delete_dropped_tables(self, tick: int, manifest: Manifest) -> None:
         """Ask the shards which tables they hold, so that a table dropped under another controller is found too."""
+        coordinator = self._context.coordinator
+        if not (drop_times_s := await read_drop_times(coordinator)):
+            return
         responses = await gather_or_cancel(
             self._call_shard(shard_id, CLOSE_TICK, CloseTickRequest(shard_id, tick, 0))
             for shard_id in manifest.shard_ids
         )
         table_ids = set(self._deleted_ticks).union(*(response.row_counts for response in responses if response))
-        await self._context.topology.refresh()  # A table is created before its first row, so absent means dropped.
-        for table_id in table_ids - {schema.table_id for schema in self._context.topology.tables.values()}:
+        expired_ids = {key for key, time_s in drop_times_s.items() if tick / 1e6 - time_s > TOMBSTONE_LIFETIME_S}
+        for table_id in table_ids & drop_times_s.keys():
             await self._drop_rows(list(self._context.topology.shards), table_id, None)
             self._deleted_ticks.pop(table_id, None)
+        await delete_table_records(coordinator, drop_times_s)
+        if None not in responses:
+            await delete_keys(coordinator, [DROPPED_TABLES_PREFIX + key for key in expired_ids - table_ids])
 
     async def _drop_rows(self, shard_ids: Iterable[int], table_id: str, through_tick: int | None) -> bool:
         responses = await gather_or_cancel(

@@ -10,12 +10,15 @@ from typing import TypeVar
 
 import msgspec
 
+from draftmark.coordinator import records
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model import container
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import Buffer, FileReference
 
-VIEW_KEY = "view"
+VIEW_KEY = records.VIEW_KEY
+# The ViewRecord that the controller continues from while a rebuilt coordinator has no published view.
+RECOVERY_VIEW_KEY = "recovery_view"
 FORMAT_VERSION = 1
 
 

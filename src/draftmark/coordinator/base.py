@@ -1,7 +1,7 @@
 """The narrow key-value interface that every coordinator implements."""
 
 import asyncio
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -9,6 +9,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 # Within etcd's defaults (--max-txn-ops, --max-request-bytes). Every implementation enforces them.
 MAX_TRANSACTION_KEY_COUNT = 128
 MAX_TRANSACTION_BYTES = 1 << 20
+INCARNATION_KEY = "cluster_id"  # See incarnations.py.
 
 
 class Entry(NamedTuple):
@@ -42,6 +43,19 @@ class Inspection(NamedTuple):
     slow_members: tuple[str, ...] = ()  # The endpoints of those whose disk is slow.
     cut_links: tuple[tuple[str, str], ...] = ()  # Pairs of running members that cannot reach each other.
     sent_bytes: int = 0  # To, from and between the members, since the previous inspection.
+
+
+class Fence:
+    """A client with a fence neither reads from nor writes to a coordinator that holds another incarnation, or none."""
+
+    def __init__(self, incarnation: bytes) -> None:
+        self.incarnation = incarnation
+        self.has_mismatch = asyncio.Event()
+
+    def check_incarnation(self, entry: Entry | None) -> None:
+        if entry is None or entry.value != self.incarnation:
+            self.has_mismatch.set()
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "the coordinator does not hold this cluster's data")
 
 
 class Coordinator(Protocol):
@@ -104,6 +118,11 @@ def validate_transaction(expected: Mapping[str, int], writes: Mapping[str, bytes
             f"coordinator transaction of {key_count} keys and {size_bytes} bytes exceeds the limit of "
             f"{MAX_TRANSACTION_KEY_COUNT} keys and {MAX_TRANSACTION_BYTES} bytes",
         )
+
+
+async def delete_keys(coordinator: Coordinator, keys: Sequence[str]) -> None:
+    for start in range(0, len(keys), MAX_TRANSACTION_KEY_COUNT):
+        await coordinator.commit_transaction({}, dict.fromkeys(keys[start : start + MAX_TRANSACTION_KEY_COUNT]))
 
 
 def require_revision(key: str, entry: Entry | None, min_revision: int) -> Entry | None:

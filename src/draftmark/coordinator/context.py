@@ -6,10 +6,12 @@ import random
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cached_property, partial
+from typing import cast
 
 from draftmark.config import CoordinatorConfig, GatewayConfig, NodeConfig, ProcessConfig
-from draftmark.coordinator.base import Coordinator
+from draftmark.coordinator.base import Coordinator, Fence
+from draftmark.coordinator.copies import CopiedCoordinator, CopyClient
 from draftmark.coordinator.embedded import EmbeddedCoordinator
 from draftmark.coordinator.etcd import EtcdCoordinator
 from draftmark.coordinator.records import NodeRecord, encode_record, get_node_key
@@ -35,6 +37,14 @@ class ProcessContext:
     address: str = ""  # Where `rpc_server` listens; empty on a gateway.
     silent_nodes: SilentNodes = field(default_factory=SilentNodes)
 
+    @cached_property
+    def copies(self) -> CopyClient:
+        return CopyClient(self.topology, self.rpc_client)
+
+    def require_copies(self) -> None:
+        """Make the writes of `coordinator` wait until nodes have copied them."""
+        self.coordinator = cast(Coordinator, CopiedCoordinator(self.coordinator, self.copies))
+
     @property
     def process_name(self) -> str:
         if isinstance(self.config, NodeConfig):
@@ -52,9 +62,9 @@ class ProcessContext:
         return self.config
 
 
-def connect_coordinator(config: CoordinatorConfig, secret: str) -> Coordinator:
+def connect_coordinator(config: CoordinatorConfig, secret: str, fence: Fence | None = None) -> Coordinator:
     """Return a client that connects on first use. Call it on the event loop."""
-    return EtcdCoordinator(config) if config.kind == "etcd" else EmbeddedCoordinator(config, secret)
+    return EtcdCoordinator(config, fence) if config.kind == "etcd" else EmbeddedCoordinator(config, secret, fence)
 
 
 @asynccontextmanager
@@ -74,6 +84,8 @@ async def open_context(config: ProcessConfig, coordinator: Coordinator | None = 
         if isinstance(config, NodeConfig):
             port = await rpc_server.start(config.listen_host, config.port)
             context.address = format_address(config.advertise_host, port)
+        elif isinstance(config, GatewayConfig):
+            context.require_copies()
         _enable_detours(context)
         yield context
 

@@ -9,6 +9,7 @@ import msgspec
 from draftmark.config import CoordinatorConfig
 from draftmark.coordinator.base import (
     Entry,
+    Fence,
     Inspection,
     MemberHealth,
     Snapshot,
@@ -27,17 +28,24 @@ _CALL_TIMEOUT_S = 5.0
 _LONG_POLL_S = 30.0
 
 
+class ReadEntryRequest(msgspec.Struct, frozen=True):
+    incarnation: bytes  # In every request. Unless it is empty, a server with another one answers FORBIDDEN.
+    key: str
+
+
 class ReadEntryResponse(msgspec.Struct, frozen=True):
     entry: Entry | None
 
 
 class ReadChangesRequest(msgspec.Struct, frozen=True):
+    incarnation: bytes
     prefix: str
     after_revision: int
     wait_s: float  # How long the server may wait for a change before it answers with none.
 
 
 class CommitRequest(msgspec.Struct, frozen=True):
+    incarnation: bytes
     expected: dict[str, int]
     writes: dict[str, bytes | None]
 
@@ -46,22 +54,23 @@ class CommitResponse(msgspec.Struct, frozen=True):
     revision: int | None
 
 
-READ_ENTRY = Method("coordinator.read_entry", str, ReadEntryResponse)
+READ_ENTRY = Method("coordinator.read_entry", ReadEntryRequest, ReadEntryResponse)
 READ_CHANGES = Method("coordinator.read_changes", ReadChangesRequest, Changes)
 COMMIT = Method("coordinator.commit", CommitRequest, CommitResponse)
 
 
 class EmbeddedCoordinator:
-    def __init__(self, config: CoordinatorConfig, secret: str) -> None:
+    def __init__(self, config: CoordinatorConfig, secret: str, fence: Fence | None = None) -> None:
+        self._fence = fence or Fence(b"")
         self._address = config.endpoints[0]
         self._client = RpcClient(secret, config.tls)
 
     async def read_entry(self, key: str) -> Entry | None:
-        return (await self._call(READ_ENTRY, key)).entry
+        return (await self._call(READ_ENTRY, ReadEntryRequest(self._fence.incarnation, key))).entry
 
     async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
         previous = Snapshot() if previous is None else previous
-        return (await self._call(READ_CHANGES, ReadChangesRequest(prefix, previous.revision, 0))).apply_to(previous)
+        return (await self._read_changes(prefix, previous.revision, 0)).apply_to(previous)
 
     async def read_recent_prefix(self, prefix: str, min_revision: int) -> Snapshot:
         return await self.read_prefix(prefix)
@@ -84,14 +93,14 @@ class EmbeddedCoordinator:
 
     async def commit_transaction(self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
         validate_transaction(expected, writes)
-        return (await self._call(COMMIT, CommitRequest(dict(expected), dict(writes)))).revision
+        return (await self._call(COMMIT, CommitRequest(self._fence.incarnation, dict(expected), dict(writes)))).revision
 
     async def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncIterator[Snapshot]:
         snapshot = Snapshot() if previous is None else previous
         wait_s = 0.0
         while True:
             try:
-                changes = await self._call(READ_CHANGES, ReadChangesRequest(prefix, snapshot.revision, wait_s), wait_s)
+                changes = await self._read_changes(prefix, snapshot.revision, wait_s)
             except DraftmarkError as error:
                 logger.debug("watch of %s failed: %s", prefix, error)
                 await asyncio.sleep(0.25)
@@ -105,8 +114,14 @@ class EmbeddedCoordinator:
     async def close(self) -> None:
         await self._client.close()
 
+    async def _read_changes(self, prefix: str, after_revision: int, wait_s: float) -> Changes:
+        request = ReadChangesRequest(self._fence.incarnation, prefix, after_revision, wait_s)
+        return await self._call(READ_CHANGES, request, wait_s)
+
     async def _call(self, method: Method[RequestT, ResponseT], request: RequestT, wait_s: float = 0) -> ResponseT:
         try:
             return await self._client.call(self._address, method, request, _CALL_TIMEOUT_S + wait_s)
         except DraftmarkError as error:
+            if error.code == ErrorCode.FORBIDDEN:
+                self._fence.has_mismatch.set()
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the coordinator is unavailable: {error}") from None

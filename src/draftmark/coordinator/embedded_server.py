@@ -1,26 +1,22 @@
 """The embedded coordinator: one process that owns a SQLite file and serves it from memory."""
 
 import asyncio
-import sqlite3
 from pathlib import Path
 
 from draftmark.config import TlsConfig
 from draftmark.coordinator import embedded
-from draftmark.coordinator.base import Entry
-from draftmark.coordinator.embedded import CommitRequest, CommitResponse, ReadChangesRequest, ReadEntryResponse
+from draftmark.coordinator.base import INCARNATION_KEY, Entry
+from draftmark.coordinator.database import EntryDatabase
+from draftmark.coordinator.embedded import (
+    CommitRequest,
+    CommitResponse,
+    ReadChangesRequest,
+    ReadEntryRequest,
+    ReadEntryResponse,
+)
 from draftmark.coordinator.memory import Changes, MemoryCoordinator
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import RpcServer
-
-_SCHEMA_VERSION = 1
-_SCHEMA = f"""
-BEGIN;
-CREATE TABLE entries (key TEXT PRIMARY KEY, value BLOB NOT NULL, revision INTEGER NOT NULL);
-CREATE TABLE state (revision INTEGER NOT NULL);
-INSERT INTO state VALUES (1);
-PRAGMA user_version = {_SCHEMA_VERSION};
-COMMIT;
-"""
 
 _Commit = tuple[int, dict[str, bytes | None]]
 
@@ -33,11 +29,10 @@ class EmbeddedServer:
     """
 
     def __init__(self, database_file: Path) -> None:
-        self._database = _open_database(database_file)
-        (revision,) = self._database.execute("SELECT revision FROM state").fetchone()
-        entries = {key: Entry(*rest) for key, *rest in self._database.execute("SELECT * FROM entries")}
-        self._accepted = MemoryCoordinator(dict(entries), revision)
-        self._durable = MemoryCoordinator(entries, revision)
+        self._database = EntryDatabase(database_file)
+        snapshot = self._database.read_snapshot()
+        self._accepted = MemoryCoordinator(dict(snapshot), snapshot.revision)
+        self._durable = MemoryCoordinator(dict(snapshot), snapshot.revision)
         self._unsynced_commits: list[_Commit] = []
         self._has_unsynced_commits = asyncio.Event()
         self._sync_condition = asyncio.Condition()
@@ -55,10 +50,17 @@ class EmbeddedServer:
         finally:
             await server.close()
 
-    async def _read_entry(self, key: str) -> ReadEntryResponse:
-        return ReadEntryResponse(await self._durable.read_entry(key))
+    async def _require_incarnation(self, incarnation: bytes) -> None:
+        entry = await self._durable.read_entry(INCARNATION_KEY)
+        if incarnation and (entry is None or entry.value != incarnation):
+            raise DraftmarkError(ErrorCode.FORBIDDEN, "it does not hold this cluster's data")
+
+    async def _read_entry(self, request: ReadEntryRequest) -> ReadEntryResponse:
+        await self._require_incarnation(request.incarnation)
+        return ReadEntryResponse(await self._durable.read_entry(request.key))
 
     async def _read_changes(self, request: ReadChangesRequest) -> Changes:
+        await self._require_incarnation(request.incarnation)
         try:
             async with asyncio.timeout(request.wait_s):
                 if request.wait_s:
@@ -68,6 +70,7 @@ class EmbeddedServer:
         return self._durable.get_changes(request.prefix, request.after_revision)
 
     async def _commit_transaction(self, request: CommitRequest) -> CommitResponse:
+        await self._require_incarnation(request.incarnation)
         previous_revision = self._accepted.revision
         revision = await self._accepted.commit_transaction(request.expected, request.writes)
         observed_revision = self._accepted.revision
@@ -90,26 +93,9 @@ class EmbeddedServer:
             self._sync_condition.notify_all()
 
     def _write_commits(self, commits: list[_Commit]) -> None:
-        with self._database:
-            for revision, writes in commits:
-                for key, value in writes.items():
-                    if value is None:
-                        self._database.execute("DELETE FROM entries WHERE key = ?", (key,))
-                    else:
-                        self._database.execute("REPLACE INTO entries VALUES (?, ?, ?)", (key, value, revision))
-            self._database.execute("UPDATE state SET revision = ?", (commits[-1][0],))
-
-
-def _open_database(database_file: Path) -> sqlite3.Connection:
-    try:
-        database = sqlite3.connect(database_file, timeout=0, check_same_thread=False)
-        # In WAL mode, the exclusive lock is held from the first access until the process exits.
-        database.executescript("PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
-        (version,) = database.execute("PRAGMA user_version").fetchone()
-        if version == 0:
-            database.executescript(_SCHEMA)
-        elif version != _SCHEMA_VERSION:
-            raise sqlite3.DatabaseError(f"schema version is {version}, expected {_SCHEMA_VERSION}")
-    except sqlite3.Error as error:
-        raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"cannot open {database_file}: {error}") from None
-    return database
+        changes = {
+            key: None if value is None else Entry(value, revision)
+            for revision, writes in commits
+            for key, value in writes.items()
+        }
+        self._database.write_changes(changes, commits[-1][0])

@@ -15,7 +15,9 @@ import msgspec
 
 from draftmark.config import CoordinatorConfig
 from draftmark.coordinator.base import (
+    INCARNATION_KEY,
     Entry,
+    Fence,
     Inspection,
     MemberHealth,
     Snapshot,
@@ -105,7 +107,9 @@ class _CompactedError(Exception):
 
 
 class EtcdCoordinator:
-    def __init__(self, config: CoordinatorConfig) -> None:
+    def __init__(self, config: CoordinatorConfig, fence: Fence | None = None) -> None:
+        self._fence = fence
+        self._verified_connection_counts: dict[Member, int] = {}
         self._pool = MemberPool(config, random.randrange(len(config.endpoints)))
         self._inspector = EtcdInspector(self._pool)
         self._is_member_count_verified = False
@@ -124,7 +128,7 @@ class EtcdCoordinator:
         body = msgspec.json.encode({**_encode_range(prefix), "serializable": True})
 
         async def read_copy(member: Member) -> _RangeResponse:
-            content = await self._pool.send_request(member, _RANGE_PATH, body, needs_leader=False)
+            content = await self._send_fenced(member, _RANGE_PATH, body, needs_leader=False)
             if (response := _decode_response(content, _RangeResponse)).header.revision < min_revision:
                 raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{member.url} has not reached revision {min_revision}")
             return response
@@ -161,7 +165,7 @@ class EtcdCoordinator:
         async def read_copy(member: Member) -> Entry | None:
             delay_s = 0.001
             while True:
-                content = await self._pool.send_request(member, _RANGE_PATH, body, needs_leader=False)
+                content = await self._send_fenced(member, _RANGE_PATH, body, needs_leader=False)
                 entry = _decode_response(content, _RangeResponse).get_first_entry()
                 if (entry.revision if entry else 0) >= min_revision or time.monotonic() > deadline:
                     return require_revision(key, entry, min_revision)
@@ -176,7 +180,7 @@ class EtcdCoordinator:
 
     async def commit_transaction(self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
         validate_transaction(expected, writes)
-        request = {
+        request: dict[str, list[object]] = {
             "compare": [
                 {"key": _encode_key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
                 for key, revision in expected.items()
@@ -188,11 +192,14 @@ class EtcdCoordinator:
                 for key, value in writes.items()
             ],
         }
+        if self._fence is not None:
+            comparison = {"target": "VALUE", "result": "EQUAL", "value": self._fence.incarnation}
+            request["compare"].append({"key": _encode_key(INCARNATION_KEY), **comparison})
         # A transaction cannot be hedged or retried, so a hedged read first finds a member that reaches the leader.
         member = self._pool.rank_members()[0]
         if time.monotonic() - member.leader_contact_time > _LEADER_CONTACT_MAX_AGE_S:
             member, _ = await self._read_range({"key": NAMESPACE})
-        content = await self._pool.send_request(member, "/v3/kv/txn", msgspec.json.encode(request), needs_leader=True)
+        content = await self._send_fenced(member, "/v3/kv/txn", msgspec.json.encode(request), needs_leader=True)
         response = _decode_response(content, _TransactionResponse)
         return response.header.revision if response.succeeded else None
 
@@ -212,7 +219,7 @@ class EtcdCoordinator:
                             await throttle_watch(snapshot)
                 except _CompactedError:
                     needs_read = True
-                except (aiohttp.ClientError, OSError) as error:
+                except (aiohttp.ClientError, OSError, DraftmarkError) as error:
                     member.demotion_time = time.monotonic()
                     logger.info("watch of %s on %s failed: %r", prefix, member.url, error)
             except DraftmarkError as error:
@@ -223,9 +230,26 @@ class EtcdCoordinator:
     async def close(self) -> None:
         await self._pool.close()
 
+    async def _send_fenced(self, member: Member, path: str, body: bytes, needs_leader: bool) -> bytes:
+        content = await self._pool.send_request(member, path, body, needs_leader)
+        await self._verify_connections(member)
+        return content
+
+    async def _verify_connections(self, member: Member) -> None:
+        """Prove that the responses so far came from the fence's incarnation. Only a new connection can reach another.
+
+        A comparison in each read would make it a transaction, which etcd 3.4 refuses once it is out of space.
+        """
+        connection_count = member.connection_count
+        if self._fence is not None and self._verified_connection_counts.get(member) != connection_count:
+            body = msgspec.json.encode({"key": _encode_key(INCARNATION_KEY), "serializable": True})
+            content = await self._pool.send_request(member, _RANGE_PATH, body, needs_leader=False)
+            self._fence.check_incarnation(_decode_response(content, _RangeResponse).get_first_entry())
+            self._verified_connection_counts[member] = connection_count
+
     async def _read_range(self, request: dict[str, object]) -> tuple[Member, _RangeResponse]:
         """Read linearizably, retrying through a leader election."""
-        read = partial(self._pool.send_request, path=_RANGE_PATH, body=msgspec.json.encode(request), needs_leader=True)
+        read = partial(self._send_fenced, path=_RANGE_PATH, body=msgspec.json.encode(request), needs_leader=True)
         hedge_after_s = _PREFIX_HEDGE_AFTER_S if "range_end" in request else _READ_HEDGE_AFTER_S
         reason = f"no member reached a leader within {_READ_TIMEOUT_S} s"
         try:
@@ -261,6 +285,7 @@ class EtcdCoordinator:
         """Follow one watch stream until it fails or is cancelled by compaction or a lost leader."""
         request = {"create_request": {**_encode_range(prefix), "start_revision": snapshot.revision + 1}}
         async with self._pool.open_stream(member, "/v3/watch", request) as stream:
+            await self._verify_connections(member)
             buffer = b""
             while chunk := await self._read_stream(member, stream, len(snapshot)):
                 *lines, buffer = (buffer + chunk).split(b"\n")

@@ -5,6 +5,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
+from types import SimpleNamespace
 from typing import Any, TypeVar
 
 import aiohttp
@@ -29,6 +30,11 @@ class Member:
     demotion_time: float = 0.0  # When it last failed or was overtaken by a hedged request (monotonic).
     leader_contact_time: float = 0.0  # When it last completed a request that needs the leader (monotonic).
     active_request_count: int = 0
+    connection_count: int = 0  # Ever opened to it.
+
+
+async def _count_connection(_: object, trace: SimpleNamespace, __: object) -> None:
+    trace.trace_request_ctx.connection_count += 1
 
 
 class MemberPool:
@@ -36,8 +42,11 @@ class MemberPool:
         """`first_index` selects the initially preferred member, which spreads processes over the members."""
         members = [Member(URL(endpoint)) for endpoint in config.endpoints]
         self.members = members[first_index:] + members[:first_index]
+        trace_config = aiohttp.TraceConfig()
+        trace_config.on_connection_create_end.append(_count_connection)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=create_client_context(config.tls) or True),
+            trace_configs=[trace_config],
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
             timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S),
@@ -55,7 +64,9 @@ class MemberPool:
                 raise aiohttp.ClientError(f"more than {_MAX_ACTIVE_REQUEST_COUNT} requests are active")
             headers = _REQUIRE_LEADER_HEADERS if needs_leader else None
             send = self._session.get if body is None else self._session.post
-            async with send(member.url.with_path(path), data=body, headers=headers) as response:
+            async with send(
+                member.url.with_path(path), data=body, headers=headers, trace_request_ctx=member
+            ) as response:
                 content = await response.read()
             if response.status != 200:
                 raise aiohttp.ClientError(f"HTTP {response.status} {content[:200].decode(errors='replace')}")
@@ -115,6 +126,7 @@ class MemberPool:
                 headers=_REQUIRE_LEADER_HEADERS,
                 timeout=aiohttp.ClientTimeout(),
                 raise_for_status=True,
+                trace_request_ctx=member,
             )
         try:
             yield response.content

@@ -22,6 +22,10 @@ TABLES_PREFIX = TOPOLOGY_PREFIX + "tables/"  # TableSchema, by table name.
 CONTROLLER_KEY = TOPOLOGY_PREFIX + "controller"
 SETTINGS_KEY = TOPOLOGY_PREFIX + "settings"
 TICK_KEY = "tick"  # The last issued tick, an int; absent before the first.
+VIEW_KEY = "view"  # See controller/view.py.
+AUDIT_BUDGET_KEY = "audit_budget"  # See gateway/audit_budget.py.
+# A rebuilt coordinator does not need the last value of these, so gateways do not wait for the nodes to copy them.
+VOLATILE_KEYS = frozenset({TICK_KEY, VIEW_KEY, AUDIT_BUDGET_KEY})
 
 
 class ClusterSettings(msgspec.Struct, frozen=True):

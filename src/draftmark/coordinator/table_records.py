@@ -1,20 +1,30 @@
 """The records that gateways keep per table, under keys of the form PREFIX + "TABLE_ID/NAME"."""
 
-from draftmark.coordinator.base import MAX_TRANSACTION_KEY_COUNT
-from draftmark.coordinator.context import ProcessContext
+import time
+from collections.abc import Collection
+
+from draftmark.coordinator.base import Coordinator, delete_keys
+from draftmark.coordinator.records import decode_record, encode_record, get_table_key
+from draftmark.schema import TableSchema
 
 ROUTING_PREFIX = "routing/"
 WIDENINGS_PREFIX = "widenings/"  # The name is a query class; the value is a factor above 1.
 DELETIONS_PREFIX = "deletions/"  # See controller/deletions.py.
 STREAMS_PREFIX = "streams/"  # See gateway/stream_positions.py.
+# A tombstone: the time of the drop in seconds since the Unix epoch, by table id. Nothing is deleted without one.
+DROPPED_TABLES_PREFIX = "dropped_tables/"
 
 
-async def delete_orphaned_records(context: ProcessContext) -> None:
-    """Delete the records of dropped tables, including those that a gateway wrote after the drop."""
+def plan_table_drop(schema: TableSchema) -> dict[str, bytes | None]:
+    return {get_table_key(schema.name): None, DROPPED_TABLES_PREFIX + schema.table_id: encode_record(int(time.time()))}
+
+
+async def read_drop_times(coordinator: Coordinator) -> dict[str, int]:
+    entries = await coordinator.read_prefix(DROPPED_TABLES_PREFIX)
+    return {key.removeprefix(DROPPED_TABLES_PREFIX): decode_record(entry.value, int) for key, entry in entries.items()}
+
+
+async def delete_table_records(coordinator: Coordinator, table_ids: Collection[str]) -> None:
     prefixes = (ROUTING_PREFIX, WIDENINGS_PREFIX, DELETIONS_PREFIX, STREAMS_PREFIX)
-    keys = [key for prefix in prefixes for key in await context.coordinator.list_keys(prefix)]
-    await context.topology.refresh()  # A table is created before its records, so absent means dropped.
-    table_ids = {schema.table_id for schema in context.topology.tables.values()}
-    keys = [key for key in keys if key.split("/")[1] not in table_ids]
-    for start in range(0, len(keys), MAX_TRANSACTION_KEY_COUNT):
-        await context.coordinator.commit_transaction({}, dict.fromkeys(keys[start : start + MAX_TRANSACTION_KEY_COUNT]))
+    keys = [key for prefix in prefixes for key in await coordinator.list_keys(prefix)]
+    await delete_keys(coordinator, [key for key in keys if key.split("/")[1] in table_ids])

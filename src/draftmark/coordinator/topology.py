@@ -128,6 +128,9 @@ class Topology:
     def count_hosts(self) -> int:
         return len({node.host_id for node in self.nodes.values()})
 
+    def get_entry(self, key: str) -> Entry | None:
+        return self._snapshot.get(key)
+
     def get_revision(self, key: str) -> int:
         """Return the revision of the cached record at `key` (0 if absent), for a compare-and-swap."""
         entry = self._snapshot.get(key)

@@ -6,12 +6,11 @@ import time
 import msgspec
 
 from draftmark.coordinator.context import ProcessContext
-from draftmark.coordinator.records import decode_record, encode_record
+from draftmark.coordinator.records import AUDIT_BUDGET_KEY, decode_record, encode_record
 
 MAX_SHARD_COST_S = 60.0
 
 _PREFERRED_SHARD_COST_S = 0.5
-_KEY = "audit_budget"
 _TAKEOVER_DELAY_S = 60.0
 
 
@@ -39,7 +38,7 @@ class SharedAuditBudget:
         acceptance_rate = compute_acceptance_rate(cost_s, len(self._context.topology.shards))
         if not self._is_available() or random.random() >= acceptance_rate:
             return False
-        entry = await self._context.coordinator.read_entry(_KEY)
+        entry = await self._context.coordinator.read_entry(AUDIT_BUDGET_KEY)
         self._reservation = decode_record(entry.value, _Reservation) if entry else None
         self._revision = entry.revision if entry else 0
         return self._is_available() and await self._write_reservation(time.time(), cost_s)
@@ -59,8 +58,8 @@ class SharedAuditBudget:
 
     async def _write_reservation(self, start_time_s: float, cost_s: float) -> bool:
         reservation = _Reservation(self._context.process_name, start_time_s, cost_s)
-        writes = {_KEY: encode_record(reservation)}
-        revision = await self._context.coordinator.commit_transaction({_KEY: self._revision}, writes)
+        writes = {AUDIT_BUDGET_KEY: encode_record(reservation)}
+        revision = await self._context.coordinator.commit_transaction({AUDIT_BUDGET_KEY: self._revision}, writes)
         if revision is not None:
             self._reservation, self._revision = reservation, revision
         return revision is not None

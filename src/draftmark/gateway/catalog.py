@@ -43,6 +43,7 @@ class Catalog:
         self._renewal: asyncio.Task[None] | None = None
         self._verified_tokens = {_hash_token(admin_token): self._admin}
         self.tables: dict[str, TableSchema] = {}
+        self.tables_revision = 0  # Of the last change to one of `tables`.
         self.users: dict[str, UserRecord] = {}
 
     async def run_renewals(self) -> None:
@@ -170,6 +171,7 @@ class Catalog:
         users = [decode_record(entry.value, UserRecord) for entry in user_entries.values()]
         self._revision, self._read_revision = revision, max(table_entries.revision, user_entries.revision)
         self.tables = {schema.name: schema for schema in tables}
+        self.tables_revision = max((entry.revision for entry in table_entries.values()), default=0)
         self.users = {user.name: user for user in (*users, self._admin)}
         self._verified_tokens = {
             digest: user for digest, user in self._verified_tokens.items() if self.users.get(user.name) == user

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from draftmark.access import Role
 from draftmark.coordinator.records import encode_record, get_table_key
+from draftmark.coordinator.table_records import plan_table_drop
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import LEASE_S, USERS_PREFIX, Catalog
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
@@ -78,7 +79,7 @@ def _plan_table_writes(catalog: Catalog, statement: CreateTable | DropTable | Al
             return {}
         raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f'table "{name}" already exists')
     if isinstance(statement, DropTable) and (existing or statement.if_exists):
-        return {key: None}
+        return plan_table_drop(existing) if existing else {}
     if existing is None:
         raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{name}" does not exist')
     assert not isinstance(statement, DropTable)

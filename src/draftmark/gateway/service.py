@@ -239,6 +239,7 @@ class GatewayService:
             require_privilege(user, "INSERT", schema.name, schema.table_id)
             schema = replace(schema, truncated_tick=self._catalog.get_current_schema(schema).truncated_tick)
             self._view_cache.latest_view.check_backlog(schema)
+            await self._context.copies.wait_for_copies(self._catalog.tables_revision)
             first_tick, last_tick = await self._writer.write_batch(
                 schema, schema.convert_public_rows(rows), idempotency_key
             )

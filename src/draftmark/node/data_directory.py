@@ -1,21 +1,17 @@
 """A node's data directory: its lock, its identity cookie, and the layout and marker of each replica."""
 
-import asyncio
 import fcntl
 import shutil
-import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
 
-from draftmark.coordinator.base import Coordinator
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.storage.files import create_directory, sync_directory, write_file_atomically
 
 FORMAT_VERSION = 1
-CLUSTER_ID_KEY = "cluster_id"
 
 
 class Identity(msgspec.Struct, frozen=True):
@@ -77,6 +73,9 @@ class DataDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.wal_path = path / "wal"
+        self.shard_records_path = path / "shard-records.json"
+        self.coordinator_copy_path = path / "coordinator-copy.sqlite"
+        self._identity_path = path / "identity.json"
         self._shards_path = path / "shards"
 
     @contextmanager
@@ -91,17 +90,19 @@ class DataDirectory:
                 ) from None
             yield
 
+    def read_identity(self) -> Identity | None:
+        try:
+            return msgspec.json.decode(self._identity_path.read_bytes(), type=Identity)
+        except (FileNotFoundError, NotADirectoryError, ValueError):
+            return None
+
     def check_identity(self, cluster_id: str, node_id: str) -> None:
         """Refuse a directory of another node, cluster or format version. Write the cookie if it is absent."""
         expected = Identity(FORMAT_VERSION, cluster_id, node_id)
-        path = self.path / "identity.json"
-        try:
-            actual = msgspec.json.decode(path.read_bytes(), type=Identity)
-        except (FileNotFoundError, ValueError):
+        if (actual := self.read_identity()) is None:
             self.mark_replicas_damaged()
-            write_file_atomically(path, msgspec.json.encode(expected))
-            return
-        if actual != expected:
+            write_file_atomically(self._identity_path, msgspec.json.encode(expected))
+        elif actual != expected:
             raise DraftmarkError(
                 ErrorCode.INVALID_REQUEST, f"data_directory {self.path} belongs to {actual}, expected {expected}"
             )
@@ -123,16 +124,3 @@ class DataDirectory:
     def mark_replicas_damaged(self) -> None:
         for shard_id in self.list_shard_ids():
             self.get_replica_directory(shard_id).mark_damaged()
-
-
-async def read_cluster_id(coordinator: Coordinator) -> str:
-    """Return the id of the coordinator's data, creating it on first use. A wiped coordinator gets a new one."""
-    while True:
-        try:
-            if (entry := await coordinator.read_entry(CLUSTER_ID_KEY)) is not None:
-                return entry.value.decode()
-            await coordinator.commit_transaction({CLUSTER_ID_KEY: 0}, {CLUSTER_ID_KEY: uuid.uuid4().hex.encode()})
-        except DraftmarkError as error:
-            if not error.retryable:
-                raise
-            await asyncio.sleep(0.5)

@@ -10,11 +10,14 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable
 
 from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.incarnations import parse_incarnation
 from draftmark.coordinator.member_monitor import MemberMonitor
 from draftmark.coordinator.records import EpochRecord
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.node.data_directory import DataDirectory, read_cluster_id
+from draftmark.node.coordinator_copy import ShardRecordFile
+from draftmark.node.data_directory import DataDirectory
 from draftmark.node.hosted_replica import HostedReplica, NodeResources
+from draftmark.node.joining import create_or_join_cluster
 from draftmark.node.replica_storage import open_replica_storage
 from draftmark.node.snapshots import SnapshotServer
 from draftmark.replication import methods, settings
@@ -39,12 +42,13 @@ _MEMBER_CHECK_S_PER_NODE = 0.2
 
 
 class ReplicaHost:
-    def __init__(self, node: NodeResources, directory: DataDirectory) -> None:
+    def __init__(self, node: NodeResources, directory: DataDirectory, record_file: ShardRecordFile) -> None:
         self.stores: dict[int, ShardStore] = {}
         self._node = node
         self._node_id = node.context.node_config.node_id
         self._topology = node.context.topology
         self._directory = directory
+        self._record_file = record_file
         self._replicas: dict[int, HostedReplica] = {}
         self._unassigned_since_s: dict[int, float] = {}
         self._topology_changed = asyncio.Event()
@@ -167,6 +171,8 @@ class ReplicaHost:
     def _show_topology(self, hosted: HostedReplica) -> None:
         record = self._get_record(hosted.shard_id)
         hosted.dispatch(hosted.replica.observe_target, self._topology.shards[hosted.shard_id].replicas)
+        if not self._record_file.can_observe(hosted.state.record, record):
+            return
         if record.generation == hosted.state.record.generation:
             hosted.dispatch(hosted.replica.observe_record, record)
         elif is_override_source(record, self._node_id):
@@ -185,6 +191,7 @@ class ReplicaHost:
             await self._open_replica(shard_id, records_by_shard[shard_id])
 
     async def _open_replica(self, shard_id: int, wal_records: list[WalRecord]) -> None:
+        await self._store_records(shard_id, *self._directory.list_shard_ids())
         shard, record = self._topology.shards[shard_id], self._get_record(shard_id)
         directory = self._directory.get_replica_directory(shard_id)
         storage = await run_disk_io(
@@ -200,11 +207,18 @@ class ReplicaHost:
         self._show_topology(hosted)
         hosted.dispatch(hosted.handle_timer)
 
+    async def _store_records(self, *unopened_shard_ids: int) -> None:
+        await self._record_file.store_records({*self._replicas, *unopened_shard_ids})
+        for hosted in self._replicas.values():
+            if hosted.state.record != self._get_record(hosted.shard_id):
+                self._show_topology(hosted)
+
     async def _follow_topology(self) -> None:
         while True:
             await self._topology_changed.wait()
             self._topology_changed.clear()
             for shard_id, hosted in list(self._replicas.items()):
+                await self._store_records()  # The source of an override adopts it here, before the comparison.
                 if hosted.state.record.generation != self._get_record(shard_id).generation:
                     await self._remove_replica(shard_id, "an operator chose another replica", hosted.directory.delete)
                 elif await self._has_left_shard(shard_id):
@@ -280,8 +294,8 @@ async def open_replica_host(context: ProcessContext, directory: DataDirectory) -
 
     That order makes the epochs in the topology at least as high as any that an earlier process promised.
     """
-    cluster_id = await read_cluster_id(context.coordinator)
-    await run_disk_io(directory.check_identity, cluster_id, context.node_config.node_id)
+    incarnation = await create_or_join_cluster(context.coordinator)
+    await run_disk_io(directory.check_identity, parse_incarnation(incarnation)[0], context.node_config.node_id)
     await run_disk_io(directory.create_layout)
     segments, wal_records = await run_disk_io(recover_segments, directory.wal_path, directory.mark_replicas_damaged)
     async with contextlib.AsyncExitStack() as stack:
@@ -289,6 +303,8 @@ async def open_replica_host(context: ProcessContext, directory: DataDirectory) -
         stack.callback(wal.close)
         max_wal_bytes = min(MAX_WAL_BYTES, shutil.disk_usage(directory.path).total // 10)
         node = NodeResources(context, wal, max_wal_bytes, asyncio.get_running_loop().create_future())
-        host = ReplicaHost(node, directory)
+        host = ReplicaHost(
+            node, directory, ShardRecordFile(directory.shard_records_path, context.topology, incarnation)
+        )
         await stack.enter_async_context(host.run_replicas(wal_records))
         yield host

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import sys
+from functools import partial
 
 from draftmark.config import NodeConfig
 from draftmark.controller.election import Term, run_controller_election
@@ -12,9 +13,12 @@ from draftmark.controller.membership import run_membership
 from draftmark.controller.publisher import Publisher
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.context import ProcessContext, open_context, register_node
+from draftmark.coordinator.incarnations import serve_incarnation
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.backup_service import open_backup_service
+from draftmark.node.coordinator_copy import open_copy_service
 from draftmark.node.data_directory import DataDirectory
+from draftmark.node.joining import join_cluster
 from draftmark.node.model_service import open_model_service
 from draftmark.node.query_log_store import QueryLogStore
 from draftmark.node.replica_host import open_replica_host
@@ -33,40 +37,50 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     directory = DataDirectory(config.data_directory)
     with directory.hold_lock():
-        async with (
-            open_context(config, coordinator) as context,
-            open_replica_host(context, directory) as host,
-            open_model_service(context, host) as distributor,
-            open_backup_service(context, host),
-        ):
-            register_write_service(context, host)
-            register_scan_service(context, host)
-            QueryLogStore().register_methods(context.rpc_server)
-            context.silent_nodes.add_listener(distributor.suspects.add)
-            handover = HandoverMonitor(context, lambda: host.is_disk_slow)
+        serve = partial(_serve_node, config, directory)
+        if coordinator is None:
+            await serve_incarnation(config, serve, partial(join_cluster, config, directory))
+        else:
+            await serve(coordinator)
 
-            async def run_controller(term: Term) -> None:
-                if term.silent_node_id:  # The first round of pings ends too late for the first tick.
-                    distributor.suspects.add(term.silent_node_id)
-                liveness = LivenessMonitor(context, distributor.suspects)
-                await gather_or_cancel(
-                    [
-                        liveness.run(),
-                        handover.monitor_term(liveness),
-                        run_membership(context, term, liveness),
-                        Publisher(context, term, distributor, liveness).run(),
-                    ]
-                )
 
-            await register_node(context)
-            logger.info("%s is serving at %s", config.node_id, context.address)
+async def _serve_node(config: NodeConfig, directory: DataDirectory, coordinator: Coordinator) -> None:
+    async with (
+        open_context(config, coordinator) as context,
+        open_replica_host(context, directory) as host,
+        open_model_service(context, host) as distributor,
+        open_backup_service(context, host),
+        open_copy_service(context, directory.coordinator_copy_path),
+    ):
+        register_write_service(context, host)
+        register_scan_service(context, host)
+        QueryLogStore().register_methods(context.rpc_server)
+        context.silent_nodes.add_listener(distributor.suspects.add)
+        handover = HandoverMonitor(context, lambda: host.is_disk_slow)
+
+        async def run_controller(term: Term) -> None:
+            if term.silent_node_id:  # The first round of pings ends too late for the first tick.
+                distributor.suspects.add(term.silent_node_id)
+            liveness = LivenessMonitor(context, distributor.suspects)
             await gather_or_cancel(
                 [
-                    host.wait_for_failure(),
-                    _watch_registration(context),
-                    run_controller_election(context, run_controller, lambda: handover.find_problem() is None),
+                    liveness.run(),
+                    context.copies.run_refreshes(),
+                    handover.monitor_term(liveness),
+                    run_membership(context, term, liveness),
+                    Publisher(context, term, distributor, liveness).run(),
                 ]
             )
+
+        await register_node(context)
+        logger.info("%s is serving at %s", config.node_id, context.address)
+        await gather_or_cancel(
+            [
+                host.wait_for_failure(),
+                _watch_registration(context),
+                run_controller_election(context, run_controller, lambda: handover.find_problem() is None),
+            ]
+        )
 
 
 async def _watch_registration(context: ProcessContext) -> None:

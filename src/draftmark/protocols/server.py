@@ -7,11 +7,14 @@ import logging
 import os
 import sys
 from contextlib import AsyncExitStack
+from functools import partial
 
 import psutil
 
 from draftmark.config import GatewayConfig
+from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.context import open_context
+from draftmark.coordinator.incarnations import serve_incarnation
 from draftmark.gateway.process_load import LoadTable
 from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
@@ -42,8 +45,13 @@ async def run_gateway(config: GatewayConfig) -> None:
     """Serve until cancelled. The ports open only once queries can be answered."""
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(*_GC_THRESHOLDS)
+    await serve_incarnation(config, partial(_serve_gateway, config))
+
+
+async def _serve_gateway(config: GatewayConfig, coordinator: Coordinator) -> None:
     async with AsyncExitStack() as stack:
-        gateway = GatewayService(await stack.enter_async_context(open_context(config)), _SHARED_READS, _LOAD_TABLE)
+        context = await stack.enter_async_context(open_context(config, coordinator))
+        gateway = GatewayService(context, _SHARED_READS, _LOAD_TABLE)
         await stack.enter_async_context(gateway.serve())
         gc.freeze()
         ssl_context = create_server_context(config.tls)

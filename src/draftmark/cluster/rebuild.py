@@ -1,0 +1,195 @@
+"""Fills an empty coordinator from the disks of the nodes that wait for it; see docs/coordinator-recovery.md."""
+
+import asyncio
+import time
+from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from draftmark.controller.election import HEARTBEAT_KEY
+from draftmark.controller.view import RECOVERY_VIEW_KEY, VIEW_KEY, ViewRecord, decode_view
+from draftmark.coordinator import records
+from draftmark.coordinator.base import (
+    INCARNATION_KEY,
+    MAX_TRANSACTION_BYTES,
+    MAX_TRANSACTION_KEY_COUNT,
+    Coordinator,
+    Entry,
+    delete_keys,
+)
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.copies import assign_failure_domains, compute_copy_count
+from draftmark.coordinator.incarnations import format_incarnation, parse_incarnation
+from draftmark.coordinator.inventory import READ_COPY, READ_INVENTORY, WAITING_NODES_PREFIX, NodeInventory
+from draftmark.coordinator.records import EpochRecord, NodeRecord, RecordT, ShardRecord, decode_record, encode_record
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.replication.survey import MAX_STATUS_CALL_COUNT
+from draftmark.rpc import Empty
+from draftmark.tasks import gather_bounded
+
+SKIPPED_EPOCH_COUNT = 1000  # Far more elections than a shard can hold while its nodes write one small file.
+_CALL_TIMEOUT_S = 10.0
+_POLL_INTERVAL_S = 0.5
+_MAX_LISTED_NODE_COUNT = 20
+
+
+class RebuildPlan(NamedTuple):
+    values: dict[str, bytes]
+    missing_node_ids: list[str]
+    risk: str  # What may be lost because of them; empty if nothing.
+
+
+async def require_empty_coordinator(coordinator: Coordinator) -> None:
+    if (entry := await coordinator.read_entry(INCARNATION_KEY)) is not None:
+        message = f"the coordinator holds cluster {parse_incarnation(entry.value)[0]}; only an empty one can be rebuilt"
+        raise DraftmarkError(ErrorCode.ALREADY_EXISTS, message)
+
+
+async def rebuild_coordinator(
+    context: ProcessContext,
+    timeout_s: float,
+    accepts_data_loss: bool,
+    report_progress: Callable[[int], object],
+    started_node_count: int | None = None,
+) -> RebuildPlan:
+    """Wait up to `timeout_s` for all nodes, or `started_node_count`. `report_progress` gets how many have answered."""
+    await require_empty_coordinator(context.coordinator)
+    collector, deadline_s = _InventoryCollector(context), time.monotonic() + timeout_s
+    plan: RebuildPlan | None = None
+    while True:
+        if await collector.collect_inventories():
+            report_progress(len(collector.inventories))
+            plan = plan_rebuild(collector.copy, collector.inventories) if collector.copy else None
+        is_complete = len(collector.inventories) == started_node_count or (plan and not plan.missing_node_ids)
+        if is_complete or time.monotonic() >= deadline_s:
+            break
+        await asyncio.sleep(_POLL_INTERVAL_S)
+    if plan is None:
+        message = (
+            f"none of the {len(collector.inventories)} nodes that answered has a copy of the coordinator's records"
+        )
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; start every node with this coordinator's address")
+    if plan.risk and not accepts_data_loss:
+        message = f"without {format_node_ids(plan.missing_node_ids)}, {plan.risk} may be lost"
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; start those nodes, or pass --accept-data-loss")
+    await _write_values(context.coordinator, plan.values)
+    return plan
+
+
+def format_node_ids(node_ids: list[str]) -> str:
+    omitted_count = len(node_ids) - _MAX_LISTED_NODE_COUNT
+    return ", ".join(node_ids[:_MAX_LISTED_NODE_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
+
+
+def plan_rebuild(copy: Mapping[str, Entry], inventories: Mapping[str, NodeInventory]) -> RebuildPlan:
+    """Restore every key of the newest `copy`, except those that the nodes know better or that belong to a term."""
+    values, incarnation = _merge_entries(copy, inventories.values())
+    values[INCARNATION_KEY] = incarnation
+    tick = decode_record(values.get(records.TICK_KEY, b"0"), int)
+    values[records.TICK_KEY] = encode_record(max(tick, *(each.max_tick for each in inventories.values())))
+    # Later views have been served. So the controller continues from this one, but gateways never see it.
+    if views := [values.pop(key) for key in (VIEW_KEY, RECOVERY_VIEW_KEY) if key in values]:
+        values[RECOVERY_VIEW_KEY] = max(views, key=lambda value: decode_view(value, ViewRecord).tick)
+    for key in list(values):
+        if key in (records.CONTROLLER_KEY, HEARTBEAT_KEY) or key.startswith(WAITING_NODES_PREFIX):
+            del values[key]
+    for epoch in _decode_records(values, records.EPOCHS_PREFIX, EpochRecord):
+        if epoch.epoch > epoch.generation:  # Otherwise it is an override that its source may not have seen yet.
+            skipped = replace(epoch, epoch=epoch.epoch + SKIPPED_EPOCH_COUNT)
+            values[records.get_epoch_key(epoch.shard_id)] = encode_record(skipped)
+    return RebuildPlan(values, *_assess_missing_nodes(values, {k for k, v in inventories.items() if v.is_intact}))
+
+
+def _merge_entries(copy: Mapping[str, Entry], inventories: Collection[NodeInventory]) -> tuple[dict[str, bytes], bytes]:
+    """Return the newest value of each key, and the next incarnation."""
+    sources = [(copy[INCARNATION_KEY].value, copy)]
+    sources += [(own.incarnation, own.entries) for each in inventories if (own := each.shard_records)]
+    versions = sorted(
+        (parse_incarnation(incarnation), entry.revision, key, entry.value)
+        for incarnation, entries in sources
+        for key, entry in entries.items()
+    )
+    cluster_id, rebuild_count = max(parse_incarnation(incarnation) for incarnation, _ in sources)
+    return {key: value for *_, key, value in versions}, format_incarnation(cluster_id, rebuild_count + 1)
+
+
+def _assess_missing_nodes(values: Mapping[str, bytes], intact_ids: set[str]) -> tuple[list[str], str]:
+    domains = assign_failure_domains(_decode_records(values, records.NODES_PREFIX, NodeRecord))
+    targets = {
+        each.shard_id: set(each.replicas) for each in _decode_records(values, records.SHARDS_PREFIX, ShardRecord)
+    }
+    voters = {each.shard_id: set(each.members) for each in _decode_records(values, records.EPOCHS_PREFIX, EpochRecord)}
+    missing_ids = set(domains).union(*targets.values(), *voters.values()) - intact_ids
+    risks = []
+    if missing_ids and len({domains.get(key, key) for key in missing_ids}) >= compute_copy_count(domains):
+        risks.append("the last changes to tables, users, routing maps and stream positions")
+    # Only the primary is certain to have stored a shard's new voters before it relies on them.
+    moving_ids = [
+        shard_id
+        for shard_id, target in sorted(targets.items())
+        if (members := voters.get(shard_id, set())) != target and missing_ids & (members or target)
+    ]
+    if moving_ids:
+        risks.append(f"the last rows of the moving shards {moving_ids}")
+    return sorted(missing_ids), " and ".join(risks)
+
+
+def _decode_records(values: Mapping[str, bytes], prefix: str, record_type: type[RecordT]) -> list[RecordT]:
+    return [decode_record(value, record_type) for key, value in values.items() if key.startswith(prefix)]
+
+
+class _InventoryCollector:
+    def __init__(self, context: ProcessContext) -> None:
+        self.inventories: dict[str, NodeInventory] = {}
+        self.copy: dict[str, Entry] = {}
+        self._context = context
+        self._copy_version = (0, 0)
+
+    async def collect_inventories(self) -> bool:
+        """Ask the waiting nodes that have not answered yet, and return whether any did."""
+        entries = await self._context.coordinator.read_prefix(WAITING_NODES_PREFIX)
+        nodes = [decode_record(entry.value, NodeRecord) for entry in entries.values()]
+        nodes = [node for node in nodes if node.node_id not in self.inventories]
+        await gather_bounded(map(self._fetch_inventory, nodes), MAX_STATUS_CALL_COUNT)
+        if len(examples := {each.cluster_id: node_id for node_id, each in self.inventories.items()}) > 1:
+            message = f"the nodes {' and '.join(examples.values())} belong to different clusters"
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+        copies = [
+            ((parse_incarnation(each.copy_incarnation)[1], each.copy_revision), node.address)
+            for node in nodes
+            if (each := self.inventories.get(node.node_id)) and each.copy_incarnation
+        ]
+        if copies and max(copies)[0] > self._copy_version:
+            (self._copy_version, address), self.copy = max(copies), {}
+            while page := await self._context.rpc_client.call(address, READ_COPY, len(self.copy), _CALL_TIMEOUT_S):
+                self.copy |= page
+        return any(node.node_id in self.inventories for node in nodes)
+
+    async def _fetch_inventory(self, node: NodeRecord) -> None:
+        with suppress(DraftmarkError):
+            call = self._context.rpc_client.call(node.address, READ_INVENTORY, Empty(), _CALL_TIMEOUT_S)
+            self.inventories[node.node_id] = await call
+
+
+async def _write_values(coordinator: Coordinator, values: Mapping[str, bytes]) -> None:
+    """The incarnation is written last, so no process uses an interrupted rebuild, and a second one replaces it."""
+    writes: dict[str, bytes | None] = {**dict.fromkeys(await coordinator.list_keys("")), **values}
+    writes[INCARNATION_KEY] = writes.pop(INCARNATION_KEY)
+    waiting_keys = [key for key in writes if key.startswith(WAITING_NODES_PREFIX)]
+    batches: list[dict[str, bytes | None]] = [{}]
+    batch_bytes = 0
+    for key, value in writes.items():
+        if key.startswith(WAITING_NODES_PREFIX):  # They keep an empty node from creating a new cluster meanwhile.
+            continue
+        size_bytes = len(key) + len(value or b"")
+        if len(batches[-1]) == MAX_TRANSACTION_KEY_COUNT or batch_bytes + size_bytes > MAX_TRANSACTION_BYTES:
+            batches.append({})
+            batch_bytes = 0
+        batches[-1][key] = value
+        batch_bytes += size_bytes
+    for batch in batches:
+        if await coordinator.commit_transaction({INCARNATION_KEY: 0}, batch) is None:
+            await require_empty_coordinator(coordinator)
+    await delete_keys(coordinator, waiting_keys)

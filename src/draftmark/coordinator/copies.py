@@ -1,0 +1,126 @@
+"""Has nodes in several failure domains copy all of the coordinator's keys to their disks, for a later rebuild."""
+
+import asyncio
+import itertools
+import logging
+import time
+import zlib
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+
+from draftmark.coordinator.base import Coordinator, Entry
+from draftmark.coordinator.records import VOLATILE_KEYS, NodeRecord
+from draftmark.coordinator.topology import Topology
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.rpc import Method, RpcClient
+from draftmark.tasks import cancel_tasks
+
+logger = logging.getLogger(__name__)
+
+# Takes the revision that the node's copy must reach, or 0 for the current one. Returns the revision on its disk.
+UPDATE_COPY = Method("update_coordinator_copy", int, int)
+REFRESH_INTERVAL_S = 10.0  # Well within the time for which nodes keep the files of a replaced view.
+_MAX_COPY_COUNT = 3
+_HEDGE_AFTER_S = 0.5
+_TIMEOUT_S = 10.0
+_MAX_CALL_COUNT = 64
+
+
+def assign_failure_domains(nodes: Collection[NodeRecord]) -> dict[str, str]:
+    """Return by node id its zone, or its host if there are under three zones, or itself if under three hosts."""
+    zones = {node.node_id: node.zone or node.host_id for node in nodes}
+    hosts = {node.node_id: node.host_id for node in nodes}
+    return next((each for each in (zones, hosts) if len(set(each.values())) >= 3), {key: key for key in hosts})
+
+
+def compute_copy_count(domains: Mapping[str, str]) -> int:
+    return min(_MAX_COPY_COUNT, (len(set(domains.values())) + 1) // 2)
+
+
+class CopyClient:
+    """Any node can hold a copy. All clients prefer the same ones, whose updates are therefore incremental."""
+
+    def __init__(self, topology: Topology, rpc_client: RpcClient) -> None:
+        self._topology = topology
+        self._rpc_client = rpc_client
+        self._copied_revision = 0
+
+    async def wait_for_copies(self, revision: int) -> None:
+        """Return once every write up to `revision` would survive the loss of the coordinator."""
+        if revision > self._copied_revision:
+            await self._update_copies(revision)
+
+    async def refresh_copies(self) -> None:
+        """Like `wait_for_copies`, for every write committed before this call."""
+        await self._update_copies(0)
+
+    async def run_refreshes(self) -> None:
+        while True:
+            try:
+                await self.refresh_copies()
+            except DraftmarkError as error:
+                logger.warning("%s", error)
+            await asyncio.sleep(REFRESH_INTERVAL_S)
+
+    async def _update_copies(self, min_revision: int) -> None:
+        """Call one node more than required, and another after each failure and each _HEDGE_AFTER_S."""
+        domains = assign_failure_domains(self._topology.nodes.values())
+        copy_count, unused_nodes = compute_copy_count(domains), self._rank_nodes(domains)[:_MAX_CALL_COUNT]
+        pending: dict[asyncio.Task[int], str] = {}
+        revisions: dict[str, int] = {}  # By failure domain.
+        call_count, deadline_s, reason = copy_count + 1, time.monotonic() + _TIMEOUT_S, "timeout"
+        try:
+            while len(revisions) < copy_count:
+                while unused_nodes and len(revisions) + len(pending) < call_count:
+                    if domains[(node := unused_nodes.pop(0)).node_id] not in revisions:
+                        call = self._rpc_client.call(node.address, UPDATE_COPY, min_revision, _TIMEOUT_S)
+                        pending[asyncio.create_task(call)] = domains[node.node_id]
+                if not pending or time.monotonic() > deadline_s:
+                    message = f"only {len(revisions)} of {copy_count} required nodes copied the coordinator's records"
+                    raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}: {reason}")
+                done, _ = await asyncio.wait(pending, timeout=_HEDGE_AFTER_S, return_when=asyncio.FIRST_COMPLETED)
+                call_count += not done
+                for task in done:
+                    domain = pending.pop(task)
+                    try:
+                        revisions[domain] = task.result()
+                    except DraftmarkError as error:
+                        reason = error.message
+        finally:
+            await cancel_tasks(pending)
+        self._copied_revision = max(self._copied_revision, min(revisions.values(), default=0))
+
+    def _rank_nodes(self, domains: Mapping[str, str]) -> list[NodeRecord]:
+        """Alternate between the domains. Hashing avoids hosts with adjacent names, which tend to share a rack."""
+        counters: defaultdict[str, itertools.count[int]] = defaultdict(itertools.count)
+        nodes = sorted(self._topology.nodes.values(), key=lambda node: zlib.crc32(node.node_id.encode()))
+        return sorted(nodes, key=lambda node: (node.is_draining, next(counters[domains[node.node_id]])))
+
+
+class CopiedCoordinator:
+    """A gateway's client. A write, or the read of a key, returns only once it would survive the coordinator's loss.
+
+    Reads wait because the writer may have failed between its commit and the copy. Only VOLATILE_KEYS are exempt.
+    """
+
+    def __init__(self, coordinator: Coordinator, copies: CopyClient) -> None:
+        self._coordinator = coordinator
+        self._copies = copies
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self._coordinator, name)
+
+    async def read_entry(self, key: str) -> Entry | None:
+        entry = await self._coordinator.read_entry(key)
+        if entry is not None and key not in VOLATILE_KEYS:
+            await self._copies.wait_for_copies(entry.revision)
+        return entry
+
+    async def commit_transaction(self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
+        revision = await self._coordinator.commit_transaction(expected, writes)
+        if revision is not None and writes.keys() - VOLATILE_KEYS:
+            try:
+                await self._copies.wait_for_copies(revision)
+            except DraftmarkError as error:
+                raise DraftmarkError(error.code, f"the change took effect, but {error}") from None
+        return revision
