@@ -23,6 +23,7 @@ class CoordinatorConfig:
     kind: CoordinatorKind
     endpoints: tuple[str, ...]  # One "host:port" for embedded; the client URL of every member for etcd.
     tls: TlsConfig | None = None
+    credentials: str = field(default="", repr=False)  # "USER:PASSWORD", for etcd with authentication enabled.
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,15 +1,20 @@
 """SSL contexts for listeners and clients."""
 
+import logging
 import ssl
+from weakref import WeakKeyDictionary
 
 from draftmark.config import TlsConfig
+
+logger = logging.getLogger(__name__)
+
+_CONTEXTS: WeakKeyDictionary[ssl.SSLContext, TlsConfig] = WeakKeyDictionary()
 
 
 def create_server_context(tls: TlsConfig | None, *, require_client_certificate: bool = False) -> ssl.SSLContext | None:
     if tls is None:
         return None
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=tls.ca_file)
-    context.load_cert_chain(tls.certificate_file, tls.key_file)
+    context = _create_context(tls, ssl.Purpose.CLIENT_AUTH)
     if require_client_certificate:
         context.verify_mode = ssl.CERT_REQUIRED
     return context
@@ -17,8 +22,25 @@ def create_server_context(tls: TlsConfig | None, *, require_client_certificate: 
 
 def create_client_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
     """Return a context that presents the certificate, and verifies the server's chain and host name."""
-    if tls is None:
-        return None
-    context = ssl.create_default_context(cafile=tls.ca_file)
+    return _create_context(tls, ssl.Purpose.SERVER_AUTH) if tls else None
+
+
+def reload_certificates() -> None:
+    """Make every context of this process use the current files for new connections. Earlier CAs stay trusted."""
+    contexts = dict(_CONTEXTS)
+    for tls in set(contexts.values()):
+        try:
+            create_client_context(tls)  # A failed load would leave a context with a certificate but without its key.
+            for context in [context for context in contexts if contexts[context] == tls]:
+                context.load_verify_locations(tls.ca_file)
+                context.load_cert_chain(tls.certificate_file, tls.key_file)
+            logger.info("reloaded %s", tls.certificate_file)
+        except OSError as error:
+            logger.error("keeping the previous certificate: cannot load %s: %s", tls.certificate_file.parent, error)
+
+
+def _create_context(tls: TlsConfig, purpose: ssl.Purpose) -> ssl.SSLContext:
+    context = ssl.create_default_context(purpose, cafile=tls.ca_file)
     context.load_cert_chain(tls.certificate_file, tls.key_file)
+    _CONTEXTS[context] = tls
     return context

@@ -2,8 +2,10 @@
 
 import asyncio
 import itertools
+import json
 import shutil
 import signal
+import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +14,7 @@ from contextlib import contextmanager, suppress
 import httpx
 import pytest
 
+from draftmark.cluster.certificates import issue_certificate
 from draftmark.cluster.credentials import get_tls_config
 from draftmark.cluster.directory import ClusterDirectory
 from draftmark.coordinator.context import connect_coordinator
@@ -19,8 +22,9 @@ from draftmark.coordinator.records import TICK_KEY, encode_record
 from draftmark.ticks import format_watermark
 from draftmark.tls import create_client_context
 from tests.faults.local_cluster import LocalCluster, RecoveryError
-from tests.faults.tls_cluster import open_tls_cluster
+from tests.faults.tls_cluster import NODES_PER_HOST, open_tls_cluster
 from tests.gateway.session import Session
+from tests.waiting import wait_until
 
 ROW_COUNT = 500
 PASSWORD = "a long random phrase"
@@ -90,7 +94,9 @@ def run_workload(session):
 
 
 def exchange_position(session, change=None):
-    return send_until_answered(lambda: session.post("/v1/tables/events/streams/topic:0", json=change)).json()
+    return send_until_answered(
+        lambda: session.post("/v1/tables/events/streams/topic:0", content=json.dumps(change))
+    ).json()
 
 
 def change_catalog(session):
@@ -120,6 +126,16 @@ def verify_catalog(session):
     assert exchange_position(session)["end_offset"] == 42
 
 
+def renew_certificates(cluster):
+    tls = issue_certificate(cluster.secret_file.parent / "ca", cluster.tls_directory, ["127.0.0.1"])
+    for server in cluster.servers.values():
+        server.send_signal(signal.SIGHUP)
+    address = ("127.0.0.1", httpx.URL(cluster.gateways[0].http_url).port)
+    asyncio.run(wait_until(lambda: ssl.get_server_certificate(address) == tls.certificate_file.read_text()))
+    log_file = cluster.log_directory / "host0.log"
+    asyncio.run(wait_until(lambda: log_file.read_text().count(f"reloaded {tls.certificate_file}") == NODES_PER_HOST))
+
+
 def test_running_servers_resume_on_a_rebuilt_etcd_at_the_same_addresses(tmp_path):
     with open_tls_cluster(tmp_path) as cluster:
         asyncio.run(cluster.run_command("settings", "--set=initial_node_count=4"))
@@ -134,6 +150,7 @@ def test_running_servers_resume_on_a_rebuilt_etcd_at_the_same_addresses(tmp_path
         ):
             with pytest.raises(RecoveryError, match="only an empty one can be rebuilt"):
                 asyncio.run(cluster.run_command("rebuild-coordinator"))
+            renew_certificates(cluster)
             change_catalog(session)
             for name in etcd.names:
                 etcd.send_signal(name, signal.SIGKILL)

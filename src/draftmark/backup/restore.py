@@ -61,6 +61,7 @@ class BackupRestorer:
         self._location = location
         self._index = index
         self._tick = parse_watermark(index.watermark)
+        context.require_copies()
         self._catalog = Catalog(context.coordinator, secrets.token_hex(16))
         self._mask_change = secrets.randbits(52)  # JSON clients read it as a double.
 

@@ -42,6 +42,12 @@ _CONNECTION_OPTIONS = [
         envvar="DRAFTMARK_COORDINATOR_TLS_DIRECTORY",
         help="The same for etcd, if it has its own CA.",
     ),
+    click.option(
+        "--coordinator-user-file",
+        type=EXISTING_FILE,
+        envvar="DRAFTMARK_COORDINATOR_USER_FILE",
+        help="File with USER:PASSWORD, if etcd has authentication enabled.",
+    ),
 ]
 
 
@@ -54,6 +60,7 @@ def add_connection_options(command: Command) -> Command:
         secret_file: Path | None,
         tls_directory: Path | None,
         coordinator_tls_directory: Path | None,
+        coordinator_user_file: Path | None,
         **options: Any,
     ) -> None:
         if options.get("directory"):
@@ -62,7 +69,9 @@ def add_connection_options(command: Command) -> Command:
         elif coordinator and secret_file:
             config = ProcessConfig(
                 host_id=socket.gethostname(),
-                coordinator=_parse_coordinator(coordinator, _load_tls(coordinator_tls_directory or tls_directory)),
+                coordinator=_parse_coordinator(
+                    coordinator, _load_tls(coordinator_tls_directory or tls_directory), coordinator_user_file
+                ),
                 secret=read_secret_file(secret_file),
                 tls=_load_tls(tls_directory),
             )
@@ -77,10 +86,13 @@ def add_connection_options(command: Command) -> Command:
     return decorated
 
 
-def _parse_coordinator(text: str, tls: TlsConfig | None) -> CoordinatorConfig:
+def _parse_coordinator(text: str, tls: TlsConfig | None, user_file: Path | None) -> CoordinatorConfig:
     endpoints = tuple(endpoint.strip() for endpoint in text.split(","))
     if all(endpoint.startswith(("http://", "https://")) for endpoint in endpoints):
-        return CoordinatorConfig("etcd", endpoints, tls)
+        credentials = user_file.read_text().strip() if user_file else ""
+        if user_file and ":" not in credentials:
+            raise click.UsageError(f"--coordinator-user-file {user_file} must hold USER:PASSWORD")
+        return CoordinatorConfig("etcd", endpoints, tls, credentials)
     if len(endpoints) > 1 or "://" in text:
         raise click.UsageError(f"--coordinator {text!r}: every etcd URL must start with http:// or https://")
     parse_address(endpoints[0])

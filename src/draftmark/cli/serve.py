@@ -3,6 +3,7 @@
 import ipaddress
 import os
 import re
+import signal
 import socket
 import sys
 from collections.abc import Sequence
@@ -12,6 +13,7 @@ from typing import Any
 import click
 
 from draftmark.cli.options import DIRECTORY, EXISTING_FILE, Command, add_connection_options
+from draftmark.cluster.certificates import select_certified_name
 from draftmark.cluster.credentials import read_secret_file
 from draftmark.cluster.local import MAX_NODE_COUNT
 from draftmark.cluster.runtime import SERVER_ENVIRONMENT, ServerConfig
@@ -61,6 +63,9 @@ def node(
     fields = _build_common_fields(config, port + first_index + count - 1, **options)
     is_wildcard = fields["listen_host"] in ("0.0.0.0", "::")
     fields["advertise_host"] = advertise_host or (socket.gethostname() if is_wildcard else fields["listen_host"])
+    if config.tls is not None:
+        can_qualify = is_wildcard and not advertise_host
+        fields["advertise_host"] = select_certified_name(config.tls, fields["advertise_host"], can_qualify)
     fields["zone"] = zone or ""
     node_ids = {index: f"{fields['host_id']}-{index}" for index in range(first_index, first_index + count)}
     configs = [
@@ -133,6 +138,7 @@ def _is_loopback(host: str) -> bool:
 
 
 def _run_in_server_environment(configs: Sequence[ServerConfig], log_directory: Path | None) -> None:
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until the servers handle it.
     # The libraries read these variables when they are loaded, which has already happened.
     if not SERVER_ENVIRONMENT.keys() <= os.environ.keys():
         os.execve(sys.executable, sys.orig_argv, SERVER_ENVIRONMENT | os.environ)

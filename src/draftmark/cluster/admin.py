@@ -10,7 +10,7 @@ import msgspec
 from draftmark.config import ProcessConfig
 from draftmark.controller.health import count_dependent_files
 from draftmark.controller.replica_placement import REPLICA_COUNT
-from draftmark.coordinator.context import ProcessContext, open_context, ping_node
+from draftmark.coordinator.context import ProcessContext, connect_coordinator, open_context, ping_node
 from draftmark.coordinator.records import SETTINGS_KEY, ClusterSettings, NodeRecord, encode_record, get_node_key
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -28,8 +28,21 @@ async def open_admin_context(config: ProcessConfig, timeout_s: float = 8.0) -> A
             context = await asyncio.wait_for(stack.enter_async_context(open_context(config)), timeout_s)
         except TimeoutError:
             message = f"the coordinator at {', '.join(config.coordinator.endpoints)} did not answer in {timeout_s} s"
-            raise DraftmarkError(ErrorCode.UNAVAILABLE, message) from None
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message + await _describe_failure(config)) from None
         yield context
+
+
+async def _describe_failure(config: ProcessConfig) -> str:
+    """Return the cause, such as a rejected certificate or password, if a read fails at once."""
+    coordinator = connect_coordinator(config.coordinator, config.secret)
+    try:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(coordinator.read_recent_prefix(SETTINGS_KEY, 0), 1.0)
+        return ""
+    except DraftmarkError as error:
+        return f": {error}"
+    finally:
+        await coordinator.close()
 
 
 async def list_reachable_nodes(context: ProcessContext, node_ids: Collection[str]) -> set[str]:

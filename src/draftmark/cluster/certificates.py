@@ -1,7 +1,8 @@
 """A private certificate authority for a cluster."""
 
 import ipaddress
-from collections.abc import Sequence
+import socket
+from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -22,8 +23,10 @@ def issue_certificate(ca_directory: Path, tls_directory: Path, host_names: Seque
     ca_key, ca_certificate = _load_or_create_ca(ca_directory)
     key = ec.generate_private_key(ec.SECP256R1())
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    # With authentication enabled, etcd's JSON gateway refuses a client certificate that has a common name.
+    subject = x509.Name([x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, host_names[0][:64])])
     certificate = (
-        _start_certificate(_build_name(host_names[0][:64]), ca_certificate.subject, key, is_ca=False)
+        _start_certificate(subject, ca_certificate.subject, key, is_ca=False)
         .add_extension(x509.SubjectAlternativeName([_parse_host_name(name) for name in host_names]), critical=False)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
         .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(ca_key.public_key()), critical=False)
@@ -35,6 +38,30 @@ def issue_certificate(ca_directory: Path, tls_directory: Path, host_names: Seque
     write_private_file(tls.certificate_file, certificate.public_bytes(serialization.Encoding.PEM))
     write_private_file(tls.ca_file, ca_certificate.public_bytes(serialization.Encoding.PEM))
     return tls
+
+
+def select_certified_name(tls: TlsConfig, host_name: str, can_qualify: bool) -> str:
+    """Return `host_name` if the certificate is valid for it, or else its fully qualified form if `can_qualify`."""
+    extensions = x509.load_pem_x509_certificate(tls.certificate_file.read_bytes()).extensions
+    try:
+        names = [
+            str(each.value).lower() for each in extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        ]
+    except x509.ExtensionNotFound:
+        return host_name  # Peers compare the common name.
+
+    def iterate_candidates() -> Iterator[str]:
+        yield host_name
+        if can_qualify:
+            yield from (name for name in names if name.startswith(f"{host_name.lower()}."))
+            yield socket.getfqdn(host_name)
+
+    for candidate in iterate_candidates():
+        name = str(_parse_host_name(candidate).value).lower()
+        if name in names or f"*.{name.partition('.')[2]}" in names:
+            return candidate
+    message = f"{tls.certificate_file} is valid for {', '.join(names)}, but peers would connect to {host_name}"
+    raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{message}; pass one of those names as --advertise-host")
 
 
 def _load_or_create_ca(ca_directory: Path) -> tuple[ec.EllipticCurvePrivateKey, x509.Certificate]:

@@ -21,6 +21,7 @@ import uvloop
 from draftmark.config import GatewayConfig, NodeConfig
 from draftmark.coordinator.incarnations import IncarnationEndedError
 from draftmark.logs import configure_logging
+from draftmark.tls import reload_certificates
 
 logger = logging.getLogger(__name__)
 
@@ -115,6 +116,7 @@ async def _serve_until_signal(serve: Callable[[], Coroutine[None, None, None]]) 
 
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, request_shutdown)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_certificates)
     logger.info("starting with pid %d", os.getpid())
     try:
         await task

@@ -49,9 +49,15 @@ def run_servers(configs: Sequence[ServerConfig], log_directory: Path | None) -> 
     children: dict[int, str] = {}
     start_times = dict.fromkeys(processes, 0.0)
     received_signals: list[int] = []
+    reload_requests: list[bool] = []
     for signal_number in _STOP_SIGNALS:
         signal.signal(signal_number, lambda number, _: received_signals.append(number))
+    signal.signal(signal.SIGHUP, lambda *_: reload_requests.append(True))
     while not received_signals:
+        if reload_requests:
+            reload_requests.clear()
+            for pid in children:
+                os.kill(pid, signal.SIGHUP)
         for name in [name for name, start_time in start_times.items() if start_time <= time.monotonic()]:
             run = partial(processes[name], _get_log_file(log_directory, name))
             children[fork_process(partial(_run_child, run, os.getpid()))] = name
@@ -83,6 +89,7 @@ def _list_processes(configs: Sequence[ServerConfig]) -> dict[str, RunProcess]:
 def _run_child(run: Callable[[], object], supervisor_pid: int) -> None:
     for signal_number in _STOP_SIGNALS:
         signal.signal(signal_number, signal.SIG_DFL)
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
     if sys.platform == "linux":
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() == supervisor_pid:

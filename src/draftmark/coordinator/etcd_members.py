@@ -1,6 +1,7 @@
 """HTTP requests to the members of an etcd cluster, hedged so that no single member can stall a call."""
 
 import asyncio
+import re
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager
@@ -22,6 +23,9 @@ REQUEST_TIMEOUT_S = 3.0
 _MAX_ACTIVE_REQUEST_COUNT = 256  # Per member.
 # With this header, a member that has no leader fails requests and cancels watches instead of blocking them.
 _REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-Hasleader": "true"}
+_AUTHENTICATION_ERROR_PATTERN = re.compile(
+    rb"user name is empty|invalid auth token|auth store is old|permission denied"
+)
 
 
 @dataclass(eq=False)
@@ -37,11 +41,19 @@ async def _count_connection(_: object, trace: SimpleNamespace, __: object) -> No
     trace.trace_request_ctx.connection_count += 1
 
 
+def _require_success(status: int, content: bytes) -> None:
+    if status != 200:
+        raise aiohttp.ClientError(f"HTTP {status} {content[:200].decode(errors='replace')}")
+
+
 class MemberPool:
     def __init__(self, config: CoordinatorConfig, first_index: int) -> None:
         """`first_index` selects the initially preferred member, which spreads processes over the members."""
         members = [Member(URL(endpoint)) for endpoint in config.endpoints]
         self.members = members[first_index:] + members[:first_index]
+        self._credentials = config.credentials
+        self._authorization: dict[str, str] = {}  # The header with the token, once etcd has asked for one.
+        self._token_lock = asyncio.Lock()
         trace_config = aiohttp.TraceConfig()
         trace_config.on_connection_create_end.append(_count_connection)
         self._session = aiohttp.ClientSession(
@@ -62,14 +74,12 @@ class MemberPool:
         try:
             if member.active_request_count > _MAX_ACTIVE_REQUEST_COUNT:
                 raise aiohttp.ClientError(f"more than {_MAX_ACTIVE_REQUEST_COUNT} requests are active")
-            headers = _REQUIRE_LEADER_HEADERS if needs_leader else None
-            send = self._session.get if body is None else self._session.post
-            async with send(
-                member.url.with_path(path), data=body, headers=headers, trace_request_ctx=member
-            ) as response:
-                content = await response.read()
-            if response.status != 200:
-                raise aiohttp.ClientError(f"HTTP {response.status} {content[:200].decode(errors='replace')}")
+            authorization = self._authorization
+            status, content = await self._exchange_request(member, path, body, needs_leader, authorization)
+            if status != 200 and _AUTHENTICATION_ERROR_PATTERN.search(content):  # The request had no effect.
+                await self._renew_token(member, authorization)
+                status, content = await self._exchange_request(member, path, body, needs_leader, self._authorization)
+            _require_success(status, content)
         except (aiohttp.ClientError, OSError) as error:
             member.demotion_time = time.monotonic()
             reason = str(error) or f"no response within {REQUEST_TIMEOUT_S} s"
@@ -123,7 +133,7 @@ class MemberPool:
             response = await self._session.post(
                 member.url.with_path(path),
                 data=msgspec.json.encode(request),
-                headers=_REQUIRE_LEADER_HEADERS,
+                headers=_REQUIRE_LEADER_HEADERS | self._authorization,
                 timeout=aiohttp.ClientTimeout(),
                 raise_for_status=True,
                 trace_request_ctx=member,
@@ -138,6 +148,25 @@ class MemberPool:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._session.close()
+
+    async def _exchange_request(
+        self, member: Member, path: str, body: bytes | None, needs_leader: bool, authorization: dict[str, str]
+    ) -> tuple[int, bytes]:
+        headers = _REQUIRE_LEADER_HEADERS | authorization if needs_leader else authorization
+        send = self._session.get if body is None else self._session.post
+        async with send(member.url.with_path(path), data=body, headers=headers, trace_request_ctx=member) as response:
+            return response.status, await response.read()
+
+    async def _renew_token(self, member: Member, rejected_authorization: dict[str, str]) -> None:
+        if not self._credentials:
+            raise aiohttp.ClientError("authentication is enabled; pass --coordinator-user-file")
+        name, _, password = self._credentials.partition(":")
+        async with asyncio.timeout(REQUEST_TIMEOUT_S), self._token_lock:
+            if self._authorization is rejected_authorization:
+                body = msgspec.json.encode({"name": name, "password": password})
+                status, content = await self._exchange_request(member, "/v3/auth/authenticate", body, True, {})
+                _require_success(status, content)
+                self._authorization = {"Authorization": msgspec.json.decode(content)["token"]}
 
     def _release_task(self, task: asyncio.Task[Any]) -> None:
         self._tasks.discard(task)

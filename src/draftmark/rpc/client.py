@@ -3,10 +3,12 @@
 import asyncio
 import hmac
 import itertools
+import logging
 import math
 import ssl
 import time
 from collections.abc import Callable
+from functools import lru_cache
 
 import msgspec
 
@@ -17,6 +19,8 @@ from draftmark.rpc.detours import FORWARD_METHODS, Detours, EncodedCall
 from draftmark.rpc.frames import FrameKind, Message, ProtocolError
 from draftmark.rpc.method import Method, RequestT, ResponseT, parse_address
 from draftmark.tls import create_client_context
+
+logger = logging.getLogger(__name__)
 
 MAX_ONE_WAY_QUEUED_BYTES = 128 << 20
 # A TLS handshake takes milliseconds of the event loop, so 1,000 at once would stall it for seconds.
@@ -68,6 +72,8 @@ class _ClientConnection(Connection):
         try:
             await asyncio.get_running_loop().create_connection(lambda: self, host, port, ssl=ssl_context)
         except OSError as error:
+            if isinstance(error, ssl.SSLCertVerificationError):
+                _log_certificate_error(host, error.verify_message, minute=int(time.monotonic() // 60))
             self.close(f"connection failed: {error}")
 
     def handle_handshake(self, body: bytes) -> None:
@@ -276,6 +282,12 @@ class RpcClient:
                 del self._connections[address]
                 self._called_addresses.discard(address)
         self._schedule_check(self._check_connections)
+
+
+@lru_cache(4096)
+def _log_certificate_error(host: str, reason: str, minute: int) -> None:
+    """The cache limits this to one line per `host` and `minute`."""
+    logger.error("the certificate of %s was rejected: %s", host, reason)
 
 
 def _encode_call(
