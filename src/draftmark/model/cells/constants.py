@@ -1,6 +1,9 @@
 """The constants of the error model. docs/error-model.md gives each term's formula and assumption."""
 
-from typing import NamedTuple
+import functools
+from typing import Any, NamedTuple
+
+from draftmark.model.simd.structs import PackedStructs
 
 
 class ErrorConstants(NamedTuple):
@@ -56,3 +59,9 @@ class ErrorConstants(NamedTuple):
 
 
 DEFAULT_CONSTANTS = ErrorConstants()
+
+
+@functools.lru_cache(1)
+def pack_constants(constants: ErrorConstants) -> Any:
+    """Return the argument that kernels receive as ErrorConstants."""
+    return PackedStructs([ErrorConstants(*map(float, constants))])

@@ -1,10 +1,16 @@
 """Tests the groups' estimates against the retained sample, and combines the two."""
 
+from typing import NamedTuple
+
+import numba
 import numpy as np
 
 from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
-from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
+from draftmark.model.simd.bits import count_trailing_zeros
+from draftmark.model.simd.lanes import LANE_COUNT, TINY, WITHOUT_WRAPPERS, Record, compile_inline
+from draftmark.model.simd.vector_memory import enumerate_lanes, get_lane, pack_flags
+from draftmark.model.simd.vectors import Vector, allocate_vectors, convert_like, select_values
 
 # The factors by which the error model may be too narrow for a whole query, and their prior probabilities.
 _SCALES = np.array([1, 1.5, 2.2, 3.3, 5, 8, 13, 22, 40])
@@ -20,86 +26,118 @@ _LIKELY_VARIANCE_SHARE = 0.35  # The error model bounds awkward cases, so a typi
 _AVERAGED_VARIANCE_SHARE = 0.6  # For the weight of the sample: between the least error, and at 1 the least width.
 
 
-# What the sample says about one group. `size` is the expected number of sampled rows.
-_EVIDENCE = np.dtype(
-    [(name, "f8") for name in ("residual", "sample_variance", "observed_variance", "size", "independent_count")]
-)
+_EVIDENCE = np.dtype([(name, "f8") for name in ("residual", "sample_variance", "size", "independent_count")])
+_SIZE_CLASS_COUNT = 3
+_EXCESS, _INFORMATION = range(2)
 
 
-@compile_kernel
-def combine_evidence(aggregate: int, groups: np.ndarray, estimates: np.ndarray, variances: np.ndarray) -> None:
-    """Replace the `estimates` and `variances` of `groups` with their posteriors, given the sampled rows.
+class Evidence(NamedTuple):
+    """Groups of different sizes err for different reasons, so three size classes are tested separately."""
 
-    Groups of different sizes err for different reasons, so three size classes are tested separately.
-    """
-    evidence, members, counts = (
-        np.empty(len(groups), _EVIDENCE),
-        np.empty((4, len(groups)), np.uint32),
-        np.zeros(4, np.int64),
-    )
-    for index in range(len(groups)):
-        group = groups[index]
-        is_sampled = (
-            group.sampled[COUNT] > group.independent_count or group.sums[COUNT] ** 2 > group.sample_variance / 4
-        )
-        if is_sampled and variances[index] > 0 and group.sample_variance > 0:
-            variances[index] += _compare_sample(aggregate, groups[index], estimates[index], evidence[index])
-            size = evidence[index].size
-            size_class = (size >= _MIN_TESTED_SAMPLE_SIZE) + (size >= _LARGE_SAMPLE_SIZE)
-            members[size_class, counts[size_class]] = index
-            counts[size_class] += 1
-        elif group.sample_variance > 0:  # No sampled row is expected or seen.
-            members[3, counts[3]] = index
-            counts[3] += 1
-    for size_class, count in enumerate(counts[:3]):
-        indices = members[size_class, :count]
-        if size_class:
-            tested = indices[:_MAX_TESTED_GROUP_COUNT]
-            square = _fit_scale(tested, variances, evidence)
-            _, common_error, common_variance = _fit_common_error(tested, variances, evidence, square)
-        else:
-            square, common_error, common_variance = _measure_dispersion(indices, variances, evidence), 0.0, 1.0
-            for index in members[3, : counts[3] if square > 1 else 0]:
-                variances[index] *= square
-        for index in indices:
-            loading = np.sqrt(variances[index] * (square - 1) / 2) if square > 1 else 0.0
-            change, variances[index] = _update_group(
-                evidence[index], variances[index], loading, common_error, common_variance
-            )
-            estimates[index] += change
+    items: np.ndarray  # _EVIDENCE [group], of the `members` only.
+    members: np.ndarray  # [size class, index]. Of the smallest class, only the possible outliers.
+    counts: np.ndarray  # [size class]: of `members`.
+    dispersion: np.ndarray  # The vectors [_EXCESS or _INFORMATION], over the whole smallest class.
+
+
+class _Comparison(NamedTuple):
+    """What the sample says about the group in each lane."""
+
+    residual: Vector
+    sample_variance: Vector
+    observed_variance: Vector
+    size: Vector  # The expected number of sampled rows.
+    extra_variance: Vector  # Of an average whose count the sample contradicts.
+
+
+@numba.njit(**WITHOUT_WRAPPERS)
+def allocate_evidence(group_count: int) -> Evidence:
+    members, counts = np.empty((_SIZE_CLASS_COUNT, group_count), np.uint32), np.zeros(_SIZE_CLASS_COUNT, np.int64)
+    return Evidence(np.empty(group_count, _EVIDENCE), members, counts, allocate_vectors(np.empty(2)))
 
 
 @compile_inline
-def _compare_sample(aggregate: int, group: Record, estimate: float, evidence: Record) -> float:
-    """Write `evidence`. Return a further variance of an average whose count the sample contradicts."""
-    sums, sampled, evidence.independent_count = group.sums, group.sampled, group.independent_count
+def collect_evidence(
+    aggregate: int, group: Record, first: int, estimate: Vector, variance: Vector, evidence: Evidence
+) -> tuple[Vector, Vector]:
+    """Add the groups from the index `first` on, which are the lanes of `group`, to `evidence`.
+
+    Return their variance, and whether the result of `combine_evidence` must multiply it.
+    """
+    has_sample = group.sample_variance > 0
+    if not pack_flags(has_sample):
+        return variance, has_sample
+    is_sampled = max(group.sampled[COUNT] > group.independent_count, group.sums[COUNT] ** 2 > group.sample_variance / 4)
+    is_tested, item = is_sampled * has_sample * (variance > 0), _compare_sample(aggregate, group, estimate)
+    is_tested *= enumerate_lanes() < len(evidence.items) - first
+    variance = select_values(is_tested, variance + item.extra_variance, variance)
+    size_class = (item.size >= _MIN_TESTED_SAMPLE_SIZE) + (item.size >= _LARGE_SAMPLE_SIZE)
+    is_small, weight = is_tested * (size_class == 0), variance / (variance + item.sample_variance) ** 2
+    evidence.dispersion[_EXCESS] += select_values(is_small, weight * (item.residual**2 - item.observed_variance), 0)
+    evidence.dispersion[_INFORMATION] += select_values(is_small, weight * variance, 0)
+    is_member = select_values(is_small, item.residual**2 > _OUTLIER_CHI_SQUARE * item.sample_variance, is_tested)
+    lanes = pack_flags(is_member)
+    while lanes:
+        lane, lanes = count_trailing_zeros(lanes), lanes & lanes - 1
+        own, own_class = evidence.items[first + lane], int(get_lane(size_class, lane))
+        own.residual, own.sample_variance = get_lane(item.residual, lane), get_lane(item.sample_variance, lane)
+        own.size, own.independent_count = get_lane(item.size, lane), get_lane(group.independent_count, lane)
+        evidence.members[own_class, evidence.counts[own_class]] = first + lane
+        evidence.counts[own_class] += 1
+    return variance, has_sample - is_member
+
+
+@compile_inline
+def combine_evidence(evidence: Evidence, estimates: np.ndarray, variances: np.ndarray) -> float:
+    """Replace the `estimates` and `variances` of the members with their posteriors, given the sampled rows.
+
+    Return the squared scale of the errors of the smallest class.
+    """
+    dispersion = _measure_dispersion(evidence.dispersion)
+    for size_class, count in enumerate(evidence.counts):
+        indices = evidence.members[size_class, :count]
+        square, common_error, common_variance = dispersion, 0.0, 1.0
+        if size_class and count:
+            tested = indices[:_MAX_TESTED_GROUP_COUNT]
+            square = _fit_scale(tested, variances, evidence.items)
+            _, common_error, common_variance = _fit_common_error(tested, variances, evidence.items, square)
+        for index in indices:
+            loading = np.sqrt(variances[index] * (square - 1) / 2) if square > 1 else 0.0
+            change, variances[index] = _update_group(
+                evidence.items[index], variances[index], loading, common_error, common_variance
+            )
+            estimates[index] += change
+    return dispersion
+
+
+@compile_inline
+def _compare_sample(aggregate: int, group: Record, estimate: Vector) -> _Comparison:
+    sums, sampled, zero = group.sums, group.sampled, convert_like(0.0, estimate)
     count = max(sums[COUNT] - group.independent_count, 1e-9 * sums[COUNT]) + TINY
     weight, inverse = max(group.sample_variance / count, 1), 1 / (sums[COUNT] + TINY)
     sampled_count = max(sampled[COUNT] - group.independent_count, 0)
     count_variance = weight * (count + sampled_count + weight) / 2
     if aggregate == COUNT_AGGREGATE:
-        evidence.residual, evidence.size = sampled_count - count, count / weight
-        evidence.sample_variance, evidence.observed_variance = count_variance, weight * sampled_count
-        return 0.0
-    mixture_share, center = count * inverse, estimate if aggregate == AVG_AGGREGATE else 0.0
+        return _Comparison(sampled_count - count, count_variance, weight * sampled_count, count / weight, zero)
+    mixture_share, center = count * inverse, estimate if aggregate == AVG_AGGREGATE else zero
     mean = sums[SUM] / (sums[VALID] + TINY)
     # Independent estimates have no variation in SQUARE, and their rows are in no sample.
     offset = (1 - mixture_share) * sums[VALID] * (mean - center) ** 2
     square = abs(sums[SQUARE] - center * (2 * sums[SUM] - center * sums[VALID]) - offset)
     sampled_square = abs(sampled[SQUARE] - center * (2 * sampled[SUM] - center * sampled[VALID]) - offset)
-    evidence.size, evidence.observed_variance = mixture_share * sums[VALID] / weight, weight * sampled_square
+    size, observed_variance = mixture_share * sums[VALID] / weight, weight * sampled_square
     if aggregate != AVG_AGGREGATE:
-        evidence.residual = sampled[SUM] - sums[SUM]
-        evidence.sample_variance = weight * (max(square, sampled_square) + square * weight / count) + TINY
-        return 0.0
-    inverse = 1 / max(sampled[VALID], weight)
-    evidence.residual = (sampled[SUM] - center * sampled[VALID]) * inverse
-    evidence.size = min(evidence.size, sampled[VALID] / weight)
-    expected_square = square * (sampled[VALID] + weight) / (sums[VALID] + TINY)
-    evidence.sample_variance = weight * max(expected_square, sampled_square) * inverse**2 + TINY
-    evidence.observed_variance *= inverse**2
+        sample_variance = weight * (max(square, sampled_square) + square * weight / count) + TINY
+        return _Comparison(sampled[SUM] - sums[SUM], sample_variance, observed_variance, size, zero)
+    inverse, row_square = 1 / max(sampled[VALID], weight), square / (sums[VALID] + TINY)
     excess = (sampled_count - count) ** 2 - _CONTRADICTION_CHI_SQUARE * count_variance
-    return square / (sums[VALID] + TINY) * excess / (sums[COUNT] + sampled[COUNT]) ** 2 if excess > 0 else 0.0
+    return _Comparison(
+        (sampled[SUM] - center * sampled[VALID]) * inverse,
+        weight * max(row_square * (sampled[VALID] + weight), sampled_square) * inverse**2 + TINY,
+        observed_variance * inverse**2,
+        min(size, sampled[VALID] / weight),
+        select_values(excess > 0, row_square * excess / (sums[COUNT] + sampled[COUNT]) ** 2, 0),
+    )
 
 
 @compile_inline
@@ -124,14 +162,11 @@ def _update_group(
 
 
 @compile_inline
-def _measure_dispersion(indices: np.ndarray, variances: np.ndarray, evidence: np.ndarray) -> float:
+def _measure_dispersion(sums: np.ndarray) -> float:
     """Return the squared scale of the errors of groups with few sampled rows, from the pairs of rows in one group."""
     excess, information = 0.0, TINY
-    for index in indices:
-        item = evidence[index]
-        weight = variances[index] / (variances[index] + item.sample_variance) ** 2
-        excess += weight * (item.residual**2 - item.observed_variance)
-        information += weight * variances[index]
+    for lane in range(LANE_COUNT):
+        excess, information = excess + get_lane(sums[_EXCESS], lane), information + get_lane(sums[_INFORMATION], lane)
     square = excess / information / _LIKELY_VARIANCE_SHARE
     is_significant = square > 1 and excess**2 / (2 * information) > 2 + 2 * np.log(square)
     return square if is_significant else 1.0

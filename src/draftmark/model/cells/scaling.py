@@ -18,18 +18,16 @@ from draftmark.model.cells.marginals import (
 )
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.small_keys import (
-    KeyBatch,
     KeyRates,
     PassRate,
     add_small_keys,
-    allocate_key_batch,
     compute_excess_variance,
 )
 from draftmark.model.cells.table_trends import MEAN_SERIES, follow_share
 from draftmark.model.cells.time_groups import ROWS, WHOLE_SHARE
 from draftmark.model.cells.time_slices import Arrivals, TimeSlice, Totals, allocate_time_slice, sum_arrivals, sum_totals
 from draftmark.model.format.model import ARRIVALS, COUNT, MOMENT_COUNT, PROFILE, SUM, TOTALS, VALID, ComponentWeights
-from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
+from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_inline, compile_kernel
 
 _ENTRY_COUNT = 32
 _MIN_OWN_ENTRY_COUNT = 2
@@ -54,7 +52,7 @@ class _Workspace(NamedTuple):
     table_rates: np.ndarray  # [time group, (in the group, over all time)]: the table's share of passing rows.
     mean_changes: np.ndarray  # [time group]: the table's mean in the group, less that over all time.
     dependences: np.ndarray  # [time group]: the squared dependence on the key and on its time.
-    batch: KeyBatch
+    indices: np.ndarray  # [lane]
 
 
 @compile_kernel
@@ -81,7 +79,7 @@ def scale_keys(
     time_slice = allocate_time_slice(request.grid.parents.shape[1], 1)
     arrays = np.empty(2 * MOMENT_COUNT), np.zeros((4, 3)), np.zeros(1, OVERALL)
     group_arrays = np.zeros((groups.shape[1], 2)), np.zeros(groups.shape[1]), np.empty(groups.shape[1])
-    work = _Workspace(*arrays, time_slice, *group_arrays, allocate_key_batch())
+    work = _Workspace(*arrays, time_slice, *group_arrays, np.empty(LANE_COUNT, np.int64))
     pass_counts = np.full(len(keys), -1.0)
     _follow_table(request, mixtures, work)
     _scale_keys(request, keys, mixtures, calibration_limits, key_groups, groups, work, pass_counts)
@@ -158,7 +156,7 @@ def _scale_keys(
                 pass_rate = _compute_pass_rate(request, rates, group, work)
                 if is_small:
                     cells = tier_index, keys[start:stop], rates, pass_rate, work.mean_changes[group], group
-                    add_small_keys(request, *cells, key_groups[start:stop], groups, work.batch)
+                    add_small_keys(request, *cells, key_groups[start:stop], groups, work.indices)
                     continue
                 arrivals = sum_arrivals(request, tier_index, keys[position], group, work.time_slice)
                 if arrivals.max_count:

@@ -4,13 +4,14 @@ import numpy as np
 
 from draftmark.model.cells.constants import ErrorConstants
 from draftmark.model.cells.filters import FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PASS_SHARE, PROFILE_SLOPE, Conditions
-from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, ScaledMeasure
+from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, ScaledMeasure, Triple
 from draftmark.model.cells.residuals import estimate_squared_error
-from draftmark.model.cells.row_masks import ROW_PADDING, list_rows, read_bin
+from draftmark.model.cells.row_masks import ROW_PADDING, list_rows, read_bins
 from draftmark.model.cells.time_groups import CUT_VARIANCE, LAG_RISK, LAG_VARIANCE, ROWS, TimeGroups
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
-from draftmark.model.format.packed_mixture import PackedMixture
+from draftmark.model.format.packed_mixture import PackedColumn, PackedMixture
 from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
+from draftmark.model.simd.reductions import sum_weighted_rows
 
 _VALUES_PER_FINE_BIN = 10  # The means of single values vary so many times more than those of fine bins.
 _MIN_IDENTIFIER_DEPENDENCE = 0.05  # The share of the measure's variance that the fine bins of an identifier explain.
@@ -125,18 +126,24 @@ def _sum_blocks(
     rows, weights = np.empty(_BLOCK_SIZE + ROW_PADDING, np.uint32), np.empty(_BLOCK_SIZE + ROW_PADDING, np.float32)
     size, sums, noises, previous = 0, np.zeros(3), np.zeros(3), np.zeros(3)
     column = model.columns[max(measure.column, 0)]
-    bins, item_size, moments = column.sampled_bins, column.item_size, column.row_moments
     for first in range(0, len(model.sample_times), stride * _BLOCK_SIZE):
-        stop, count, valid_count, total = min(first + _BLOCK_SIZE, len(model.sample_times)), 0.0, 0.0, 0.0
-        for index in range(list_rows(model, mask, conditions, first, stop, rows, weights)):
-            count += weights[index]
-            if measure.column >= 0:
-                fine_bin = read_bin(bins, item_size, np.int64(rows[index]))
-                valid_count += weights[index] * moments[fine_bin, VALID]
-                total += weights[index] * moments[fine_bin, SUM]
+        stop = min(first + _BLOCK_SIZE, len(model.sample_times))
+        row_count = list_rows(model, mask, conditions, first, stop, rows, weights)
+        count, valid_count, total = _sum_rows(column, measure, rows, weights, row_count, stride * _BLOCK_SIZE)
         for moment, value in enumerate((count, valid_count, total * measure.scale - mean * valid_count)):
             sums[moment] += value
             noises[moment] += (first > 0) * (value - previous[moment]) ** 2 / 2
             previous[moment] = value
         size += stop - first
     return size, sums, noises
+
+
+@compile_inline
+def _sum_rows(
+    column: PackedColumn, measure: ScaledMeasure, rows: np.ndarray, weights: np.ndarray, row_count: int, distance: int
+) -> Triple:
+    """Return the moments of the first `row_count` of `rows`, and overwrite those. `distance` is as in `read_bins`."""
+    if measure.column < 0:
+        return np.float64(weights[:row_count].sum()), 0.0, 0.0
+    read_bins(column, rows[:row_count], distance, rows)
+    return sum_weighted_rows(column.row_moments, rows[:row_count], weights)[:SQUARE]

@@ -5,13 +5,11 @@ Most keys are such, so their errors are polynomials in their row count, with one
 
 from typing import NamedTuple
 
-import numba
 import numpy as np
 
 from draftmark.model.cells.cell import compute_moved_squares, limit_moments
 from draftmark.model.cells.grid_access import locate_values
 from draftmark.model.cells.groups import (
-    GROUP,
     GROUP_PREFETCH_DISTANCE,
     add_errors,
     add_estimate,
@@ -20,18 +18,13 @@ from draftmark.model.cells.groups import (
 )
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_groups import ROWS
-from draftmark.model.cells.time_slices import (
-    Totals,
-    compute_shared_variation,
-    get_rounding_variance,
-    read_exact_totals,
-)
+from draftmark.model.cells.time_slices import Totals, compute_rounding_variance, compute_shared_variation
 from draftmark.model.format.model import SUM, TOTALS, VALID
-from draftmark.model.simd.lanes import LANE_COUNT, TINY, WITHOUT_WRAPPERS, Record, compile_inline
-from draftmark.model.simd.vectors import add_lanes_to_records, allocate_vectors, clear_vectors, write_item
+from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_inline
+from draftmark.model.simd.vector_memory import add_lanes_to_records, create_zero_record, gather_vector
+from draftmark.model.simd.vectors import convert_like
 
 _EXCESS_CHI_SQUARE = 5
-_TOTALS_FIELD_COUNT = len(Totals._fields) - 1
 
 
 class KeyRates(NamedTuple):
@@ -57,20 +50,6 @@ class PassRate(NamedTuple):
     squared_bias: float  # Divided by n^2.
 
 
-class KeyBatch(NamedTuple):
-    """Scratch space for the keys that are estimated together, one in each lane."""
-
-    totals: np.ndarray  # A vector for each field of Totals but its length.
-    group: np.ndarray  # One GROUP of vectors.
-    indices: np.ndarray  # [lane]: flat, into the groups.
-
-
-@numba.njit(**WITHOUT_WRAPPERS)
-def allocate_key_batch() -> KeyBatch:
-    totals, group = allocate_vectors(np.empty(_TOTALS_FIELD_COUNT)), allocate_vectors(np.empty(1, GROUP))
-    return KeyBatch(totals, group, np.empty(LANE_COUNT, np.int64))
-
-
 @compile_inline
 def compute_excess_variance(request: Request, rates: KeyRates, totals: Totals, share: float) -> float:
     """Return the variance of the `share` of one bucket's sum, if its excess over the mixture's is one incident."""
@@ -83,13 +62,24 @@ def compute_excess_variance(request: Request, rates: KeyRates, totals: Totals, s
 
 
 @compile_inline
-def _read_totals(request: Request, tier: Record, key: np.uint64, row_count: float, is_exact: bool) -> Totals:
-    weights, values = request.filters.weights, request.marginals.totals
-    if is_exact:
-        return read_exact_totals(request, key, row_count)
-    valid_count = np.float64(values[locate_values(tier, TOTALS, np.int64(key), weights[VALID], 0)])
-    total = np.float64(values[locate_values(tier, TOTALS, np.int64(key), weights[SUM], 0)])
-    return Totals(1, row_count, valid_count, total, get_rounding_variance(request, key) * row_count)
+def _gather_totals(
+    request: Request, tier: Record, keys: np.ndarray, first: int, has_totals: bool, is_exact: bool
+) -> Totals:
+    """Return the vectors of the `keys` from the position `first` on, over all time."""
+    marginals, weights = request.marginals, request.filters.weights
+    row_count = gather_vector(marginals.row_counts, 0, 1, keys, first)
+    valid_count = total = rounding_variance = convert_like(0.0, row_count)
+    if has_totals and is_exact:
+        values, key_count = request.exact_totals, request.exact_totals.shape[1]
+        valid_count = gather_vector(values, weights[VALID] * key_count, 1, keys, first)
+        total = gather_vector(values, weights[SUM] * key_count, 1, keys, first)
+    elif has_totals:
+        valid_count = gather_vector(marginals.totals, locate_values(tier, TOTALS, 0, weights[VALID], 0), 1, keys, first)
+        total = gather_vector(marginals.totals, locate_values(tier, TOTALS, 0, weights[SUM], 0), 1, keys, first)
+        deviations = marginals.rounding_deviations
+        deviation = gather_vector(deviations, weights[SUM], deviations.shape[1], keys, first)
+        rounding_variance = compute_rounding_variance(request, deviation) * row_count
+    return Totals(int(has_totals), row_count, valid_count, total, rounding_variance)
 
 
 @compile_inline
@@ -103,9 +93,12 @@ def add_small_keys(
     time_group: int,
     key_groups: np.ndarray,
     groups: np.ndarray,
-    batch: KeyBatch,
+    scratch: np.ndarray,
 ) -> None:
-    """Add the cells of one tier's `keys` in one time group, whose mean differs by `mean_change` from the table's."""
+    """Add the cells of one tier's `keys` in one time group, whose mean differs by `mean_change` from the table's.
+
+    `scratch` has LANE_COUNT integers.
+    """
     marginals, constants, weights, scale = request.marginals, request.constants, request.filters.weights, request.scale
     tier, (minimum, maximum) = marginals.tiers[tier_index], request.filters.passing_range
     time_share = min(request.time_groups.sums[time_group, ROWS] / request.grid.row_counts[0], 1)
@@ -129,19 +122,14 @@ def add_small_keys(
     count_bias = np.sqrt(squared_bias + (constants.shared_arrivals * pass_rate.share) ** 2 * shared_variation)
     mean_bias = scale * np.sqrt(mean_bias * (share * valid_share) ** 2 + squared_bias * moved_square)
     slope, variance = min(rates.passing_variance / rates.variance, 1), rates.passing_variance * scale**2
-    line_count, group = 3 + (not request.sample_weight), batch.group[0]
     for first in range(0, len(keys) if time_share else 0, LANE_COUNT):
-        indices = batch.indices[: len(keys) - first]
-        for lane in range(len(indices)):
-            key, later = np.uint64(keys[first + lane]), min(first + lane + GROUP_PREFETCH_DISTANCE, len(keys) - 1)
-            prefetch_group(groups, key_groups[np.uint64(later)] * groups.shape[1] + time_group, line_count)
-            indices[lane] = key_groups[np.uint64(first + lane)] * groups.shape[1] + time_group
-            own = Totals(0, np.float64(marginals.row_counts[key]), 0.0, 0.0, 0.0)
-            own = _read_totals(request, tier, key, own.row_count, is_exact) if has_totals else own
-            for field, value in enumerate((own.row_count, own.valid_count, own.total, own.rounding_variance)):
-                write_item(value, lane, batch.totals, field)
-        row_count, mean = batch.totals[0], rates.passing_mean + slope * mean_change
-        totals = Totals(int(has_totals), row_count, batch.totals[1], batch.totals[2], batch.totals[3])
+        for lane in range(LANE_COUNT):
+            position = np.uint64(min(first + lane, len(keys) - 1))
+            later = np.uint64(min(first + lane + GROUP_PREFETCH_DISTANCE, len(keys) - 1))
+            prefetch_group(groups, key_groups[later] * groups.shape[1] + time_group, 3)
+            scratch[lane] = key_groups[position] * groups.shape[1] + time_group
+        totals = _gather_totals(request, tier, keys, first, has_totals, is_exact)
+        row_count, mean = totals.row_count, rates.passing_mean + slope * mean_change
         if has_totals:
             mean += slope * (totals.total / (totals.valid_count + TINY) - rates.mean)
             if request.filters.passes_null:
@@ -150,8 +138,7 @@ def add_small_keys(
         count, mean = row_count * share, min(max(mean, minimum), maximum)
         valid_count = count * valid_share
         total, mean = scale * min(max(valid_count * mean, lows[SUM]), highs[SUM]), scale * mean
-        row_mean = valid_share * mean
-        clear_vectors(batch.group)
+        row_mean, group = valid_share * mean, create_zero_record(groups)
         add_estimate(group, (count, valid_count, total, valid_count * variance + total * mean), request.sample_weight)
         add_triple(group.lows, (lows[0], lows[1], scale * lows[2]))
         add_triple(group.highs, (highs[0], highs[1], scale * highs[2]))
@@ -164,5 +151,6 @@ def add_small_keys(
         biases = count_bias, count_bias * abs(row_mean) + mean_bias, mean_bias
         variances = count_variance, sum_variance, mean_variance
         add_errors(group, mean, variances, (row_count * biases[0], row_count * biases[1], row_count * biases[2]))
-        for line in range(line_count):
-            add_lanes_to_records(batch.group, line * LANE_COUNT, groups, indices)
+        add_lanes_to_records(group, 0, 3, groups, scratch[: len(keys) - first])
+        if not request.sample_weight:
+            add_lanes_to_records(group, 3, 4, groups, scratch[: len(keys) - first])

@@ -72,10 +72,9 @@ def allocate_time_slice(bucket_count: int, size: int) -> TimeSlice:
 
 
 @compile_inline
-def get_rounding_variance(request: Request, key: np.uint64) -> float:
-    """Return the variance per row that the hosts' rounding adds to the key's TOTALS."""
-    bits = request.marginals.rounding_deviations[key, np.uint64(request.filters.weights[SUM])]
-    return request.rounding_ratio * TOTALS_ROUNDING_SHARE * np.float64(decode_float16(bits)) ** 2
+def compute_rounding_variance(request: Request, deviation: float) -> float:
+    """Return the variance per row that the hosts' rounding adds to TOTALS, from one of `rounding_deviations`."""
+    return request.rounding_ratio * TOTALS_ROUNDING_SHARE * deviation**2
 
 
 @compile_inline
@@ -250,14 +249,15 @@ def sum_totals(
     count, valid_count, total, rounded_count = _sum_measure(
         request, tier, grid, group, (counts, valid_counts, sums), arrivals, length, variances, time_slice
     )
-    rounding = get_rounding_variance(request, np.uint64(key))
+    bits = request.marginals.rounding_deviations[np.uint64(key), np.uint64(weights[SUM])]
+    rounding = compute_rounding_variance(request, np.float64(decode_float16(bits)))
     time_slice.cut_variances[TOTALS, 0, SUM] += request.constants.rounding**2 * rounding * rounded_count
     time_slice.cut_rows[ARRIVALS, 0] = arrivals.variance
     return Totals(length, count, valid_count, total, rounding * count)
 
 
 @compile_inline
-def read_exact_totals(request: Request, key: np.uint64, row_count: float) -> Totals:
+def _read_exact_totals(request: Request, key: np.uint64, row_count: float) -> Totals:
     totals, weights = request.exact_totals, request.filters.weights
     return Totals(1, row_count, totals[np.uint64(weights[VALID]), key], totals[np.uint64(weights[SUM]), key], 0.0)
 
@@ -265,7 +265,7 @@ def read_exact_totals(request: Request, key: np.uint64, row_count: float) -> Tot
 @compile_inline
 def _copy_exact_totals(request: Request, key: int, time_slice: TimeSlice) -> Totals:
     """As `sum_totals`, over all time. The errors of cut buckets in `time_slice` stay 0."""
-    totals = read_exact_totals(request, np.uint64(key), request.exact_totals[0, np.uint64(key)])
+    totals = _read_exact_totals(request, np.uint64(key), request.exact_totals[0, np.uint64(key)])
     means, inverse = time_slice.means[TOTALS, 0], 1 / totals.row_count
     means[COUNT], means[VALID], means[SUM] = 1, totals.valid_count * inverse, totals.total * inverse
     time_slice.cut_variances[TOTALS, 0, SUM] = (_FLOAT32_ERROR * totals.total) ** 2

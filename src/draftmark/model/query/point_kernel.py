@@ -10,9 +10,11 @@ import numpy as np
 from draftmark.model.cells.groups import Triple, add_errors, add_moments, add_triple, prefetch_group
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.format.model import COUNT, SUM, VALID
-from draftmark.model.jit import compile_helper, compile_hot_kernel
-from draftmark.model.query.point_scan import OBSERVED, PRODUCTS, SAMPLED, SQUARES, TOTAL
-from draftmark.model.simd.lanes import Record
+from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
+from draftmark.model.query.point_scan import FIELD_COUNT, OBSERVED, PRODUCTS, SAMPLED, SQUARES, TOTAL
+from draftmark.model.simd.lanes import LANE_COUNT, Record
+from draftmark.model.simd.vector_memory import add_lanes_to_records, create_zero_record, gather_rows
+from draftmark.model.simd.vectors import Vector, convert_like, select_values
 from draftmark.model.weights import NEGATIVE, NOT_NULL, ONE, POSITIVE
 
 _MAX_PRIOR_POINTS = 4.0  # The prior weighs at most this many of a group's own points, whatever other groups' values.
@@ -24,7 +26,7 @@ _CONCENTRATION_FACTOR = 6.0
 _MIN_PSEUDO_POINT_ROW_COUNT = 1.5
 _CANCELLATION_SHARE = 1e-11  # A smaller difference of two sums is their rounding error.
 _TINY = 1e-300
-_PREFETCH_DISTANCE = 8
+_PREFETCH_DISTANCE = 16
 
 # One for each kind of weights.py. `slot` indexes the sums; it is -1 for a weight that is zero. Without totals, the
 # ratio is to the stratum's row count. The maxima are those of one matching point and of one matching row.
@@ -42,25 +44,25 @@ class Pool(NamedTuple):
     is_whole: bool  # Whether every row of a stratum lies in its only group.
 
 
-class _Cell(NamedTuple):
-    """One group of one stratum. Each array is [slot, field]."""
+class _Cells(NamedTuple):
+    """One group of one stratum in each lane. Each array ends with the axes [slot, field]."""
 
     sums: np.ndarray
-    stratum: np.ndarray
+    strata: np.ndarray
     priors: np.ndarray
-    pseudo_point_count: float
+    offsets: np.ndarray  # [(each of those arrays, the groups), lane]: flat.
 
 
 class _Ratio(NamedTuple):
     """The error of `estimate` is the sum over points of (multiplicity - 1) * scale * (matching - share * divisor)."""
 
-    estimate: float
-    low: float
-    high: float
-    share: float
-    scale: float
-    variance: float
-    extra_variance: float  # That of the pseudo-points and the prior, or of the hard limits.
+    estimate: Vector
+    low: Vector
+    high: Vector
+    share: Vector
+    scale: Vector
+    variance: Vector
+    extra_variance: Vector  # That of the pseudo-points and the prior, or of the hard limits.
 
 
 @compile_helper
@@ -122,20 +124,36 @@ def subtract_from_strata(strata: np.ndarray, sums: np.ndarray) -> None:
 
 
 @compile_helper
-def _estimate_ratio(pool: Pool, cell: _Cell, kind: Record) -> _Ratio:
+def _read_sums(cells: _Cells, slot: int) -> tuple[Vector, ...]:
+    return gather_rows(cells.sums, cells.offsets[0], slot * FIELD_COUNT)
+
+
+@compile_helper
+def _read_strata(cells: _Cells, slot: int) -> tuple[Vector, ...]:
+    return gather_rows(cells.strata, cells.offsets[1], slot * FIELD_COUNT)
+
+
+@compile_helper
+def _read_priors(cells: _Cells, slot: int) -> tuple[Vector, ...]:
+    return gather_rows(cells.priors, cells.offsets[2], slot * FIELD_COUNT)
+
+
+@compile_helper
+def _estimate_ratio(pool: Pool, cells: _Cells, kind: Record, row_count: Vector, pseudo_point_count: Vector) -> _Ratio:
+    zero = convert_like(0.0, row_count)
     if kind.slot < 0:
-        return _Ratio(0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0)
-    sums, divisors, prior = cell.sums[kind.slot], cell.stratum[kind.slot * kind.has_totals], cell.priors[kind.slot]
-    total, row_count, multiplicity = divisors[TOTAL], cell.stratum[0, TOTAL], pool.kinds[ONE].max_contribution
-    if kind.has_totals and (pool.is_whole or total == 0):
-        return _Ratio(total, total, total, 0.0, 0.0, 0.0, 0.0)
-    high = min(total if kind.has_totals else np.inf, row_count * kind.max_value)
-    low, mean_size = min(sums[OBSERVED], high), multiplicity * total / row_count
-    prior_mass = (
-        min(max(kind.max_contribution, mean_size), _MAX_PRIOR_POINTS * mean_size) if kind.has_totals else mean_size
-    )
-    inverse = 1 / (divisors[SAMPLED] + prior_mass)
+        return _Ratio(zero, zero, zero, zero, zero, zero, zero)
+    divisors = _read_strata(cells, kind.slot * kind.has_totals)
+    total, multiplicity = divisors[TOTAL], pool.kinds[ONE].max_contribution
+    if kind.has_totals and pool.is_whole:
+        return _Ratio(total, total, total, zero, zero, zero, zero)
+    sums, prior = _read_sums(cells, kind.slot), _read_priors(cells, kind.slot)
+    high, prior_mass = row_count * kind.max_value, multiplicity * total / row_count
+    if kind.has_totals:
+        high, prior_mass = min(total, high), min(max(kind.max_contribution, prior_mass), _MAX_PRIOR_POINTS * prior_mass)
+    low, inverse = min(sums[OBSERVED], high), 1 / (divisors[SAMPLED] + prior_mass)
     share, scale = (sums[SAMPLED] + prior_mass * prior[_SHARE]) * inverse, max(1.0, total * inverse)
+    share = select_values(total, share, 0)
     estimate = min(max(total * share, low), high)
     prior_size = max(prior[_POINT_SIZE], min(prior_mass, kind.max_contribution) * kind.has_totals)
     point_size = (sums[SQUARES] + prior_size**2) / (sums[SAMPLED] + prior_size + _TINY)
@@ -147,52 +165,61 @@ def _estimate_ratio(pool: Pool, cell: _Cell, kind: Record) -> _Ratio:
     else:
         variance = abs(sums[SQUARES] - share * (2 * sums[PRODUCTS] - share * divisors[SQUARES]))
         pseudo_square = point_size**2 + (share * multiplicity) ** 2
-    variance, extra_variance = variance * scale**2, cell.pseudo_point_count * pseudo_square * scale**2
+    variance, extra_variance = variance * scale**2, pseudo_point_count * pseudo_square * scale**2
     extra_variance += (scale * prior_mass * (prior[_SHARE] - share)) ** 2  # The prior's shift of the estimate.
     max_variance = max(estimate - low, high - estimate) ** 2 * (1 / _LIMIT_DEVIATION_COUNT**2 / _VARIANCE_MARGIN)
-    if not variance + extra_variance < max_variance:
-        return _Ratio(estimate, low, high, share, 0.0, 0.0, max_variance)
-    return _Ratio(estimate, low, high, share, scale, variance, extra_variance)
+    is_useful = variance + extra_variance < max_variance  # It is false for a total of 0.
+    scale, variance = select_values(is_useful, scale, 0), select_values(is_useful, variance, 0)
+    return _Ratio(estimate, low, high, share, scale, variance, select_values(is_useful, extra_variance, max_variance))
 
 
 @compile_helper
-def _compute_covariance(pool: Pool, cell: _Cell, valid: _Ratio, part: _Ratio, kind: Record) -> float:
+def _compute_covariance(pool: Pool, cells: _Cells, valid: _Ratio, part: _Ratio, kind: Record) -> Vector:
     """Return the covariance of the count of values and the `part` of their sum that has the `kind`."""
-    if part.scale * valid.scale == 0:
-        return 0.0
-    products, valid_kind = cell.sums[kind.slot, PRODUCTS], pool.kinds[NOT_NULL]
+    scale, valid_slot = part.scale * valid.scale, pool.kinds[NOT_NULL].slot
+    if min(kind.slot, valid_slot) < 0:
+        return convert_like(0.0, scale)
+    products = _read_sums(cells, kind.slot)[PRODUCTS]
     if kind.has_totals:
-        other_products = max(cell.stratum[kind.slot, PRODUCTS] - products, 0.0)
+        other_products = max(_read_strata(cells, kind.slot)[PRODUCTS] - products, 0.0)
         covariance = (1 - part.share) * (1 - valid.share) * products + part.share * valid.share * other_products
     else:
-        squares = valid.share * cell.stratum[0, SQUARES] - cell.sums[valid_kind.slot, SQUARES]
+        squares = valid.share * _read_strata(cells, 0)[SQUARES] - _read_sums(cells, valid_slot)[SQUARES]
         covariance = (1 - valid.share) * products + part.share * squares
-    return covariance * part.scale * valid.scale
+    return select_values(scale, covariance * scale, 0)
 
 
 @compile_helper
-def _compute_sign_covariance(pool: Pool, cell: _Cell, plus: _Ratio, minus: _Ratio) -> float:
+def _compute_sign_covariance(pool: Pool, cells: _Cells, plus: _Ratio, minus: _Ratio) -> Vector:
     """Return the covariance of a sum's two parts. With totals of their own, they rest on different points."""
-    if plus.scale * minus.scale == 0 or pool.kinds[POSITIVE].has_totals:
-        return 0.0
-    covariance = plus.share * (minus.share * cell.stratum[0, SQUARES] - cell.sums[pool.kinds[NEGATIVE].slot, PRODUCTS])
-    return (covariance - minus.share * cell.sums[pool.kinds[POSITIVE].slot, PRODUCTS]) * plus.scale * minus.scale
+    scale, positive, negative = plus.scale * minus.scale, pool.kinds[POSITIVE], pool.kinds[NEGATIVE]
+    if min(positive.slot, negative.slot) < 0 or positive.has_totals:
+        return convert_like(0.0, scale)
+    squares = minus.share * _read_strata(cells, 0)[SQUARES] - _read_sums(cells, negative.slot)[PRODUCTS]
+    covariance = plus.share * squares - minus.share * _read_sums(cells, positive.slot)[PRODUCTS]
+    return select_values(scale, covariance * scale, 0)
 
 
 @compile_helper
-def _add_cell(pool: Pool, cell: _Cell, counts_values: bool, group: Record) -> None:
-    kinds = pool.kinds
-    count = _estimate_ratio(pool, cell, kinds[NOT_NULL if counts_values else ONE])
-    valid = count if counts_values or kinds[NOT_NULL].slot == 0 else _estimate_ratio(pool, cell, kinds[NOT_NULL])
-    plus, minus = _estimate_ratio(pool, cell, kinds[POSITIVE]), _estimate_ratio(pool, cell, kinds[NEGATIVE])
+def _add_cells(pool: Pool, cells: _Cells, cell_count: int, counts_values: bool, groups: np.ndarray) -> None:
+    """Add the first `cell_count` lanes of `cells`."""
+    kinds, row_count, group = pool.kinds, _read_strata(cells, 0)[TOTAL], create_zero_record(groups)
+    hidden_count = _CONCENTRATION_FACTOR * _read_priors(cells, 0)[_MAX_SHARE] * row_count
+    hidden_point_count = max(hidden_count, _MIN_PSEUDO_POINT_ROW_COUNT) * (1 / kinds[ONE].max_contribution)
+    sizes = row_count, _PSEUDO_POINT_COUNT * min(hidden_point_count, 1.0) ** 2
+    count = valid = _estimate_ratio(pool, cells, kinds[NOT_NULL if counts_values else ONE], *sizes)
+    if kinds[NOT_NULL].slot and not counts_values:
+        valid = _estimate_ratio(pool, cells, kinds[NOT_NULL], *sizes)
+    plus = _estimate_ratio(pool, cells, kinds[POSITIVE], *sizes)
+    minus = _estimate_ratio(pool, cells, kinds[NEGATIVE], *sizes)
     estimates = count.estimate, valid.estimate, plus.estimate - minus.estimate
     lows, highs = (count.low, valid.low, plus.low - minus.high), (count.high, valid.high, plus.high - minus.low)
     _add_estimate(group, estimates, plus.estimate + minus.estimate, lows, highs)
     mean = min(max(estimates[SUM] / (valid.estimate + _TINY), -kinds[NEGATIVE].max_value), kinds[POSITIVE].max_value)
-    covariance = _compute_covariance(pool, cell, valid, plus, kinds[POSITIVE])
-    covariance -= _compute_covariance(pool, cell, valid, minus, kinds[NEGATIVE])
+    covariance = _compute_covariance(pool, cells, valid, plus, kinds[POSITIVE])
+    covariance -= _compute_covariance(pool, cells, valid, minus, kinds[NEGATIVE])
     variance, extra = plus.variance + minus.variance, plus.extra_variance + minus.extra_variance
-    variance = max(variance - 2 * _compute_sign_covariance(pool, cell, plus, minus), 0.0)
+    variance = max(variance - 2 * _compute_sign_covariance(pool, cells, plus, minus), 0.0)
     residual_variance = max(variance - 2 * mean * covariance + mean**2 * valid.variance, 0.0)
     variances = (
         _VARIANCE_MARGIN * (count.variance + count.extra_variance),
@@ -201,6 +228,7 @@ def _add_cell(pool: Pool, cell: _Cell, counts_values: bool, group: Record) -> No
     )
     add_errors(group, mean, variances, (0.0, 0.0, 0.0))
     add_triple(group.independent_variances, variances)
+    add_lanes_to_records(group, 0, 4, groups, cells.offsets[3, :cell_count])
 
 
 @compile_helper
@@ -223,28 +251,38 @@ def _measure_priors(pool: Pool, sums: np.ndarray, priors: np.ndarray) -> None:
                 prior[_POINT_SIZE] = (squares + contribution**2) / (sampled + contribution + _TINY)
 
 
-@compile_hot_kernel
-def add_sample_estimates(
-    fields: tuple, sums: np.ndarray, counts_values: bool, priors: np.ndarray, groups: np.ndarray
-) -> None:
+@compile_kernel
+def add_sample_estimates(fields: tuple, sums: np.ndarray, counts_values: bool, groups: np.ndarray) -> None:
     """Estimate each group of the Pool of `fields` from sums[flat index of `group_indices`, time group, slot, field].
 
-    A group with few points leans toward the ratio of all strata, for which `priors` is scratch space.
+    A group with few points leans toward the ratio of all strata.
     """
     pool = Pool(*fields)
+    priors = np.zeros((len(pool.group_indices), len(pool.time_groups), sums.shape[2], FIELD_COUNT))
     _measure_priors(pool, sums, priors)
-    rate = 1 / pool.kinds[ONE].max_contribution
-    for combination in range(len(pool.group_indices)):
-        for stratum, group in enumerate(pool.group_indices[combination]):
-            later = min(stratum + _PREFETCH_DISTANCE, len(pool.strata) - 1)
-            prefetch_group(groups, pool.group_indices[combination, later] * groups.shape[1] + pool.time_groups[0], 4)
-            row_count = pool.strata[stratum, 0, TOTAL]
-            for index in range(len(pool.time_groups) if group < len(groups) - 1 and row_count > 0 else 0):
-                time_group, own_priors = pool.time_groups[index], priors[combination, index]
-                hidden_count = max(
-                    _CONCENTRATION_FACTOR * own_priors[0, _MAX_SHARE] * row_count, _MIN_PSEUDO_POINT_ROW_COUNT
-                )
-                pseudo_point_count = _PSEUDO_POINT_COUNT * min(hidden_count * rate, 1.0) ** 2
-                own_sums = sums[combination * len(pool.strata) + stratum, time_group]
-                cell = _Cell(own_sums, pool.strata[stratum], own_priors, pseudo_point_count)
-                _add_cell(pool, cell, counts_values, groups[group, time_group])
+    _add_all_cells(pool, _Cells(sums, pool.strata, priors, np.zeros((4, LANE_COUNT), np.int64)), counts_values, groups)
+
+
+@compile_helper
+def _add_all_cells(pool: Pool, cells: _Cells, counts_values: bool, groups: np.ndarray) -> None:
+    (combination_count, stratum_count), time_group_count = pool.group_indices.shape, groups.shape[1]
+    size, offsets = cells.sums.shape[2] * FIELD_COUNT, cells.offsets
+    combination = stratum = index = 0
+    while stratum_count and combination < combination_count:
+        lane = 0
+        while lane < LANE_COUNT and combination < combination_count:
+            indices, time_group = pool.group_indices[np.uint64(combination)], pool.time_groups[np.uint64(index)]
+            group, later = indices[np.uint64(stratum)], min(stratum + _PREFETCH_DISTANCE, stratum_count - 1)
+            is_listed = group < len(groups) - 1 and pool.strata[np.uint64(stratum), 0, TOTAL] > 0
+            if is_listed:
+                prefetch_group(groups, indices[np.uint64(later)] * time_group_count + time_group, 4)
+                offsets[0, lane] = ((combination * stratum_count + stratum) * time_group_count + time_group) * size
+                offsets[1, lane] = stratum * size
+                offsets[2, lane] = (combination * len(pool.time_groups) + index) * size
+                offsets[3, lane] = group * time_group_count + time_group
+                lane, index = lane + 1, index + 1
+            if index == len(pool.time_groups) or not is_listed:
+                stratum, index = stratum + 1, 0
+            if stratum == stratum_count:
+                combination, stratum = combination + 1, 0
+        _add_cells(pool, cells, lane, counts_values, groups)

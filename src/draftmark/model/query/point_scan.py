@@ -12,10 +12,10 @@ from draftmark.model.simd.bits import WORD_BITS, count_bits
 from draftmark.model.simd.lanes import prefetch
 from draftmark.model.simd.point_vectors import (
     VECTOR_SIZE,
+    append_bit_indices,
     compare_words,
     gather_items,
     scatter_fields,
-    store_offsets,
     view_array,
 )
 from draftmark.model.simd.pointers import add_tuple
@@ -34,7 +34,6 @@ SOURCE = np.dtype([(name, "i8") for name in ("row_count", "point_count", "words"
 
 _BLOCK_SIZE = 512
 _WORDS_PER_CACHE_LINE = 16
-_BIT_OFFSETS = np.array([sorted(range(8), key=lambda bit: ~byte >> bit & 1) for byte in range(256)], np.uint32)
 
 
 class Scan(NamedTuple):
@@ -167,11 +166,7 @@ def _select_block(source: _Source, scan: Scan, start: int, stop: int, block: _Bl
     if not _compare_block(source, scan, start, stop, block.masks):
         return 0
     for index, first in enumerate(range(start, stop, WORD_BITS)):
-        mask = block.masks[0, index]
-        if mask:
-            for shift in range(0, WORD_BITS, 8):
-                store_offsets(points, count, _BIT_OFFSETS, 8 * (mask >> shift & 255), first + shift)
-                count += count_bits(mask >> shift & 255)
+        count = append_bit_indices(block.masks[0, index], first, points, count)
     for index in range(count):
         ids[index] = scan.base_id
     for step in range(len(scan.steps)):

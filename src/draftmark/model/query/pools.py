@@ -81,8 +81,7 @@ class SamplePool:
             if not cells.size:
                 add_whole_strata(tuple(pool), operand.counts_values, groups)
                 return
-            priors = np.zeros((len(self.ids), len(self._time_groups), *strata.shape[1:]))
-            add_sample_estimates(tuple(pool), cells, operand.counts_values, priors, groups)
+            add_sample_estimates(tuple(pool), cells, operand.counts_values, groups)
 
     def limit_strata(self, operand: Operand) -> np.ndarray:
         """Return each stratum's hard limit on the operand's sum, or on its count if it has no column."""

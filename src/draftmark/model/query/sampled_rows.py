@@ -6,12 +6,13 @@ import numpy as np
 
 from draftmark.model.cells.filters import Conditions
 from draftmark.model.cells.groups import GROUP, ScaledMeasure
-from draftmark.model.cells.row_masks import ROW_PADDING, count_rows, list_rows, read_bin
+from draftmark.model.cells.row_masks import ROW_PADDING, count_rows, list_rows, read_bin, read_bins
 from draftmark.model.format.model import COUNT, MOMENT_COUNT, SQUARE, SUM, VALID
-from draftmark.model.format.packed_mixture import PackedColumn, PackedMixture
-from draftmark.model.query.group_ids import IdTable, add_digit, find_index
+from draftmark.model.format.packed_mixture import PackedMixture
+from draftmark.model.query.group_ids import IdTable, find_index
 from draftmark.model.simd.lanes import compile_inline, compile_kernel, prefetch
 from draftmark.model.simd.pointers import add_scaled_row, add_tuple
+from draftmark.model.simd.reductions import sum_weighted_rows
 
 _BLOCK_SIZE, _SHORT_BLOCK_SIZE = 2048, 64
 _MAX_READ_ROW_COUNT = 1000
@@ -86,69 +87,115 @@ def add_selected_rows(
 ) -> None:
     """Add each selected row to `groups[index of its id in table, time group]`, in blocks that stay in the L1 cache."""
     (mask, conditions, bounds, time_groups), size = selection, _BLOCK_SIZE + ROW_PADDING
-    rows, weights, targets = np.empty(size, np.uint32), np.empty(size, np.float32), np.empty(size, np.int64)
-    bin_indices = _index_bins(selection, row_digits, table)
+    rows, weights, bins = np.empty(size, np.uint32), np.empty(size, np.float32), np.empty((2, size), np.uint32)
+    bin_count = len(row_digits.digits) if len(row_digits.columns) == 1 else 0
+    targets = np.empty(max(size, bin_count), np.int64)
     for segment, time_group in enumerate(time_groups):
-        for first in range(bounds[segment, 0], bounds[segment, 1], _BLOCK_SIZE):
-            stop = min(first + _BLOCK_SIZE, bounds[segment, 1])
-            row_count = list_rows(model, mask, conditions, first, stop, rows, weights)
-            own_targets = targets[: row_count if len(row_digits.columns) else 1]
-            if len(bin_indices):
-                column = model.columns[row_digits.columns[0]]
-                row_count = _keep_listed_rows(column, bin_indices, len(table.ids), rows, weights, own_targets)
-            else:
-                _find_indices(model, rows, row_digits, table, own_targets)
-            for position in range(len(own_targets)):
-                own_targets[position] = own_targets[position] * groups.shape[1] + time_group
-            add_sampled_rows(model, rows[:row_count], weights, own_targets, measure, groups)
-
-
-@compile_kernel
-def _index_bins(selection: RowSelection, row_digits: RowDigits, table: IdTable) -> np.ndarray:
-    """Return the index in `table` of each fine bin, if one column decides it and there are more rows than bins."""
-    row_count = 0
-    for segment in range(len(selection.bounds) * (len(row_digits.columns) == 1)):
-        row_count += count_rows(selection.mask, selection.bounds[segment, 0], selection.bounds[segment, 1])
-    indices = np.empty(len(row_digits.digits) * (row_count > len(row_digits.digits)), np.int32)
-    for index in range(len(indices)):
-        group_id = add_digit(row_digits.base_id, row_digits.digits[index])
-        indices[index] = find_index(table.ids, table.slots, table.is_dense, max(group_id, 0))
-    return indices
+        start, stop = bounds[segment, 0], bounds[segment, 1]
+        # Sums by fine bin need no lookup per row, and occupy an eighth of the cache that their groups do.
+        is_by_bin = 0 < bin_count < count_rows(mask, start, stop if bin_count else start)
+        sums, cut_sums = np.zeros((bin_count * is_by_bin, MOMENT_COUNT)), np.zeros((bin_count * is_by_bin, 2))
+        for first in range(start, stop, _BLOCK_SIZE):
+            own_rows = rows[: list_rows(model, mask, conditions, first, min(first + _BLOCK_SIZE, stop), rows, weights)]
+            if is_by_bin:
+                _add_to_bins(model, own_rows, weights, row_digits.columns[0], measure, bins, sums, cut_sums)
+                continue
+            own_targets = targets[: len(own_rows) if len(row_digits.columns) else 1]
+            _find_ids(model, own_rows, row_digits, bins[0], own_targets)
+            _convert_to_targets(table, time_group, groups.shape[1], own_targets)
+            _add_rows(model, own_rows, weights, own_targets, measure, bins[0], groups)
+        if is_by_bin:
+            occupied_bins = sums[:, COUNT].nonzero()[0]
+            for position, fine_bin in enumerate(occupied_bins):
+                targets[position] = row_digits.base_id + row_digits.digits[fine_bin]
+            _convert_to_targets(table, time_group, groups.shape[1], targets[: len(occupied_bins)])
+            _add_bin_sums(occupied_bins, sums, cut_sums, _list_scales(model, measure), targets, groups)
 
 
 @compile_inline
-def _keep_listed_rows(
-    column: PackedColumn,
-    bin_indices: np.ndarray,
-    listed_count: int,
+def _list_scales(model: PackedMixture, measure: ScaledMeasure) -> tuple[float, float, float, float]:
+    """Return the factor of each moment of a sampled row."""
+    multiplicity = 1 / model.sample_rate
+    return multiplicity, multiplicity, multiplicity * measure.scale, multiplicity * measure.scale**2
+
+
+@compile_inline
+def _read_measure_bins(model: PackedMixture, measure: ScaledMeasure, rows: np.ndarray, bins: np.ndarray) -> None:
+    """Without a measure, all `bins` are that of NULL."""
+    if measure.column >= 0:
+        read_bins(model.columns[measure.column], rows, np.int64(_BLOCK_SIZE), bins)
+    else:
+        bins[: len(rows)] = 0
+
+
+@compile_inline
+def _add_to_bins(
+    model: PackedMixture,
     rows: np.ndarray,
     weights: np.ndarray,
-    targets: np.ndarray,
-) -> int:
-    """Move the rows whose index is below `listed_count` to the front, with that in `targets`. Return their number."""
-    bins, item_size, count = column.sampled_bins, column.item_size, np.uint64(0)
-    for position in range(len(targets)):
-        row, weight = rows[position], weights[position]
-        index = bin_indices[read_bin(bins, item_size, np.int64(row))]
-        rows[count], weights[count], targets[count] = row, weight, index
-        count += np.uint64(index < listed_count)
-    return int(count)
+    column: int,
+    measure: ScaledMeasure,
+    bins: np.ndarray,
+    sums: np.ndarray,
+    cut_sums: np.ndarray,
+) -> None:
+    """Add `rows` to sums[fine bin of `column`, moment], and uncertain ones also to `cut_sums`. `bins` is scratch."""
+    own_bins, measure_bins = bins[0], bins[1]
+    read_bins(model.columns[column], rows, np.int64(_BLOCK_SIZE), own_bins)
+    moments = model.columns[max(measure.column, 0)].row_moments
+    _read_measure_bins(model, measure, rows, measure_bins)
+    for position in range(len(rows)):
+        index, fine_bin, weight = np.int64(own_bins[position]), np.int64(measure_bins[position]), weights[position]
+        add_scaled_row(sums, MOMENT_COUNT * index, moments, fine_bin, weight, (1.0, 1.0, 1.0, 1.0))
+        if weight < 1:
+            add_scaled_row(cut_sums, 2 * index, moments, 2 * fine_bin, weight, (1.0, 1.0))
 
 
 @compile_inline
-def _find_indices(
-    model: PackedMixture, rows: np.ndarray, row_digits: RowDigits, table: IdTable, targets: np.ndarray
+def _add_bin_sums(
+    bins: np.ndarray, sums: np.ndarray, cut_sums: np.ndarray, scales: tuple, targets: np.ndarray, groups: np.ndarray
 ) -> None:
-    for position in range(len(targets)):
-        targets[position] = row_digits.base_id
+    fields = groups[0, 0].sampled[:]
+    for position in range(len(bins)):
+        prefetch(fields, targets[np.uint64(min(position + _PREFETCH_DISTANCE, len(bins) - 1))] * _FIELD_COUNT)
+        own, cut = sums[np.uint64(bins[position])], cut_sums[np.uint64(bins[position])]
+        moments = own[COUNT], own[VALID], own[SUM], own[SQUARE]
+        _add_sums(moments, cut[COUNT], cut[VALID], scales, targets[position], fields)
+
+
+@compile_inline
+def _add_sums(
+    sums: tuple, cut_count: float, cut_valid_count: float, scales: tuple, target: int, fields: np.ndarray
+) -> None:
+    """Add the `sums` of some rows by moment. The two counts are their parts from rows with a weight below 1."""
+    scaled = (
+        sums[COUNT] * scales[COUNT],
+        sums[VALID] * scales[VALID],
+        sums[SUM] * scales[SUM],
+        sums[SQUARE] * scales[SQUARE],
+    )
+    add_tuple(fields, target * _FIELD_COUNT, scaled)
+    certain_counts = np.rint(sums[COUNT] - cut_count), np.rint(sums[VALID] - cut_valid_count)
+    add_tuple(fields, target * _FIELD_COUNT + MOMENT_COUNT, certain_counts)
+
+
+@compile_inline
+def _find_ids(model: PackedMixture, rows: np.ndarray, row_digits: RowDigits, bins: np.ndarray, ids: np.ndarray) -> None:
+    for position in range(len(ids)):
+        ids[position] = row_digits.base_id
     for index, column in enumerate(row_digits.columns):
-        bins, item_size = model.columns[column].sampled_bins, model.columns[column].item_size
+        read_bins(model.columns[column], rows, np.int64(_BLOCK_SIZE), bins)
         digits = row_digits.digits[row_digits.starts[index] :]
-        for position in range(len(targets)):
-            targets[position] += digits[read_bin(bins, item_size, np.int64(rows[position]))]
-    ids, slots, is_dense = table.ids, table.slots, table.is_dense
-    for position in range(len(targets)):
-        targets[position] = find_index(ids, slots, is_dense, targets[position])
+        for position in range(len(ids)):
+            ids[position] += digits[bins[position]]
+
+
+@compile_inline
+def _convert_to_targets(table: IdTable, time_group: int, time_group_count: int, values: np.ndarray) -> None:
+    """Replace the ids in `values` with flat indices of groups."""
+    ids, slots, is_dense = table
+    for position in range(len(values)):
+        values[position] = find_index(ids, slots, is_dense, values[position]) * time_group_count + time_group
 
 
 @compile_kernel
@@ -160,26 +207,35 @@ def add_sampled_rows(
     measure: ScaledMeasure,
     groups: np.ndarray,
 ) -> None:
-    """Add `rows` to the flat indices `targets` of `groups`. A single target is that of all rows."""
-    column, has_measure = model.columns[max(measure.column, 0)], measure.column >= 0
-    bins, item_size, moments = column.sampled_bins, column.item_size, column.row_moments
-    fields, multiplicity = groups[0, 0].sampled[:], 1 / model.sample_rate
-    scales = multiplicity, multiplicity, multiplicity * measure.scale, multiplicity * measure.scale**2
+    """Add `rows` to the flat indices `targets` of `groups`."""
+    _add_rows(model, rows, weights, targets, measure, np.empty(len(rows), np.uint32), groups)
+
+
+@compile_inline
+def _add_rows(
+    model: PackedMixture,
+    rows: np.ndarray,
+    weights: np.ndarray,
+    targets: np.ndarray,
+    measure: ScaledMeasure,
+    bins: np.ndarray,
+    groups: np.ndarray,
+) -> None:
+    """A single target is that of all rows. `bins` is scratch space."""
+    moments = model.columns[max(measure.column, 0)].row_moments
+    _read_measure_bins(model, measure, rows, bins)
+    fields, scales = groups[0, 0].sampled[:], _list_scales(model, measure)
     if len(targets) > 1:
         for position in range(len(rows)):
             prefetch(fields, targets[np.uint64(min(position + _PREFETCH_DISTANCE, len(rows) - 1))] * _FIELD_COUNT)
-            fine_bin = read_bin(bins, item_size, np.int64(rows[position])) if has_measure else np.uint64(0)
-            target, weight = targets[position] * _FIELD_COUNT, weights[position]
+            target, weight, fine_bin = targets[position] * _FIELD_COUNT, weights[position], np.int64(bins[position])
             add_scaled_row(fields, target, moments, fine_bin, weight, scales)
-            add_scaled_row(fields, target + MOMENT_COUNT, moments, 2 * np.int64(fine_bin), weight == 1, (1.0, 1.0))
+            add_scaled_row(fields, target + MOMENT_COUNT, moments, 2 * fine_bin, weight == 1, (1.0, 1.0))
     elif len(rows):
-        count = valid_count = total = square = certain_count = certain_valid_count = 0.0
+        cut_count = cut_valid_count = 0.0
         for position in range(len(rows)):
-            count, certain_count = count + weights[position], certain_count + (weights[position] == 1)
-        for position in range(len(rows) * has_measure):
-            fine_bin, weight = read_bin(bins, item_size, np.int64(rows[position])), weights[position]
-            valid_count += weight * moments[fine_bin, VALID]
-            certain_valid_count += moments[fine_bin, VALID] if weight == 1 else 0.0
-            total, square = total + weight * moments[fine_bin, SUM], square + weight * moments[fine_bin, SQUARE]
-        sums = count * scales[COUNT], valid_count * scales[VALID], total * scales[SUM], square * scales[SQUARE]
-        add_tuple(fields, targets[0] * _FIELD_COUNT, (*sums, certain_count, certain_valid_count))
+            if weights[position] < 1:
+                cut_count += weights[position]
+                cut_valid_count += weights[position] * moments[bins[position], VALID]
+        sums = sum_weighted_rows(moments, bins[: len(rows)], weights)
+        _add_sums(sums, cut_count, cut_valid_count, scales, targets[0], fields)

@@ -1,14 +1,12 @@
 """One conjunction in one window: its keys, and a part for each value of the columns that they do not determine."""
 
 import copy
-import functools
 from collections.abc import Collection, Iterator, Sequence
 from itertools import product
-from typing import Any
 
 import numpy as np
 
-from draftmark.model.cells.constants import ErrorConstants
+from draftmark.model.cells.constants import ErrorConstants, pack_constants
 from draftmark.model.cells.filters import create_conditions
 from draftmark.model.cells.groups import ScaledMeasure
 from draftmark.model.cells.parts import Part, add_cells, add_exact_cells
@@ -25,17 +23,11 @@ from draftmark.model.query.selection import select_family
 from draftmark.model.query.shared_attributes import weigh_shared_families
 from draftmark.model.query.window_filters import WindowFilters
 from draftmark.model.query.window_samples import WindowSample, describe_bins
-from draftmark.model.simd.structs import PackedStructs
 from draftmark.model.window_model import WindowModel
 from draftmark.query_budget import check_budget
 
 _MIN_UNSAMPLED_TIME_SHARE = 0.1
 _NO_MASK = np.empty((0, 2), np.uint64)
-
-
-@functools.lru_cache(1)
-def _pack_constants(constants: ErrorConstants) -> Any:
-    return PackedStructs([ErrorConstants(*map(float, constants))])
 
 
 def _has_cut_bins(filters: WindowFilters) -> bool:
@@ -150,7 +142,7 @@ class WindowPlan:
             add_exact_cells(model, part._replace(keys=keys[:stop]), measure, groups)
             part = part._replace(keys=keys[stop:], key_groups=indices[stop:])
         if len(part.keys):
-            add_cells(model, part, measure, _pack_constants(constants), groups)
+            add_cells(model, part, measure, pack_constants(constants), groups)
         return uses_sample
 
     def has_sums(self, name: str) -> bool:

@@ -8,12 +8,13 @@ from numba import types
 from numba.core import cgutils
 
 from draftmark.model.jit import compile_helper
-from draftmark.model.simd.bits import WORD_BITS, compare_lanes
+from draftmark.model.simd.bits import WORD_BITS, compare_lanes, count_bits
 from draftmark.model.simd.lanes import broadcast_value, compile_intrinsic
 
 VECTOR_SIZE = 8
 
 _INT32 = ir.IntType(32)
+_BIT_OFFSETS = np.array([sorted(range(8), key=lambda bit: ~byte >> bit & 1) for byte in range(256)], np.uint32)
 
 
 def _locate_vector(
@@ -54,7 +55,7 @@ def compare_words(typing_context: Any, words: Any, index: Any, first: Any, last:
 
 
 @compile_intrinsic
-def store_offsets(typing_context: Any, target: Any, index: Any, table: Any, table_index: Any, base: Any) -> Any:
+def _store_offsets(typing_context: Any, target: Any, index: Any, table: Any, table_index: Any, base: Any) -> Any:
     """Write `base` plus each of VECTOR_SIZE items of `table` to `target`. Both have 32-bit items and flat indices."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
@@ -67,6 +68,19 @@ def store_offsets(typing_context: Any, target: Any, index: Any, table: Any, tabl
         )
 
     return types.void(target, types.int64, table, types.int64, types.int64), generate_code
+
+
+@compile_helper
+def append_bit_indices(mask: int, first: int, target: np.ndarray, count: int) -> int:
+    """Write `first` plus the index of each set bit of `mask` to `target`, from `count` on. Return the new count.
+
+    Up to VECTOR_SIZE further items are overwritten.
+    """
+    if mask:
+        for shift in range(0, WORD_BITS, 8):
+            _store_offsets(target, count, _BIT_OFFSETS, 8 * (mask >> shift & 255), first + shift)
+            count += count_bits(mask >> shift & 255)
+    return count
 
 
 @compile_intrinsic

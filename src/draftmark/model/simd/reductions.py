@@ -72,3 +72,28 @@ def _create_row_summer(lane_count: int) -> Any:
 
 
 sum_rows, sum_wide_rows = _create_row_summer(LANE_COUNT), _create_row_summer(WIDE_LANE_COUNT)
+
+
+@compile_intrinsic
+def sum_weighted_rows(typing_context: Any, matrix: Any, rows: Any, weights: Any) -> Any:
+    """Return `weights @ matrix[rows]` in float64, for four float32 columns. `weights` may be longer than `rows`."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        source, indices, factors = (
+            context.make_array(array_type)(context, builder, array)
+            for array_type, array in zip(signature.args, arguments, strict=True)
+        )
+        floats, doubles = ir.VectorType(ir.FloatType(), 4), ir.VectorType(ir.DoubleType(), 4)
+        base, sums = (
+            builder.bitcast(source.data, floats.as_pointer()),
+            cgutils.alloca_once_value(builder, doubles(None)),
+        )
+        with cgutils.for_range(builder, indices.nitems) as loop:
+            row = builder.zext(builder.load(builder.gep(indices.data, [loop.index])), _INT64)
+            weight = broadcast_value(builder, builder.load(builder.gep(factors.data, [loop.index])), 4)
+            addend = builder.fpext(builder.fmul(builder.load(builder.gep(base, [row]), align=4), weight), doubles)
+            builder.store(builder.fadd(builder.load(sums), addend), sums)
+        totals = [builder.extract_element(builder.load(sums), _INT32(lane)) for lane in range(4)]
+        return context.make_tuple(builder, signature.return_type, totals)
+
+    return types.UniTuple(types.float64, 4)(matrix, rows, weights), generate_code

@@ -24,13 +24,13 @@ from draftmark.model.simd.lanes import LANE_COUNT, WITHOUT_WRAPPERS, broadcast_v
 
 Vector = Any
 
-_DOUBLES = ir.VectorType(ir.DoubleType(), LANE_COUNT)
-_VECTOR_BYTES = 8 * LANE_COUNT
+DOUBLES = ir.VectorType(ir.DoubleType(), LANE_COUNT)
+VECTOR_BYTES = 8 * LANE_COUNT
 _SCALAR_TYPES = types.Float, types.Integer, types.Boolean
 
 
 class _VectorType(types.Type):
-    bitwidth = 8 * _VECTOR_BYTES
+    bitwidth = 8 * VECTOR_BYTES
 
     def can_convert_from(self, typing_context: Any, other: Any) -> Any:
         return Conversion.safe if isinstance(other, _SCALAR_TYPES) else None
@@ -39,13 +39,13 @@ class _VectorType(types.Type):
         return self if isinstance(other, _SCALAR_TYPES) else None
 
 
-_VECTOR = _VectorType("Vector")
+VECTOR = _VectorType("Vector")
 
 
 @register_model(_VectorType)
 class _VectorModel(models.PrimitiveModel):
     def __init__(self, manager: Any, vector_type: _VectorType) -> None:
-        super().__init__(manager, vector_type, _DOUBLES)
+        super().__init__(manager, vector_type, DOUBLES)
 
 
 def _broadcast_scalar(context: Any, builder: Any, source_type: Any, target_type: Any, value: Any) -> Any:
@@ -62,24 +62,24 @@ def _define_function(function: Any, generate_code: Callable[..., Any]) -> None:
     @infer_global(function)
     class Template(AbstractTemplate):
         def generic(self, arguments: tuple, keywords: dict) -> Any:
-            if _VECTOR in arguments and all(isinstance(each, (_VectorType, *_SCALAR_TYPES)) for each in arguments):
-                return _VECTOR(*[_VECTOR] * len(arguments))
+            if VECTOR in arguments and all(isinstance(each, (_VectorType, *_SCALAR_TYPES)) for each in arguments):
+                return VECTOR(*[VECTOR] * len(arguments))
             return None
 
     for count in (1, 2, 3):
-        lower_builtin(function, *[_VECTOR] * count)(lambda _, builder, __, values: generate_code(builder, *values))
+        lower_builtin(function, *[VECTOR] * count)(lambda _, builder, __, values: generate_code(builder, *values))
 
 
 def _define_unary_function(function: Any, name: str) -> None:
     def generate_code(builder: Any, value: Any) -> Any:
-        function_type, full_name = ir.FunctionType(_DOUBLES, [_DOUBLES]), f"llvm.{name}.v{LANE_COUNT}f64"
+        function_type, full_name = ir.FunctionType(DOUBLES, [DOUBLES]), f"llvm.{name}.v{LANE_COUNT}f64"
         return builder.call(cgutils.get_or_insert_function(builder.module, function_type, full_name), [value])
 
     _define_function(function, generate_code)
 
 
 def _define_comparison(function: Any, symbol: str) -> None:
-    _define_function(function, lambda builder, *pair: builder.uitofp(builder.fcmp_ordered(symbol, *pair), _DOUBLES))
+    _define_function(function, lambda builder, *pair: builder.uitofp(builder.fcmp_ordered(symbol, *pair), DOUBLES))
 
 
 def _define_extreme(function: Any, symbol: str) -> None:
@@ -105,16 +105,16 @@ class _SquareTemplate(AbstractTemplate):
     prefer_literal = True
 
     def generic(self, arguments: tuple, keywords: dict) -> Any:
-        return _VECTOR(*arguments) if arguments == (_VECTOR, types.literal(2)) else None
+        return VECTOR(*arguments) if arguments == (VECTOR, types.literal(2)) else None
 
 
-lower_builtin(operator.pow, _VECTOR, types.Integer)(lambda _, builder, __, values: builder.fmul(values[0], values[0]))
+lower_builtin(operator.pow, VECTOR, types.Integer)(lambda _, builder, __, values: builder.fmul(values[0], values[0]))
 
 
 @compile_intrinsic
 def select_values(typing_context: Any, condition: Any, if_true: Any, if_false: Any) -> Any:
     """Return `if_true if condition else if_false`, in each lane if one of them is a vector."""
-    result = _VECTOR if _VECTOR in (condition, if_true, if_false) else types.float64
+    result = VECTOR if VECTOR in (condition, if_true, if_false) else types.float64
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         return builder.select(builder.fcmp_unordered("!=", arguments[0], arguments[0].type(None)), *arguments[1:])
@@ -125,7 +125,7 @@ def select_values(typing_context: Any, condition: Any, if_true: Any, if_false: A
 @compile_intrinsic
 def convert_like(typing_context: Any, value: Any, template: Any) -> Any:
     """Return the number `value` as a vector if `template` is one, so that both fit one tuple."""
-    result = _VECTOR if template == _VECTOR else types.float64
+    result = VECTOR if template == VECTOR else types.float64
     return result(result, template), lambda context, builder, signature, arguments: arguments[0]
 
 
@@ -139,29 +139,29 @@ class _VectorRecord(types.Record):
 register_model(_VectorRecord)(RecordModel)
 
 
-def _vectorize_type(item_type: Any) -> Any:
+def vectorize_type(item_type: Any) -> Any:
     """Return the type with a vector in place of each float64."""
     if isinstance(item_type, types.NestedArray):
-        return types.NestedArray(_VECTOR, item_type.shape)
+        return types.NestedArray(VECTOR, item_type.shape)
     if isinstance(item_type, types.Record):
         fields: list[Any] = [
-            (name, {"type": _vectorize_type(field.type), "offset": field.offset * LANE_COUNT})
+            (name, {"type": vectorize_type(field.type), "offset": field.offset * LANE_COUNT})
             for name, field in item_type.fields.items()
         ]
         return _VectorRecord(fields, item_type.size * LANE_COUNT, False)
     assert item_type == types.float64
-    return _VECTOR
+    return VECTOR
 
 
 @compile_intrinsic
 def _view_vectors(typing_context: Any, memory: Any, template: Any) -> Any:
-    view_type = types.Array(_vectorize_type(template.dtype), template.ndim, "C")
+    view_type = types.Array(vectorize_type(template.dtype), template.ndim, "C")
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         owner, source = (context.make_array(signature.args[i])(context, builder, arguments[i]) for i in (0, 1))
         view, integer = context.make_array(view_type)(context, builder), ir.IntType(64)
-        address = builder.add(builder.ptrtoint(owner.data, integer), integer(_VECTOR_BYTES - 1))
-        data = builder.inttoptr(builder.and_(address, integer(-_VECTOR_BYTES)), view.data.type)
+        address = builder.add(builder.ptrtoint(owner.data, integer), integer(VECTOR_BYTES - 1))
+        data = builder.inttoptr(builder.and_(address, integer(-VECTOR_BYTES)), view.data.type)
         strides = [builder.mul(each, integer(LANE_COUNT)) for each in cgutils.unpack_tuple(builder, source.strides)]
         context.populate_array(
             view, data=data, shape=source.shape, strides=strides, itemsize=strides[-1], meminfo=owner.meminfo
@@ -176,6 +176,11 @@ def _view_vectors(typing_context: Any, memory: Any, template: Any) -> Any:
 def allocate_vectors(template: np.ndarray) -> np.ndarray:
     """Return zeros like the contiguous `template`, with a vector for each float64, also in the fields of records."""
     return _view_vectors(np.zeros((len(_view_doubles(template)) + 1) * LANE_COUNT), template)
+
+
+@numba.njit(**WITHOUT_WRAPPERS)
+def allocate_uninitialized_vectors(template: np.ndarray) -> np.ndarray:
+    return _view_vectors(np.empty((len(_view_doubles(template)) + 1) * LANE_COUNT), template)
 
 
 @compile_intrinsic
@@ -195,16 +200,10 @@ def _view_doubles(typing_context: Any, array: Any) -> Any:
 
 
 @compile_inline
-def write_item(value: float, lane: int, vectors: np.ndarray, index: int) -> None:
-    """Set one lane of the vector at the flat `index`."""
-    _view_doubles(vectors)[np.uint64(index * LANE_COUNT + lane)] = value
-
-
-@compile_inline
 def write_lane(values: np.ndarray, lane: int, vectors: np.ndarray) -> None:
     """Copy the float64 fields of the contiguous `values` to one lane of as many `vectors`."""
     for index, value in enumerate(_view_doubles(values)):
-        write_item(value, lane, vectors, index)
+        _view_doubles(vectors)[np.uint64(index * LANE_COUNT + lane)] = value
 
 
 @compile_inline
@@ -213,43 +212,3 @@ def read_lane(vectors: np.ndarray, lane: int, values: np.ndarray) -> None:
     source, target = _view_doubles(vectors), _view_doubles(values)
     for index in range(len(target)):
         target[index] = source[np.uint64(index * LANE_COUNT + lane)]
-
-
-def _transpose_vectors(builder: Any, vectors: list[Any]) -> list[Any]:
-    mask_type, half = ir.VectorType(ir.IntType(32), LANE_COUNT), LANE_COUNT // 2
-    masks = [[start + lane // 2 + lane % 2 * LANE_COUNT for lane in range(LANE_COUNT)] for start in (0, half)]
-    for _ in range(half.bit_length()):
-        pairs = zip(vectors[:half], vectors[half:], strict=True)
-        vectors = [builder.shuffle_vector(*pair, mask_type(mask)) for pair in pairs for mask in masks]
-    return vectors
-
-
-@compile_intrinsic
-def add_lanes_to_records(typing_context: Any, vectors: Any, first_field: Any, records: Any, indices: Any) -> Any:
-    """Add LANE_COUNT fields of `vectors[0]`, from `first_field` on, to `records.flat[indices[lane]]` for each lane.
-
-    `indices` may be shorter than a vector.
-    """
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        source, target, positions = (
-            context.make_array(signature.args[i])(context, builder, arguments[i]) for i in (0, 2, 3)
-        )
-        integer = ir.IntType(64)
-        first = builder.gep(builder.bitcast(source.data, _DOUBLES.as_pointer()), [arguments[1]])
-        fields = [builder.load(builder.gep(first, [integer(offset)])) for offset in range(LANE_COUNT)]
-        for lane, addends in enumerate(_transpose_vectors(builder, fields)):
-            with builder.if_then(builder.icmp_signed(">", positions.nitems, integer(lane)), likely=True):
-                record = builder.gep(target.data, [builder.load(builder.gep(positions.data, [integer(lane)]))])
-                address = builder.gep(builder.bitcast(record, ir.DoubleType().as_pointer()), [arguments[1]])
-                address = builder.bitcast(address, _DOUBLES.as_pointer())
-                builder.store(builder.fadd(builder.load(address, align=8), addends), address, align=8)
-
-    return types.void(vectors, types.int64, records, indices), generate_code
-
-
-@compile_inline
-def clear_vectors(vectors: np.ndarray) -> None:
-    values = _view_doubles(vectors)
-    for index in range(len(values)):
-        values[index] = 0
