@@ -1,5 +1,6 @@
 """The nodes that a gateway has just reported as silent. A report shortens timeouts; it never affects safety."""
 
+import math
 import time
 from collections.abc import Callable
 
@@ -14,19 +15,22 @@ REPORT_LIFETIME_S = 1.0
 
 class SilentNodes:
     def __init__(self) -> None:
-        self._expiry_times_s: dict[str, float] = {}
+        self._report_times_s: dict[str, float] = {}
         self._listeners: list[Callable[[str], None]] = []
         self._reported = Signal()
 
     def __contains__(self, node_id: str) -> bool:
-        return self._expiry_times_s.get(node_id, 0.0) > time.monotonic()
+        return self.has_report(node_id, REPORT_LIFETIME_S)
+
+    def has_report(self, node_id: str, max_age_s: float) -> bool:
+        return self._report_times_s.get(node_id, -math.inf) + max_age_s > time.monotonic()
 
     def add_listener(self, listener: Callable[[str], None]) -> None:
         self._listeners.append(listener)
 
     async def record_report(self, node_ids: tuple[str, ...]) -> Empty:
         for node_id in node_ids:
-            self._expiry_times_s[node_id] = time.monotonic() + REPORT_LIFETIME_S
+            self._report_times_s[node_id] = time.monotonic()
             for listener in self._listeners:
                 listener(node_id)
         self._reported.notify()

@@ -171,7 +171,7 @@ class ShardClient:
 
     def _is_suspected(self, node_id: str) -> bool:
         has_failed = self._suspected_until_s.get(node_id, 0.0) > time.monotonic()
-        return has_failed or node_id in self._context.silent_nodes or self._has_detour(node_id)
+        return has_failed or self._context.silent_nodes.has_report(node_id, _SUSPICION_S) or self._has_detour(node_id)
 
     def _has_detour(self, node_id: str) -> bool:
         node = self._topology.nodes.get(node_id)
