@@ -24,11 +24,13 @@ class DiskMonitor:
         self._stall_s = 0.0
         if duration_s > MAX_HEALTHY_SYNC_S + size_bytes / MIN_HEALTHY_BYTES_PER_S:
             self._slow_syncs_s += min(duration_s, _MAX_EVIDENCE_PER_SYNC_S)
+            if self._slow_syncs_s >= settings.DISK_STALL_TIMEOUT_S:
+                self._remaining_slow_s = RECOVERY_S
         else:
             self._slow_syncs_s = min(self._slow_syncs_s / 2, settings.DISK_STALL_TIMEOUT_S)
 
     def handle_timer(self, is_syncing: bool) -> None:
         """Call every TIMER_INTERVAL_S."""
         self._stall_s += settings.TIMER_INTERVAL_S * is_syncing
-        has_evidence = max(self._slow_syncs_s, self._stall_s) >= settings.DISK_STALL_TIMEOUT_S
-        self._remaining_slow_s = RECOVERY_S if has_evidence else self._remaining_slow_s - settings.TIMER_INTERVAL_S
+        is_stalled = self._stall_s >= settings.DISK_STALL_TIMEOUT_S
+        self._remaining_slow_s = RECOVERY_S if is_stalled else self._remaining_slow_s - settings.TIMER_INTERVAL_S
