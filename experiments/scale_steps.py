@@ -18,6 +18,7 @@ import numpy as np
 
 from draftmark.bench.datasets import create_generator
 from draftmark.cluster.kernels import compile_all_kernels
+from draftmark.controller.model_budget import compute_extended_bytes
 from draftmark.model.compact_delta import CompactDeltaBuilder, KeyReference
 from draftmark.model.delta import choose_sample_rate
 from draftmark.model.training.sizing import choose_limits, compute_budget_bytes
@@ -43,9 +44,9 @@ def generate_chunks(generator, indices):
         yield generator.generate_rows(indices[start : start + _CHUNK_ROW_COUNT])
 
 
-def summarize_subset(generator, limits):
-    step = max(generator.total_row_count // _PLANNED_ROW_COUNT, 1)
-    chunks = generate_chunks(generator, np.arange(0, generator.total_row_count, step))
+def summarize_subset(generator, rows, limits):
+    step = max(len(rows) // _PLANNED_ROW_COUNT, 1)
+    chunks = generate_chunks(generator, np.arange(rows.start, rows.stop, step))
     limits = msgspec.structs.replace(limits, sample_rate=min(step * limits.sample_rate, 1))
     summary = summarize_rows(generator.schema, limits, chunks, 0)
     return replace(
@@ -67,17 +68,26 @@ def main():
 @click.option("--reports", "report_count", default=210)
 @click.option("--max-bytes", default=250e6, help="The limit that the merger's memory sets.")
 @click.option("--settled", "is_settled", is_flag=True)
-def measure_window(generator_name, rows, report_count, max_bytes, is_settled):
-    generator = create_generator(generator_name, 1, row_count := int(rows))
-    schema = generator.schema
-    max_bytes = min(max_bytes, compute_budget_bytes(schema, row_count, is_settled))
-    limits = choose_limits(schema, row_count, max_bytes, report_count, is_settled)
-    merger, (summary, step) = WindowMerger(schema, limits), summarize_subset(generator, limits)
+@click.option("--extensions", "extension_count", default=0, help="Further jobs of --rows that extend the window.")
+def measure_window(generator_name, rows, report_count, max_bytes, is_settled, extension_count):
+    row_count, checkpoint = int(rows), None
+    generator = create_generator(generator_name, 1, row_count * (1 + extension_count))
+    budget_bytes = min(max_bytes, compute_budget_bytes(generator.schema, row_count, is_settled))
+    limits = choose_limits(generator.schema, row_count, budget_bytes, report_count, is_settled)
+    for start in range(0, generator.total_row_count, row_count):
+        extended_bytes = min(max_bytes, compute_extended_bytes(generator.schema, row_count, start + row_count))
+        rows, has_successor = range(start, start + row_count), start + row_count < generator.total_row_count
+        checkpoint = measure_job(generator, rows, limits, checkpoint, extended_bytes, has_successor)
+
+
+def measure_job(generator, rows, limits, checkpoint, extended_bytes, has_successor):
+    schema, report_count = generator.schema, limits.host_count
+    merger, (summary, step) = WindowMerger(schema, limits), summarize_subset(generator, rows, limits)
     merger.add_summary(compress_message(summary))
     del summary
     with time_step("plan"):
-        plan = merger.request_reports()
-    indices = step * np.linspace(0, row_count // step - 1, row_count // report_count).astype(np.int64)
+        plan = merger.request_reports(checkpoint, extended_bytes)
+    indices = rows.start + step * np.linspace(0, len(rows) // step - 1, len(rows) // report_count).astype(np.int64)
     with time_step("generating one host's rows, which the next two steps include"):
         sum(map(len, generate_chunks(generator, indices)))
     with time_step("summary"):
@@ -102,11 +112,14 @@ def measure_window(generator_name, rows, report_count, max_bytes, is_settled):
     with time_step("adding the partitions"):
         for content in combined:
             merger.add_report(content)
+    checkpoint = merger.save_checkpoint() if has_successor else None
     with time_step("assembly"):
         size_bytes = len(merger.build_model())
     host_bytes = len(indices) * schema.raw_row_bytes
     sizes = {"summary": len(summary), "plan": len(plan), "report": sum(map(len, parts))}
-    print(f"window {size_bytes / 1e6:.0f} MB;", *(f"{key} {size / host_bytes:.2%}" for key, size in sizes.items()))
+    shares = (f"{name} {size / host_bytes:.2%}" for name, size in sizes.items())
+    print("extended" if merger.is_extension else "new", f"window of {size_bytes / 1e6:.0f} MB;", *shares)
+    return checkpoint
 
 
 @main.command("delta")
