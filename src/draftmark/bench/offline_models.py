@@ -16,7 +16,7 @@ import pyarrow as pa
 
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.placement import ShardedRows
-from draftmark.bench.simulated_cluster import group_shards, schedule_jobs
+from draftmark.bench.simulated_cluster import group_delta_shards, group_shards, schedule_jobs
 from draftmark.controller.model_budget import compute_extended_bytes
 from draftmark.controller.view import ModelKind
 from draftmark.model.compact_delta import CompactDeltaBuilder, KeyReference, needs_compact_deltas
@@ -26,6 +26,7 @@ from draftmark.model.training.checkpoint import Checkpoint
 from draftmark.model.training.sizing import choose_limits, compute_budget_bytes
 from draftmark.model.training.window_training import WindowMerger, answer_request
 from draftmark.model.wire.wire_format import CHUNK_BYTES, encode_chunk
+from draftmark.node.delta_fetcher import needs_grouped_deltas
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
 
 _Result = TypeVar("_Result")
@@ -255,13 +256,18 @@ class _ModelBuilder:
         is_compact = needs_compact_deltas(row_count, host_count)
         sample_rate = choose_sample_rate(row_count, duration_s, host_count)
 
-        def sample_shard(shard_id: int) -> bytes:
-            chunks = self._read_shard(shard_id, "build_delta")
+        groups = {shard_id: [shard_id] for shard_id in shard_ids}
+        if needs_grouped_deltas(row_count, host_count, host_count):
+            groups = {group[0]: group for group in group_delta_shards(shard_ids, host_count)}
+        shard_ids = list(groups)
+
+        def sample_group(shard_id: int) -> bytes:
+            chunks = (chunk for member_id in groups[shard_id] for chunk in self._read_shard(member_id, "build_delta"))
             arguments = self._schema, chunks, sample_rate, self._derive_seed(shard_id)
             build_compact = partial(models.compact_builder.build_delta, offer=reference.get_offer(shard_id))
             return self._run_stage("build_delta", build_compact if is_compact else build_delta, *arguments)
 
-        deltas = list(self._pool.map(sample_shard, shard_ids))
+        deltas = list(self._pool.map(sample_group, shard_ids))
         if not is_compact:
             return self._run_stage("merge_deltas", merge_deltas, self._schema, deltas)
         models.message_bytes["build_delta"] += sum(len(reference.get_offer(shard_id).content) for shard_id in shard_ids)

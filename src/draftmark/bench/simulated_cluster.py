@@ -9,7 +9,7 @@ from draftmark.controller.replica_placement import ReplicaPlanner
 from draftmark.controller.training_policy import JobKind, TrainingJob, TrainingPolicy
 from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView, WindowOrigin
 from draftmark.coordinator.records import NodeRecord
-from draftmark.node.shard_groups import group_sources
+from draftmark.node.shard_groups import cover_shards, group_sources
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
 
@@ -50,6 +50,11 @@ def group_shards(schema: TableSchema, shard_ids: list[int], host_count: int, row
     hosts = {name: name for name in map(str, range(host_count))}
     groups = group_sources(candidates, hosts, row_count, slot_count=1, controller_id="")
     return [[source.rows.shard_id for source in group] for group in groups]
+
+
+def group_delta_shards(shard_ids: list[int], host_count: int) -> list[list[int]]:
+    replicas = _place_replicas(host_count)
+    return list(cover_shards({shard_id: replicas[shard_id] for shard_id in sorted(shard_ids)}).values())
 
 
 @cache

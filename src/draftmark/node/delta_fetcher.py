@@ -29,6 +29,10 @@ _RETRY_DELAY_S = 0.2
 Parts = list[tuple[int, bytes]]  # (shard id, delta). A group has the id of its first shard.
 
 
+def needs_grouped_deltas(row_count: int, host_count: int, node_count: int) -> bool:
+    return host_count > MAX_FULL_HOST_COUNT and row_count <= _MAX_GROUPED_ROWS_PER_NODE * node_count
+
+
 class DeltaFetcher:
     def __init__(self, context: ProcessContext, suspects: SuspectNodes) -> None:
         self._context = context
@@ -62,7 +66,7 @@ class DeltaFetcher:
             hedge_after_s = _GROUP_HEDGE_AFTER_S + work_s / len(grouped_rows)
             return await run_hedged([call_node, partial(fetch_shards, shard_rows)], hedge_after_s)
 
-        if host_count <= MAX_FULL_HOST_COUNT or request.row_count > _MAX_GROUPED_ROWS_PER_NODE * len(topology.nodes):
+        if not needs_grouped_deltas(request.row_count, host_count, len(topology.nodes)):
             results = [await fetch_shards(request.list_shard_rows())]
         else:
             groups, grouped_rows, primary_ids = self._update_groups(), defaultdict(list), list_primary_nodes(topology)

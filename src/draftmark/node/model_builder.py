@@ -49,6 +49,7 @@ _MEMORY_SHARE = 0.6  # Of the available memory. The host also fits pieces, and s
 _MIN_MEMORY_BYTES = 128 << 20
 _MEMORY_BYTES_PER_MODEL_BYTE = 8  # The merger takes 4.5, and its node may also report on another large window.
 _MIN_TRIMMED_ROW_COUNT = 50_000_000
+_MIN_LOGGED_PHASE_S = 15.0
 _TRIM_DELAY_S = 5.0  # By then, the threads of a cancelled job have usually released its merger.
 
 
@@ -74,15 +75,21 @@ class _MemoryLimits(NamedTuple):
 
 
 class _Stopwatch:
-    def __init__(self) -> None:
+    def __init__(self, request: BuildModelRequest) -> None:
+        self._request = request
         self._started_at_s = time.monotonic()
         self._durations_s: dict[str, float] = {}
 
-    def end_phase(self, name: str) -> None:
+    def end_phase(self, name: str, is_last: bool = False) -> None:
         self._durations_s[name] = time.monotonic() - self._started_at_s - sum(self._durations_s.values())
-
-    def __str__(self) -> str:
-        return ", ".join(f"{name} {duration_s:.1f} s" for name, duration_s in self._durations_s.items())
+        if self._durations_s[name] >= _MIN_LOGGED_PHASE_S or is_last:
+            phases = ", ".join(f"{name} {duration_s:.1f} s" for name, duration_s in self._durations_s.items())
+            table_name, row_count, suffix = (
+                self._request.schema.name,
+                self._request.row_count,
+                " so far" * (not is_last),
+            )
+            logger.info("window of table %s, %d rows: %s%s", table_name, row_count, phases, suffix)
 
 
 class ModelBuilder:
@@ -101,7 +108,7 @@ class ModelBuilder:
         if request.max_bytes is None:
             return await self._store_model(request, request.rows, await self._build_points(request))
         base, rows, max_bytes, checkpoint = request.base, request.rows, request.max_bytes, None
-        stopwatch = _Stopwatch()
+        stopwatch = _Stopwatch(request)
         with self._reserve_memory(request) as limits:
             merger = await self._train_window(request, limits, stopwatch)
             if request.kind is ModelKind.WINDOW and not merger.is_drifting:
@@ -113,8 +120,7 @@ class ModelBuilder:
         if base:
             rows, max_bytes = RowRange(base.rows.start, rows.end, base.rows.row_count + rows.row_count), base.max_bytes
         model, origin = await self._store_model(request, rows, content), None
-        stopwatch.end_phase("storing")
-        logger.info("window of table %s, %d rows: %s", request.schema.name, request.row_count, stopwatch)
+        stopwatch.end_phase("storing", is_last=True)
         if checkpoint and model.file:
             self._checkpoints.add_checkpoint(model.file.digest, checkpoint, request.rows, base.digest if base else None)
             origin = WindowOrigin(base.origin_row_count if base else rows.row_count, self._context.node_config.node_id)
