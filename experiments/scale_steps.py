@@ -6,11 +6,13 @@ python -m experiments.scale_steps delta --rows 4e6 --parts 210
 A window's plan comes from a subset of the rows with scaled counts, and one host's report stands for all.
 """
 
-import resource
+import os
+import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
+from pathlib import Path
 
 import click
 import msgspec
@@ -19,12 +21,15 @@ import numpy as np
 from draftmark.bench.datasets import create_generator
 from draftmark.cluster.kernels import compile_all_kernels
 from draftmark.controller.model_budget import compute_extended_bytes
+from draftmark.heap import trim_heap
 from draftmark.model.compact_delta import CompactDeltaBuilder, KeyReference
 from draftmark.model.delta import choose_sample_rate
 from draftmark.model.training.sizing import choose_limits, compute_budget_bytes
 from draftmark.model.training.summaries import summarize_rows
 from draftmark.model.training.window_training import WindowMerger, answer_request, combine_answers, split_answer
 from draftmark.model.wire.wire_format import compress_message
+from draftmark.node.checkpoint_store import CheckpointStore
+from experiments.scale.samples import read_memory_bytes
 
 _CHUNK_ROW_COUNT = 500_000
 _PLANNED_ROW_COUNT = 30_000_000
@@ -33,10 +38,12 @@ _COMBINED_REPORT_COUNTS = (1, 5)
 
 @contextmanager
 def time_step(name: str) -> Iterator[None]:
-    start_s = time.process_time()
+    trim_heap()
+    Path("/proc/self/clear_refs").write_text("5")  # Resets VmHWM.
+    start_s, start_gb = time.process_time(), read_memory_bytes(os.getpid(), "VmRSS") / 1e9
     yield
-    peak_gb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e6
-    print(f"{name}: {time.process_time() - start_s:.3f} s, process peak {peak_gb:.2f} GB", flush=True)
+    duration_s, peak_gb = time.process_time() - start_s, read_memory_bytes(os.getpid(), "VmHWM") / 1e9
+    print(f"{name}: {duration_s:.3f} s, from {start_gb:.2f} GB to a peak of {peak_gb:.2f}", flush=True)
 
 
 def generate_chunks(generator, indices):
@@ -112,7 +119,7 @@ def measure_job(generator, rows, limits, checkpoint, extended_bytes, has_success
     with time_step("adding the partitions"):
         for content in combined:
             merger.add_report(content)
-    checkpoint = merger.save_checkpoint() if has_successor else None
+    checkpoint = CheckpointStore(Path(tempfile.gettempdir())).write_checkpoint(merger) if has_successor else None
     with time_step("assembly"):
         size_bytes = len(merger.build_model())
     host_bytes = len(indices) * schema.raw_row_bytes

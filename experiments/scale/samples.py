@@ -18,8 +18,8 @@ def read_host_sample(role: str, server: psutil.Process, interface: str) -> Recor
     for process in [server, *server.children(recursive=True)]:
         with contextlib.suppress(psutil.NoSuchProcess, OSError):
             server_cpu_s += sum(process.cpu_times()[:4])  # Its own time and that of its exited children.
-            peak_rss_bytes = max(peak_rss_bytes, _read_memory_bytes(process.pid, "VmHWM"))
-            anonymous_rss_bytes = max(anonymous_rss_bytes, _read_memory_bytes(process.pid, "RssAnon"))
+            peak_rss_bytes = max(peak_rss_bytes, read_memory_bytes(process.pid, "VmHWM"))
+            anonymous_rss_bytes = max(anonymous_rss_bytes, read_memory_bytes(process.pid, "RssAnon"))
     host_times, network = psutil.cpu_times(), psutil.net_io_counters(pernic=True)[interface]
     memory = psutil.virtual_memory()
     return [
@@ -39,7 +39,7 @@ def read_host_sample(role: str, server: psutil.Process, interface: str) -> Recor
     ]
 
 
-def _read_memory_bytes(pid: int, field_name: str) -> int:
+def read_memory_bytes(pid: int, field_name: str) -> int:
     """Return 0 for a zombie process."""
     match = re.search(rf"{field_name}:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())
     return 1024 * int(match[1]) if match else 0
