@@ -131,6 +131,22 @@ def test_sequential_queries_are_not_contention():
             assert not admission.is_contended()
 
 
+@pytest.mark.parametrize(("core_count", "client_count", "expected"), [(0.8, 3, True), (0.3, 3, False), (1, 1, False)])
+def test_gateway_is_busy_while_concurrent_queries_take_most_of_a_core(monkeypatch, core_count, client_count, expected):
+    times_s = [100.0]
+    monkeypatch.setattr(time, "monotonic", lambda: times_s[-1])
+    for clock_name in ("process_time", "thread_time"):
+        monkeypatch.setattr(time, clock_name, lambda: core_count * times_s[-1])
+    admission = QueryAdmission(SharedRead())
+    for _ in range(60):
+        times_s.append(times_s[-1] + 0.5)
+        for entry in [admission.admit_query() for _ in range(client_count)]:
+            entry.release()
+    assert admission.is_busy() is expected
+    times_s.append(times_s[-1] + 5)
+    assert not admission.is_busy()
+
+
 def test_queries_that_overlap_in_other_processes_are_contention(monkeypatch):
     monkeypatch.setattr(time, "monotonic", lambda: 100.0)
     view_read = SharedRead()

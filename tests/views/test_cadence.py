@@ -52,3 +52,11 @@ def test_only_gateways_that_still_report_are_waited_for():
     tracker.record_report("live", frozenset({"a"}), 1)
     assert not tracker.is_prefetched("a", 1)
     assert tracker.is_prefetched("a", 3) and not tracker.is_prefetched("b", 3)
+
+
+def test_one_busy_gateway_counts_until_it_stops_reporting_that():
+    tracker = GatewayTracker()
+    assert not tracker.has_busy_gateway(0)
+    tracker.record_report("busy", frozenset(), 0, is_busy=True)
+    tracker.record_report("idle", frozenset(), 1)
+    assert tracker.has_busy_gateway(1) and not tracker.has_busy_gateway(3)

@@ -65,7 +65,12 @@ def test_settled_sizes_meet_the_targets():
 
 @pytest.mark.parametrize(
     ("host_count", "kind", "is_limited"),
-    [(50, JobKind.FIRST_LEVEL, True), (50, JobKind.MERGE, False), (40, JobKind.FIRST_LEVEL, False)],
+    [
+        (50, JobKind.FIRST_LEVEL, True),
+        (50, JobKind.MERGE, False),
+        (10, JobKind.FIRST_LEVEL, True),
+        (3, JobKind.FIRST_LEVEL, False),
+    ],
 )
 def test_first_level_windows_have_a_fixed_limit_on_many_hosts(host_count, kind, is_limited):
     base, window = (create_window(RowRange(Cut(tick), Cut(tick + 1), 300_000_000), 1) for tick in (1, 2))

@@ -11,7 +11,7 @@ from draftmark.backup.retries import ReportProgress, retry_step
 from draftmark.controller.view import Manifest, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
-from draftmark.ingest.admission import OVERDUE_DELTA_AGE_US, IngestAdmission
+from draftmark.ingest.admission import BACKLOG_LIMIT, IngestAdmission
 from draftmark.node.backup_service import RESTORE_ROWS, RestoreRowsRequest
 from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation
@@ -81,5 +81,5 @@ class RowLoader:
                     self._tick, self._manifest = view.tick, await fetch_manifest(self._context, view)
                 self._view_read_at_s = time.monotonic()
         table = self._manifest.tables.get(schema.table_id, TableView())
-        backlog_bytes = table.measure_backlog(self._tick - OVERDUE_DELTA_AGE_US)
-        return not table.is_behind and self._admission.has_spare_capacity(self._tick, time.monotonic(), backlog_bytes)
+        has_backlog = table.measure_backlog(self._tick - BACKLOG_LIMIT.min_age_us) > BACKLOG_LIMIT.max_bytes
+        return not (table.is_behind or has_backlog) and self._admission.has_spare_capacity(self._tick, time.monotonic())

@@ -69,9 +69,17 @@ class GatewayTracker:
 
     def __init__(self) -> None:
         self._reports: dict[str, _GatewayReport] = {}
+        self._busy_at_s = -math.inf
 
-    def record_report(self, gateway_id: str, ready_digests: frozenset[str], now_s: float) -> None:
+    def record_report(
+        self, gateway_id: str, ready_digests: frozenset[str], now_s: float, is_busy: bool = False
+    ) -> None:
         self._reports[gateway_id] = _GatewayReport(now_s, ready_digests)
+        if is_busy:
+            self._busy_at_s = now_s
+
+    def has_busy_gateway(self, now_s: float) -> bool:
+        return now_s - self._busy_at_s < _GATEWAY_TIMEOUT_S
 
     def is_prefetched(self, digest: str, now_s: float) -> bool:
         self._reports = {

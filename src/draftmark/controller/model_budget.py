@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable, Mapping
 
 from draftmark.controller.model_messages import ExtensionBase
-from draftmark.controller.training_policy import GROWTH_REFERENCE_HOST_COUNT, JobKind, TrainingJob
+from draftmark.controller.training_policy import JobKind, TrainingJob
 from draftmark.controller.view import Manifest, ModelKind, ModelRecord, RowRange
 from draftmark.model.training.sizing import compute_budget_bytes
 from draftmark.schema import TableSchema
@@ -17,6 +17,7 @@ _OVERSIZE_RATIO = 1.2  # Less than _RETRAINING_SHARE / _TARGET_SHARE, so that an
 _MAX_EXTENDED_RATIO = 1.6  # Of a window's bytes to its origin's. Gateways fetch the whole file after each extension.
 # On many hosts, a job's time and memory follow its window's bytes. Unlimited, each late job would be slower.
 MAX_FIRST_LEVEL_BYTES, MAX_EXTENDED_FIRST_LEVEL_BYTES = 50_000_000, 150_000_000
+_MIN_LIMITED_HOST_COUNT = 4
 
 
 def compute_extended_bytes(schema: TableSchema, origin_row_count: int, row_count: int) -> int:
@@ -39,7 +40,7 @@ class ModelBudget:
     def __init__(
         self, budget_bytes: int, schemas: Mapping[str, TableSchema], manifest: Manifest, host_count: int = 1
     ) -> None:
-        self._has_many_hosts = host_count > GROWTH_REFERENCE_HOST_COUNT
+        self._has_many_hosts = host_count >= _MIN_LIMITED_HOST_COUNT
         self._budget_bytes = budget_bytes
         self._windows = [
             (schemas[table_id], model)

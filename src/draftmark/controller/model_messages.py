@@ -156,11 +156,13 @@ class GatewayReport(msgspec.Struct, frozen=True):
     awaited_tick: int  # A query waits for this watermark.
     written_tick: int  # Rows with this tick have been acknowledged.
     optimize_ticks: dict[str, int]  # OPTIMIZE TABLE statements in progress, by table id.
+    is_busy: bool = False  # With queries.
 
 
 class ControllerReport(msgspec.Struct, frozen=True):
     staged_manifest: FileReference | None
     optimize_errors: dict[str, tuple[int, str]]  # By table id: the requests through this tick failed, and why.
+    has_busy_gateway: bool = False
 
 
 COUNT_ROWS = Method("count_rows_v2", CountRowsRequest, list[int])

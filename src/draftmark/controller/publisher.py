@@ -290,7 +290,7 @@ class Publisher:
         self._demand_changed.notify()
 
     async def _answer_gateway(self, report: GatewayReport) -> ControllerReport:
-        self._gateways.record_report(report.gateway_id, report.ready_digests, time.monotonic())
+        self._gateways.record_report(report.gateway_id, report.ready_digests, time.monotonic(), report.is_busy)
         self._cadence.record_demand(report.awaited_tick, report.written_tick)
         self._demand_changed.notify()
         errors = {
@@ -300,7 +300,8 @@ class Publisher:
         }
         if self._staged is None or self._staged[1].digest == report.staged_digest:
             await self._staging_changed.wait(POLL_INTERVAL_S)
-        return ControllerReport(self._staged[1] if self._staged else None, errors)
+        has_busy_gateway = self._gateways.has_busy_gateway(time.monotonic())
+        return ControllerReport(self._staged[1] if self._staged else None, errors, has_busy_gateway)
 
 
 async def _refuse_gateway(_: GatewayReport) -> ControllerReport:

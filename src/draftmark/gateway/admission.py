@@ -20,6 +20,7 @@ MAX_UNCOUNTED_REQUEST_BYTES = 16 << 10  # The limit on connections bounds the to
 
 _SAMPLE_INTERVAL_S = 0.25
 _UTILIZATION_WINDOW_S = 1.0
+_BUSY_CORE_COUNT, _BUSY_WINDOW_S = 0.5, 8.0  # Above this CPU time per second, queueing doubles a query's latency.
 # The gateway is overloaded after this many consecutive samples with a refusal or an overdue query. One stall does
 # not cause that many.
 _OVERLOAD_SAMPLE_COUNT = 3
@@ -141,6 +142,7 @@ class QueryAdmission:
 
     def __init__(self, view_read: SharedRead) -> None:
         self.utilization = 0.0  # The event loop's CPU time per second, as a moving average.
+        self._process_core_count = 0.0  # The same for all threads, over a longer time.
         self._view_read = view_read
         self._entries: dict[BacklogEntry, None] = {}
         self._user_counts: dict[str, int] = {}
@@ -193,11 +195,16 @@ class QueryAdmission:
         times = self._overlap_times
         return len(times) == times.maxlen and time.monotonic() - times[0] < _CONTENTION_WINDOW_S
 
+    def is_busy(self) -> bool:
+        """Return whether concurrent queries leave so little CPU that they must not become more expensive."""
+        return self.is_contended() and (self.is_overloaded() or self._process_core_count > _BUSY_CORE_COUNT)
+
     def _sample_load(self, now: float) -> None:
         cpu_s, process_cpu_s = time.thread_time(), time.process_time()
         used_s, elapsed_s = max(cpu_s - self._sample_cpu_s, 1e-6), now - self._sample_time
         self.utilization += (used_s / elapsed_s - self.utilization) * min(elapsed_s / _UTILIZATION_WINDOW_S, 1)
         cost_s = max(process_cpu_s - self._sample_process_cpu_s, used_s)  # Includes the model threads.
+        self._process_core_count += (cost_s / elapsed_s - self._process_core_count) * min(elapsed_s / _BUSY_WINDOW_S, 1)
         capacity = MAX_BACKLOG_S * self._sample_query_count / cost_s
         self._capacity = min(max(capacity, MIN_PENDING_QUERY_COUNT), MAX_PENDING_QUERY_COUNT)
         self._update_overload_capacity(now, elapsed_s)

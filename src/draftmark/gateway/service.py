@@ -55,6 +55,7 @@ from draftmark.gateway.users import (
 from draftmark.gateway.view_cache import MIN_COORDINATOR_TIMEOUT_S, ViewCache
 from draftmark.gateway.warmup import warm_up_models
 from draftmark.heap import trim_heap_periodically
+from draftmark.ingest.admission import BACKLOG_LIMIT, BUSY_BACKLOG_LIMIT
 from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.ingest.writer import BatchWriter
@@ -96,9 +97,9 @@ class GatewayService:
         self._context = context
         self._catalog = Catalog(context.coordinator, context.gateway_config.admin_token, shared_reads.catalog_version)
         self._shard_client = ShardClient(context)
-        self._view_cache = ViewCache(context, shared_reads.view)
-        self._writer = BatchWriter(context, self._shard_client, lambda: self._view_cache.latest_view.tick)
         self._admission = QueryAdmission(shared_reads.view)
+        self._view_cache = ViewCache(context, shared_reads.view, self._admission.is_busy)
+        self._writer = BatchWriter(context, self._shard_client, lambda: self._view_cache.latest_view.tick)
         self._statement_limit = CapacityLimit(MAX_STATEMENT_COUNT, "statements in progress")
         self._health = HealthMonitor(context)
         self._query_log = QueryLog(context)
@@ -231,9 +232,7 @@ class GatewayService:
         self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User, is_local: bool = False
     ) -> InsertResult:
         if is_local:
-            await self._writer.admit_local_batch(
-                schema, lambda min_age_us: self._view_cache.latest_view.measure_backlog(schema, min_age_us)
-            )
+            await self._writer.admit_local_batch(schema, lambda: self._has_training_backlog(schema))
         with self._count_errors(), self.metrics.insert_seconds.time():
             user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)
             require_privilege(user, "INSERT", schema.name, schema.table_id)
@@ -246,6 +245,10 @@ class GatewayService:
         self._view_cache.notify_write(last_tick)
         self.metrics.inserted_rows.inc(rows.num_rows)
         return InsertResult(rows.num_rows, format_watermark(first_tick), format_watermark(last_tick))
+
+    def _has_training_backlog(self, schema: TableSchema) -> bool:
+        limit = BUSY_BACKLOG_LIMIT if self._view_cache.has_busy_gateway else BACKLOG_LIMIT
+        return self._view_cache.latest_view.measure_backlog(schema, limit.min_age_us) > limit.max_bytes
 
     async def exchange_position(self, schema: TableSchema, name: str, change: PositionChange | None) -> StreamPosition:
         return await self._streams.exchange_position(schema.table_id, name, change)

@@ -53,7 +53,14 @@ class _Demand:
 
 
 class ViewCache:
-    def __init__(self, context: ProcessContext, shared_read: SharedRead | None = None) -> None:
+    def __init__(
+        self,
+        context: ProcessContext,
+        shared_read: SharedRead | None = None,
+        is_busy: Callable[[], bool] = lambda: False,
+    ) -> None:
+        self.has_busy_gateway = False  # `is_busy` is true on some gateway of the cluster.
+        self._is_busy = is_busy
         self._context = context
         self._models = ModelCache(context, self._handle_table_load)
         self._floor = FloorReader(context.coordinator, self._observe_entry, shared_read or SharedRead())
@@ -246,9 +253,11 @@ class ViewCache:
             awaited_tick=max(demands[-1].tick if demands else 0, 0 if self.is_fresh(self._tick) else self._tick + 1),
             written_tick=self._written_tick,
             optimize_ticks={demand.optimized_table_id: demand.tick for demand in demands if demand.optimized_table_id},
+            is_busy=self._is_busy(),
         )
 
     def _handle_response(self, response: ControllerReport) -> None:
+        self.has_busy_gateway = response.has_busy_gateway
         if response.staged_manifest is not None:
             self._staged = response.staged_manifest
             self._has_work.set()

@@ -1,6 +1,7 @@
 """Admission of batches: bounds on buffered rows and on how far published models may lag behind ingest."""
 
 from collections import deque
+from typing import NamedTuple
 
 from draftmark.errors import DraftmarkError, ErrorCode
 
@@ -14,11 +15,21 @@ MAX_TICK_AGE_S = 10.0
 MAX_BULK_BUFFERED_BYTES = MAX_BUFFERED_BYTES // 4
 # A slow delta makes the next one larger, and a late one fails queries. This bounds a delta at 4 s of a load's rows.
 MAX_BULK_VISIBILITY_LAG_S = 4.0
-# Local loads also wait while the table's deltas exceed this size, because each query reads their points. The size
-# counts only once a delta has this age, so that a stream whose training keeps up never blocks a load.
-MAX_BULK_BACKLOG_BYTES = 512 << 20
-OVERDUE_DELTA_AGE_US = 60_000_000
 _MAX_TRACKED_TICK_COUNT = 1024
+
+
+class BacklogLimit(NamedTuple):
+    """Local loads wait while the table's deltas exceed `max_bytes`, because each query reads their points.
+
+    The size counts only once a delta has `min_age_us`, so that a stream whose training keeps up blocks no load.
+    """
+
+    max_bytes: int
+    min_age_us: int
+
+
+BACKLOG_LIMIT = BacklogLimit(512 << 20, 60_000_000)
+BUSY_BACKLOG_LIMIT = BacklogLimit(64 << 20, 30_000_000)  # While queries keep some gateway busy.
 
 
 class IngestAdmission:
@@ -42,11 +53,10 @@ class IngestAdmission:
         self.batch_count += 1
         self._buffered_bytes += size_bytes
 
-    def has_spare_capacity(self, published_tick: int, now_s: float, backlog_bytes: int = 0) -> bool:
+    def has_spare_capacity(self, published_tick: int, now_s: float) -> bool:
         return (
             self._buffered_bytes <= MAX_BULK_BUFFERED_BYTES
             and self._measure_lag_s(published_tick, now_s) <= MAX_BULK_VISIBILITY_LAG_S
-            and backlog_bytes <= MAX_BULK_BACKLOG_BYTES
         )
 
     def _measure_lag_s(self, published_tick: int, now_s: float) -> float:

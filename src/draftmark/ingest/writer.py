@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TOPOLOGY_PREFIX, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.admission import OVERDUE_DELTA_AGE_US, IngestAdmission
+from draftmark.ingest.admission import IngestAdmission
 from draftmark.ingest.dispatcher import Dispatcher, PieceTicks
 from draftmark.ingest.hashing import compute_digest, compute_slots
 from draftmark.ingest.keys import PERMANENT_KEY_PREFIX, STREAM_KEY_PREFIX, split_fingerprint
@@ -86,18 +86,13 @@ class BatchWriter:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._dispatcher.close()
 
-    async def admit_local_batch(self, schema: TableSchema, measure_backlog: Callable[[int], int]) -> None:
-        """Check that a batch would be stored on this host, and wait until the cluster has capacity for it.
-
-        `measure_backlog(min_age_us)` returns the bytes of the table's deltas, or 0 if none has that age.
-        """
+    async def admit_local_batch(self, schema: TableSchema, has_backlog: Callable[[], bool]) -> None:
+        """Check that a batch would be stored on this host, and wait until the cluster has capacity for it."""
         if schema.placement != "arrival":
             message = f"a local load needs placement = 'arrival', and table \"{schema.name}\" has '{schema.placement}'"
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
         deadline_s = time.monotonic() + MAX_LOCAL_WAIT_S
-        while not self._admission.has_spare_capacity(
-            self._get_published_tick(), time.monotonic(), measure_backlog(OVERDUE_DELTA_AGE_US)
-        ):
+        while has_backlog() or not self._admission.has_spare_capacity(self._get_published_tick(), time.monotonic()):
             if time.monotonic() > deadline_s:
                 raise DraftmarkError(ErrorCode.OVERLOADED, "the cluster has no spare capacity for a local load")
             await asyncio.sleep(_CAPACITY_POLL_S)

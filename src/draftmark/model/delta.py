@@ -39,6 +39,8 @@ _LIVE_POINT_COUNT, _USUAL_BACKLOG_S = 1_200_000, 20.0
 _MAX_STREAM_SAMPLE_RATE = 0.06
 # The merger's time and the queries' CPU follow the points, so they must not grow with the rate of a bulk load.
 _MAX_POINT_COUNT = 125_000
+# A load that reaches this limit at so high a rate also keeps to the live points, down to this many in a delta.
+_MIN_BULK_ROWS_PER_S, _MIN_BULK_POINT_COUNT = 3_000_000, 30_000
 _SUM_BLOCK_ROWS = 272
 _MAX_BATCH_TEXT_COUNT = 8192  # A sampled batch with more values lists only those of its points.
 _MAX_COMBINATION_COUNT = 500_000  # A merged delta lists all its combinations, or none.
@@ -55,6 +57,8 @@ def choose_sample_rate(row_count: int, duration_s: float = 0.0, host_count: int 
     point_count = _LIVE_POINT_COUNT * duration_s / max(backlog_s, _USUAL_BACKLOG_S)
     stream_rate = point_count / row_count if host_count <= MAX_FULL_HOST_COUNT else 0.0
     rate = max(BASE_SAMPLE_RATE, _MIN_POINT_COUNT / row_count, min(stream_rate, _MAX_STREAM_SAMPLE_RATE))
+    if row_count > max(_MAX_POINT_COUNT / BASE_SAMPLE_RATE, _MIN_BULK_ROWS_PER_S * duration_s) and backlog_s:
+        rate = max(point_count, _MIN_BULK_POINT_COUNT) / row_count
     return min(1.0, _MAX_POINT_COUNT / row_count, rate)
 
 

@@ -9,9 +9,9 @@ import secrets
 import sys
 import tempfile
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractAsyncContextManager, closing, nullcontext
+from contextlib import asynccontextmanager, closing, nullcontext
 from pathlib import Path
 
 import msgspec
@@ -103,6 +103,7 @@ class ShardTrainer:
         config = context.node_config
         name = hmac.digest(config.secret.encode(), f"slots {os.getuid()} {config.host_id}".encode(), "sha256")[:12]
         self._slot_prefix = f"{tempfile.gettempdir()}/draftmark-{name.hex()}"
+        self._slot_queues: dict[str, asyncio.Semaphore] = {}
         self._executors = {queue: create_training_executor(2 * self._slot_count + 2, queue) for queue in TrainingQueue}
         # Training threads wait for other nodes' reads, so a shared pool could deadlock.
         self._read_executor = create_training_executor(len(TrainingQueue))
@@ -171,8 +172,12 @@ class ShardTrainer:
             await write_task_output(self._context.rpc_client, request.output_address, request.task_id, content)
         return Empty()
 
-    def _hold_slot(self, name: str, slot_count: int) -> AbstractAsyncContextManager[None]:
-        return hold_slot(Path(f"{self._slot_prefix}-{name}"), slot_count, _SLOT_TIMEOUT_S)
+    @asynccontextmanager
+    async def _hold_slot(self, name: str, slot_count: int) -> AsyncIterator[None]:
+        """A node's tasks start in their order of arrival. In random order, each job would be the last on some host."""
+        queue = self._slot_queues.setdefault(name, asyncio.Semaphore(slot_count))
+        async with queue, hold_slot(Path(f"{self._slot_prefix}-{name}"), slot_count, _SLOT_TIMEOUT_S):
+            yield
 
     def _sample_rows(self, request: DeltaRequest, chunks: Iterator[pa.Table]) -> bytes:
         # Samples must be independent between shards and ticks, or their errors would not cancel.
