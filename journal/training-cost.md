@@ -77,9 +77,15 @@ model. A checked-in list of signatures would go stale. So a dry run of the warm-
 returns nothing and skips its call. With that and plain loops in place of NumPy calls, the busy host took 62 s, about the
 time of the leaf kernel. That kernel's own rewrite gave most of the rest of the way to 32 s.
 
+The dry run did not last. A skipped kernel leaves its output uninitialized, so later code failed or took other branches, and the
+largest kernel was compiled afterwards by one process: 126 s in all, and over 170 s once a change made the dry run fail after 5 s.
+The list of signatures replaced it after all, as hints that `scripts/record-signatures` writes from a warm cache. An outdated
+one costs only time. It includes the kernels that other kernels call, and a lock per kernel keeps two processes from compiling the
+same one. That took 67 s with the host's load between 30 and 80, in one run. The bound is `calibrate_keys` and then its caller.
+
 The cache directory of a module is named by a digest of its transitive imports. One digest of the whole package would
 recompile after any edit. Saving takes a file lock, because numba can otherwise give one file name to two signatures.
-The cache and the dry run use private parts of numba (`_cache`, `_compile_for_args`), checked on version 0.68 only.
+The cache and the signatures use private parts of numba (`_cache`), checked on version 0.68 only.
 
 A test forbids compilation after the warm-up, then trains and queries 64 combinations of columns, keys and sizes. It found at once
 that the warm-up table had no text column.

@@ -1,24 +1,26 @@
-"""Loads every kernel before a process serves, and fills a cold cache in parallel.
+"""Loads every kernel before a process serves.
 
-A kernel's argument types are known only once a warm-up function calls it, and most calls depend on earlier ones. So
-`python -m draftmark.cluster.kernels` does a dry run of the warm-up: a kernel that returns nothing is compiled in a
-forked process, and its call is skipped. The dry run only fills the cache; whatever it misses is compiled afterwards.
+`python -m draftmark.cluster.kernels` first fills a cold cache in parallel, from the recorded signatures.
 """
 
+import fcntl
 import gc
 import multiprocessing
 import pkgutil
 import subprocess
 import sys
-from collections.abc import Callable
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
+from functools import partial
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
-import numba
 from numba.core import event
 from numba.core.dispatcher import Dispatcher
 
+from draftmark.cluster.kernel_signatures import Signature, SignatureTable, read_signatures
 from draftmark.cores import count_usable_cores
 from draftmark.kernel_cache import find_cache_directory
 
@@ -50,7 +52,7 @@ def compile_all_kernels() -> None:
         return _run_warmup_functions()
     if directory := find_cache_directory():
         print(f"Compiling kernels into {directory}; this happens once and takes about a minute.", flush=True)
-        if _count_processes() > 1:
+        if count_usable_cores() > 1:
             subprocess.run([sys.executable, "-P", "-m", __name__], stderr=subprocess.DEVNULL)
     else:
         print("Compiling kernels; set NUMBA_CACHE_DIR to a writable directory to do so only once.", flush=True)
@@ -62,33 +64,37 @@ def _run_warmup_functions() -> None:
         pkgutil.resolve_name(name)()
 
 
-def _count_processes() -> int:
-    return min(count_usable_cores(), _MAX_PROCESS_COUNT)
+def compile_signature(table: SignatureTable, signature: Signature) -> bool:
+    """Return False if `signature` is outdated."""
+    try:
+        pkgutil.resolve_name(signature.kernel_name).compile(table.decode_arguments(signature))
+    except Exception:  # numba raises errors of many types for arguments that a kernel no longer accepts.
+        return False
+    return True
 
 
-def _fill_cache() -> None:
+def _fill_cache(lock_directory: Path) -> None:
     gc.set_threshold(200_000)  # The compiler allocates millions of long-lived objects.
-    context = multiprocessing.get_context("fork")
-    slots = context.Semaphore(_count_processes())
-    compile_for_arguments = Dispatcher._compile_for_args  # type: ignore[attr-defined]
-    started_signatures = set()
+    for name in _WARMUP_FUNCTIONS:
+        pkgutil.resolve_name(name)
+    table, compile_kernel = read_signatures(), Dispatcher.compile
 
-    def compile_in_slot(kernel: Dispatcher, arguments: tuple[Any, ...]) -> None:
-        with slots:
-            compile_for_arguments(kernel, *arguments)
+    def compile_once(kernel: Dispatcher, argument_types: Any) -> Any:
+        """A process that needs a kernel which another one is compiling waits, and then loads it from the cache."""
+        if kernel.stats.cache_path is None:
+            return compile_kernel(kernel, argument_types)
+        with open(lock_directory / f"{kernel.py_func.__module__}.{kernel.py_func.__name__}", "w") as lock_file:
+            fcntl.lockf(lock_file, fcntl.LOCK_EX)
+            return compile_kernel(kernel, argument_types)
 
-    def defer_compilation(kernel: Dispatcher, *arguments: Any) -> Callable[..., Any]:
-        if kernel.py_func.__annotations__.get("return", True) is not None:
-            return compile_for_arguments(kernel, *arguments)
-        if (signature := (kernel, *map(numba.typeof, arguments))) not in started_signatures:
-            started_signatures.add(signature)
-            context.Process(target=compile_in_slot, args=(kernel, arguments)).start()
-        return lambda *_: None
-
-    with mock.patch.object(Dispatcher, "_compile_for_args", defer_compilation):
-        for name in _WARMUP_FUNCTIONS:
-            context.Process(target=lambda name=name: pkgutil.resolve_name(name)()).start()
+    process_count = min(count_usable_cores() + 1, _MAX_PROCESS_COUNT)  # One of them is usually waiting.
+    with (
+        mock.patch.object(Dispatcher, "compile", compile_once),
+        ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as pool,
+    ):
+        list(pool.map(partial(compile_signature, table), table.signatures))
 
 
 if __name__ == "__main__":
-    _fill_cache()
+    with tempfile.TemporaryDirectory() as directory_name:
+        _fill_cache(Path(directory_name))

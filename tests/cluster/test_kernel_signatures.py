@@ -1,0 +1,31 @@
+import pkgutil
+
+import pytest
+
+from draftmark.cluster import kernel_signatures
+from draftmark.cluster.kernel_signatures import Signature, SignatureTable, read_signatures, record_signatures
+from draftmark.cluster.kernels import compile_all_kernels, compile_signature
+from draftmark.model.cells.parts import add_cells
+
+
+def test_recorded_signatures_include_those_of_the_warmup(tmp_path, monkeypatch):
+    monkeypatch.setattr(kernel_signatures, "SIGNATURES_FILE", tmp_path / "signatures.json")
+    compile_all_kernels()
+    record_signatures()
+    table = read_signatures()
+    decoded = {(pkgutil.resolve_name(item.kernel_name), table.decode_arguments(item)) for item in table.signatures}
+    assert (add_cells, add_cells.signatures[0]) in decoded
+
+
+@pytest.mark.parametrize(
+    ("kernel_name", "type_entry"),
+    [
+        ("removed_kernel", ["scalar", "int64"]),
+        ("add_cells", ["scalar", "int64"]),
+        ("add_cells", ["scalar", "unknown"]),
+        ("add_cells", ["named_tuple", "draftmark.model.cells.parts:Part", {}]),
+    ],
+)
+def test_outdated_signature_is_skipped(kernel_name, type_entry):
+    signature = Signature(f"draftmark.model.cells.parts:{kernel_name}", [0])
+    assert not compile_signature(SignatureTable([type_entry]), signature)
