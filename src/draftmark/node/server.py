@@ -29,7 +29,8 @@ from draftmark.tasks import gather_or_cancel
 logger = logging.getLogger(__name__)
 
 # The event loop and a tick's deltas release the GIL often, and then wait this long for it beside a training thread.
-_SWITCH_INTERVAL_S = 0.0001
+# A shorter interval lets preempted training threads hold the GIL more often; see journal/ticks-under-load.md.
+_SWITCH_INTERVAL_S = 0.0005
 
 
 async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -> None:
