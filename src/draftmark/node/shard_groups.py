@@ -4,8 +4,9 @@ A piece's size follows its resolution more than its rows, so fewer pieces afford
 share a host, so no row crosses the network.
 """
 
+import heapq
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from draftmark.controller.model_messages import MAX_SPREAD_HOST_COUNT, RowSource
 from draftmark.coordinator.topology import Topology
@@ -49,14 +50,24 @@ def cover_shards(holder_ids: Mapping[int, Sequence[str]]) -> dict[str, list[int]
     for shard_id, ids in holder_ids.items():
         for holder_id in ids:
             remaining[holder_id].add(shard_id)
-    cover = {}
-    for count in range(max(map(len, remaining.values()), default=0), 0, -1):
-        for holder_id, shard_ids in remaining.items():
-            if len(shard_ids) == count:
-                cover[holder_id] = sorted(shard_ids)
-                for shard_id in cover[holder_id]:
-                    for other_id in holder_ids[shard_id]:
-                        remaining[other_id].discard(shard_id)
+
+    def rank_holder(holder_id: str) -> tuple[int, int, str]:
+        """Among equals, prefer the holder that takes shards from the fewest other good choices."""
+        other_ids = (other_id for shard_id in remaining[holder_id] for other_id in holder_ids[shard_id])
+        return -len(remaining[holder_id]), sum(len(remaining[other_id]) ** 3 for other_id in other_ids), holder_id
+
+    def list_neighbors(ids: Iterable[str]) -> set[str]:
+        return {other_id for key in ids for shard_id in remaining[key] for other_id in holder_ids[shard_id]}
+
+    cover, heap = {}, sorted(map(rank_holder, remaining))
+    while heap:
+        *_, holder_id = rank = heapq.heappop(heap)
+        if remaining[holder_id] and rank == rank_holder(holder_id):
+            cover[holder_id], changed_ids = sorted(remaining[holder_id]), list_neighbors([holder_id])
+            for other_id in changed_ids:
+                remaining[other_id].difference_update(cover[holder_id])
+            for other_id in list_neighbors(changed_ids):
+                heapq.heappush(heap, rank_holder(other_id))
     return cover
 
 

@@ -22,7 +22,7 @@ _BACKGROUND_TAPER_RATIO = 0.3  # Such a window has only a part of a cell's rows,
 # bytes: less for a background window, and on many hosts less again for a small one, which is soon merged.
 _SETTLED_HOST_RATIO, _BACKGROUND_HOST_RATIO = 2.0, 0.75
 _FULL_RATIO_HOST_BYTES, _HOST_RATIO_EXPONENT = 250_000_000, 0.4
-_MANY_HOSTS_FACTOR = 0.9  # It keeps all levels together under 15% of the raw bytes on 500 hosts.
+_MANY_HOSTS_FACTOR = 0.8  # It keeps all levels together under 15% of the raw bytes on 500 hosts.
 _LARGE_HOST_BYTES, _LARGE_HOST_EXPONENT = 300_000_000, 0.85  # The ratio falls again, so later levels add little.
 _BIN_BUDGET_HOST_RATIO = 0.08
 _MIN_LIMITED_BYTES = 10_000_000
