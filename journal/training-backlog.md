@@ -113,3 +113,57 @@ A row is still read five times, against a target of three. The two summary reads
 level could take its summary from the first level's checkpoint, but the two checkpoints are on different nodes, and moving
 a sample of 130 MB costs the traffic that it saves. Hosts could cache first-level rows between the rounds, which would save
 0.03 s a job. Neither is built.
+
+## The roofline of 500 servers
+
+`python -m experiments.scale_steps` runs each step that one server would. Times are CPU seconds of single runs on a host whose
+load varied, so equal work differs by up to 40%. These are for 210 reports, at commit 2fecc7d:
+
+| Step | First level, 128M rows | Merge, 896M | `OPTIMIZE TABLE`, 4B |
+|---|---|---|---|
+| A host's summary | 0.03 | 0.2 | 1.2 |
+| Adding the summaries | 1.3 | 3.3 | 3.9 |
+| Plan | 1.3 | 18 | 20 |
+| A host's report | 0.7 | 13 | 55 |
+| The largest of 32 partitions; all | 5.1; 53 | 63; 842 | 90; 1,382 |
+| Adding the partitions, and assembly | 1.1 | 20 | 28 |
+| Sum | 10 | 117 | 198 |
+| Seconds of ingest at 2M rows/s | 64 | 448 | |
+
+So windows have a margin of four to six, where 50 servers had none: what grows with the hosts is spread over 32 of them.
+The tick had the least margin. One node fetched a delta from each of 1,000 shards every 2 s:
+
+| Parts of a delta of 4M rows | Merger, s, without its calls | All hosts, s | Sent, of raw bytes | In a tick that sends the list of names |
+|---|---|---|---|---|
+| 1,000: each shard | 0.83 | 5.4 | 2.36% | 32% |
+| 500: each node | 0.47 | 3.0 | 1.69% | 17% |
+| **210: nodes that hold a replica of every shard** | 0.16 | 1.8 | 1.16% | 7% |
+
+A tree of mergers was rejected, since it sends every point twice. The covering nodes stay the same through failures, because
+a new cover means new connections and another list of names for each.
+
+| Change | Result |
+|---|---|
+| Partitions are ranges of keys, not of whole tiers, and are weighted by rows: a value decodes in 40 to 140 ns | The largest took 1.4 times the mean, not 2.4. Reports grew by 0.3%. A tree and the whole table's key are still indivisible. |
+| A combining node decodes one report after another | By arithmetic, it no longer holds 210 coders of 2.4 MB. |
+| A partition has at least 0.8 MB of the budget | A first level has 17 partitions, not 32, and the largest is no slower. |
+| The cover prefers the node that spoils the fewest other choices | 179 reports for 1,000 shards, not 200. The bound is 167. |
+| The controller and the nodes that serve the newest delta do not train | Not measured alone |
+
+Three options were not kept:
+
+- **Several nodes per partition,** each for some of the reports. The merger decodes each result, so by calculation 96 nodes save 17 s
+  of 100, for three times the connections.
+- **Sums that stay on the combining nodes.** The merger peaks at 1.9 to 2.6 GB, much of it the sample, which assembly needs for every key.
+- **No coalescing while the first level is on schedule.** It would save 1.3% of the raw bytes. But slow jobs left 117 deltas in
+  `test_slow_jobs_still_extend_their_windows`, which allows 30. A query on 52 deltas took 15.4 and 19.0 ms, against 11.8 and 18.4 on 16.
+
+Earlier traffic figures omitted the copies of model files and coalescing, which add about 3 points. The guess that extensions get
+much cheaper as buckets are joined was also wrong: reports fell from 6.4% to 5.3%. The size limit per host was lowered by a ninth.
+
+### 501 nodes on nine machines
+
+Four machines of 8 cores ran 124 nodes each, with a host id per node. A patched scheduler kept the controller and the mergers on five
+machines of one core. With 1,002 shards and about 2M rows/s, the controller's machine was 21% busy and the delta merger's about half.
+Plan and assembly of a first level took 1 to 2 s each. The shared machines were saturated, so job times say nothing. Their disks filled at
+400M rows, an error of the setup, and the run ended before its faults.
