@@ -18,12 +18,16 @@ def multiply_sparse(left: np.ndarray, right: np.ndarray) -> np.ndarray:
 
 @compile_kernel
 def multiply_rows(left: np.ndarray, right: np.ndarray) -> np.ndarray:
-    """Return `left @ right.T`."""
+    """Return `left @ right.T`. Tiles of 2 by 2 halve the loads; one at an odd edge repeats its row."""
     product = np.empty((len(left), len(right)), np.float32)
-    for first in range(len(left)):
-        for second in range(len(right)):
-            total = np.float32(0)
-            for inner in range(left.shape[1]):
-                total += left[first, inner] * right[second, inner]
-            product[first, second] = total
+    for first in range(0, len(left), 2):
+        for second in range(0, len(right), 2):
+            next_first, next_second = min(first + 1, len(left) - 1), min(second + 1, len(right) - 1)
+            a, b, c, d = left[first], left[next_first], right[second], right[next_second]
+            ac = ad = bc = bd = np.float32(0)
+            for inner in range(len(a)):
+                ac, ad = ac + a[inner] * c[inner], ad + a[inner] * d[inner]
+                bc, bd = bc + b[inner] * c[inner], bd + b[inner] * d[inner]
+            product[first, second], product[first, next_second] = ac, ad
+            product[next_first, second], product[next_first, next_second] = bc, bd
     return product

@@ -54,6 +54,12 @@ def write_component_weights(
 
 @compile_kernel
 def _count_paths(density: Density, leaves: np.ndarray, increment: int, counts: np.ndarray) -> None:
+    if 4 * len(leaves) > len(density.split_nodes):  # Visiting every split once is then cheaper.
+        for node in leaves:
+            counts[node] += increment
+        for split in range(len(density.split_nodes), 0, -1):
+            counts[density.split_nodes[split - 1]] = counts[2 * split - 1] + counts[2 * split]
+        return
     for node in leaves:
         counts[0] += increment
         while node:

@@ -7,7 +7,7 @@ from dataclasses import replace
 import numpy as np
 
 from draftmark.model.format.structure import Encoding, HistogramLayout, Structure, Tree
-from draftmark.model.simd.lanes import TINY, compile_kernel
+from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel, prefetch_range
 from draftmark.model.simd.matrices import multiply_rows
 from draftmark.model.training.binning import compute_correlation_ratio, measure_refinement, standardize_scores
 from draftmark.model.training.routing import route_rows
@@ -27,6 +27,7 @@ _MAX_INDICATOR_COUNT = 8
 _VARIANCE_WEIGHT = 0.005
 _CONTEXT_WEIGHT = 0.2
 _LOW_PRIORITY = 0.003
+_PREFETCH_DISTANCE = 16
 
 
 def learn_structure(
@@ -172,36 +173,77 @@ def _grow_tree(
     node_count = 2 * leaf_count - 1
     children, features = np.zeros(node_count, np.uint16), np.zeros(node_count, np.uint16)
     thresholds = np.zeros(node_count, np.float32)
-    node_rows, heap, searched_count = [np.arange(len(values))], [(0.0, 0)], 0
-    while len(node_rows) < node_count:
-        for node in range(searched_count, len(node_rows)):
-            rows = node_rows[node]
-            if len(rows) >= _MIN_SPLIT_ROW_COUNT:
-                searched = values[rows[:_MAX_SEARCH_ROW_COUNT]]
+    ranges, rows = np.zeros((node_count, 2), np.int64), np.arange(len(values)).astype(np.uint32)
+    ranges[0, 1], spare_rows, columns = len(rows), np.empty_like(rows), _gather_columns(values, rows)
+    heap, searched_count, count = [(0.0, 0)], 0, 1
+    while count < node_count:
+        for node in range(searched_count, count):
+            own_rows, importance = rows[ranges[node, 0] : ranges[node, 1]], 0.0
+            if len(own_rows) >= _MIN_SPLIT_ROW_COUNT:
+                searched = _gather_columns(values, own_rows[:_MAX_SEARCH_ROW_COUNT])
                 gain, features[node], thresholds[node] = _find_split(searched, pair_weights, variance_weights)
-                heapq.heappush(heap, (-gain * importances[rows].sum(), node))
-        (negative_gain, node), searched_count = heapq.heappop(heap), len(node_rows)
+                for row in own_rows:
+                    importance += importances[row]
+                heapq.heappush(heap, (-gain * importance, node))
+        (negative_gain, node), searched_count = heapq.heappop(heap), count
         if negative_gain >= 0:
             break
-        is_right = values[:, features[node]][node_rows[node]] > thresholds[node]
-        children[node] = len(node_rows)
-        node_rows += [node_rows[node][~is_right], node_rows[node][is_right]]
-    return children[: len(node_rows)].copy(), features[: len(node_rows)].copy(), thresholds[: len(node_rows)].copy()
+        start, stop = ranges[node, 0], ranges[node, 1]
+        middle = start + _partition_rows(columns[features[node]], thresholds[node], rows[start:stop], spare_rows)
+        ranges[count, 0], ranges[count, 1], ranges[count + 1, 0], ranges[count + 1, 1] = start, middle, middle, stop
+        children[node], count = count, count + 2
+    return children[:count].copy(), features[:count].copy(), thresholds[:count].copy()
 
 
 @compile_kernel
-def _find_split(values: np.ndarray, pair_weights: np.ndarray, variance_weights: np.ndarray) -> tuple[float, int, float]:
-    """Return (gain, feature, threshold) of the split at a mean that removes the most covariance and variance."""
-    row_count, feature_count = values.shape
-    means = np.zeros(feature_count)
-    for row, feature in np.ndindex(values.shape):
-        means[feature] += values[row, feature] / row_count
-    centered = (values - means.astype(np.float32)).T.copy()
-    sides = (centered > 1e-5).astype(np.float32)
-    covariance, right_counts = multiply_rows(centered, centered) / row_count, sides.sum(1)
+def _gather_columns(values: np.ndarray, rows: np.ndarray) -> np.ndarray:
+    """Return `values[rows].T`."""
+    width, columns = values.shape[1], np.empty((values.shape[1], len(rows)), np.float32)
+    for index, row in enumerate(rows):
+        ahead = np.int64(rows[np.uint64(min(index + _PREFETCH_DISTANCE, len(rows) - 1))]) * width
+        prefetch_range(values, ahead, ahead + width)
+        for feature in range(width):
+            columns[feature, np.uint64(index)] = values[row, feature]
+    return columns
+
+
+@compile_inline
+def _partition_rows(values: np.ndarray, threshold: float, rows: np.ndarray, spare_rows: np.ndarray) -> int:
+    """Move the `rows` whose values exceed `threshold` to the end, stably. Return the number of the others."""
+    right_count = 0
+    for index in range(len(rows)):
+        row = rows[index]
+        rows[np.uint64(index - right_count)] = spare_rows[np.uint64(right_count)] = row
+        right_count += values[row] > threshold
+    for index in range(right_count):
+        rows[np.uint64(len(rows) - right_count + index)] = spare_rows[index]
+    return len(rows) - right_count
+
+
+@compile_kernel
+def _find_split(
+    columns: np.ndarray, pair_weights: np.ndarray, variance_weights: np.ndarray
+) -> tuple[float, int, float]:
+    """Return (gain, feature, threshold) of the split at a mean that removes the most covariance and variance.
+
+    `columns` is [feature, row], and is centered in place.
+    """
+    feature_count, row_count = columns.shape
+    means, right_counts, sides = np.zeros(feature_count), np.zeros(feature_count, np.float32), np.empty_like(columns)
+    for feature in range(feature_count):
+        total, right_count = 0.0, np.float32(0)
+        for row in range(row_count):
+            total += columns[feature, row]
+        means[feature] = total / row_count
+        for row in range(row_count):
+            columns[feature, row] = value = columns[feature, row] - np.float32(total / row_count)
+            sides[feature, row] = side = np.float32(value > np.float32(1e-5))
+            right_count += side
+        right_counts[feature] = right_count
+    covariance = multiply_rows(columns, columns) / row_count
     variances = np.diag(covariance) + 1e-12
     balances = right_counts * (row_count - right_counts)
-    shifts = multiply_rows(centered, sides) * ((balances > 0) / np.sqrt(balances + TINY))  # [feature, split]
+    shifts = multiply_rows(columns, sides) * ((balances > 0) / np.sqrt(balances + TINY))  # [feature, split]
     inverses, gains = np.empty_like(shifts), np.zeros(feature_count)
     for feature, split in np.ndindex(shifts.shape):
         removed = shifts[feature, split] ** 2
