@@ -20,7 +20,7 @@ MAX_UNCOUNTED_REQUEST_BYTES = 16 << 10  # The limit on connections bounds the to
 
 _SAMPLE_INTERVAL_S = 0.25
 _UTILIZATION_WINDOW_S = 1.0
-_BUSY_CORE_COUNT, _BUSY_WINDOW_S = 0.5, 8.0  # Above this CPU time per second, queueing doubles a query's latency.
+_BUSY_CORE_COUNT, _BUSY_WINDOW_S = 0.75, 8.0  # Above this CPU time per second, a query mostly waits for others.
 # The gateway is overloaded after this many consecutive samples with a refusal or an overdue query. One stall does
 # not cause that many.
 _OVERLOAD_SAMPLE_COUNT = 3
