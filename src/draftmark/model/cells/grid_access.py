@@ -5,7 +5,7 @@ import numpy as np
 from draftmark.model.format.bins import TimeGrid
 from draftmark.model.format.model import PROFILE, Marginals
 from draftmark.model.simd.lanes import Record, compile_inline, decode_float16
-from draftmark.model.simd.reductions import sum_float16
+from draftmark.model.simd.reductions import add_float16, sum_float16
 
 _MAX_FLOAT16_COUNT, _MAX_FLOAT32_COUNT = 2**11, 2**24
 
@@ -49,8 +49,8 @@ def find_children(grid: TimeGrid, level: int, bucket: int, finer_level: int) -> 
 @compile_inline
 def add_buckets(target: np.ndarray, scale: float, source: np.ndarray) -> None:
     """Add `scale` times the first float16 values of `source` to `target`."""
-    for bucket in range(len(target) if scale else 0):
-        target[bucket] += np.float32(scale) * decode_float16(source[bucket])
+    if scale:
+        add_float16(target, scale, source)
 
 
 @compile_inline

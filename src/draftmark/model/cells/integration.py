@@ -7,11 +7,11 @@ import numpy as np
 from draftmark.model.cells.filters import Factors
 from draftmark.model.cells.time_groups import TimeGroups
 from draftmark.model.format.bins import TimeGrid
-from draftmark.model.format.model import CORRELATION_SCALE, HISTOGRAM_SCALE, MOMENT_COUNT, ComponentWeights, Density
+from draftmark.model.format.model import CORRELATION_SCALE, HISTOGRAM_SCALE, ComponentWeights, Density
 from draftmark.model.format.structure import HistogramLayout
 from draftmark.model.simd.lanes import (
+    CACHE_LINE_BYTES,
     LANE_COUNT,
-    add_half_lanes,
     add_lanes,
     compile_inline,
     compile_kernel,
@@ -19,9 +19,8 @@ from draftmark.model.simd.lanes import (
     prefetch_range,
 )
 from draftmark.model.simd.matrices import multiply_sparse
-from draftmark.model.simd.reductions import WIDE_LANE_COUNT, sum_rows, sum_wide_rows
-
-_TRANSPOSED_ROW_COUNT = 32
+from draftmark.model.simd.reductions import sum_8_columns, sum_16_columns, sum_32_columns, sum_64_columns
+from draftmark.model.simd.rows import merge_rows, transpose_matrix
 
 
 class Integral(NamedTuple):
@@ -65,27 +64,28 @@ def integrate_splits(density: Density, layout: HistogramLayout, factors: Factors
 
 
 @compile_kernel
+def _allocate_rows(row_count: int, size: int) -> np.ndarray:
+    """Return an uninitialized float32 matrix that starts at a cache line."""
+    memory = np.empty(row_count * size + CACHE_LINE_BYTES, np.float32)
+    start = -np.int64(memory.ctypes.data) % CACHE_LINE_BYTES // memory.itemsize
+    return memory[start : start + row_count * size].reshape((row_count, size))
+
+
+@compile_kernel
 def _merge_components(density: Density, values: np.ndarray) -> np.ndarray:
     """Average siblings up the tree from `values[value, component]`, and return their differences."""
     size, component = len(values), np.uint64(0)
-    means, differences = np.empty((values.shape[1], size), np.float32), np.zeros((values.shape[1], size), np.float32)
+    means, differences = _allocate_rows(values.shape[1], size), _allocate_rows(values.shape[1], size)
     offsets = np.empty(len(density.children), np.int64)  # Of each node's row of `means`.
     for node, child in enumerate(density.children):
         offsets[node], component = component * np.uint64(size), component + np.uint64(child == 0)
-    for first in range(0, len(means), _TRANSPOSED_ROW_COUNT):
-        for value in range(0, size, MOMENT_COUNT):
-            for row in range(np.uint64(first), np.uint64(min(first + _TRANSPOSED_ROW_COUNT, len(means)))):
-                for moment in range(MOMENT_COUNT):
-                    means[row, np.uint64(value + moment)] = values[np.uint64(value + moment), row]
+    transpose_matrix(values, means)
     for split in range(len(means) - 1, 0, -1):
         left, right, share = offsets[2 * split - 1], offsets[2 * split], density.left_shares[split - 1]
         offsets[density.split_nodes[split - 1]] = right
-        for lane in range(0, size, MOMENT_COUNT):
-            add_half_lanes(differences, split * size + lane, means, left + lane, 1)
-            add_half_lanes(differences, split * size + lane, means, right + lane, -1)
-            add_half_lanes(means, right + lane, differences, split * size + lane, share)
-    for lane in range(0, size, MOMENT_COUNT):
-        add_half_lanes(differences, lane, means, offsets[0] + lane, 1)
+        merge_rows(means, left, right, share, differences, split * size, size)
+    for index in range(size):
+        differences[0, index] = means.flat[offsets[0] + index]
     return differences
 
 
@@ -155,13 +155,17 @@ def integrate_time_groups(
 def integrate_key(
     weights: ComponentWeights, key: int, max_entry_count: int, split_values: np.ndarray, values: np.ndarray
 ) -> None:
-    """Write to `values` the mixture's means for the rows of `key`. Their number is a multiple of LANE_COUNT."""
+    """Write to `values` the mixture's means for the rows of `key`. Their number is a power of two, at least 8."""
     size, (first, stop) = split_values.shape[1], find_entries(weights, key, max_entry_count)
     splits, excesses = weights.splits[first:stop], weights.excesses[first:stop]
-    for lane in range(0, size if size % WIDE_LANE_COUNT else 0, LANE_COUNT):
-        sum_rows(values, split_values, lane, splits, excesses)
-    for lane in range(0, 0 if size % WIDE_LANE_COUNT else size, WIDE_LANE_COUNT):
-        sum_wide_rows(values, split_values, lane, splits, excesses)
+    if size == 8:
+        sum_8_columns(values, split_values, 0, splits, excesses)
+    elif size == 16:
+        sum_16_columns(values, split_values, 0, splits, excesses)
+    elif size == 32:
+        sum_32_columns(values, split_values, 0, splits, excesses)
+    for first in range(0, size - 63, 64):
+        sum_64_columns(values, split_values, first, splits, excesses)
 
 
 @compile_inline

@@ -5,7 +5,6 @@ import numpy as np
 from draftmark.model.cells.grid_access import (
     add_buckets,
     bound_float16_error,
-    find_children,
     find_position,
     locate_profile,
     locate_values,
@@ -14,7 +13,7 @@ from draftmark.model.cells.grid_access import (
 )
 from draftmark.model.cells.groups import add_triple
 from draftmark.model.cells.request import Request
-from draftmark.model.format.model import ARRIVALS, COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, SUM, TOTALS
+from draftmark.model.format.model import ARRIVALS, COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, SUM, TOTALS, VALID
 from draftmark.model.simd.lanes import TINY, Record, compile_inline, prefetch, prefetch_range
 
 # The grid COUNTS has these in place of a filter's other moments: the rows of the coarse bins that pass entirely, the
@@ -49,14 +48,8 @@ def read_marginals(
     Index 0 of `tables` has all the key's rows. A request for all time needs no tables. `sums` is scratch space.
     """
     marginals, filters, has_buckets = request.marginals, request.filters, not request.time_groups.is_whole
-    for index in range(2 * SQUARE * has_buckets):
-        grid, moment = COUNTS + index // SQUARE, index % SQUARE
-        totals = marginals.totals[locate_values(tier, TOTALS, key, filters.weights[moment], 0) :]
-        for bucket in range(*_find_span(request, tier, grid)):
-            total = 0.0
-            for child in range(*find_children(request.grid, tier.time_levels[grid], bucket, tier.time_levels[TOTALS])):
-                total += totals[child]
-            tables[grid, 0, moment, bucket] = total
+    for grid in range(COUNTS, (SERIES + 1) * has_buckets):
+        _coarsen_totals(request, tier, key, grid, tables[grid, 0])
     level, moment_count = tier.bin_levels[SERIES], count_moments(request, tier)
     for index in range(1, len(filters.columns)):
         item, bins = overall[index], filters.bins[index - 1, filters.level_starts[index - 1, level] :]
@@ -84,6 +77,25 @@ def read_marginals(
             for own_slot in range(slot, next_slot if has_buckets and sums[0, COUNT] else 0):
                 _add_slot(request, tier, key, index, own_slot, is_cut, moment_count, sums, tables)
             slot = next_slot
+
+
+@compile_inline
+def _coarsen_totals(request: Request, tier: Record, key: int, grid: int, table: np.ndarray) -> None:
+    """Write the key's TOTALS to `table[moment, bucket]`, at the time level of `grid`."""
+    values, weights, (first, stop) = request.marginals.totals, request.filters.weights, _find_span(request, tier, grid)
+    counts = values[locate_values(tier, TOTALS, key, weights[COUNT], 0) :]
+    valid_counts = values[locate_values(tier, TOTALS, key, weights[VALID], 0) :]
+    sums = values[locate_values(tier, TOTALS, key, weights[SUM], 0) :]
+    children, last = request.grid.parents[tier.time_levels[TOTALS]], tier.bucket_counts[grid] - 1
+    first_bins = request.grid.first_bins[request.grid.starts[tier.time_levels[grid]] :]
+    child, child_count = np.uint64(children[first_bins[first]]), np.uint64(tier.bucket_counts[TOTALS])
+    for bucket in range(first, stop):
+        stop_child = np.uint64(children[np.uint64(first_bins[bucket + 1])]) if bucket < last else child_count
+        count = valid_count = total = 0.0
+        while child < stop_child:
+            count, valid_count, total = count + counts[child], valid_count + valid_counts[child], total + sums[child]
+            child += np.uint64(1)
+        table[COUNT, bucket], table[VALID, bucket], table[SUM, bucket] = count, valid_count, total
 
 
 @compile_inline

@@ -135,7 +135,9 @@ def _measure_key_errors(
                 arrivals[level, 1] += weight * family.marginals.cut_variances[level, -1]
     square = _sum_squares(model.families[part.family].dependence, columns)
     shared_share = shared_square / (max(square, shared_square) + TINY)
-    own_share = _count_groups(part.key_groups, np.zeros(group_count, np.bool_)) / len(part.keys)
+    own_share = 1.0
+    if len(part.shared_weights):
+        own_share = _count_groups(part.key_groups, np.zeros(group_count, np.bool_)) / len(part.keys)
     persistence = _PERSISTENCE * (shared_share + (1 - shared_share) * own_share)
     return min(np.sqrt(max(square, shared_square)), 1.0), persistence, arrivals
 

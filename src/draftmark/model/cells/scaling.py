@@ -80,10 +80,13 @@ def scale_keys(
     arrays = np.empty(2 * MOMENT_COUNT), np.zeros((4, 3)), np.zeros(1, OVERALL)
     group_arrays = np.zeros((groups.shape[1], 2)), np.zeros(groups.shape[1]), np.empty(groups.shape[1])
     work = _Workspace(*arrays, time_slice, *group_arrays, np.empty(LANE_COUNT, np.int64))
-    pass_counts = np.full(len(keys), -1.0)
+    profiled_count = 0
+    for tier in request.marginals.tiers:
+        profiled_count = tier.first_key + tier.key_count if tier.bucket_counts[PROFILE] else profiled_count
+    stop = find_position(keys, np.int64(0), len(keys), np.int64(profiled_count))
+    pass_counts = np.full(stop, -1.0)
     _follow_table(request, mixtures, work)
     _scale_keys(request, keys, mixtures, calibration_limits, key_groups, groups, work, pass_counts)
-    stop = len(keys)
     while stop and pass_counts[stop - 1] < 0:
         stop -= 1
     return pass_counts[:stop]

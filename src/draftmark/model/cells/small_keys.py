@@ -126,7 +126,7 @@ def add_small_keys(
         for lane in range(LANE_COUNT):
             position = np.uint64(min(first + lane, len(keys) - 1))
             later = np.uint64(min(first + lane + GROUP_PREFETCH_DISTANCE, len(keys) - 1))
-            prefetch_group(groups, key_groups[later] * groups.shape[1] + time_group, 3)
+            prefetch_group(groups, key_groups[later] * groups.shape[1] + time_group, 4)
             scratch[lane] = key_groups[position] * groups.shape[1] + time_group
         totals = _gather_totals(request, tier, keys, first, has_totals, is_exact)
         row_count, mean = totals.row_count, rates.passing_mean + slope * mean_change

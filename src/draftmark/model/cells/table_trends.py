@@ -105,6 +105,7 @@ def _compare_parts(
     """Write the `rates` of `series` for every cut entry, from its `sums` at the time level `source`."""
     shares = groups.shares
     for level in range(len(elasticities)):
+        summed_bucket, total, count = np.int64(-1), 0.0, 0.0
         for group in range(len(groups.sums)):
             start, stop = groups.starts[source, group], groups.starts[source, group + 1]
             for entry in range(np.uint64(groups.starts[level, group]), np.uint64(groups.starts[level, group + 1])):
@@ -114,9 +115,11 @@ def _compare_parts(
                 if level >= source:
                     continue
                 first, end = find_children(grid, level, np.int64(groups.buckets[entry]), source)
-                total, count, part_total, part_count = 0.0, TINY, 0.0, TINY
-                for bucket in range(first, end):
-                    total, count = total + sums[0, bucket], count + sums[1, bucket]
+                if summed_bucket != groups.buckets[entry]:  # Consecutive groups mostly cut the same bucket.
+                    summed_bucket, total, count = np.int64(groups.buckets[entry]), 0.0, TINY
+                    for bucket in range(first, end):
+                        total, count = total + sums[0, bucket], count + sums[1, bucket]
+                part_total, part_count = 0.0, TINY
                 low = find_position(groups.buckets, start, stop, np.int64(first))
                 for part in range(np.uint64(low), np.uint64(find_position(groups.buckets, low, stop, np.int64(end)))):
                     part_total += groups.shares[part] * sums[0, groups.buckets[part]]

@@ -7,7 +7,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from draftmark.model.cells.grid_access import bound_float16_error, bound_float32_error, find_position, locate_values
+from draftmark.model.cells.grid_access import (
+    bound_float16_error,
+    bound_float32_error,
+    find_children,
+    find_position,
+    locate_values,
+)
 from draftmark.model.cells.marginals import CERTAIN, CUT, EDGE, get_count_limits
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.table_trends import MEAN_SERIES, VALID_SERIES, follow_share
@@ -23,7 +29,6 @@ from draftmark.model.format.model import (
     TOTALS,
     TOTALS_ROUNDING_SHARE,
     VALID,
-    find_parent,
 )
 from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel, decode_float16
 
@@ -164,14 +169,18 @@ def _coarsen_slice(request: Request, tier: Record, grid: int, length: int, time_
     """Convert the `length` selected buckets from the previous grid to `grid`, and return their new number."""
     if tier.time_levels[grid] == tier.time_levels[grid - 1]:
         return length
-    buckets, row_counts, new_length = time_slice.buckets, time_slice.row_counts, 0
+    buckets, row_counts, parents = (
+        time_slice.buckets,
+        time_slice.row_counts,
+        request.grid.parents[tier.time_levels[grid]],
+    )
+    first_bins = request.grid.first_bins[request.grid.starts[tier.time_levels[grid - 1]] :]
+    new_length, previous_bucket, total = 0, np.int64(-1), 0.0
     for index in range(length):
-        bucket = find_parent(tier, request.grid, grid - 1, buckets[index], grid)
-        if new_length and buckets[new_length - 1] == bucket:
-            row_counts[new_length - 1] += row_counts[index]
-        else:
-            buckets[new_length], row_counts[new_length] = bucket, row_counts[index]
-            new_length += 1
+        bucket = np.int64(parents[np.uint64(first_bins[np.uint64(buckets[index])])])
+        new_length += bucket != previous_bucket
+        total, previous_bucket = total * (bucket == previous_bucket) + row_counts[index], bucket
+        buckets[np.uint64(new_length - 1)], row_counts[np.uint64(new_length - 1)] = bucket, total
     return new_length
 
 
@@ -185,23 +194,52 @@ def _find_cut_entry(request: Request, level: int, group: int, bucket: int) -> in
 
 @compile_inline
 def sum_arrivals(request: Request, tier_index: int, key: int, group: int, time_slice: TimeSlice) -> Arrivals:
-    """Select the key's ARRIVALS buckets in the time group."""
-    groups, tier, constants = request.time_groups, request.marginals.tiers[tier_index], request.constants
+    """Select the key's TOTALS buckets in the time group. Only cut or rounded ones need the finer ARRIVALS."""
+    groups, tier = request.time_groups, request.marginals.tiers[tier_index]
     if groups.is_whole:
         count = np.float64(request.marginals.row_counts[key])
         return Arrivals(0, count, count - bound_float32_error(count), count + bound_float32_error(count), 0.0, 0.0)
+    level, buckets, shares = tier.time_levels[TOTALS], groups.buckets, groups.shares
+    counts = request.marginals.totals[locate_values(tier, TOTALS, key, 0, 0) :]
+    selected_buckets, row_counts = time_slice.buckets, time_slice.row_counts
+    length, row_count, min_count, max_count, variance, squared_bias = 0, 0.0, 0.0, 0.0, 0.0, 0.0
+    for entry in range(np.uint64(groups.starts[level, group]), np.uint64(groups.starts[level, group + 1])):
+        count = np.float64(counts[buckets[entry]])
+        own = Arrivals(
+            int(count != 0), count, count - bound_float32_error(count), count + bound_float32_error(count), 0.0, 0.0
+        )
+        if (shares[entry] < 1 and count) or own.min_count < own.max_count:
+            own = _divide_bucket(request, tier_index, key, group, np.int64(buckets[entry]))
+        selected_buckets[np.uint64(length)], row_counts[np.uint64(length)] = buckets[entry], own.row_count
+        length, row_count = length + own.length, row_count + own.row_count
+        min_count, max_count = min_count + own.min_count, max_count + own.max_count
+        variance, squared_bias = variance + own.variance, squared_bias + own.squared_bias
+    return Arrivals(length, row_count, min_count, max_count, variance, squared_bias)
+
+
+@compile_inline
+def _divide_bucket(request: Request, tier_index: int, key: int, group: int, parent: int) -> Arrivals:
+    """Sum the key's ARRIVALS in the time group, within the bucket `parent` of TOTALS."""
+    groups, tier, constants = request.time_groups, request.marginals.tiers[tier_index], request.constants
     level, cluster_size = tier.time_levels[ARRIVALS], request.cluster_sizes[-1]
     arrivals = request.marginals.totals[locate_values(tier, ARRIVALS, key, 0, 0) :][: tier.bucket_counts[ARRIVALS]]
     table_counts = request.grid.row_counts[request.grid.starts[level] :]
     first, stop = groups.starts[level, group], groups.starts[level, group + 1]
+    first_child, stop_child = find_children(request.grid, tier.time_levels[TOTALS], parent, level)
     length, row_count, min_count, max_count, variance, squared_bias = 0, 0.0, 0.0, 0.0, 0.0, 0.0
-    for entry in range(np.uint64(first), np.uint64(stop)):
+    start = (
+        find_position(groups.buckets, first, stop, np.int64(first_child))
+        if groups.buckets[first] < first_child
+        else first
+    )
+    for entry in range(np.uint64(start), np.uint64(stop)):
         bucket, share = groups.buckets[entry], groups.shares[entry]
+        if bucket >= stop_child:
+            break
         count = np.float64(arrivals[bucket])
         if count == 0:
             continue
-        time_slice.buckets[length], time_slice.row_counts[length] = bucket, share * count
-        length, row_count = length + 1, row_count + share * count
+        length, row_count = 1, row_count + share * count
         min_count += (count - bound_float32_error(count)) * (share == 1)
         max_count += count + bound_float32_error(count)
         if share < WHOLE_SHARE:
@@ -245,7 +283,7 @@ def sum_totals(
     valid_counts = values[locate_values(tier, TOTALS, key, weights[VALID], 0) :][:size]
     sums = values[locate_values(tier, TOTALS, key, weights[SUM], 0) :][:size]
     grid, variances = np.int64(TOTALS), (row_variance, table_variance)
-    length = size if request.time_groups.is_whole else _coarsen_slice(request, tier, grid, arrivals.length, time_slice)
+    length = size if request.time_groups.is_whole else arrivals.length
     count, valid_count, total, rounded_count = _sum_measure(
         request, tier, grid, group, (counts, valid_counts, sums), arrivals, length, variances, time_slice
     )

@@ -1,7 +1,7 @@
 """A box of a query in the form that all models share, and what remains of it in one model."""
 
 from bisect import bisect_right
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Hashable
 from typing import Generic, TypeVar
 
 import numpy as np
@@ -10,7 +10,7 @@ from draftmark.model.cells.time_groups import TimeSegments, cut_segments
 from draftmark.model.dictionaries import NULL_CODE
 from draftmark.model.key_tables import KeyTable
 from draftmark.model.query.delta_runs import CodeMaps, DeltaRun
-from draftmark.model.query.group_ids import REJECTED, add_digits
+from draftmark.model.query.group_ids import REJECTED, IdTable, add_digits
 from draftmark.model.query.grouping import Grouping, check_group_count
 from draftmark.model.query.regions import ALL_VALUES, ONLY_NULL, Box, RangeSet
 from draftmark.model.query.table_index import IndexedModel
@@ -20,6 +20,7 @@ _MAX_TIME_US = 2.0**62
 _TABLE_KEYS = np.zeros(1, np.int64)
 
 _Model = TypeVar("_Model", bound=WindowModel | DeltaRun, covariant=True)
+_Value = TypeVar("_Value")
 
 
 def _convert_times(times: object) -> np.ndarray:
@@ -45,20 +46,18 @@ class Conjunction:
         order = self.segments.ranges[:, 0].argsort(kind="stable")
         self.sorted_ranges, self.sorted_groups = self.segments.ranges.take(order, 0), self.segments.groups.take(order)
         self._starts, self._stops = self.sorted_ranges[:, 0].data, self.sorted_ranges[:, 1].data
-        # For each category that is grouped or filtered: the digit of each shared code, or REJECTED.
-        self.digits = {
-            name: self._compute_digits(name, len(values))
-            for name, values in grouping.index.dictionaries.items()
-            if name in self.masks or name in grouping.strides
-        }
+        self._digits: dict[str, np.ndarray] = {}
 
-    def _compute_digits(self, name: str, size: int) -> np.ndarray:
-        stride = self.grouping.strides.get(name, 0)
-        if name not in self.masks:
-            return np.arange(size) * stride
-        digits = np.full(size, REJECTED)
-        digits[self.accepted_codes[name]] = self.accepted_codes[name] * stride
-        return digits
+    def get_digits(self, name: str) -> np.ndarray:
+        """Return the digit of each shared code of a category that is grouped or filtered, or REJECTED."""
+        if name not in self._digits:
+            stride, size = self.grouping.strides.get(name, 0), len(self.grouping.index.dictionaries[name])
+            if name in self.masks:
+                self._digits[name] = np.full(size, REJECTED)
+                self._digits[name][self.accepted_codes[name]] = self.accepted_codes[name] * stride
+            else:
+                self._digits[name] = np.arange(size) * stride
+        return self._digits[name]
 
     def find_segments(self, model: WindowModel | DeltaRun) -> tuple[slice, bool]:
         """Return the sorted segments that overlap the model's times, and whether one of them holds all its rows."""
@@ -85,7 +84,7 @@ class Restriction(Generic[_Model]):
         self, conjunction: Conjunction, indexed: IndexedModel[_Model], segments: slice, covers_time: bool
     ) -> None:
         self.conjunction, self.model, self.code_maps = conjunction, indexed.model, indexed.code_maps
-        self.segments, self.covers_time = segments, covers_time
+        self.segments, self.covers_time, self._indexed = segments, covers_time, indexed
         self.codes: dict[str, np.ndarray] = {}  # The accepted codes of the model's own dictionaries.
         self.ranges: dict[str, RangeSet] = {}
         self.positions: dict[str, np.ndarray] = {}  # Those that are possible, of each grouped column with several.
@@ -128,9 +127,28 @@ class Restriction(Generic[_Model]):
 
     def get_digits(self, name: str) -> np.ndarray:
         """Return what each shared code of a category adds to `base_id`."""
-        digits = self.conjunction.digits[name]
+        digits = self.conjunction.get_digits(name)
         is_in_base = name in self.conjunction.grouping.strides and name not in self.positions
         return np.minimum(digits, 0) if is_in_base else digits
+
+    def reuse_result(self, key: Hashable, names: Collection[str], compute_result: Callable[[], _Value]) -> _Value:
+        """Return `compute_result()`, which depends only on the model, the grouping and the conditions on `names`.
+
+        Queries by one category that have no such condition share one result for each `key`.
+        """
+        category = self.conjunction.grouping.category
+        if category and category.name not in self.codes and self.codes.keys().isdisjoint(names):
+            return category.reuse_result((self._indexed, key), compute_result)
+        return compute_result()
+
+    def reuse_indices(
+        self, key: Hashable, names: Collection[str], table: IdTable, compute_result: Callable[[], _Value]
+    ) -> _Value:
+        """As `reuse_result`, for a result that also depends on `table`."""
+        category = self.conjunction.grouping.category
+        if category and table is category.table:
+            return self.reuse_result(key, names, compute_result)
+        return compute_result()
 
     def translate_codes(self, names: Collection[str], code_maps: CodeMaps) -> dict[str, np.ndarray]:
         """Return the `codes` of the columns `names` for the member of a run that has `code_maps`."""
@@ -145,6 +163,11 @@ class Restriction(Generic[_Model]):
         """
         if not table.key_codes:
             return _TABLE_KEYS, np.array([self.base_id])
+        if len(table.key_codes) == 1 and code_maps is None:
+            return self.reuse_result(("keys", table), table.attributes, lambda: self._filter_keys(table, None))
+        return self._filter_keys(table, code_maps)
+
+    def _filter_keys(self, table: KeyTable, code_maps: CodeMaps | None) -> tuple[np.ndarray, np.ndarray]:
         keys = table.list_candidates(self.translate_codes(table.key_codes, code_maps) if code_maps else self.codes)
         ids, is_filtered = np.empty(len(keys), np.int64), False
         ids.fill(self.base_id)

@@ -56,6 +56,7 @@ class _ScanBuilder:
         self._steps: list[tuple[int, int, int, int, int]] = []
         self._bounds: list[float] = []
         self._digits: list[np.ndarray] = [np.zeros(0, np.int64)]
+        self._has_total_lookup = False  # Whether a step of LOOK_UP_CODE rejects no point that comparisons pass.
         for name in categories:
             self._add_category(name)
 
@@ -84,19 +85,21 @@ class _ScanBuilder:
             np.array(sorted(self._steps), np.int64).reshape(-1, 5),
             np.array(self._bounds, np.float64),
             np.concatenate(self._digits) if len(self._digits) > 2 else self._digits[-1],
+            len(self._digits) == 2 and self._has_total_lookup,
         )
         return tuple(scan)
 
     def _add_category(self, name: str) -> None:
         restriction, row = self._restriction, self._restriction.model.code_rows[name]
-        needs_lookup = name in restriction.positions
+        is_rejecting = False
         if name in restriction.codes:
             padded = np.concatenate(([False], restriction.conjunction.masks[name], [False]))
             if len(edges := (padded[1:] != padded[:-1]).nonzero()[0]) <= 2 * _MAX_COMPARED_RANGE_COUNT:
                 self._add_step(COMPARE_CODES, row, edges.tolist())
             else:
-                needs_lookup = True
-        if needs_lookup:
+                is_rejecting = True
+        if is_rejecting or name in restriction.positions:
+            self._has_total_lookup |= not is_rejecting
             self._add_step(LOOK_UP_CODE, row, [], restriction.get_digits(name))
 
     def _add_step(self, kind: int, row: int, edges: list[float], digits: np.ndarray | None = None) -> None:
@@ -171,8 +174,7 @@ class DeltaPlan:
         if not names:
             return np.array([restriction.base_id]), TABLE_CODES
         if len(names) == 1:
-            codes = restriction.list_positions(names[0])
-            return restriction.get_digits(names[0]).take(codes) + restriction.base_id, codes
+            return restriction.reuse_result(("keys", names), names, lambda: self._select_codes(names[0]))
         all_ids, row_counts = [], []
         for member in self.members.tolist():
             table = self.run.models[member].key_tables[0]
@@ -257,6 +259,10 @@ class DeltaPlan:
             builder.add_axis(name)
         conjunction = restriction.conjunction
         return builder.build_scan(conjunction.sorted_ranges[self.segments], conjunction.sorted_groups[self.segments])
+
+    def _select_codes(self, name: str) -> tuple[np.ndarray, np.ndarray]:
+        codes = self.restriction.list_positions(name)
+        return self.restriction.get_digits(name).take(codes) + self.restriction.base_id, codes
 
     def _are_combinations_cheap(self, names: list[str]) -> bool:
         """Without them, every product of the grouped values is a possible group."""

@@ -19,7 +19,7 @@ from draftmark.model.query.key_sums import (
     sum_model_keys,
 )
 from draftmark.model.query.point_scan import FIELD_COUNT, SOURCE
-from draftmark.model.query.point_words import encode_points, map_code_rows
+from draftmark.model.query.point_words import PADDING_COUNT, encode_points, map_code_rows
 from draftmark.model.simd.lanes import allocate_aligned
 from draftmark.model.weights import Weight, WeightSet
 
@@ -41,7 +41,8 @@ class RunMember:
 
     def __init__(self, model: PointModel, code_maps: CodeMaps) -> None:
         self.code_maps, self._words = code_maps, encode_points(model, code_maps)
-        addresses = (array.ctypes.data for array in (self._words, model.values, model.multiplicities))
+        self._multiplicities = np.concatenate([model.multiplicities, np.zeros(PADDING_COUNT, np.float32)])
+        addresses = (array.ctypes.data for array in (self._words, model.values, self._multiplicities))
         self.source = np.array([(*self._words.shape, *addresses)], SOURCE)
         self.run_sums: dict[int, _RunSums] = {}  # By family, of the latest run that starts with this member.
         if not model.is_exact:

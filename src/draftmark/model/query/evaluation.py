@@ -26,6 +26,7 @@ from draftmark.storage_types import StorageType
 NO_FILTER = And()
 
 _MIN_PRUNING_RATIO = 4  # Of the possible groups to the requested ones.
+_MAX_PRUNED_SHARE = 0.8  # To copy more of the groups costs more than to bound the others.
 
 
 class Settings(NamedTuple):
@@ -94,7 +95,7 @@ class Evaluation:
         self._latest_plan: tuple[Predicate, FilterPlan] = NO_FILTER, self._plan
         self._latest_pass: tuple[Predicate, Pass] | None = None
         ids = self._plan.list_ids() if grouping.strides else [np.zeros(1, np.int64)]
-        self.table = build_id_table(ids, grouping.id_count)
+        self.table = grouping.number_ids(ids)
         check_group_count(len(self.table.ids) * grouping.time_group_count)
         self.listed = np.zeros(1, np.int64)
         self._plan.expect_operands(self._iterate_operands(aggregation.measures))
@@ -110,7 +111,8 @@ class Evaluation:
         check_cell_count(len(self.listed), len(aggregation.measures))
         indices = self.listed // grouping.time_group_count  # Unlike np.divmod, this is vectorized.
         self.time_groups = self.listed - indices * grouping.time_group_count
-        self.ids = self.table.ids.take(indices)
+        is_complete = len(indices) == len(self.table.ids) and grouping.time_group_count == 1
+        self.ids = self.table.ids if is_complete else self.table.ids.take(indices)
         self.keys = grouping.decode_keys(self.ids, self.time_groups)
         self.setup_cpu_s = time.thread_time() - start_cpu_s
 
@@ -193,7 +195,8 @@ class Evaluation:
         That one counts the values of `counted_column`, if there is one. `earlier` is the previous round's result.
         """
         earlier_ids, earlier_first = self.table.ids, self._first_pass if earlier else None
-        self.table = build_id_table([ids], self.grouping.id_count)
+        if earlier or len(ids) < len(earlier_ids):
+            self.table = build_id_table([ids], self.grouping.id_count)
         first = self._first_pass = self._run_pass(self._plan, operand)
         ranked = self.count_values(NO_FILTER, counted_column) if counted_column else first
         if earlier and earlier_first:
@@ -223,10 +226,14 @@ class Evaluation:
             # The next round's bounds differ a little, since groups share evidence.
             is_new = (limits >= threshold - 0.05 * abs(threshold)) & ~is_done
             is_done = is_done | is_new
+        ranked.known_results[aggregate] = result
         if len(lows) >= top_count:
-            indices = find_contenders(result, is_certain, threshold, top_count, self.grouping.time_group_count)
+            self._keep_ids(find_contenders(result, is_certain, threshold, top_count, self.grouping.time_group_count))
+
+    def _keep_ids(self, indices: np.ndarray) -> None:
+        """Reduce `table` and the first pass to the ids at `indices`, unless those are most."""
+        if len(indices) < _MAX_PRUNED_SHARE * len(self.table.ids):
             self.table = build_id_table([self.table.ids.take(indices)], self.grouping.id_count)
             time_groups = np.arange(self.grouping.time_group_count)
             groups = np.add.outer(indices * len(time_groups), time_groups).ravel()
-            ranked.known_results[aggregate] = result
             self._first_pass = self._first_pass.take_groups(groups)

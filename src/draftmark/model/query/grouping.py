@@ -8,6 +8,8 @@ import pyarrow as pa
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.query.arrow_arrays import take_values
 from draftmark.model.query.axes import Axis, build_numeric_axis
+from draftmark.model.query.categories import get_category
+from draftmark.model.query.group_ids import IdTable, build_id_table
 from draftmark.model.query.regions import ALL_VALUES, Box
 from draftmark.model.query.table_index import TableIndex, build_exact_error
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, ColumnKey, GroupKey
@@ -17,6 +19,7 @@ MAX_CANDIDATE_GROUP_COUNT = 2 * MAX_GROUP_COUNT  # Of listed ids times time grou
 
 _MIN_IDENTIFIER_VALUE_COUNT = 255
 _MIN_WIDE_BIN_SPAN = 8
+_MIN_CATEGORY_SHARE = 0.8  # A query that lists this share of a category's values gets a group for each value.
 _MAX_UNRESOLVED_SHARE = 0.05  # With more of its rows in wide bins, an integer column is taken for an identifier.
 
 
@@ -49,9 +52,17 @@ class Grouping:
             self.strides[name] = self.id_count
             self.id_count *= self._get_size(name)
         check_group_count(self.id_count, 2**63 - 1)
+        self.category = get_category(index, *self.strides) if len(self.strides) == 1 else None
         self.time_group_count = 1
         if self.time_axis:
             self.time_group_count = self.time_axis.size - 1  # The time column has no NULL.
+
+    def number_ids(self, id_arrays: Sequence[np.ndarray]) -> IdTable:
+        """Return a table with at least the ids in `id_arrays`."""
+        table = self.category.table if self.category and self.time_group_count == 1 else None
+        if table and max(map(len, id_arrays), default=0) >= _MIN_CATEGORY_SHARE * len(table.ids):
+            return table
+        return build_id_table(id_arrays, self.id_count)
 
     def decode_keys(self, ids: np.ndarray, time_groups: np.ndarray) -> tuple[pa.Array, ...]:
         return tuple(self._decode_key(key, ids, time_groups) for key in self._keys)
@@ -62,6 +73,8 @@ class Grouping:
     def _decode_key(self, key: GroupKey, ids: np.ndarray, time_groups: np.ndarray) -> pa.Array:
         if self.time_axis and key.column not in self.strides:
             return self.time_axis.get_labels(key, time_groups)
+        if self.category and ids is self.category.table.ids:
+            return self.category.values
         positions = self.get_positions(key.column, ids)
         if key.column in self.axes:
             return self.axes[key.column].get_labels(key, positions)

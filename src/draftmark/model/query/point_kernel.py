@@ -12,7 +12,7 @@ from draftmark.model.columns import NULL_VALUE
 from draftmark.model.format.model import COUNT, SUM, VALID
 from draftmark.model.jit import compile_helper, compile_hot_kernel, compile_kernel
 from draftmark.model.query.point_scan import FIELD_COUNT, OBSERVED, PRODUCTS, SAMPLED, SQUARES, TOTAL
-from draftmark.model.simd.lanes import LANE_COUNT, Record
+from draftmark.model.simd.lanes import LANE_COUNT, Record, prefetch
 from draftmark.model.simd.vector_memory import add_lanes_to_records, create_zero_record, gather_rows
 from draftmark.model.simd.vectors import Vector, convert_like, select_values
 from draftmark.model.weights import NEGATIVE, NOT_NULL, ONE, POSITIVE
@@ -27,6 +27,7 @@ _MIN_PSEUDO_POINT_ROW_COUNT = 1.5
 _CANCELLATION_SHARE = 1e-11  # A smaller difference of two sums is their rounding error.
 _TINY = 1e-300
 _PREFETCH_DISTANCE = 16
+_SUMMED_BLOCK_SIZE = 64
 
 # One for each kind of weights.py. `slot` indexes the sums; it is -1 for a weight that is zero. Without totals, the
 # ratio is to the stratum's row count. The maxima are those of one matching point and of one matching row.
@@ -232,23 +233,39 @@ def _add_cells(pool: Pool, cells: _Cells, cell_count: int, counts_values: bool, 
 
 
 @compile_helper
-def _measure_priors(pool: Pool, sums: np.ndarray, priors: np.ndarray) -> None:
-    """Fill priors[combination, index in pool.time_groups, slot, field]."""
-    for kind_index in range(len(pool.kinds)):
-        kind, divisor = pool.kinds[kind_index], _TINY
-        if kind.slot < (kind_index != ONE):
-            continue
-        for stratum in range(len(pool.strata)):
-            divisor += pool.strata[stratum, kind.slot * kind.has_totals, SAMPLED]
-        for combination in range(len(priors)):
-            for index, time_group in enumerate(pool.time_groups):
-                sampled = squares = 0.0
-                for cell in range(combination * len(pool.strata), (combination + 1) * len(pool.strata)):
-                    sampled += sums[np.uint64(cell), time_group, kind.slot, SAMPLED]
-                    squares += sums[np.uint64(cell), time_group, kind.slot, SQUARES]
-                prior, contribution = priors[combination, index, kind.slot], kind.max_contribution
-                prior[_SHARE], prior[_MAX_SHARE] = sampled / divisor, (sampled + 3 * contribution) / (divisor + 1)
-                prior[_POINT_SIZE] = (squares + contribution**2) / (sampled + contribution + _TINY)
+def _sum_fields(sums: np.ndarray, first: int, stride: int, count: int, totals: np.ndarray) -> None:
+    """Set totals[slot, field] to the sum of `count` such arrays in `sums`, from the flat index `first` on."""
+    totals[:] = 0
+    for start in range(0, count, _SUMMED_BLOCK_SIZE):
+        for slot in range(len(totals)):
+            sampled = squares = 0.0
+            for item in range(start, min(start + _SUMMED_BLOCK_SIZE, count)):
+                offset = first + item * stride + slot * FIELD_COUNT
+                prefetch(sums, offset + _SUMMED_BLOCK_SIZE * stride)
+                sampled, squares = sampled + sums.flat[offset + SAMPLED], squares + sums.flat[offset + SQUARES]
+            totals[slot, SAMPLED] += sampled
+            totals[slot, SQUARES] += squares
+
+
+@compile_helper
+def _measure_priors(pool: Pool, sums: np.ndarray, divisors: np.ndarray, priors: np.ndarray) -> None:
+    """Fill priors[combination, index in pool.time_groups, slot, field]. divisors[slot, field] is scratch space."""
+    stratum_count, size = len(pool.strata), divisors.size
+    _sum_fields(pool.strata, 0, size, stratum_count, divisors)
+    for combination in range(len(priors)):
+        for index, time_group in enumerate(pool.time_groups):
+            first, totals = (
+                (combination * stratum_count * sums.shape[1] + time_group) * size,
+                priors[combination, index],
+            )
+            _sum_fields(sums, first, sums.shape[1] * size, stratum_count, totals)
+            for kind_index, kind in enumerate(pool.kinds):
+                if kind.slot >= (kind_index != ONE):
+                    prior, contribution = totals[kind.slot], kind.max_contribution
+                    sampled, squares = prior[SAMPLED], prior[SQUARES]
+                    divisor = divisors[kind.slot * kind.has_totals, SAMPLED] + _TINY
+                    prior[_SHARE], prior[_MAX_SHARE] = sampled / divisor, (sampled + 3 * contribution) / (divisor + 1)
+                    prior[_POINT_SIZE] = (squares + contribution**2) / (sampled + contribution + _TINY)
 
 
 @compile_kernel
@@ -259,7 +276,7 @@ def add_sample_estimates(fields: tuple, sums: np.ndarray, counts_values: bool, g
     """
     pool = Pool(*fields)
     priors = np.zeros((len(pool.group_indices), len(pool.time_groups), sums.shape[2], FIELD_COUNT))
-    _measure_priors(pool, sums, priors)
+    _measure_priors(pool, sums, np.empty(sums.shape[2:]), priors)
     _add_all_cells(pool, _Cells(sums, pool.strata, priors, np.zeros((4, LANE_COUNT), np.int64)), counts_values, groups)
 
 

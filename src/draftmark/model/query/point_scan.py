@@ -9,7 +9,8 @@ from draftmark.model.query.group_ids import add_digit, find_index
 from draftmark.model.query.point_words import decode_magnitude, decode_weights, encode_number
 from draftmark.model.query.search import count_below
 from draftmark.model.simd.bits import WORD_BITS, count_bits
-from draftmark.model.simd.lanes import prefetch
+from draftmark.model.simd.compression import append_selected
+from draftmark.model.simd.lanes import compile_callee, prefetch
 from draftmark.model.simd.point_vectors import (
     VECTOR_SIZE,
     append_bit_indices,
@@ -19,6 +20,7 @@ from draftmark.model.simd.point_vectors import (
     view_array,
 )
 from draftmark.model.simd.pointers import add_tuple
+from draftmark.model.simd.structs import borrow_struct, keep_alive
 from draftmark.model.weights import NEGATIVE, NOT_NULL, POSITIVE, evaluate_weight
 
 # Over a group's points: the Horvitz-Thompson sum of a weight, the estimate of its variance, that of its covariance with
@@ -30,9 +32,13 @@ TOTAL = OBSERVED
 COMPARE_CODES, COMPARE_VALUES, LOOK_UP_CODE, SEARCH_VALUE = range(4)
 
 # One point model. The last three fields are the addresses of contiguous arrays, which the caller keeps alive.
+# PADDING_COUNT items follow the words and the multiplicities.
 SOURCE = np.dtype([(name, "i8") for name in ("row_count", "point_count", "words", "values", "multiplicities")])
 
 _BLOCK_SIZE = 512
+_MASK_COUNT = _BLOCK_SIZE // WORD_BITS
+_PREFETCH_DISTANCE = 2 * _BLOCK_SIZE
+_UNUSED_WORD = -(2**31)
 _WORDS_PER_CACHE_LINE = 16
 
 
@@ -44,6 +50,7 @@ class Scan(NamedTuple):
     steps: np.ndarray  # [step, (kind, row of words, start in `bounds`, stop in `bounds`, offset into `digits`)]
     bounds: np.ndarray
     digits: np.ndarray
+    is_single_lookup: bool  # Whether comparisons decide the matches, and one last step of LOOK_UP_CODE their ids.
 
 
 class _Source(NamedTuple):
@@ -53,6 +60,8 @@ class _Source(NamedTuple):
 
 
 class _Block(NamedTuple):
+    bound_words: np.ndarray  # From `_encode_bounds`.
+    start: np.ndarray  # One item: the first point.
     masks: np.ndarray  # [(all steps, the current step), point // WORD_BITS]
     points: np.ndarray  # This and the others have an item for each match.
     words: np.ndarray
@@ -73,62 +82,77 @@ def _open_source(source: np.void) -> _Source:
     )
 
 
+@compile_kernel
+def _encode_bounds(steps: np.ndarray, bounds: np.ndarray) -> np.ndarray:
+    """Return for each range in `bounds` the first and last word that may be in it, then those that certainly are."""
+    words = np.empty((len(bounds), 4), np.int64)
+    for kind, _, start, stop, _ in steps:
+        for position in range(start, stop if kind <= COMPARE_VALUES else 0, 2):
+            low, high = bounds[position], bounds[position + 1]
+            first, last, is_low_exact, is_high_exact = np.int64(low), np.int64(high), True, True
+            if kind == COMPARE_VALUES:
+                first, last = encode_number(low), encode_number(high)
+                is_low_exact = low == -np.inf or 0 < low == decode_magnitude(first)
+                is_high_exact = 0 < high == decode_magnitude(last)
+            own = words[position]
+            own[0], own[1], own[2], own[3] = first, last - is_high_exact, first + (not is_low_exact), last - 1
+            if own[2] > own[3]:
+                own[2] = own[3] = _UNUSED_WORD
+    return words
+
+
 @compile_helper
-def _compare_values(source: _Source, row: int, span: tuple[int, int], bounds: np.ndarray, masks: np.ndarray) -> None:
-    """Set the bits of masks[1] of the values in [bounds[0], bounds[1]). A word equal to a bound's needs its value."""
-    words, values, low, high = source.words[row], source.values[row], bounds[0], bounds[1]
-    first_word, last_word = encode_number(low), encode_number(high)
-    is_low_exact = low == -np.inf or 0 < low == decode_magnitude(first_word)
-    is_high_exact = 0 < high == decode_magnitude(last_word)
-    last_word -= is_high_exact
-    for index, first in enumerate(range(span[0], span[1], WORD_BITS)):
-        mask, ties = compare_words(words, first, first_word, last_word), 0
-        if not is_low_exact:
-            ties = compare_words(words, first, first_word, first_word)
-        if not is_high_exact:
-            ties |= compare_words(words, first, last_word, last_word)
-        ties &= masks[0, index]
+def _compare_range(source: _Source, scan: Scan, row: int, position: int, block: _Block) -> None:
+    """Set the bits of `block.masks[1]` of the points in the range at `position`. A word at a bound needs its value."""
+    words, masks, start, limits = source.words[row], block.masks, block.start[0], block.bound_words[position]
+    first_word, last_word, first_certain, last_certain = limits[0], limits[1], limits[2], limits[3]
+    for index in range(_MASK_COUNT):
+        if not masks[0, index]:
+            continue
+        first = start + index * WORD_BITS
+        for offset in range(0, WORD_BITS, _WORDS_PER_CACHE_LINE):
+            prefetch(words, first + _PREFETCH_DISTANCE + offset)
+        mask = compare_words(words, first, first_word, last_word) & masks[0, index]
+        ties = mask & ~compare_words(words, first, first_certain, last_certain)
         while ties:
             bit = ties & -ties
-            value = values[np.uint64(first + count_bits(bit - 1))]
-            mask, ties = mask ^ bit * ((value < low) | (value >= high)), ties ^ bit
+            value = source.values[row, first + count_bits(bit - 1)]
+            is_outside = (value < scan.bounds[position]) | (value >= scan.bounds[position + 1])
+            mask, ties = mask ^ bit * is_outside, ties ^ bit
         masks[1, index] |= mask
 
 
-@compile_helper
-def _compare_block(source: _Source, scan: Scan, start: int, stop: int, masks: np.ndarray) -> bool:
-    """Set the bits of masks[0] of the points in [start, stop) that pass the comparisons. Return whether any does."""
-    for index in range(masks.shape[1]):
-        bit_count = max(stop - start - index * WORD_BITS, 0)
-        masks[0, index], masks[1, index] = -1 if bit_count >= WORD_BITS else ~(-1 << bit_count), 0
-    for step in range(len(scan.steps)):
-        kind, row, union = scan.steps[step, 0], scan.steps[step, 1], 0
-        if kind > COMPARE_VALUES:
+@compile_callee
+def _mark_block(source: _Source, scan: Scan, start: int, stop: int, block: _Block) -> int:
+    """Fill `block.masks[0]` from the point `start` on, up to `stop`. Return the number that pass the comparisons."""
+    masks, steps, count = block.masks, scan.steps, min(stop - start, _BLOCK_SIZE)
+    block.start[0] = start
+    for index in range(_MASK_COUNT):
+        bit_count = max(count - index * WORD_BITS, 0)
+        masks[0, index] = -1 if bit_count >= WORD_BITS else ~(-1 << bit_count)
+    for step in range(len(steps)):
+        if steps[step, 0] > COMPARE_VALUES or not count:
             break
-        for offset in range(_BLOCK_SIZE, 2 * _BLOCK_SIZE, _WORDS_PER_CACHE_LINE):
-            prefetch(source.words[row], start + offset)
-        for position in range(scan.steps[step, 2], scan.steps[step, 3], 2):
-            if kind == COMPARE_VALUES:
-                _compare_values(source, row, (start, stop), scan.bounds[position:], masks)
-                continue
-            first_code, last_code = np.int64(scan.bounds[position]), np.int64(scan.bounds[position + 1]) - 1
-            for index, first in enumerate(range(start, stop, WORD_BITS)):
-                masks[1, index] |= compare_words(source.words[row], first, first_code, last_code)
-        for index in range(masks.shape[1]):
-            masks[0, index], masks[1, index] = masks[0, index] & masks[1, index], 0
-            union |= masks[0, index]
-        if not union:
-            return False
-    return True
+        for index in range(_MASK_COUNT):
+            masks[1, index] = 0
+        for position in range(steps[step, 2], steps[step, 3], 2):
+            _compare_range(source, scan, steps[step, 1], position, block)
+        count = 0
+        for index in range(_MASK_COUNT):
+            masks[0, index], count = masks[1, index], count + count_bits(masks[1, index])
+    return count
 
 
 @compile_helper
-def _gather_words(row: np.ndarray, count: int, block: _Block) -> None:
+def _read_words(row: np.ndarray, block: _Block) -> None:
     """Copy the 32-bit items of the matches from `row` to `block.words`, and start loading the next block's."""
-    gather_items(row, block.points, count, block.words)
-    if count * _WORDS_PER_CACHE_LINE > _BLOCK_SIZE:
-        for offset in range(_BLOCK_SIZE, 2 * _BLOCK_SIZE, _WORDS_PER_CACHE_LINE):
-            prefetch(row, block.points[0] + offset)
+    count, first = 0, block.start[0]
+    for mask in block.masks[0]:
+        if mask:
+            for offset in range(0, WORD_BITS, _WORDS_PER_CACHE_LINE):
+                prefetch(row, first + _PREFETCH_DISTANCE + offset)
+            count = append_selected(row, first, mask, block.words, count)
+        first += WORD_BITS
 
 
 @compile_helper
@@ -149,7 +173,7 @@ def _search_values(values: np.ndarray, edges: np.ndarray, count: int, block: _Bl
 @compile_helper
 def _add_step_digits(source: _Source, scan: Scan, step: np.ndarray, count: int, block: _Block) -> None:
     if step[0] == LOOK_UP_CODE:
-        _gather_words(source.words[step[1]], count, block)
+        _read_words(source.words[step[1]], block)
     elif step[0] == SEARCH_VALUE:
         _search_values(source.values[step[1]], scan.bounds[step[2] : step[3]], count, block)
     else:
@@ -159,14 +183,12 @@ def _add_step_digits(source: _Source, scan: Scan, step: np.ndarray, count: int, 
         block.ids[index] = add_digit(block.ids[index], block.offsets[index])
 
 
-@compile_hot_kernel
-def _select_block(source: _Source, scan: Scan, start: int, stop: int, block: _Block) -> int:
-    """Fill `block` with the matching points from `start` on, and their ids. Return their count."""
-    count, stop, points, ids = 0, min(stop, start + _BLOCK_SIZE), block.points, block.ids
-    if not _compare_block(source, scan, start, stop, block.masks):
-        return 0
-    for index, first in enumerate(range(start, stop, WORD_BITS)):
-        count = append_bit_indices(block.masks[0, index], first, points, count)
+@compile_callee
+def _identify_matches(source: _Source, scan: Scan, block: _Block) -> int:
+    """Apply the other steps to a marked `block`: list its points and their ids. Return their number."""
+    count, start, masks, points, ids = 0, block.start[0], block.masks[0], block.points, block.ids
+    for index, mask in enumerate(masks):
+        count = append_bit_indices(mask, start + index * WORD_BITS, points, count)
     for index in range(count):
         ids[index] = scan.base_id
     for step in range(len(scan.steps)):
@@ -180,6 +202,9 @@ def _select_block(source: _Source, scan: Scan, start: int, stop: int, block: _Bl
         point, group_id = points[index], ids[index]
         points[np.uint64(match_count)], ids[np.uint64(match_count)] = point, group_id
         match_count += group_id >= 0
+    masks[:] = 0
+    for point in points[:match_count]:
+        masks[(point - start) // WORD_BITS] |= 1 << (point - start) % WORD_BITS
     return match_count
 
 
@@ -226,23 +251,23 @@ def _add_to_groups(weights: np.ndarray, block: _Block, offsets: np.ndarray, coun
 
 @compile_helper
 def _read_multiplicities(source: _Source, count: int, block: _Block) -> None:
-    _gather_words(source.multiplicities, count, block)
+    _read_words(source.multiplicities, block)
     for index in range(count):
         block.multiplicities[index] = np.int32(block.words[index]).view(np.float32)
 
 
-@compile_hot_kernel
+@compile_callee
 def _sum_one_group(source: _Source, block: _Block, count: int, slots: np.ndarray, sums: np.ndarray) -> None:
     _read_multiplicities(source, count, block)
     _add_to_group(block.ones, block.multiplicities, count, sums[0])
     for slot in range(1, len(slots)):
         if slot == 1 or slots[slot]["row"] != slots[slot - 1]["row"]:
-            _gather_words(source.words[slots[slot]["row"]], count, block)
+            _read_words(source.words[slots[slot]["row"]], block)
         decode_weights(block.words[:count], slots[slot], block.weights)
         _add_to_group(block.weights, block.multiplicities, count, sums[slot])
 
 
-@compile_hot_kernel
+@compile_callee
 def _sum_groups(source: _Source, block: _Block, count: int, slots: np.ndarray, sums: np.ndarray) -> None:
     """`block.ids` are flat offsets into `sums`. A point adds to one slot per column: NOT_NULL if it is NULL."""
     _read_multiplicities(source, count, block)
@@ -260,7 +285,7 @@ def _sum_groups(source: _Source, block: _Block, count: int, slots: np.ndarray, s
             else:
                 null_weight = 1.0
             slot += 1
-        _gather_words(source.words[row], count, block)
+        _read_words(source.words[row], block)
         for index in range(count):
             word = np.int64(words[index])
             weight = decode_magnitude(abs(word)) * (negative_scale if word < 0 else positive_scale)
@@ -282,10 +307,13 @@ def _complement_nulls(slots: np.ndarray, sums: np.ndarray) -> None:
 
 
 @compile_kernel
-def _allocate_block() -> _Block:
+def _allocate_block(bound_words: np.ndarray) -> _Block:
     size, masks = _BLOCK_SIZE + 3 * VECTOR_SIZE, np.empty((2, _BLOCK_SIZE // WORD_BITS), np.int64)
     points, integers, doubles = np.empty(size, np.uint32), np.empty((2, size), np.int64), np.ones((3, size))
-    return _Block(masks, points, np.empty(size, np.int32), integers[0], integers[1], doubles[0], doubles[1], doubles[2])
+    start, words = np.empty(1, np.int64), np.empty(size, np.int32)
+    return _Block(
+        bound_words, start, masks, points, words, integers[0], integers[1], doubles[0], doubles[1], doubles[2]
+    )
 
 
 @compile_kernel
@@ -294,25 +322,37 @@ def sum_points(sources: np.ndarray, fields: tuple, table: tuple, slots: np.ndarr
 
     `table` is an IdTable. The first of `slots` counts rows, and the others are ordered by column and kind.
     """
-    block, scan, (listed_ids, entries, is_dense) = _allocate_block(), Scan(*fields), table
+    scan, (listed_ids, entries, is_dense) = borrow_struct(Scan(*fields)), table
+    arrays = _allocate_block(_encode_bounds(scan.steps, scan.bounds))
     size, is_one_group = len(slots) * FIELD_COUNT, len(listed_ids) == 1 and len(scan.digits) == 0
-    ids, words, stride = block.ids, block.words, np.uint32(sums.shape[1] * size)
+    block, ids, words, stride = borrow_struct(arrays), arrays.ids, arrays.words, sums.shape[1] * size
+    point_count = 0
     for member in range(len(sources)):
-        source = _open_source(sources[member])
+        point_count += sources[member]["point_count"]
+    code_indices = np.empty(len(scan.digits) * (scan.is_single_lookup and len(scan.digits) < point_count), np.uint32)
+    for code in range(len(code_indices)):  # No match has a rejected code.
+        code_indices[code] = find_index(listed_ids, entries, is_dense, scan.base_id + max(scan.digits[code], 0))
+    for member in range(len(sources)):
+        source = borrow_struct(_open_source(sources[member]))
         for segment, time_group in enumerate(scan.time_groups):
             start, stop = _find_span(source, scan, segment)
             for first in range(start, stop, _BLOCK_SIZE):
-                count = _select_block(source, scan, first, stop, block)
-                if count and is_one_group:
+                count = _mark_block(source, scan, first, stop, block)
+                if not count:
+                    continue
+                if is_one_group:
                     _sum_one_group(source, block, count, slots, sums[0, time_group])
-                elif count:
-                    gather_items(entries, ids, count * is_dense, words)
-                    for index in range(0 if is_dense else count):
-                        words[index] = find_index(listed_ids, entries, is_dense, ids[index]) + 1
+                    continue
+                if len(code_indices):
+                    _read_words(source.words[scan.steps[-1, 1]], block)
                     for index in range(count):
-                        group = min(np.uint32(words[index] - 1), np.uint32(len(listed_ids)))
-                        ids[index] = np.int64(group * stride) + time_group * size
-                    _sum_groups(source, block, count, slots, sums)
+                        ids[index] = np.int64(code_indices[np.uint32(words[index])]) * stride + time_group * size
+                else:
+                    count = _identify_matches(source, scan, block)
+                    for index in range(count):
+                        ids[index] = find_index(listed_ids, entries, is_dense, ids[index]) * stride + time_group * size
+                _sum_groups(source, block, count, slots, sums)
+    keep_alive(arrays)
     if not is_one_group:
         _complement_nulls(slots, sums.reshape(-1, len(slots), FIELD_COUNT))
 
@@ -320,7 +360,7 @@ def sum_points(sources: np.ndarray, fields: tuple, table: tuple, slots: np.ndarr
 @compile_kernel
 def sum_points_by_key(sources: np.ndarray, keys: np.ndarray, slots: np.ndarray, sums: np.ndarray) -> None:
     """Add all points of the only source to sums[slot, key, field], for each of keys[family, point], and to key 0."""
-    block, source = _allocate_block(), _open_source(sources[0])
+    block, source = _allocate_block(np.empty((0, 4), np.int64)), _open_source(sources[0])
     for slot in range(len(slots)):
         for first in range(0, len(source.multiplicities), _BLOCK_SIZE):
             multiplicities = source.multiplicities[first : first + _BLOCK_SIZE]
@@ -340,22 +380,25 @@ def sum_points_by_key(sources: np.ndarray, keys: np.ndarray, slots: np.ndarray, 
 @compile_kernel
 def list_points(sources: np.ndarray, fields: tuple) -> tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]:
     """Return the end of each source's matches of the Scan of `fields`, and their points, ids and time groups."""
-    block, scan, capacity, count = _allocate_block(), Scan(*fields), 0, 0
+    scan, capacity, count = borrow_struct(Scan(*fields)), 0, 0
+    arrays = _allocate_block(_encode_bounds(scan.steps, scan.bounds))
+    block = borrow_struct(arrays)
     for member in range(len(sources)):
         capacity += sources[member]["point_count"]
     stops, points = np.empty(len(sources), np.int64), np.empty(capacity, np.uint32)
     ids, time_groups = np.empty(capacity, np.int64), np.empty(capacity, np.int64)
     for member in range(len(sources)):
-        source = _open_source(sources[member])
+        source = borrow_struct(_open_source(sources[member]))
         for segment, time_group in enumerate(scan.time_groups):
             start, stop = _find_span(source, scan, segment)
             for first in range(start, stop, _BLOCK_SIZE):
-                match_count = _select_block(source, scan, first, stop, block)
+                match_count = _mark_block(source, scan, first, stop, block) and _identify_matches(source, scan, block)
                 for index in range(match_count):
                     match = np.uint64(count + index)
                     points[match], ids[match], time_groups[match] = block.points[index], block.ids[index], time_group
                 count += match_count
         stops[member] = count
+    keep_alive(arrays)
     return stops, points[:count], ids[:count], time_groups[:count]
 
 

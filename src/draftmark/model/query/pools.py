@@ -1,6 +1,7 @@
 """Pools: sampled models whose rows get one ratio estimate per group."""
 
 from collections.abc import Collection, Sequence
+from functools import partial
 from itertools import count
 from typing import NamedTuple
 
@@ -61,7 +62,12 @@ class SamplePool:
         is_whole: bool,
     ) -> None:
         self._grouping, self._is_whole = restriction.conjunction.grouping, is_whole
-        self._strata = self._cells = build_id_table([key_ids], self._grouping.id_count)
+        self._restriction, self._key_columns = restriction, key_columns
+        number_strata = partial(build_id_table, [key_ids], self._grouping.id_count)
+        self._is_reusable = len(key_columns) == 1  # Combinations of several columns depend on the members of a run.
+        if self._is_reusable:
+            number_strata = partial(restriction.reuse_result, ("strata", *key_columns), key_columns, number_strata)
+        self._strata = self._cells = number_strata()
         self.ids = self._strata.ids[None]  # [combination of the other grouped columns, stratum]
         if restriction.positions.keys() - key_columns:
             offsets = restriction.list_id_offsets(key_columns)
@@ -75,7 +81,7 @@ class SamplePool:
     def add_estimates(self, table: IdTable, operand: Operand, groups: np.ndarray) -> None:
         with ByteScope():
             kinds, cells, strata = self._get_sums(operand, needs_points=True)
-            indices = table.find_indices(self._cells.ids).reshape(self.ids.shape)
+            indices = self._find_indices(table).reshape(self.ids.shape)
             strata = strata[:-1].reshape(-1, *strata.shape[2:])
             pool = Pool(strata, indices, self._time_groups, np.array(kinds[operand], KIND), self._is_whole)
             if not cells.size:
@@ -100,6 +106,10 @@ class SamplePool:
             strata[:-1, :, kind.slot, TOTAL] if self._is_whole and kind.has_totals else cells[:, :, kind.slot, SAMPLED]
         )
         return operand.unit * sums.sum() * (kind.slot >= 0)
+
+    def _find_indices(self, table: IdTable) -> np.ndarray:
+        find, names = partial(table.find_indices, self._cells.ids), self._key_columns
+        return self._restriction.reuse_indices(("cells", *names), names, table, find) if self._is_reusable else find()
 
     def _get_sums(self, operand: Operand, needs_points: bool) -> _Sums:
         if operand not in self.expected_operands:

@@ -10,11 +10,12 @@ def weigh_shared_families(restriction: Restriction[WindowModel], family: int) ->
     """Return [family]: the share of the variance between its keys that remains in a group of the keys of `family`.
 
     It is 1 for a grouped column, and falls with the number and the row share of the values that a filter accepts.
+    The result is empty if each group has one key.
     """
     model = restriction.model
     table, weights = model.key_tables[family], np.zeros(len(model.key_tables))
-    if table.key_codes.keys() <= restriction.positions.keys():  # Each group has one key.
-        return weights
+    if table.key_codes.keys() <= restriction.positions.keys():
+        return weights[:0]
     for name in table.attributes:
         if (own_family := model.column_families.get(name)) == family:
             continue

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -88,6 +88,8 @@ class TableIndex:
         self.windows = [IndexedModel(each, code_maps[each]) for each in models if isinstance(each, WindowModel)]
         self.windows.sort(key=lambda window: -window.model.row_count)
         self.delta_runs = _build_runs(models, code_maps)
+        self.all_models: list[IndexedModel] = [*self.windows, *self.delta_runs]  # Also in a copy with fewer windows.
+        self.categories: dict[str, Any] = {}  # The cache of `get_category`.
         self._truncating_models: dict[str, list[Model]] = {}  # By text column.
         for model in models:
             model.code_maps = code_maps[model]

@@ -2,6 +2,7 @@
 
 import copy
 from collections.abc import Collection, Iterator, Sequence
+from functools import partial
 from itertools import product
 
 import numpy as np
@@ -82,10 +83,16 @@ class WindowPlan:
             return
         uses_sample = False
         for offset, filters in self._iterate_parts():
-            keys, indices = table.select_listed(self.keys, self.key_ids, offset)
+            keys, indices = self._select_listed(table, offset)
             uses_sample |= self._add_part(keys, filters, measure, indices, groups, constants)
         if uses_sample:
             self.sample.add_evidence(table, measure, groups)
+
+    def _select_listed(self, table: IdTable, offset: int) -> tuple[np.ndarray, np.ndarray]:
+        select = partial(table.select_listed, self.keys, self.key_ids, offset)
+        if self.part_count > 1 or len(self.key_table.key_codes) > 1:
+            return select()
+        return self.restriction.reuse_indices(("listed", self.key_table), self.key_table.attributes, table, select)
 
     def _add_bin_counts(self, table: IdTable, groups: np.ndarray) -> bool:
         """Add exact counts and return True, if each part is a set of whole fine bins of one column."""

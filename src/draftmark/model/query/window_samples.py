@@ -107,6 +107,9 @@ class WindowSample:
 
     @LazyProperty
     def _row_digits(self) -> RowDigits:
+        return self._restriction.reuse_result(("row digits", *self._grouped_columns), (), self._map_row_digits)
+
+    def _map_row_digits(self) -> RowDigits:
         indices, restriction = self._model.mixture.structure.encoding.column_indices, self._restriction
         digits = {
             indices[name]: map_digits(restriction.get_digits(name), self._code_maps[name].codes)

@@ -79,29 +79,21 @@ def decode_float16(typing_context: Any, bits: Any) -> Any:
     return numba.float32(numba.uint16), generate_code
 
 
-def _create_lane_adder(lane_count: int) -> Any:
-    @compile_intrinsic
-    def add_lanes(
-        typing_context: Any, target: Any, target_index: Any, source: Any, source_index: Any, scale: Any
-    ) -> Any:
-        """Add `scale` times `lane_count` float32 values to as many of `target`. Indices are flat."""
+@compile_intrinsic
+def add_lanes(typing_context: Any, target: Any, target_index: Any, source: Any, source_index: Any, scale: Any) -> Any:
+    """Add `scale` times LANE_COUNT float32 values to as many of `target`. Indices are flat."""
 
-        def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-            floats = ir.VectorType(ir.FloatType(), lane_count)
-            sums = ir.VectorType(context.get_value_type(target.dtype), lane_count)
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        floats = ir.VectorType(ir.FloatType(), LANE_COUNT)
+        sums = ir.VectorType(context.get_value_type(target.dtype), LANE_COUNT)
 
-            def get_address(position: int, vector_type: Any) -> Any:
-                data = context.make_array(signature.args[position])(context, builder, arguments[position]).data
-                return builder.bitcast(builder.gep(data, [arguments[position + 1]]), vector_type.as_pointer())
+        def get_address(position: int, vector_type: Any) -> Any:
+            data = context.make_array(signature.args[position])(context, builder, arguments[position]).data
+            return builder.bitcast(builder.gep(data, [arguments[position + 1]]), vector_type.as_pointer())
 
-            scales = broadcast_value(builder, arguments[4], lane_count)
-            addend = builder.fpext(builder.fmul(builder.load(get_address(2, floats), align=4), scales), sums)
-            address = get_address(0, sums)
-            builder.store(builder.fadd(builder.load(address, align=4), addend), address, align=4)
+        scales = broadcast_value(builder, arguments[4], LANE_COUNT)
+        addend = builder.fpext(builder.fmul(builder.load(get_address(2, floats), align=4), scales), sums)
+        address = get_address(0, sums)
+        builder.store(builder.fadd(builder.load(address, align=4), addend), address, align=4)
 
-        return numba.void(target, numba.int64, source, numba.int64, numba.float32), generate_code
-
-    return add_lanes
-
-
-add_lanes, add_half_lanes = _create_lane_adder(LANE_COUNT), _create_lane_adder(LANE_COUNT // 2)
+    return numba.void(target, numba.int64, source, numba.int64, numba.float32), generate_code

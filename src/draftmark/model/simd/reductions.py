@@ -6,12 +6,11 @@ from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
-from draftmark.model.simd.lanes import LANE_COUNT, broadcast_value, compile_intrinsic
-
-WIDE_LANE_COUNT = 32
+from draftmark.model.simd.lanes import broadcast_value, compile_intrinsic
 
 _HALF_LANE_COUNT = 16
 _INT32, _INT64 = ir.IntType(32), ir.IntType(64)
+_FLOATS = ir.VectorType(ir.FloatType(), _HALF_LANE_COUNT)
 
 
 def _call_intrinsic(builder: Any, name: str, return_type: Any, operands: list[Any], **flags: Any) -> Any:
@@ -19,25 +18,50 @@ def _call_intrinsic(builder: Any, name: str, return_type: Any, operands: list[An
     return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), operands, **flags)
 
 
+def _load_float16(builder: Any, data: Any, index: Any, stop: Any) -> tuple[Any, Any]:
+    """Return a vector of the numbers from `index` on, with zeros from `stop` on, and the mask of the others."""
+    size, bits = _HALF_LANE_COUNT, ir.VectorType(ir.IntType(16), _HALF_LANE_COUNT)
+    counts = broadcast_value(builder, builder.trunc(builder.sub(stop, index), _INT32), size)
+    mask = builder.icmp_signed("<", ir.VectorType(_INT32, size)(list(range(size))), counts)
+    operands = [builder.gep(data, [index]), _INT32(2), mask, bits(None)]
+    items = _call_intrinsic(builder, f"llvm.masked.load.v{size}i16.p0", bits, operands)
+    return builder.fpext(builder.bitcast(items, ir.VectorType(ir.HalfType(), size)), _FLOATS), mask
+
+
 @compile_intrinsic
 def sum_float16(typing_context: Any, values: Any, first: Any, stop: Any) -> Any:
     """Return the float32 sum of `values[first:stop]`, which are the uint16 bits of float16 numbers."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        size, data = _HALF_LANE_COUNT, context.make_array(values)(context, builder, arguments[0]).data
-        bits, floats = ir.VectorType(ir.IntType(16), size), ir.VectorType(ir.FloatType(), size)
-        sums = cgutils.alloca_once_value(builder, floats(None))
-        with cgutils.for_range_slice(builder, arguments[1], arguments[2], _INT64(size)) as (index, _):
-            counts = broadcast_value(builder, builder.trunc(builder.sub(arguments[2], index), _INT32), size)
-            mask = builder.icmp_signed("<", ir.VectorType(_INT32, size)(list(range(size))), counts)
-            operands = [builder.gep(data, [index]), _INT32(2), mask, bits(None)]
-            items = _call_intrinsic(builder, f"llvm.masked.load.v{size}i16.p0", bits, operands)
-            addends = builder.fpext(builder.bitcast(items, ir.VectorType(ir.HalfType(), size)), floats)
-            builder.store(builder.fadd(builder.load(sums), addends), sums)
-        name, operands = f"llvm.vector.reduce.fadd.v{size}f32", [floats.element(-0.0), builder.load(sums)]
-        return _call_intrinsic(builder, name, floats.element, operands, fastmath=("reassoc",))
+        data = context.make_array(values)(context, builder, arguments[0]).data
+        sums = cgutils.alloca_once_value(builder, _FLOATS(None))
+        with cgutils.for_range_slice(builder, arguments[1], arguments[2], _INT64(_HALF_LANE_COUNT)) as (index, _):
+            builder.store(builder.fadd(builder.load(sums), _load_float16(builder, data, index, arguments[2])[0]), sums)
+        name, operands = f"llvm.vector.reduce.fadd.v{_HALF_LANE_COUNT}f32", [_FLOATS.element(-0.0), builder.load(sums)]
+        return _call_intrinsic(builder, name, _FLOATS.element, operands, fastmath=("reassoc",))
 
     return types.float32(values, types.int64, types.int64), generate_code
+
+
+@compile_intrinsic
+def add_float16(typing_context: Any, target: Any, scale: Any, values: Any) -> Any:
+    """Add `scale` times the first of `values`, which are as in `sum_float16`, to all of the float32 `target`."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        output, source = (context.make_array(signature.args[i])(context, builder, arguments[i]) for i in (0, 2))
+        scales, suffix = broadcast_value(builder, arguments[1], _HALF_LANE_COUNT), f"v{_HALF_LANE_COUNT}f32.p0"
+        with cgutils.for_range_slice(builder, _INT64(0), output.nitems, _INT64(_HALF_LANE_COUNT)) as (index, _):
+            (addends, mask), address = (
+                _load_float16(builder, source.data, index, output.nitems),
+                builder.gep(output.data, [index]),
+            )
+            sums = _call_intrinsic(
+                builder, f"llvm.masked.load.{suffix}", _FLOATS, [address, _INT32(4), mask, _FLOATS(None)]
+            )
+            sums = builder.fadd(sums, builder.fmul(scales, addends))
+            _call_intrinsic(builder, f"llvm.masked.store.{suffix}", ir.VoidType(), [sums, address, _INT32(4), mask])
+
+    return types.void(target, types.float32, values), generate_code
 
 
 def _create_row_summer(lane_count: int) -> Any:
@@ -71,7 +95,7 @@ def _create_row_summer(lane_count: int) -> Any:
     return sum_rows
 
 
-sum_rows, sum_wide_rows = _create_row_summer(LANE_COUNT), _create_row_summer(WIDE_LANE_COUNT)
+sum_8_columns, sum_16_columns, sum_32_columns, sum_64_columns = map(_create_row_summer, (8, 16, 32, 64))
 
 
 @compile_intrinsic

@@ -19,11 +19,11 @@ def _clamp_index(builder: Any, first: Any, lane: int, array: Any) -> Any:
     return builder.select(builder.icmp_signed("<", index, last), index, last)
 
 
-def _interleave_vectors(builder: Any, vectors: list[Any], round_count: int) -> list[Any]:
+def interleave_vectors(builder: Any, vectors: list[Any], round_count: int) -> list[Any]:
     """Each round rotates the bits of an item's flat index left by one."""
-    mask_type, middle = ir.VectorType(_INT32, LANE_COUNT), len(vectors) // 2
-    starts = 0, LANE_COUNT // 2
-    masks = [[start + lane // 2 + lane % 2 * LANE_COUNT for lane in range(LANE_COUNT)] for start in starts]
+    size, middle = vectors[0].type.count, len(vectors) // 2
+    mask_type = ir.VectorType(_INT32, size)
+    masks = [[start + lane // 2 + lane % 2 * size for lane in range(size)] for start in (0, size // 2)]
     for _ in range(round_count):
         pairs = zip(vectors[:middle], vectors[middle:], strict=True)
         vectors = [builder.shuffle_vector(*pair, mask_type(mask)) for pair in pairs for mask in masks]
@@ -38,7 +38,7 @@ def _load_columns(builder: Any, addresses: list[Any], offset: Any) -> list[Any]:
         rows.append(builder.load(builder.bitcast(first, row_type.as_pointer()), align=8))
     mask = ir.VectorType(_INT32, LANE_COUNT)([lane // 2 + lane % 2 * _ROW_SIZE for lane in range(LANE_COUNT)])
     pairs = zip(rows[:_ROW_SIZE], rows[_ROW_SIZE:], strict=True)
-    return _interleave_vectors(builder, [builder.shuffle_vector(*pair, mask) for pair in pairs], 2)
+    return interleave_vectors(builder, [builder.shuffle_vector(*pair, mask) for pair in pairs], 2)
 
 
 def _store_on_stack(context: Any, builder: Any, record_type: Any, fields: list[Any]) -> Any:
@@ -176,7 +176,7 @@ def add_lanes_to_records(typing_context: Any, record: Any, first: Any, stop: Any
         for line in range(first.literal_value, stop.literal_value):
             offsets = range(line * LANE_COUNT, (line + 1) * LANE_COUNT)
             fields = [builder.load(builder.gep(source, [_INT64(offset)])) for offset in offsets]
-            addends[line] = _interleave_vectors(builder, fields, 3)
+            addends[line] = interleave_vectors(builder, fields, 3)
         for lane in range(LANE_COUNT):
             with builder.if_then(builder.icmp_signed(">", positions.nitems, _INT64(lane)), likely=True):
                 item = builder.gep(target.data, [builder.load(builder.gep(positions.data, [_INT64(lane)]))])
