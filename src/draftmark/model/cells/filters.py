@@ -20,6 +20,7 @@ from draftmark.model.format.model import (
 )
 from draftmark.model.format.packed_mixture import PackedMixture
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel, decode_float16
+from draftmark.model.simd.pointers import add_tuple
 
 FILTER_BIN = np.dtype(
     [
@@ -199,33 +200,42 @@ def _sum_bins(
     counts, totals, squares = bins.counts, bins.sums, bins.squares
     edges, starts, tier = levels.edges, levels.starts, table.tiers[0]
     sums, parents, variance = np.zeros((len(edges), 2, MOMENT_COUNT)), starts[:-1].copy(), 0.0
+    profile_level, slot_sums, scales = tier.bin_levels[PROFILE], table.slot_sums, table.scales[0]
+    first_offset = tier.offsets[PROFILE] + table.slot_starts[profile_level, column] - starts[profile_level]
     for top_bin in range(starts[-2], starts[-1] - 1):
-        for level in range(len(parents)):
-            parents[level] += edges[parents[level] + 1] <= edges[top_bin]
-        for fine in range(np.uint64(edges[top_bin]), np.uint64(edges[top_bin + 1])):
-            share = np.float64(shares[fine]) if len(shares) else 1.0
-            sums[top_bin, 0, COUNT] += counts[fine]
-            sums[top_bin, 1, COUNT] += counts[fine] * share
+        for level in range(BIN_LEVEL_COUNT):
+            parents[level] += edges[np.uint64(parents[level] + 1)] <= edges[top_bin]
+        overall = passing = (0.0, 0.0, 0.0, 0.0)
+        fine, stop = np.uint64(edges[top_bin]), np.uint64(edges[top_bin + 1])
+        while fine < stop:
+            share, moments = np.float64(shares[fine]) if len(shares) else 1.0, (counts[fine], 0.0, 0.0, 0.0)
+            if is_measure and fine:
+                moments = counts[fine], counts[fine], totals[fine], squares[fine]
+            overall, passing = _add_moments(overall, moments, 1.0), _add_moments(passing, moments, share)
             if 0 < share < 1:
                 variance += counts[fine] ** 2 * max(share * (1 - share), _MIN_CUT_RISK)
-            for side in range(2 if is_measure and fine else 0):
-                sums[top_bin, side, VALID] += counts[fine] * (share if side else 1)
-                sums[top_bin, side, SUM] += totals[fine] * (share if side else 1)
-                sums[top_bin, side, SQUARE] += squares[fine] * (share if side else 1)
-        level = tier.bin_levels[PROFILE]
-        offset = tier.offsets[PROFILE] + table.slot_starts[level, column] + parents[level] - starts[level]
-        count = np.float64(decode_float16(table.slot_sums[offset])) * table.scales[0, 0]
-        for moment in range(VALID, 0 if is_measure else MOMENT_COUNT):
-            weight = weights[min(moment, SUM)]
-            total = np.float64(decode_float16(table.slot_sums[offset + weight * tier.slot_counts[PROFILE]]))
-            for side in range(2):
-                sums[top_bin, side, moment] = sums[top_bin, side, COUNT] * total * table.scales[0, weight]
-                sums[top_bin, side, moment] /= count + TINY
-        for parent in parents[:-1]:
-            for side in range(2):
-                for moment in range(MOMENT_COUNT):
-                    sums[parent, side, moment] += sums[top_bin, side, moment]
+            fine += np.uint64(1)
+        if not is_measure:
+            offset, stride = first_offset + parents[profile_level], tier.slot_counts[PROFILE]
+            count = np.float64(decode_float16(slot_sums[offset])) * scales[0] + TINY
+            valid_count = (
+                np.float64(decode_float16(slot_sums[offset + weights[VALID] * stride])) * scales[weights[VALID]]
+            )
+            total = np.float64(decode_float16(slot_sums[offset + weights[SUM] * stride])) * scales[weights[SUM]]
+            means = 0.0, valid_count / count, total / count, total / count
+            overall, passing = (
+                _add_moments(overall, means, overall[COUNT]),
+                _add_moments(passing, means, passing[COUNT]),
+            )
+        for level in range(BIN_LEVEL_COUNT):
+            add_tuple(sums, parents[level] * 2 * MOMENT_COUNT, overall + passing)
     return sums, variance
+
+
+@compile_inline
+def _add_moments(sums: tuple, addends: tuple, scale: float) -> tuple[float, float, float, float]:
+    count, valid_count = sums[COUNT] + scale * addends[COUNT], sums[VALID] + scale * addends[VALID]
+    return count, valid_count, sums[SUM] + scale * addends[SUM], sums[SQUARE] + scale * addends[SQUARE]
 
 
 @compile_inline

@@ -5,7 +5,7 @@ import numpy as np
 from draftmark.model.format.bins import TimeGrid
 from draftmark.model.format.model import PROFILE, Marginals
 from draftmark.model.simd.lanes import Record, compile_inline, decode_float16
-from draftmark.model.simd.reductions import add_float16, sum_float16
+from draftmark.model.simd.reductions import sum_float16
 
 _MAX_FLOAT16_COUNT, _MAX_FLOAT32_COUNT = 2**11, 2**24
 
@@ -44,13 +44,6 @@ def find_children(grid: TimeGrid, level: int, bucket: int, finer_level: int) -> 
     index, parents = grid.starts[level] + bucket, grid.parents[finer_level]
     stop = len(parents) if index + 1 == grid.starts[level + 1] else grid.first_bins[index + 1]
     return np.uint64(parents[grid.first_bins[index]]), np.uint64(parents[stop - 1] + 1)
-
-
-@compile_inline
-def add_buckets(target: np.ndarray, scale: float, source: np.ndarray) -> None:
-    """Add `scale` times the first float16 values of `source` to `target`."""
-    if scale:
-        add_float16(target, scale, source)
 
 
 @compile_inline

@@ -3,7 +3,6 @@
 import numpy as np
 
 from draftmark.model.cells.grid_access import (
-    add_buckets,
     bound_float16_error,
     find_position,
     locate_profile,
@@ -15,6 +14,7 @@ from draftmark.model.cells.groups import add_triple
 from draftmark.model.cells.request import Request
 from draftmark.model.format.model import ARRIVALS, COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, SUM, TOTALS, VALID
 from draftmark.model.simd.lanes import TINY, Record, compile_inline, prefetch, prefetch_range
+from draftmark.model.simd.reductions import add_float16_rows
 
 # The grid COUNTS has these in place of a filter's other moments: the rows of the coarse bins that pass entirely, the
 # rows of those that it cuts, and the sum of n * s * (1 - s) over the bins that it cuts at the share s.
@@ -74,8 +74,8 @@ def read_marginals(
             _add_powers(item.edges, edge, first_bin.offset)
             item.drift_count += edge * first_bin.drift
             is_cut = item.max_failing_count > failing_count
-            for own_slot in range(slot, next_slot if has_buckets and sums[0, COUNT] else 0):
-                _add_slot(request, tier, key, index, own_slot, is_cut, moment_count, sums, tables)
+            if has_buckets and sums[0, COUNT]:
+                _add_slots(request, tier, key, index, (slot, next_slot - slot), is_cut, moment_count, sums, tables)
             slot = next_slot
 
 
@@ -138,7 +138,8 @@ def _prefetch_slot(request: Request, tier: Record, key: int, slot: int, moment_c
     for moment in range(-1, moment_count):
         grid = np.int64(COUNTS if moment < 0 else SERIES)
         offset = locate_values(tier, grid, key, request.filters.weights[max(moment, 0)], slot)
-        prefetch(request.marginals.slot_sums, offset + _find_span(request, tier, grid)[0])
+        first, stop = _find_span(request, tier, grid)
+        prefetch_range(request.marginals.slot_sums, offset + first, offset + stop)
 
 
 @compile_inline
@@ -175,35 +176,44 @@ def _has_one_sign(request: Request, index: int, moment: int) -> bool:
 
 
 @compile_inline
-def _add_slot(
+def _add_slots(
     request: Request,
     tier: Record,
     key: int,
     index: int,
-    slot: int,
+    slots: tuple[int, int],
     is_cut: bool,
     moment_count: int,
     sums: np.ndarray,
     tables: np.ndarray,
 ) -> None:
-    """Add the passing part of one coarse bin to `tables`. `sums` are the bin's, from `sum_profile`."""
-    values, scales = request.marginals.slot_sums, request.marginals.scales[key]
+    """Add the passing part of a run of coarse bins to `tables`. `slots` has the first and their number.
+
+    `sums` are the run's, from `sum_profile`.
+    """
+    values, scales, (slot, slot_count) = request.marginals.slot_sums, request.marginals.scales[key], slots
     share, scale = min(sums[0, COUNT] / sums[1, COUNT], 1), np.float64(scales[0])
     first, stop = _find_span(request, tier, np.int64(COUNTS))
     table, source = tables[COUNTS, index], values[locate_values(tier, COUNTS, key, 0, slot) + first :]
-    add_buckets(table[COUNT][first:stop], share * scale, source)
-    add_buckets(table[CUT if is_cut else CERTAIN][first:stop], scale, source)
-    add_buckets(table[EDGE][first:stop], share * (1 - share) * scale, source)
+    rows = slot_count, tier.key_count * tier.bucket_counts[COUNTS]
+    add_float16_rows(table[COUNT][first:stop], share * scale, source, *rows)
+    add_float16_rows(table[CUT if is_cut else CERTAIN][first:stop], scale, source, *rows)
+    if share < 1:
+        add_float16_rows(table[EDGE][first:stop], share * (1 - share) * scale, source, *rows)
     table, (first, stop) = tables[SERIES, index], _find_span(request, tier, np.int64(SERIES))
+    rows = slot_count, tier.key_count * tier.bucket_counts[SERIES]
     for moment in range(moment_count):
         passing, total, weight, ratio = sums[0, moment], sums[1, moment], request.filters.weights[moment], share
         if is_cut and _has_one_sign(request, index, moment) and 0 <= passing / total <= 1.0001:
             ratio = passing / total
         elif is_cut:  # With values of both signs, the passing sum may exceed the total.
-            source = values[locate_values(tier, SERIES, key, 0, slot) + first :]
-            add_buckets(table[moment][first:stop], (passing - share * total) / sums[1, COUNT] * scale, source)
+            source, mean = (
+                values[locate_values(tier, SERIES, key, 0, slot) + first :],
+                (passing - share * total) / sums[1, COUNT],
+            )
+            add_float16_rows(table[moment][first:stop], mean * scale, source, *rows)
         source = values[locate_values(tier, SERIES, key, weight, slot) + first :]
-        add_buckets(table[moment][first:stop], ratio * scales[weight], source)
+        add_float16_rows(table[moment][first:stop], ratio * scales[weight], source, *rows)
 
 
 @compile_inline

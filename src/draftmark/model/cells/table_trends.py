@@ -5,11 +5,12 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.cells.filters import Filters
-from draftmark.model.cells.grid_access import add_buckets, find_children, find_position, locate_values
+from draftmark.model.cells.grid_access import find_children, find_position, locate_values
 from draftmark.model.cells.time_groups import WHOLE_SHARE, TimeGroups
 from draftmark.model.format.bins import TimeGrid
 from draftmark.model.format.model import COUNT, COUNTS, SUM, TOTALS, VALID, Marginals
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
+from draftmark.model.simd.reductions import add_float16_rows
 
 # A series is the measure's mean, the passing share of each filter, or last the share of the rows that have a value.
 MEAN_SERIES, VALID_SERIES = 0, -1
@@ -75,11 +76,15 @@ def _read_series(table: Marginals, grid: TimeGrid, filters: Filters, series: int
     tier, sums = table.tiers[0], np.zeros((2, grid.starts[level + 1] - grid.starts[level]), np.float32)
     if 0 < series < len(filters.columns):
         bin_level, column = tier.bin_levels[COUNTS], filters.columns[series]
-        first_slot = table.slot_starts[bin_level, column]
-        for slot in range(first_slot, table.slot_starts[bin_level, column + 1]):
+        first_slot, stop_slot = table.slot_starts[bin_level, column], table.slot_starts[bin_level, column + 1]
+        slot = first_slot
+        while slot < stop_slot:
             item = filters.bins[series - 1, filters.level_starts[series - 1, bin_level] + slot - first_slot]
-            source = table.slot_sums[locate_values(tier, COUNTS, 0, 0, slot) :]
-            add_buckets(sums[0], item.passing_means[COUNT] * table.scales[0, 0], source)
+            scale, slot_count = item.passing_means[COUNT] * table.scales[0, 0], min(item.run_length, stop_slot - slot)
+            if scale:
+                source = table.slot_sums[locate_values(tier, COUNTS, 0, 0, slot) :]
+                add_float16_rows(sums[0], scale, source, slot_count, tier.bucket_counts[COUNTS])
+            slot += slot_count
         for bucket in range(sums.shape[1]):
             sums[1, bucket] = grid.row_counts[grid.starts[level] + bucket]
             sums[0, bucket] = min(sums[0, bucket], sums[1, bucket])

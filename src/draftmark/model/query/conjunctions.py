@@ -10,7 +10,7 @@ from draftmark.model.cells.time_groups import TimeSegments, cut_segments
 from draftmark.model.dictionaries import NULL_CODE
 from draftmark.model.key_tables import KeyTable
 from draftmark.model.query.delta_runs import CodeMaps, DeltaRun
-from draftmark.model.query.group_ids import REJECTED, IdTable, add_digits
+from draftmark.model.query.group_ids import REJECTED, IdTable, add_digits, drop_rejected
 from draftmark.model.query.grouping import Grouping, check_group_count
 from draftmark.model.query.regions import ALL_VALUES, ONLY_NULL, Box, RangeSet
 from draftmark.model.query.table_index import IndexedModel
@@ -88,6 +88,7 @@ class Restriction(Generic[_Model]):
         self.codes: dict[str, np.ndarray] = {}  # The accepted codes of the model's own dictionaries.
         self.ranges: dict[str, RangeSet] = {}
         self.positions: dict[str, np.ndarray] = {}  # Those that are possible, of each grouped column with several.
+        self._values: dict[str, RangeSet] = {}
         self.base_id = 0  # The digits of the other grouped columns.
 
     @property
@@ -108,10 +109,9 @@ class Restriction(Generic[_Model]):
             elif not conjunction.masks[name][NULL_CODE]:
                 return False
         for name, values in conjunction.ranges.items():
-            stored = self._get_stored_values(name)
-            if not (common := stored & values).any():
+            if not (common := self.get_values(name).ranges):
                 return False
-            if common != stored:
+            if common != self.model.value_ranges.get(name, ONLY_NULL.ranges):
                 self.ranges[name] = values
         for name, stride in grouping.strides.items():
             if len(positions := self.list_positions(name)) == 1:
@@ -122,8 +122,13 @@ class Restriction(Generic[_Model]):
 
     def get_values(self, name: str) -> RangeSet:
         """Return the values that the matching rows can have in a numeric or timestamp column."""
-        values, stored = self.conjunction.box.get(name), self._get_stored_values(name)
-        return stored & values if isinstance(values, RangeSet) else stored
+        if (result := self._values.get(name)) is None:
+            values, stored = (
+                self.conjunction.box.get(name),
+                RangeSet(self.model.value_ranges.get(name, ONLY_NULL.ranges)),
+            )
+            result = self._values[name] = stored & values if isinstance(values, RangeSet) else stored
+        return result
 
     def get_digits(self, name: str) -> np.ndarray:
         """Return what each shared code of a category adds to `base_id`."""
@@ -177,9 +182,8 @@ class Restriction(Generic[_Model]):
                 codes = codes if key_column == name else codes.take(mapping)
                 add_digits(ids, self.get_digits(name), codes, table.key_codes[key_column], keys)
                 is_filtered |= name in self.codes
-        if is_filtered and len(indices := (ids >= 0).nonzero()[0]) < len(keys):
-            return keys.take(indices), ids.take(indices)
-        return keys, ids
+        key_count = drop_rejected(keys, ids) if is_filtered else len(keys)
+        return keys[:key_count], ids[:key_count]
 
     def list_id_offsets(self, key_columns: Collection[str]) -> np.ndarray:
         """Return the possible sums of the digits of the columns other than `key_columns`."""
@@ -190,10 +194,6 @@ class Restriction(Generic[_Model]):
                 digits = positions * np.int64(self.conjunction.grouping.strides[name])
                 offsets = np.add.outer(offsets, digits).ravel()
         return offsets
-
-    def _get_stored_values(self, name: str) -> RangeSet:
-        ranges = self.model.value_ranges.get(name)
-        return ONLY_NULL if ranges is None else RangeSet(ranges)
 
     def list_positions(self, name: str) -> np.ndarray:
         if axis := self.conjunction.grouping.axes.get(name):

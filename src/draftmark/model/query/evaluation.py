@@ -17,7 +17,7 @@ from draftmark.model.query.grouping import Grouping, check_group_count
 from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.table_index import TableIndex
-from draftmark.model.query.top_groups import compute_limits, find_contenders, guess_threshold
+from draftmark.model.query.top_groups import compute_limits, find_contenders, guess_threshold, select_largest
 from draftmark.query_budget import ByteScope, charge_bytes
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, Aggregation, And, Measure, Predicate, TopGroups
 from draftmark.sql.execution.cell_limit import check_cell_count
@@ -48,13 +48,13 @@ class Pass:
     def bound_aggregate(self, aggregate: int, settings: Settings) -> np.ndarray:
         """Return [(estimate, low, high), group]."""
         if aggregate in self.known_results:
-            return self.known_results[aggregate].take(self.listed, 1)
+            return np.array(self._select_listed(self.known_results[aggregate]))
         _, unit, minimum, maximum, _ = self.operand
         confidence, widening, constants = settings
         value_range, step = (minimum / unit, maximum / unit), self.is_integer / unit
         result = bound_aggregate(aggregate, self.groups, confidence, widening, value_range, constants, step)
         result = self._select_listed(result)
-        return result if aggregate == COUNT_AGGREGATE else result * unit
+        return result if aggregate == COUNT_AGGREGATE else np.multiply(result, unit, result)
 
     def find_certain_groups(self, moment: int) -> np.ndarray:
         return self._select_listed(self.presence[CERTAIN, moment])
@@ -109,8 +109,10 @@ class Evaluation:
             self.may_be_empty = ~self._first_pass.find_certain_groups(COUNT)
         check_group_count(len(self.listed), MAX_GROUP_COUNT)
         check_cell_count(len(self.listed), len(aggregation.measures))
-        indices = self.listed // grouping.time_group_count  # Unlike np.divmod, this is vectorized.
-        self.time_groups = self.listed - indices * grouping.time_group_count
+        indices, self.time_groups = self.listed, np.zeros(len(self.listed), np.int64)
+        if grouping.time_group_count > 1:
+            indices = self.listed // grouping.time_group_count  # Unlike np.divmod, this is vectorized.
+            self.time_groups = self.listed - indices * grouping.time_group_count
         is_complete = len(indices) == len(self.table.ids) and grouping.time_group_count == 1
         self.ids = self.table.ids if is_complete else self.table.ids.take(indices)
         self.keys = grouping.decode_keys(self.ids, self.time_groups)
@@ -216,18 +218,19 @@ class Evaluation:
         is_new |= 2 * np.count_nonzero(is_new) >= len(limits)  # This avoids the risk of a second round.
         ranked, is_done = None, is_new
         while True:
-            ranked = self._extend_first_pass(all_ids[is_new], operand, None if is_sum else measure.column, ranked)
+            ranked = self._extend_first_pass(
+                all_ids.compress(is_new), operand, None if is_sum else measure.column, ranked
+            )
             result = ranked.bound_aggregate(aggregate, self.settings)
             is_certain = ranked.find_certain_groups(VALID if is_sum else COUNT)
-            lows = result[1][is_certain]
-            threshold = np.partition(lows, -top_count)[-top_count] if len(lows) >= top_count else -np.inf
-            if not (limits[~is_done] >= threshold).any():
+            threshold = select_largest(result[1], is_certain, top_count)
+            if not ((limits >= threshold) & ~is_done).any():
                 break
             # The next round's bounds differ a little, since groups share evidence.
             is_new = (limits >= threshold - 0.05 * abs(threshold)) & ~is_done
             is_done = is_done | is_new
         ranked.known_results[aggregate] = result
-        if len(lows) >= top_count:
+        if threshold > -np.inf:
             self._keep_ids(find_contenders(result, is_certain, threshold, top_count, self.grouping.time_group_count))
 
     def _keep_ids(self, indices: np.ndarray) -> None:

@@ -81,6 +81,17 @@ def add_digits(
         ids[position] = add_digit(ids[position], digits[np.uint32(shared_code)])
 
 
+@compile_hot_kernel
+def drop_rejected(keys: np.ndarray, ids: np.ndarray) -> int:
+    """Move the `keys` whose item of `ids` is not negative to the front, with those items. Return their number."""
+    count = np.uint64(0)
+    for position in range(len(ids)):
+        key, group_id = keys[position], ids[position]
+        keys[count], ids[count] = key, group_id
+        count += np.uint64(group_id >= 0)
+    return int(count)
+
+
 def map_digits(digits: np.ndarray, shared_codes: np.ndarray) -> np.ndarray:
     """Return `digits[shared_codes]`. NumPy would first copy the int32 codes to int64."""
     result = np.empty(len(shared_codes), np.int64)

@@ -32,6 +32,18 @@ def round_to_integers(result: np.ndarray) -> None:
         result[2, group] = estimate if low == high else max(np.ceil(high - tolerance), estimate)
 
 
+@compile_hot_kernel
+def _apply_presence(counts: np.ndarray, may_be_empty: np.ndarray, counts_rows: bool) -> bool:
+    """Make counts[(estimate, low, high), group] agree with `may_be_empty`. Return whether a high is just one row."""
+    has_single_row = False
+    for group in range(len(may_be_empty)):
+        minimum = np.float64(counts_rows & (not may_be_empty[group]))
+        counts[0, group], counts[2, group] = max(counts[0, group], minimum), max(counts[2, group], minimum)
+        counts[1, group] = max(counts[1, group], minimum) * (not may_be_empty[group])
+        has_single_row |= counts[2, group] * minimum == 1
+    return has_single_row
+
+
 def _find_exact_value_counts(evaluation: Evaluation, measure: Measure) -> np.ndarray | None:
     """Return the exact COUNT of a nullable column, if the totals of whole keys have it."""
     name, plan = measure.column, evaluation.get_plan(measure.filter)
@@ -50,12 +62,10 @@ def _bound_count(evaluation: Evaluation, measure: Measure) -> Interval:
         result = counts.bound_aggregate(COUNT_AGGREGATE, evaluation.settings)
     round_to_integers(result)
     if evaluation.may_be_empty is not None:
-        has_rows = ~evaluation.may_be_empty
-        result[1] *= has_rows
-        if measure.column is None and measure.filter == NO_FILTER:
-            np.maximum(result, has_rows, out=result)
-            if len(singles := ((result[2] == 1) & has_rows).nonzero()[0]):
-                result[2, singles] += counts.groups["highs"][counts.listed.take(singles), COUNT] > 1.5
+        counts_rows = measure.column is None and measure.filter == NO_FILTER
+        if _apply_presence(result, evaluation.may_be_empty, counts_rows):
+            singles = ((result[2] == 1) & ~evaluation.may_be_empty).nonzero()[0]
+            result[2, singles] += counts.groups["highs"][counts.listed.take(singles), COUNT] > 1.5
     return Interval(*[wrap_values(values, pa.int64()) for values in result.astype(np.int64)])
 
 

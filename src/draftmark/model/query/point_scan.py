@@ -21,7 +21,7 @@ from draftmark.model.simd.point_vectors import (
 )
 from draftmark.model.simd.pointers import add_tuple
 from draftmark.model.simd.structs import borrow_struct, keep_alive
-from draftmark.model.weights import NEGATIVE, NOT_NULL, POSITIVE, evaluate_weight
+from draftmark.model.weights import POSITIVE, evaluate_weight
 
 # Over a group's points: the Horvitz-Thompson sum of a weight, the estimate of its variance, that of its covariance with
 # the count, and the plain sum. In place of the last, a stratum has its exact total.
@@ -38,6 +38,7 @@ SOURCE = np.dtype([(name, "i8") for name in ("row_count", "point_count", "words"
 _BLOCK_SIZE = 512
 _MASK_COUNT = _BLOCK_SIZE // WORD_BITS
 _PREFETCH_DISTANCE = 2 * _BLOCK_SIZE
+_DECODED_COUNT = 32  # Loops over a multiple of this many items have no scalar remainder.
 _UNUSED_WORD = -(2**31)
 _WORDS_PER_CACHE_LINE = 16
 
@@ -69,6 +70,7 @@ class _Block(NamedTuple):
     offsets: np.ndarray
     multiplicities: np.ndarray
     weights: np.ndarray
+    odd_weights: np.ndarray
     ones: np.ndarray
 
 
@@ -179,8 +181,9 @@ def _add_step_digits(source: _Source, scan: Scan, step: np.ndarray, count: int, 
     else:
         return
     gather_items(scan.digits[step[4] :], block.words, count, block.offsets)
+    ids, digits = block.ids, block.offsets
     for index in range(count):
-        block.ids[index] = add_digit(block.ids[index], block.offsets[index])
+        ids[index] = add_digit(ids[index], digits[index])
 
 
 @compile_callee
@@ -242,18 +245,33 @@ def _add_to_groups(weights: np.ndarray, block: _Block, offsets: np.ndarray, coun
     """Add each of `count` points to the fields at its flat offset into `sums`."""
     vector_stop = count - count % VECTOR_SIZE
     for index in range(0, vector_stop, VECTOR_SIZE):
-        scatter_fields(sums, offsets, weights, block.multiplicities, index)
+        scatter_fields(sums, offsets, (weights,), block.multiplicities, index)
     for index in range(vector_stop, count):
-        weight, multiplicity = weights[np.uint64(index)], block.multiplicities[np.uint64(index)]
-        product = weight * multiplicity * (multiplicity - 1)
-        add_tuple(sums, offsets[np.uint64(index)], (weight * multiplicity, weight * product, product, weight))
+        _add_point(sums, offsets[index], weights[index], block.multiplicities[index])
+
+
+@compile_helper
+def _add_point(sums: np.ndarray, offset: int, weight: float, multiplicity: float) -> None:
+    product = weight * multiplicity * (multiplicity - 1)
+    add_tuple(sums, offset, (weight * multiplicity, weight * product, product, weight))
+
+
+@compile_helper
+def _read_weights(
+    source: _Source, slots: np.ndarray, slot: int, count: int, block: _Block, weights: np.ndarray
+) -> None:
+    """Write the matches' `weights` of `slot`. The previous call was for the previous slot, unless that is 0."""
+    if slot == 1 or slots[slot]["row"] != slots[slot - 1]["row"]:
+        _read_words(source.words[slots[slot]["row"]], block)
+    decode_weights(block.words[: count + -count % _DECODED_COUNT], slots[slot], weights)
 
 
 @compile_helper
 def _read_multiplicities(source: _Source, count: int, block: _Block) -> None:
     _read_words(source.multiplicities, block)
-    for index in range(count):
-        block.multiplicities[index] = np.int32(block.words[index]).view(np.float32)
+    words, multiplicities = block.words, block.multiplicities
+    for index in range(count + -count % _DECODED_COUNT):
+        multiplicities[index] = np.int32(words[index]).view(np.float32)
 
 
 @compile_callee
@@ -261,58 +279,49 @@ def _sum_one_group(source: _Source, block: _Block, count: int, slots: np.ndarray
     _read_multiplicities(source, count, block)
     _add_to_group(block.ones, block.multiplicities, count, sums[0])
     for slot in range(1, len(slots)):
-        if slot == 1 or slots[slot]["row"] != slots[slot - 1]["row"]:
-            _read_words(source.words[slots[slot]["row"]], block)
-        decode_weights(block.words[:count], slots[slot], block.weights)
+        _read_weights(source, slots, slot, count, block, block.weights)
         _add_to_group(block.weights, block.multiplicities, count, sums[slot])
 
 
 @compile_callee
 def _sum_groups(source: _Source, block: _Block, count: int, slots: np.ndarray, sums: np.ndarray) -> None:
-    """`block.ids` are flat offsets into `sums`. A point adds to one slot per column: NOT_NULL if it is NULL."""
+    """`block.ids` are flat offsets into `sums`. A point adds to two adjacent slots at once."""
     _read_multiplicities(source, count, block)
-    _add_to_groups(block.ones, block, block.ids, count, sums)
-    slot, words, ids, offsets, weights = 1, block.words, block.ids, block.offsets, block.weights
-    while slot < len(slots):
-        row, null_word = slots[slot]["row"], slots[slot]["null_word"]
-        null_offset = positive_offset = negative_offset = slot * FIELD_COUNT
-        null_weight = positive_scale = negative_scale = 0.0
-        while slot < len(slots) and slots[slot]["row"] == row:
-            if slots[slot]["kind"] == POSITIVE:
-                positive_offset, positive_scale = slot * FIELD_COUNT, slots[slot]["scale"]
-            elif slots[slot]["kind"] == NEGATIVE:
-                negative_offset, negative_scale = slot * FIELD_COUNT, slots[slot]["scale"]
-            else:
-                null_weight = 1.0
-            slot += 1
-        _read_words(source.words[row], block)
-        for index in range(count):
-            word = np.int64(words[index])
-            weight = decode_magnitude(abs(word)) * (negative_scale if word < 0 else positive_scale)
-            weights[index] = null_weight if word == null_word else weight
-        for index in range(count):
-            offset = negative_offset if words[index] < 0 else positive_offset
-            offsets[index] = ids[index] + (null_offset if words[index] == null_word else offset)
-        _add_to_groups(weights, block, offsets, count, sums)
-
-
-@compile_helper
-def _complement_nulls(slots: np.ndarray, sums: np.ndarray) -> None:
-    """Replace the sums of NULLs in sums[group, slot, field] with those of the values."""
-    for slot in range(len(slots)):
-        for group in range(len(sums) if slots[slot]["kind"] == NOT_NULL else 0):
-            has_value = sums[group, 0, OBSERVED] > sums[group, slot, OBSERVED]
-            for field in range(FIELD_COUNT):
-                sums[group, slot, field] = has_value * max(sums[group, 0, field] - sums[group, slot, field], 0.0)
+    ids, multiplicities, odd_weights = block.ids, block.multiplicities, block.odd_weights
+    vector_stop = count - count % VECTOR_SIZE
+    for slot in range(0, len(slots), 2):
+        weights = block.weights if slot else block.ones
+        if slot:
+            _read_weights(source, slots, slot, count, block, weights)
+        if slot + 1 == len(slots):
+            _add_to_groups(weights, block, ids, count, sums[slot * FIELD_COUNT :])
+            break
+        _read_weights(source, slots, slot + 1, count, block, odd_weights)
+        own_sums = sums[slot * FIELD_COUNT :]
+        for index in range(0, vector_stop, VECTOR_SIZE):
+            scatter_fields(own_sums, ids, (weights, odd_weights), multiplicities, index)
+        for index in range(vector_stop, count):
+            _add_point(own_sums, ids[index], weights[index], multiplicities[index])
+            _add_point(own_sums, ids[index] + FIELD_COUNT, odd_weights[index], multiplicities[index])
 
 
 @compile_kernel
 def _allocate_block(bound_words: np.ndarray) -> _Block:
     size, masks = _BLOCK_SIZE + 3 * VECTOR_SIZE, np.empty((2, _BLOCK_SIZE // WORD_BITS), np.int64)
-    points, integers, doubles = np.empty(size, np.uint32), np.empty((2, size), np.int64), np.ones((3, size))
+    points, integers, doubles = np.empty(size, np.uint32), np.empty((2, size), np.int64), np.ones((4, size))
     start, words = np.empty(1, np.int64), np.empty(size, np.int32)
     return _Block(
-        bound_words, start, masks, points, words, integers[0], integers[1], doubles[0], doubles[1], doubles[2]
+        bound_words,
+        start,
+        masks,
+        points,
+        words,
+        integers[0],
+        integers[1],
+        doubles[0],
+        doubles[1],
+        doubles[2],
+        doubles[3],
     )
 
 
@@ -326,7 +335,7 @@ def sum_points(sources: np.ndarray, fields: tuple, table: tuple, slots: np.ndarr
     arrays = _allocate_block(_encode_bounds(scan.steps, scan.bounds))
     size, is_one_group = len(slots) * FIELD_COUNT, len(listed_ids) == 1 and len(scan.digits) == 0
     block, ids, words, stride = borrow_struct(arrays), arrays.ids, arrays.words, sums.shape[1] * size
-    point_count = 0
+    point_count, flat_sums = 0, sums.reshape(-1)
     for member in range(len(sources)):
         point_count += sources[member]["point_count"]
     code_indices = np.empty(len(scan.digits) * (scan.is_single_lookup and len(scan.digits) < point_count), np.uint32)
@@ -351,10 +360,8 @@ def sum_points(sources: np.ndarray, fields: tuple, table: tuple, slots: np.ndarr
                     count = _identify_matches(source, scan, block)
                     for index in range(count):
                         ids[index] = find_index(listed_ids, entries, is_dense, ids[index]) * stride + time_group * size
-                _sum_groups(source, block, count, slots, sums)
+                _sum_groups(source, block, count, slots, flat_sums)
     keep_alive(arrays)
-    if not is_one_group:
-        _complement_nulls(slots, sums.reshape(-1, len(slots), FIELD_COUNT))
 
 
 @compile_kernel

@@ -81,7 +81,7 @@ class SamplePool:
     def add_estimates(self, table: IdTable, operand: Operand, groups: np.ndarray) -> None:
         with ByteScope():
             kinds, cells, strata = self._get_sums(operand, needs_points=True)
-            indices = self._find_indices(table).reshape(self.ids.shape)
+            indices = self.find_indices(table)
             strata = strata[:-1].reshape(-1, *strata.shape[2:])
             pool = Pool(strata, indices, self._time_groups, np.array(kinds[operand], KIND), self._is_whole)
             if not cells.size:
@@ -107,9 +107,13 @@ class SamplePool:
         )
         return operand.unit * sums.sum() * (kind.slot >= 0)
 
-    def _find_indices(self, table: IdTable) -> np.ndarray:
+    def find_indices(self, table: IdTable) -> np.ndarray:
+        """Return the index in `table` of each of `ids`."""
         find, names = partial(table.find_indices, self._cells.ids), self._key_columns
-        return self._restriction.reuse_indices(("cells", *names), names, table, find) if self._is_reusable else find()
+        indices = (
+            self._restriction.reuse_indices(("cells", *names), names, table, find) if self._is_reusable else find()
+        )
+        return indices.reshape(self.ids.shape)
 
     def _get_sums(self, operand: Operand, needs_points: bool) -> _Sums:
         if operand not in self.expected_operands:

@@ -17,7 +17,7 @@ from draftmark.sql.aggregation import And, ExpressionCondition, Or, Predicate, R
 MAX_BOX_COUNT = 256
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class RangeSet:
     """Sorted, disjoint, half-open ranges of matrix values. NULL is the range [NULL_VALUE, LOWEST_NUMBER)."""
 

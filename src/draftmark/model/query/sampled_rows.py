@@ -89,12 +89,14 @@ def add_selected_rows(
     (mask, conditions, bounds, time_groups), size = selection, _BLOCK_SIZE + ROW_PADDING
     rows, weights, bins = np.empty(size, np.uint32), np.empty(size, np.float32), np.empty((2, size), np.uint32)
     bin_count = len(row_digits.digits) if len(row_digits.columns) == 1 else 0
-    targets = np.empty(max(size, bin_count), np.int64)
+    targets, occupied_bins = np.empty(max(size, bin_count), np.int64), np.empty(bin_count, np.uint32)
+    sums = cut_sums = np.empty((0, 0))
     for segment, time_group in enumerate(time_groups):
         start, stop = bounds[segment, 0], bounds[segment, 1]
         # Sums by fine bin need no lookup per row, and occupy an eighth of the cache that their groups do.
-        is_by_bin = 0 < bin_count < count_rows(mask, start, stop if bin_count else start)
-        sums, cut_sums = np.zeros((bin_count * is_by_bin, MOMENT_COUNT)), np.zeros((bin_count * is_by_bin, 2))
+        is_by_bin = 0 < 2 * bin_count < count_rows(mask, start, stop if bin_count else start)
+        if is_by_bin:
+            sums, cut_sums = np.zeros((bin_count, MOMENT_COUNT)), np.zeros((bin_count, 2))
         for first in range(start, stop, _BLOCK_SIZE):
             own_rows = rows[: list_rows(model, mask, conditions, first, min(first + _BLOCK_SIZE, stop), rows, weights)]
             if is_by_bin:
@@ -105,11 +107,12 @@ def add_selected_rows(
             _convert_to_targets(table, time_group, groups.shape[1], own_targets)
             _add_rows(model, own_rows, weights, own_targets, measure, bins[0], groups)
         if is_by_bin:
-            occupied_bins = sums[:, COUNT].nonzero()[0]
-            for position, fine_bin in enumerate(occupied_bins):
-                targets[position] = row_digits.base_id + row_digits.digits[fine_bin]
-            _convert_to_targets(table, time_group, groups.shape[1], targets[: len(occupied_bins)])
-            _add_bin_sums(occupied_bins, sums, cut_sums, _list_scales(model, measure), targets, groups)
+            count = np.uint64(0)
+            for fine_bin in range(bin_count):
+                occupied_bins[count], targets[count] = fine_bin, row_digits.base_id + row_digits.digits[fine_bin]
+                count += np.uint64(sums[fine_bin, COUNT] > 0)
+            _convert_to_targets(table, time_group, groups.shape[1], targets[:count])
+            _add_bin_sums(occupied_bins[:count], sums, cut_sums, _list_scales(model, measure), targets, groups)
 
 
 @compile_inline

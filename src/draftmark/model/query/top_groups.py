@@ -1,12 +1,14 @@
 """Hard upper limits on a count or a sum, with which a query for the largest groups skips most others."""
 
+import heapq
+
 import numpy as np
 
 from draftmark.model.format.model import SUM
 from draftmark.model.format.packed_mixture import PackedMixture
-from draftmark.model.jit import compile_hot_kernel
+from draftmark.model.jit import compile_hot_kernel, compile_kernel
 from draftmark.model.query.filter_plans import FilterPlan
-from draftmark.model.query.group_ids import IdTable, find_index
+from draftmark.model.query.group_ids import IdTable
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.window_plans import WindowPlan
 
@@ -16,13 +18,11 @@ _CONTENDER_MARGIN = 0.1
 
 
 @compile_hot_kernel
-def _add_limits(
-    listed_ids: np.ndarray, slots: np.ndarray, is_dense: bool, ids: np.ndarray, addends: np.ndarray, limits: np.ndarray
-) -> None:
-    """Add addends[key] to the limit of each of ids[part, key]. The first three parameters are an IdTable."""
-    for part in range(len(ids)):
+def _add_limits(indices: np.ndarray, addends: np.ndarray, limits: np.ndarray) -> None:
+    """Add addends[key] to the limit at each of indices[part, key]."""
+    for part in range(len(indices)):
         for key in range(len(addends)):
-            limits[find_index(listed_ids, slots, is_dense, ids[part, key])] += addends[key]
+            limits[np.uint32(indices[part, key])] += addends[key] * _LIMIT_MARGIN
 
 
 @compile_hot_kernel
@@ -61,26 +61,37 @@ def compute_limits(plan: FilterPlan, table: IdTable, operand: Operand) -> tuple[
 
     Also return the rough share of the limits' total that the matching rows have.
     """
-    limits, max_value = np.zeros(len(table.ids)), 1.0 if operand.column is None else max(operand.maximum, 0.0)
+    limits, max_value = np.ones(len(table.ids)), 1.0 if operand.column is None else max(operand.maximum, 0.0)
     total = 0.0
     for window in plan.mixtures:
-        _add_limits(*table, window.list_ids(), own_limits := _limit_window(window, operand), limits)
+        _add_limits(window.find_indices(table), own_limits := _limit_window(window, operand), limits)
         if window.matches_whole_keys:
             total += own_limits.sum()
         else:
             total += operand.unit * window.sample.estimate_total(window.scale_measure(operand))
     for pool in plan.pools:
-        _add_limits(*table, pool.ids, pool.limit_strata(operand), limits)
+        _add_limits(pool.find_indices(table), pool.limit_strata(operand), limits)
         total += pool.estimate_total(operand)
     for ids in plan.list_exact_ids():
-        _add_limits(*table, ids.reshape(-1, 1), np.array([max_value]), limits)
-    limits = limits * _LIMIT_MARGIN + 1
+        _add_limits(table.find_indices(ids).reshape(-1, 1), np.array([max_value]), limits)
     return limits, min(float(total / limits.sum()), 1.0) if plan.mixtures or plan.pools else 1.0
+
+
+@compile_kernel
+def select_largest(values: np.ndarray, is_included: np.ndarray, rank: int) -> float:
+    """Return the `rank`-th largest of the `values` that are included, or minus infinity if there are fewer."""
+    heap = [-np.inf] * min(rank, len(values) + 1)
+    smallest = heap[0]
+    for index in range(len(values)):
+        if values[index] > smallest and is_included[index]:
+            heapq.heapreplace(heap, values[index])
+            smallest = heap[0]
+    return smallest
 
 
 def guess_threshold(limits: np.ndarray, share: float, top_count: int) -> float:
     """Return a value that the `top_count` largest groups probably exceed, if they reach `share` of their `limits`."""
-    return _GUESS_MARGIN * share * float(np.partition(limits, -top_count)[-top_count])
+    return _GUESS_MARGIN * share * select_largest(limits, np.ones(len(limits), np.bool_), top_count)
 
 
 def find_contenders(
@@ -88,7 +99,8 @@ def find_contenders(
 ) -> np.ndarray:
     """Return the indices of the ids with a group whose high reaches `threshold` or the low of a top estimate."""
     estimates, lows, highs = result
-    lows = np.where(is_certain, lows, np.minimum(lows, 0))
-    threshold = min(threshold, lows[estimates >= np.partition(estimates, -top_count)[-top_count] - 1].min())
+    leaders = (estimates >= select_largest(estimates, np.ones(len(lows), np.bool_), top_count) - 1).nonzero()[0]
+    lows = lows.take(leaders)
+    threshold = min(threshold, np.minimum(lows, lows * is_certain.take(leaders)).min())
     is_contender = highs >= threshold - _CONTENDER_MARGIN * abs(threshold) - 2  # Integer bounds round outward.
-    return is_contender.reshape(-1, time_group_count).any(1).nonzero()[0]
+    return (is_contender.reshape(-1, time_group_count).any(1) if time_group_count > 1 else is_contender).nonzero()[0]

@@ -72,6 +72,12 @@ class WindowPlan:
             return self.key_ids[None]
         return np.add.outer(self.restriction.list_id_offsets(self.key_table.attributes), self.key_ids)
 
+    def find_indices(self, table: IdTable) -> np.ndarray:
+        """Return the indices of `list_ids` in `table`, which has them all."""
+        if self.part_count == 1:
+            return self._select_listed(table, 0)[1][None]
+        return table.find_indices(self.list_ids().ravel()).reshape(self.part_count, -1)
+
     def scale_measure(self, operand: Operand) -> ScaledMeasure:
         if not (name := operand.column) or operand.counts_values:
             return ScaledMeasure()

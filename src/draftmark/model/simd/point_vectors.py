@@ -10,6 +10,7 @@ from numba.core import cgutils
 from draftmark.model.jit import compile_helper
 from draftmark.model.simd.bits import WORD_BITS, compare_lanes, count_bits
 from draftmark.model.simd.lanes import broadcast_value, compile_intrinsic
+from draftmark.model.simd.vector_memory import interleave_vectors
 
 VECTOR_SIZE = 8
 
@@ -115,30 +116,31 @@ def gather_items(source: np.ndarray, indices: np.ndarray, count: int, target: np
 
 @compile_intrinsic
 def scatter_fields(typing_context: Any, sums: Any, offsets: Any, weights: Any, multiplicities: Any, index: Any) -> Any:
-    """For VECTOR_SIZE points from `index` on, add (w m, w w v, w v, w) at their flat offsets, where v = m (m - 1)."""
+    """For VECTOR_SIZE points from `index` on, add (w m, w w v, w v, w) at their flat offsets, where v = m (m - 1).
+
+    `weights` is a tuple of one or two arrays. The fields of the second follow those of the first.
+    """
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        doubles, size = ir.VectorType(ir.DoubleType(), VECTOR_SIZE), VECTOR_SIZE
+        doubles = ir.VectorType(ir.DoubleType(), VECTOR_SIZE)
+        fields: list[Any] = []
 
-        def load_doubles(position: int) -> Any:
-            address = _locate_vector(context, builder, signature.args[position], arguments[position], arguments[4])
+        def load_doubles(array: Any) -> Any:
+            address = _locate_vector(context, builder, multiplicities, array, arguments[4])
             return builder.bitcast(builder.load(address, align=8), doubles)
 
-        def shuffle_lanes(first: Any, second: Any, lanes: list[int]) -> Any:
-            return builder.shuffle_vector(first, second, ir.VectorType(_INT32, len(lanes))(lanes))
-
-        weight, multiplicity = load_doubles(2), load_doubles(3)
-        sampled = builder.fmul(weight, multiplicity)
-        products = builder.fmul(sampled, builder.fsub(multiplicity, doubles(1.0)))
-        squares = builder.fmul(products, weight)
+        multiplicity = load_doubles(arguments[3])
+        for weight in map(load_doubles, cgutils.unpack_tuple(builder, arguments[2])):
+            sampled = builder.fmul(weight, multiplicity)
+            products = builder.fmul(sampled, builder.fsub(multiplicity, doubles(1.0)))
+            fields += sampled, builder.fmul(products, weight), products, weight
         target, positions = (context.make_array(signature.args[i])(context, builder, arguments[i]).data for i in (0, 1))
-        for parity in range(2):
-            lanes = [half + lane for lane in range(parity, size, 2) for half in (0, size)]
-            first_pairs, last_pairs = shuffle_lanes(sampled, squares, lanes), shuffle_lanes(products, weight, lanes)
-            for lane in range(0, size, 2):
-                fields = shuffle_lanes(first_pairs, last_pairs, [lane, lane + 1, size + lane, size + lane + 1])
-                position = builder.gep(positions, [builder.add(arguments[4], arguments[4].type(lane + parity))])
-                address = builder.bitcast(builder.gep(target, [builder.load(position)]), fields.type.as_pointer())
-                builder.store(builder.fadd(builder.load(address, align=8), fields), address, align=8)
+        vectors, size = interleave_vectors(builder, fields, len(fields).bit_length() - 1), len(fields)
+        for lane in range(VECTOR_SIZE):
+            vector, first = vectors[lane * size // VECTOR_SIZE], lane * size % VECTOR_SIZE
+            addends = builder.shuffle_vector(vector, vector, ir.VectorType(_INT32, size)([*range(first, first + size)]))
+            position = builder.gep(positions, [builder.add(arguments[4], arguments[4].type(lane))])
+            address = builder.bitcast(builder.gep(target, [builder.load(position)]), addends.type.as_pointer())
+            builder.store(builder.fadd(builder.load(address, align=8), addends), address, align=8)
 
     return types.void(sums, offsets, weights, multiplicities, types.int64), generate_code

@@ -18,14 +18,17 @@ def _call_intrinsic(builder: Any, name: str, return_type: Any, operands: list[An
     return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), operands, **flags)
 
 
-def _load_float16(builder: Any, data: Any, index: Any, stop: Any) -> tuple[Any, Any]:
-    """Return a vector of the numbers from `index` on, with zeros from `stop` on, and the mask of the others."""
+def _mask_lanes(builder: Any, index: Any, stop: Any) -> Any:
+    """Return for each lane whether `index + lane` is below `stop`."""
+    counts = broadcast_value(builder, builder.trunc(builder.sub(stop, index), _INT32), _HALF_LANE_COUNT)
+    return builder.icmp_signed("<", counts.type(list(range(_HALF_LANE_COUNT))), counts)
+
+
+def _load_float16(builder: Any, address: Any, mask: Any) -> Any:
+    """Return float32 values, with zeros outside `mask`."""
     size, bits = _HALF_LANE_COUNT, ir.VectorType(ir.IntType(16), _HALF_LANE_COUNT)
-    counts = broadcast_value(builder, builder.trunc(builder.sub(stop, index), _INT32), size)
-    mask = builder.icmp_signed("<", ir.VectorType(_INT32, size)(list(range(size))), counts)
-    operands = [builder.gep(data, [index]), _INT32(2), mask, bits(None)]
-    items = _call_intrinsic(builder, f"llvm.masked.load.v{size}i16.p0", bits, operands)
-    return builder.fpext(builder.bitcast(items, ir.VectorType(ir.HalfType(), size)), _FLOATS), mask
+    items = _call_intrinsic(builder, f"llvm.masked.load.v{size}i16.p0", bits, [address, _INT32(2), mask, bits(None)])
+    return builder.fpext(builder.bitcast(items, ir.VectorType(ir.HalfType(), size)), _FLOATS)
 
 
 @compile_intrinsic
@@ -36,7 +39,8 @@ def sum_float16(typing_context: Any, values: Any, first: Any, stop: Any) -> Any:
         data = context.make_array(values)(context, builder, arguments[0]).data
         sums = cgutils.alloca_once_value(builder, _FLOATS(None))
         with cgutils.for_range_slice(builder, arguments[1], arguments[2], _INT64(_HALF_LANE_COUNT)) as (index, _):
-            builder.store(builder.fadd(builder.load(sums), _load_float16(builder, data, index, arguments[2])[0]), sums)
+            addends = _load_float16(builder, builder.gep(data, [index]), _mask_lanes(builder, index, arguments[2]))
+            builder.store(builder.fadd(builder.load(sums), addends), sums)
         name, operands = f"llvm.vector.reduce.fadd.v{_HALF_LANE_COUNT}f32", [_FLOATS.element(-0.0), builder.load(sums)]
         return _call_intrinsic(builder, name, _FLOATS.element, operands, fastmath=("reassoc",))
 
@@ -44,24 +48,26 @@ def sum_float16(typing_context: Any, values: Any, first: Any, stop: Any) -> Any:
 
 
 @compile_intrinsic
-def add_float16(typing_context: Any, target: Any, scale: Any, values: Any) -> Any:
-    """Add `scale` times the first of `values`, which are as in `sum_float16`, to all of the float32 `target`."""
+def add_float16_rows(typing_context: Any, target: Any, scale: Any, values: Any, row_count: Any, stride: Any) -> Any:
+    """Add `scale` times `row_count` rows of `values`, which are as in `sum_float16`, to the float32 `target`.
+
+    The rows start `stride` items apart, and have the length of `target`.
+    """
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         output, source = (context.make_array(signature.args[i])(context, builder, arguments[i]) for i in (0, 2))
         scales, suffix = broadcast_value(builder, arguments[1], _HALF_LANE_COUNT), f"v{_HALF_LANE_COUNT}f32.p0"
         with cgutils.for_range_slice(builder, _INT64(0), output.nitems, _INT64(_HALF_LANE_COUNT)) as (index, _):
-            (addends, mask), address = (
-                _load_float16(builder, source.data, index, output.nitems),
-                builder.gep(output.data, [index]),
-            )
-            sums = _call_intrinsic(
-                builder, f"llvm.masked.load.{suffix}", _FLOATS, [address, _INT32(4), mask, _FLOATS(None)]
-            )
-            sums = builder.fadd(sums, builder.fmul(scales, addends))
-            _call_intrinsic(builder, f"llvm.masked.store.{suffix}", ir.VoidType(), [sums, address, _INT32(4), mask])
+            mask, sums = _mask_lanes(builder, index, output.nitems), cgutils.alloca_once_value(builder, _FLOATS(None))
+            with cgutils.for_range(builder, arguments[3]) as loop:
+                address = builder.gep(source.data, [builder.add(index, builder.mul(loop.index, arguments[4]))])
+                builder.store(builder.fadd(builder.load(sums), _load_float16(builder, address, mask)), sums)
+            operands = [builder.gep(output.data, [index]), _INT32(4), mask]
+            earlier = _call_intrinsic(builder, f"llvm.masked.load.{suffix}", _FLOATS, [*operands, _FLOATS(None)])
+            totals = builder.fadd(earlier, builder.fmul(scales, builder.load(sums)))
+            _call_intrinsic(builder, f"llvm.masked.store.{suffix}", ir.VoidType(), [totals, *operands])
 
-    return types.void(target, types.float32, values), generate_code
+    return types.void(target, types.float32, values, types.int64, types.int64), generate_code
 
 
 def _create_row_summer(lane_count: int) -> Any:

@@ -199,16 +199,30 @@ def _view_doubles(typing_context: Any, array: Any) -> Any:
     return view_type(array), generate_code
 
 
+@compile_intrinsic
+def _copy_strided(typing_context: Any, source: Any, target: Any, strides: Any, count: Any) -> Any:
+    """Copy `count` doubles. `strides` are those of both arrays."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        arrays = [context.make_array(signature.args[i])(context, builder, arguments[i]) for i in (0, 1)]
+        with cgutils.for_range(builder, arguments[3]) as loop:
+            steps = zip(arrays, cgutils.unpack_tuple(builder, arguments[2]), strict=True)
+            addresses = [builder.gep(array.data, [builder.mul(loop.index, stride)]) for array, stride in steps]
+            # An atomic store is a plain one that LLVM does not turn into a scatter, which is several times slower.
+            builder.store_atomic(builder.load(addresses[0]), addresses[1], "unordered", 8)
+
+    return types.void(source, target, types.UniTuple(types.int64, 2), types.int64), generate_code
+
+
 @compile_inline
 def write_lane(values: np.ndarray, lane: int, vectors: np.ndarray) -> None:
     """Copy the float64 fields of the contiguous `values` to one lane of as many `vectors`."""
-    for index, value in enumerate(_view_doubles(values)):
-        _view_doubles(vectors)[np.uint64(index * LANE_COUNT + lane)] = value
+    source = _view_doubles(values)
+    _copy_strided(source, _view_doubles(vectors)[lane:], (1, LANE_COUNT), len(source))
 
 
 @compile_inline
 def read_lane(vectors: np.ndarray, lane: int, values: np.ndarray) -> None:
     """The reverse of `write_lane`."""
-    source, target = _view_doubles(vectors), _view_doubles(values)
-    for index in range(len(target)):
-        target[index] = source[np.uint64(index * LANE_COUNT + lane)]
+    target = _view_doubles(values)
+    _copy_strided(_view_doubles(vectors)[lane:], target, (LANE_COUNT, 1), len(target))
