@@ -27,12 +27,14 @@ from draftmark.schema import TableSchema
 from draftmark.sql.execution.group_ids import request_group_ids
 from draftmark.sql.execution.model_aggregations import replace_derived_measures
 from draftmark.sql.planning.plan import SelectPlan
+from draftmark.tasks import cancel_tasks
 from draftmark.ticks import format_watermark, parse_watermark
 
 DEFAULT_TIMEOUT_S = 0.3
 DEFAULT_FALLBACK_TIMEOUT_S = 10.0  # For the scan of a query that the models refuse.
 DEFAULT_EXACT_TIMEOUT_S = 60.0
 DEFAULT_WATERMARK_TIMEOUT_S = 30.0
+MIN_IDLE_US = 3_000_000  # Without a new row, after which exact scans of a table start early.
 EXPLAIN_SCHEMA = pa.schema([("QUERY PLAN", pa.string())])
 NO_TABLE = TableSchema("", ())  # The schema of a query without FROM.
 
@@ -164,16 +166,28 @@ class QueryRunner:
     async def _run_exact(self, query: PlannedQuery) -> QueryResult:
         request = query.request
         query.backlog_entry.release()
-        job = ScanJob(query.arrival_time + get_timeout_s(request, DEFAULT_EXACT_TIMEOUT_S))
-        set_deadline(job.deadline)
+        deadline = query.arrival_time + get_timeout_s(request, DEFAULT_EXACT_TIMEOUT_S)
+        set_deadline(deadline)
         min_tick = 0 if request.min_watermark is None else parse_watermark(request.min_watermark)
-        if request.as_of is None:
-            view, scope, status = await self._choose_current_scope(query.schema, min_tick, job.deadline)
-        else:
-            view, scope, status = await self._choose_past_scope(query.schema, request, min_tick, job.deadline)
-        return await _execute_plan(
-            query, ExactSource(self._engines, scope, job, _list_other_scopes(query, view, scope)), status
-        )
+
+        async def scan_scope(view: ServedView, scope: RowScope, status: AnswerStatus) -> QueryResult:
+            source = ExactSource(self._engines, scope, ScanJob(deadline), _list_other_scopes(query, view, scope))
+            return await _execute_plan(query, source, status)
+
+        if request.as_of is not None:
+            return await scan_scope(*await self._choose_past_scope(query.schema, request, min_tick, deadline))
+        served, schemas = self._view_cache.latest_view, (query.schema, *query.other_schemas)
+        if served.lagging_shards or not all(_is_idle(served, schema) for schema in schemas):
+            return await scan_scope(*await self._choose_current_scope(query.schema, min_tick, deadline))
+        # The next watermark probably adds no row to these tables, so they are scanned during the wait for it.
+        early_scan = asyncio.create_task(scan_scope(served, RowScope.from_view(served, query.schema), served.status))
+        try:
+            view, scope, status = await self._choose_current_scope(query.schema, min_tick, deadline)
+            if all(view.has_equal_rows(served, schema) for schema in schemas) and not _has_failed(early_scan):
+                return dataclasses.replace(await early_scan, watermark=format_watermark(view.tick), status=status)
+        finally:
+            await cancel_tasks([early_scan])
+        return await scan_scope(view, scope, status)
 
     async def _choose_current_scope(
         self, schema: TableSchema, min_tick: int, deadline: float
@@ -212,6 +226,14 @@ class QueryRunner:
             _check_as_of(view, scope),
             "partial" if lagging_shards else "complete" if self._view_cache.is_fresh(tick) else "stale",
         )
+
+
+def _is_idle(view: ServedView, schema: TableSchema) -> bool:
+    return 0 < view.get_last_write_tick(schema) <= view.tick - MIN_IDLE_US
+
+
+def _has_failed(task: asyncio.Task[QueryResult]) -> bool:
+    return task.done() and task.exception() is not None
 
 
 def _check_as_of(view: ServedView, scope: RowScope) -> RowScope:

@@ -128,6 +128,19 @@ class ServedView:
             training_problem=training_problem,
         )
 
+    def get_last_write_tick(self, schema: TableSchema) -> int:
+        """Return a tick at or after that of the table's newest row, or 0 if it has no rows."""
+        return max((record.rows.end.tick for record in self._get_table_view(schema).models), default=0)
+
+    def has_equal_rows(self, other: "ServedView", schema: TableSchema) -> bool:
+        """Return True only if a scan of the table reads the same rows at the watermarks of both views."""
+        manifests = self._loaded.manifest, other._loaded.manifest
+        return (
+            not (self.lagging_shards or other.lagging_shards or self.is_behind(schema.table_id))
+            and (self.shard_ids, manifests[0].shard_generations) == (other.shard_ids, manifests[1].shard_generations)
+            and self._get_table_view(schema) == other._get_table_view(schema)
+        )
+
     def get_retained_tick(self, schema: TableSchema) -> int:
         """Return the tick through which retention has dropped the table's rows, or 0."""
         return self._get_table_view(schema).retained_tick

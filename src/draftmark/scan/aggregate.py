@@ -4,7 +4,7 @@ A partial is a list of tables of group keys and states. The first holds every me
 counts. For each operand and filter of those, another counts the rows of each (group, value).
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -16,7 +16,7 @@ from draftmark.arrow_streams import encode_stream
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import ByteScope, charge_bytes, check_budget
 from draftmark.scan.kernels import count_and_locate_groups, encode_buckets, view_read_only
-from draftmark.scan.predicates import collect_columns, collect_input_columns, match_rows
+from draftmark.scan.predicates import collect_input_columns, match_rows
 from draftmark.scan.states import (
     Groups,
     build_state,
@@ -71,6 +71,7 @@ _MAX_UNMEASURED_TEXT_BYTES = 1 << 20
 _MIN_ROWS_PER_EDGE = 32
 _MIN_ROWS_PER_CODE = 16  # With fewer, renumbering the codes costs less than the states of unused ones.
 _ALL_ROWS = And()
+_EMPTY_ARRAYS = {storage_type: pa.array([], data_type) for storage_type, data_type in ARROW_TYPES.items()}
 
 
 class _Partial(msgspec.Struct, array_like=True):
@@ -235,6 +236,15 @@ def _count_values(aggregation: Aggregation, rows: pa.Table) -> _StateTable:
     return _StateTable(keys, [[pa.array(groups.count_inputs())]])
 
 
+def _build_empty_table(
+    schema: TableSchema, aggregation: Aggregation, build_table: Callable[[Aggregation, pa.Table], _StateTable]
+) -> _StateTable:
+    """Return the states of no rows, whose types do not depend on the predicate."""
+    names = sorted(collect_input_columns(aggregation))
+    arrays = [_EMPTY_ARRAYS[schema.get_column(name).storage_type] for name in names]
+    return build_table(msgspec.structs.replace(aggregation, predicate=_ALL_ROWS), create_table(arrays, names, 0))
+
+
 class _Accumulator:
     """Merges state tables in batches that grow with the result, so that the total work is linear."""
 
@@ -244,9 +254,7 @@ class _Accumulator:
         self.aggregation = aggregation
         self._is_value_counts = is_value_counts
         self._build_table = _count_values if is_value_counts else _aggregate_rows
-        names = sorted(collect_input_columns(aggregation) | collect_columns(aggregation.predicate))
-        arrays = [pa.array([], ARROW_TYPES[schema.get_column(name).storage_type]) for name in names]
-        self._tables = [self._build_table(aggregation, create_table(arrays, names, 0))]
+        self._tables = [_build_empty_table(schema, aggregation, self._build_table)]
         self._state_sizes = [len(state) for state in self._tables[0].states]
         self._charged_bytes = self._merged_bytes = 0
         self._min_batch_bytes = _MIN_BATCH_BYTES // accumulator_count
