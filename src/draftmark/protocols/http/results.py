@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
-from draftmark.arrow_streams import WRITE_OPTIONS, encode_stream
+from draftmark.arrow_streams import WRITE_OPTIONS, encode_stream, encode_stream_bytes
 from draftmark.gateway.api import QueryResult
 from draftmark.protocols.http.json_rows import encode_rows
 from draftmark.sql.planning.plan import find_may_be_empty_index
@@ -15,6 +15,7 @@ from draftmark.table_sizes import measure_table, slice_table
 
 _JSON_SLICE_BYTES = 512 << 10
 _ARROW_SLICE_BYTES = 2 << 20
+_MAX_COPIED_BYTES = 64 << 10
 
 
 def encode_json(result: QueryResult) -> Iterator[bytes | memoryview]:
@@ -30,8 +31,8 @@ def encode_arrow(result: QueryResult) -> Iterator[bytes | memoryview]:
         for name, value in _collect_answer_fields(result).items()
     }
     table = result.table.replace_schema_metadata(metadata)
-    if measure_table(table) <= _ARROW_SLICE_BYTES:
-        yield memoryview(encode_stream(table))
+    if (size_bytes := measure_table(table)) <= _ARROW_SLICE_BYTES:
+        yield encode_stream_bytes(table) if size_bytes > _MAX_COPIED_BYTES else encode_stream(table).to_pybytes()
         return
     sink = io.BytesIO()
     with pa.ipc.new_stream(sink, table.schema, options=WRITE_OPTIONS) as writer:

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.column_types import TYPE_DESCRIPTIONS
-from draftmark.sql.arrays import WIDE_INTEGER_TYPE
+from draftmark.sql.arrays import WIDE_INTEGER_TYPE, convert_to_numpy
 from draftmark.sql.binding.literals import MAX_TIMESTAMP_US, MIN_TIMESTAMP_US
 from draftmark.sql.evaluation.numbers import build_range_error, parse_decimal
 from draftmark.sql.expressions import (
@@ -60,6 +60,14 @@ def convert_to_floats(values: pa.Array) -> pa.Array:
 
 def _clip_values(values: pa.Array, low: float, high: float) -> pa.Array:
     return pc.max_element_wise(pc.min_element_wise(values, high, skip_nulls=False), low, skip_nulls=False)
+
+
+def _is_within_range(values: pa.Array, low: int, high: int) -> bool:
+    """May return False because of the arbitrary entry of a NULL."""
+    if values.type != FRAME_TYPES[SqlType.BIGINT]:
+        return False
+    numbers = convert_to_numpy(values)
+    return bool(low <= numbers.min(initial=low) and numbers.max(initial=high) <= high)
 
 
 def _remove_infinities(values: pa.Array) -> pa.Array:
@@ -118,7 +126,7 @@ def convert_to_result(parts: list[pa.Array], sql_type: SqlType, result_type: pa.
         return [part if part.type == result_type else convert_to_floats(part) for part in parts]
     if sql_type is SqlType.WIDE_INTEGER:
         return unify_array_types(parts)
-    if sql_type in _RESULT_RANGES:
+    if sql_type in _RESULT_RANGES and not all(_is_within_range(part, *_RESULT_RANGES[sql_type]) for part in parts):
         estimate, parts = parts[0], [_clip_values(part, *_RESULT_RANGES[sql_type]) for part in parts]
         if not parts[0].equals(estimate):
             raise build_range_error(sql_type)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import product
 from math import prod
-from typing import Literal, TypeAlias
+from typing import Literal, TypeAlias, TypeVar
 
 import pyarrow as pa
 
@@ -32,6 +32,8 @@ from draftmark.sql.planning.grouping import KeyCase, plan_key_cases
 from draftmark.sql.planning.measures import MeasureRequest
 from draftmark.sql.planning.predicate_algebra import ALL_ROWS, NO_ROWS
 from draftmark.sql.planning.rewrites import MAX_BRANCH_COUNT
+
+_PlanT = TypeVar("_PlanT", "Stage", "SelectPlan")
 
 MAX_JOINED_ROW_COUNT = 1_000_000
 # The metadata tells this column from an output of the same name.
@@ -239,6 +241,13 @@ def collect_slot_indices(expressions: Iterable[Expression]) -> frozenset[int]:
     return frozenset(node.index for item in expressions for node in walk_expression(item) if type(node) is Slot)
 
 
+def _copy_with_properties(value: _PlanT, property_names: tuple[str, ...], **changes: object) -> _PlanT:
+    """Like `replace`, but keep the cached properties `property_names`, which must not depend on `changes`."""
+    copy = object.__new__(type(value))
+    vars(copy).update({name: getattr(value, name) for name in (*value.__match_args__, *property_names)}, **changes)
+    return copy
+
+
 def find_may_be_empty_index(result_schema: pa.Schema) -> int | None:
     index = len(result_schema) - 1
     return index if index >= 0 and result_schema.field(index).equals(MAY_BE_EMPTY_FIELD, check_metadata=True) else None
@@ -271,7 +280,8 @@ class SelectPlan:
             TableRows(condition), scan.keys, scan.key_cases, scan.measures, scan.measure_types, scan.top_groups
         )
         aggregations = tuple([aggregation for _, aggregation in scan.static_aggregations])
-        return replace(self, stage=replace(self.stage, source=scan), aggregations=aggregations)
+        stage = _copy_with_properties(self.stage, ("output_slot_indices", "hidden_sort_keys"), source=scan)
+        return _copy_with_properties(self, ("result_schema",), stage=stage, aggregations=aggregations)
 
     def adjust_confidence(self, confidence: float) -> float:
         """Return the confidence that each measure needs for every output's interval to hold at `confidence`.
