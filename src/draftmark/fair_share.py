@@ -71,6 +71,10 @@ class FairQueue:
             raise
         return lambda: self._release_slot(share)
 
+    def has_waiters(self) -> bool:
+        """Return whether the current query's user has work in the queue that is not cheap."""
+        return (get_user_name(), False) in self._waiters
+
     def _can_grant_slot(self, share: _Share) -> bool:
         return self._held_counts.total() < self._slot_count + (0 if self._held_counts[share] else _EXTRA_SLOT_COUNT)
 
@@ -99,6 +103,9 @@ class FairExecutor:
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
+
+    def has_waiters(self) -> bool:
+        return self._queue.has_waiters()
 
     async def run_function(self, function: Callable[[], ResultT], is_cheap: bool = False) -> ResultT:
         """If the caller is cancelled, the slot stays held until `function` ends."""

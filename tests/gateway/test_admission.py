@@ -10,6 +10,7 @@ import pytest
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import result_cache
 from draftmark.gateway.admission import (
+    IO_ITERATION_COUNT,
     LOOP_SLICE_S,
     MAX_WAIT_S,
     MIN_PENDING_QUERY_COUNT,
@@ -91,6 +92,11 @@ def test_overload_keeps_goodput_with_a_short_queue_and_then_ends(monkeypatch, co
     assert not np.isnan(gateway.run_open_loop(0.6, 20)).any()
 
 
+def test_mild_overload_answers_most_queries_in_time(monkeypatch):
+    latencies_s = SimulatedGateway(monkeypatch, 0.015).run_open_loop(1.05, 120)
+    assert np.mean(latencies_s < 0.3) > 0.65
+
+
 def test_bursts_of_slow_queries_are_not_refused(monkeypatch):
     gateway = SimulatedGateway(monkeypatch, 0.1)
     for _ in range(5):
@@ -121,7 +127,7 @@ def test_loop_slicer_starts_queries_in_order_until_the_slice_ends(monkeypatch):
             iteration += 1
 
     asyncio.run(run())
-    assert starts == [(index // 3, index) for index in range(8)]
+    assert starts == [(index // 3 * (IO_ITERATION_COUNT + 1), index) for index in range(8)]
 
 
 def test_sequential_queries_are_not_contention():

@@ -142,6 +142,17 @@ async def test_endless_model_queries_block_no_other_and_stop_when_cancelled():
     await wait_until(lambda: not endless.active_threads)
 
 
+async def test_overloaded_gateway_refuses_a_second_waiting_expensive_query(monkeypatch):
+    executor, endless = ModelExecutor(ProcessLoad(LoadTable(), 0)), FakeModelSet(math.inf)
+    await run_model_query(executor, FakeModelSet(0.15))
+    monkeypatch.setattr(QueryAdmission, "is_overloaded", lambda _: True)
+    tasks = [asyncio.create_task(run_model_query(executor, endless)) for _ in range(2)]
+    await asyncio.sleep(0)
+    with expect_error(ErrorCode.OVERLOADED):
+        await run_model_query(executor, endless)
+    await cancel_tasks(tasks)
+
+
 def test_result_limit_closes_only_stalled_connections_and_only_when_full():
     limit, aborted = ResultLimit(), []
 

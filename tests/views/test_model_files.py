@@ -165,6 +165,8 @@ def test_slots_limit_concurrency_but_ignore_a_paused_holder(tmp_path):
     async def scenario():
         await asyncio.gather(*(use_slot() for _ in range(8)))
         async with hold_slot(tmp_path / "slot", 1, heartbeat_timeout_s=600):
+            async with asyncio.timeout(30), hold_slot(tmp_path / "slot", 1, 600, is_exempt=lambda: True):
+                pass
             os.utime(tmp_path / "slot-0.lock", (0, 0))
             async with asyncio.timeout(30), hold_slot(tmp_path / "slot", 1, heartbeat_timeout_s=600):
                 pass

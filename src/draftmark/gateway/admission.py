@@ -7,6 +7,7 @@ from collections import deque
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.shared_read import SharedRead
+from draftmark.tasks import Signal
 
 MIN_PENDING_QUERY_COUNT = 64
 MAX_PENDING_QUERY_COUNT = 2048
@@ -15,6 +16,7 @@ MIN_OVERLOAD_PENDING_QUERY_COUNT = 4
 MAX_OVERLOAD_BACKLOG_S = 0.08
 MAX_WAIT_S = 1.0
 LOOP_SLICE_S = 0.01
+IO_ITERATION_COUNT = 6
 MAX_IN_FLIGHT_REQUEST_BYTES = 128 << 20
 MAX_UNCOUNTED_REQUEST_BYTES = 16 << 10  # The limit on connections bounds the total of smaller requests.
 
@@ -24,7 +26,10 @@ _BUSY_CORE_COUNT, _BUSY_WINDOW_S = 0.75, 8.0  # Above this CPU time per second, 
 # The gateway is overloaded after this many consecutive samples with a refusal or an overdue query. One stall does
 # not cause that many.
 _OVERLOAD_SAMPLE_COUNT = 3
+_MAX_OVERLOAD_OFFLOADED_COUNT = 2
 _DRAINED_SHARE = 0.25  # Of the capacity under overload.
+# A mild overload drains now and then. Within this window, a standing backlog of this share of the capacity resumes it.
+_RECURRENCE_WINDOW_S, _RECURRENCE_SHARE = 10.0, 1.5
 _RECOVERY_FACTOR = 1.5  # Per sample interval.
 _MAX_WAIT_PER_COST = 8  # An expensive query may wait for this many like it.
 # The gateway is contended if this many queries found another one pending within the window.
@@ -86,23 +91,36 @@ class LoopSlicer:
 
     One coordinator read resumes many queries at once, and the loop accepts connections and refuses excess requests
     only between iterations. A limit by count instead would starve queries whenever ingest makes the iterations long.
+
+    A refusal, a response or a step of loading a view takes several iterations. An exhausted slice is therefore followed
+    by IO_ITERATION_COUNT iterations without a query, or fewer if they take LOOP_SLICE_S themselves.
     """
 
     def __init__(self) -> None:
         self._end_cpu_s: float | None = None
+        self._slice_reset = Signal()
 
     async def wait_for_slice(self) -> float:
         """Return the seconds waited."""
         start_time = time.monotonic()
         while self._end_cpu_s is not None and time.thread_time() > self._end_cpu_s:
-            await asyncio.sleep(0)
+            await self._slice_reset.wait()
         if self._end_cpu_s is None:
             self._end_cpu_s = time.thread_time() + LOOP_SLICE_S
-            asyncio.get_running_loop().call_soon(self._reset_slice)
+            asyncio.get_running_loop().call_soon(self._end_slice, self._end_cpu_s)
         return time.monotonic() - start_time
 
-    def _reset_slice(self) -> None:
-        self._end_cpu_s = None
+    def _end_slice(self, end_cpu_s: float) -> None:
+        cpu_s = time.thread_time()
+        self._reset_slice(IO_ITERATION_COUNT - 1 if cpu_s > end_cpu_s else 0, cpu_s + LOOP_SLICE_S)
+
+    def _reset_slice(self, iteration_count: int, max_cpu_s: float) -> None:
+        """Reset after `iteration_count` iterations or at `max_cpu_s`. The waiters resume one iteration later."""
+        if iteration_count and time.thread_time() < max_cpu_s:
+            asyncio.get_running_loop().call_soon(self._reset_slice, iteration_count - 1, max_cpu_s)
+        else:
+            self._end_cpu_s = None
+            self._slice_reset.notify()
 
 
 class BacklogEntry:
@@ -114,9 +132,12 @@ class BacklogEntry:
         self.user_name = user_name
         self.overdue_time = time.monotonic() + self._max_wait_s
 
+    def is_gateway_overloaded(self) -> bool:
+        return self._admission.is_overloaded()
+
     def check_wait(self, wait_s: float, expected_cost_s: float = 0.0) -> None:
         """Under overload, raise OVERLOADED if the query has waited too long for the CPU. Any thread may call it."""
-        if self._admission.is_overloaded() and wait_s > max(self._max_wait_s, _MAX_WAIT_PER_COST * expected_cost_s):
+        if self.is_gateway_overloaded() and wait_s > max(self._max_wait_s, _MAX_WAIT_PER_COST * expected_cost_s):
             message = f"the query waited {wait_s:.1f} s for the CPU of an overloaded gateway; retry later"
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
 
@@ -148,6 +169,7 @@ class QueryAdmission:
         self._user_counts: dict[str, int] = {}
         self._capacity: float = MIN_PENDING_QUERY_COUNT
         self._overload_capacity = math.inf
+        self._overload_time = -math.inf
         self._overlap_times: deque[float] = deque(maxlen=_CONTENTION_OVERLAP_COUNT)
         self._sample_time = time.monotonic()
         self._sample_cpu_s = time.thread_time()
@@ -185,7 +207,8 @@ class QueryAdmission:
                 self._user_counts[entry.user_name] = user_count
 
     def is_full(self) -> bool:
-        return len(self._entries) >= min(self._capacity, self._overload_capacity)
+        """Return whether siblings must keep their queries. Under overload, offloading only keeps a core from idling."""
+        return len(self._entries) >= (_MAX_OVERLOAD_OFFLOADED_COUNT if self.is_overloaded() else self._capacity)
 
     def is_overloaded(self) -> bool:
         return self._overload_capacity < math.inf
@@ -218,8 +241,12 @@ class QueryAdmission:
         is_drained = self._sample_min_pending_count <= _DRAINED_SHARE * capacity
         has_excess = self._has_sample_refusal or any(entry.overdue_time < now for entry in self._entries)
         self._excess_sample_count = self._excess_sample_count + 1 if has_excess and not is_drained else 0
-        if self._excess_sample_count >= _OVERLOAD_SAMPLE_COUNT or (self.is_overloaded() and not is_drained):
-            self._overload_capacity = capacity
+        is_recurring = now < self._overload_time + _RECURRENCE_WINDOW_S and (
+            self._sample_min_pending_count > _RECURRENCE_SHARE * capacity
+        )
+        is_continuing = self.is_overloaded() and not is_drained
+        if self._excess_sample_count >= _OVERLOAD_SAMPLE_COUNT or is_continuing or is_recurring:
+            self._overload_capacity, self._overload_time = capacity, now
         else:
             capacity = self._overload_capacity * _RECOVERY_FACTOR ** min(elapsed_s / _SAMPLE_INTERVAL_S, 100)
             self._overload_capacity = capacity if capacity < self._capacity else math.inf

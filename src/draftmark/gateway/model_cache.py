@@ -187,8 +187,9 @@ class ModelCache:
                 with contextlib.suppress(DraftmarkError):
                     return await self._download_file(reference)
         workers = self._get_workers(reference.size_bytes)
+        path = self._store.get_path(digest)
         try:
-            async with hold_slot(self._store.get_path(digest), 1, _DOWNLOAD_LOCK_TIMEOUT_S + transfer_s, timeout_s):
+            async with hold_slot(path, 1, _DOWNLOAD_LOCK_TIMEOUT_S + transfer_s, timeout_s, is_exempt=path.exists):
                 if (cached := await workers.access_disk(timeout_s, self._store.map_file, digest)) is not None:
                     return cached
                 content = await self._download_file(reference)

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Hashable
 from contextlib import ExitStack, suppress
 
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor
 from draftmark.gateway.admission import MIN_PENDING_QUERY_COUNT, BacklogEntry
 from draftmark.gateway.process_load import ESTIMATION_LOAD, ProcessLoad
@@ -86,7 +87,9 @@ class ModelExecutor:
     async def _run_by_cost(
         self, run_query: Callable[[], GroupEstimates], expected_cost_s: float, backlog_entry: BacklogEntry
     ) -> GroupEstimates:
-        if expected_cost_s <= MAX_INLINE_COST_S:
+        # An overloaded gateway has no idle core, so threads would only add the cost of contention.
+        is_overloaded = backlog_entry.is_gateway_overloaded()
+        if expected_cost_s <= (MAX_ORDINARY_COST_S if is_overloaded else MAX_INLINE_COST_S):
             limit_s = min(_MIN_INLINE_LIMIT_S + _MAX_COST_RATIO * expected_cost_s, MAX_ORDINARY_COST_S)
             with suppress(CpuLimitError), limit_cpu_time(limit_s):
                 return run_query()
@@ -94,6 +97,9 @@ class ModelExecutor:
             with suppress(CpuLimitError):
                 return await self._ordinary_executor.run_function(lambda: self._run_ordinary(run_query))
         backlog_entry.release()  # This queue has its own limit, and must not exclude cheap queries.
+        if is_overloaded and self._expensive_executor.has_waiters():
+            message = "an overloaded gateway queues only one expensive model query per user; retry later"
+            raise DraftmarkError(ErrorCode.OVERLOADED, message)
         return await self._expensive_executor.run_function(run_query)
 
     def _run_ordinary(self, run_query: Callable[[], GroupEstimates]) -> GroupEstimates:

@@ -11,7 +11,7 @@ from draftmark.config import MAX_GATEWAY_COUNT
 QUERY_LOAD = 1.0  # Of a query in progress, which may be waiting for the coordinator or for a scan.
 ESTIMATION_LOAD = 2.0  # Added to QUERY_LOAD while the query evaluates models.
 OFFLOADED_QUERY_LOAD = 0.25
-FULL_BACKLOG_LOAD = 1e6  # Added while the process would refuse a query.
+FULL_BACKLOG_LOAD = 1e6  # Added while the process takes no offloaded query.
 
 _THREAD_CORE_LOAD = 8.0  # Inserts, model loading and large results run in threads, which contend for the GIL.
 _AVERAGING_WINDOW_S = 0.5

@@ -11,7 +11,7 @@ import itertools
 import os
 import random
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,13 +22,22 @@ _EXECUTOR = ThreadPoolExecutor(1, "host-slots")
 
 @contextlib.asynccontextmanager
 async def hold_slot(
-    path_prefix: Path, slot_count: int, heartbeat_timeout_s: float, disk_timeout_s: float | None = None
+    path_prefix: Path,
+    slot_count: int,
+    heartbeat_timeout_s: float,
+    disk_timeout_s: float | None = None,
+    is_exempt: Callable[[], bool] = lambda: False,
 ) -> AsyncIterator[None]:
-    """Raise TimeoutError if one access to the lock files exceeds `disk_timeout_s`. Waiting for a slot has no limit."""
+    """Raise TimeoutError if one access to the lock files exceeds `disk_timeout_s`. Waiting for a slot has no limit.
+
+    Enter without a slot once `is_exempt`, which is polled in a thread, returns True.
+    """
     slot: tuple[Path, int] | None = None
 
     def acquire_slot() -> bool:
         nonlocal slot
+        if is_exempt():
+            return True
         slot = _try_lock_slot(path_prefix, slot_count, heartbeat_timeout_s)
         return slot is not None
 
@@ -44,8 +53,8 @@ async def hold_slot(
         while not await asyncio.wait_for(asyncio.wrap_future(_EXECUTOR.submit(acquire_slot)), disk_timeout_s):
             await asyncio.sleep(poll_interval_s * random.uniform(0.5, 1.0))
             poll_interval_s = min(1.5 * poll_interval_s, _MAX_POLL_INTERVAL_S)
-        assert slot is not None
-        stack.callback(asyncio.create_task(_send_heartbeats(slot[1], heartbeat_timeout_s / 5)).cancel)
+        if slot is not None:
+            stack.callback(asyncio.create_task(_send_heartbeats(slot[1], heartbeat_timeout_s / 5)).cancel)
         yield
 
 
