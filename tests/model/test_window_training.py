@@ -24,7 +24,7 @@ from draftmark.model.training.reports import (
     report_rows,
 )
 from draftmark.model.training.row_encoding import encode_rows
-from draftmark.model.training.sizing import choose_limits
+from draftmark.model.training.sizing import choose_limits, partition_for_one_core
 from draftmark.model.training.window_training import (
     ReportRequest,
     WindowMerger,
@@ -257,3 +257,9 @@ def test_leaves_match_a_descent_in_numpy(plan, row_count):
             values = structure.feature_values[features, top_bins[rows, structure.feature_columns[features]]]
             nodes[rows] = tree.children[nodes[rows]] + (values > tree.thresholds[nodes[rows]])
         np.testing.assert_array_equal(leaves, nodes)
+
+
+@pytest.mark.parametrize(("host_count", "max_bytes", "expected"), [(10, 50e6, 5), (10, 5e6, 1), (6, 50e6, 1)])
+def test_merger_with_one_core_partitions_the_large_reports_of_few_hosts(host_count, max_bytes, expected):
+    limits = choose_limits(SCHEMA, 100_000_000, max_bytes, host_count, is_settled=False)
+    assert (limits.partition_count, partition_for_one_core(limits).partition_count) == (1, expected)

@@ -27,7 +27,7 @@ from draftmark.model import container
 from draftmark.model.compact_delta import MAX_CACHED_REFERENCE_COUNT, KeyReference, needs_compact_deltas
 from draftmark.model.delta import merge_deltas
 from draftmark.model.model_set import open_model
-from draftmark.model.training.sizing import choose_limits
+from draftmark.model.training.sizing import choose_limits, partition_for_one_core
 from draftmark.model.training.window_training import WindowMerger
 from draftmark.node.checkpoint_store import CheckpointStore
 from draftmark.node.delta_fetcher import DeltaFetcher
@@ -182,10 +182,11 @@ class ModelBuilder:
         groups = collector.plan_groups(count_training_slots())
         is_settled = request.kind is ModelKind.SETTLED
         limits = choose_limits(request.schema, request.row_count, memory.max_window_bytes, len(groups), is_settled)
+        limits = partition_for_one_core(limits) if count_training_slots() == 1 else limits
         merger = WindowMerger(request.schema, limits)
         compute = functools.partial(self._compute, request)
         message = await compute(merger.request_summaries)
-        await collector.train_groups(groups, message, functools.partial(compute, merger.add_summary))
+        await collector.train_groups(groups, message, functools.partial(compute, merger.add_summary), is_summary=True)
         stopwatch.end_phase("summaries")
         message = await compute(merger.request_reports, base, memory.max_extended_bytes)
         stopwatch.end_phase("plan")

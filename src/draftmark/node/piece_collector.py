@@ -67,6 +67,7 @@ class _Round(NamedTuple):
     message: bytes
     handle_result: ResultHandler
     retains_report: bool
+    is_summary: bool
 
 
 class PieceCollector:
@@ -107,9 +108,14 @@ class PieceCollector:
         return group_sources(candidates, hosts, self._request.row_count, slot_count, controller_id)
 
     async def train_groups(
-        self, groups: list[Group], message: bytes, handle_result: ResultHandler, retains_report: bool = False
+        self,
+        groups: list[Group],
+        message: bytes,
+        handle_result: ResultHandler,
+        retains_report: bool = False,
+        is_summary: bool = False,
     ) -> None:
-        training_round = _Round(message, handle_result, retains_report)
+        training_round = _Round(message, handle_result, retains_report, is_summary)
         await self._gather_tasks((self._train_group(group, training_round) for group in groups), message)
 
     @asynccontextmanager
@@ -202,12 +208,14 @@ class PieceCollector:
         raise DraftmarkError(ErrorCode.UNAVAILABLE, f"no replica trained shard {rows.shard_id}: {cause}")
 
     async def _train_piece(self, group: Group, training_round: _Round) -> None:
-        (message, handle_result, retains_report), queue = training_round, self._request.queue
+        (message, handle_result, retains_report, is_summary), queue = training_round, self._request.queue
 
         is_large = self._is_large and queue is not TrainingQueue.URGENT  # Deltas must not wait for a long job.
+        # A first-level summary overtakes the previous job's report, so that its plan is ready when that report ends.
+        is_small = self._request.row_count <= _MAX_SMALL_ROW_COUNT or (is_summary and queue is TrainingQueue.URGENT)
 
         def create_task(task_id: str) -> TrainPieceRequest:
-            address, is_small = self._context.address, self._request.row_count <= _MAX_SMALL_ROW_COUNT
+            address = self._context.address
             return TrainPieceRequest(task_id, address, group, queue, message, retains_report, is_large, is_small)
 
         await self._run_task(group[0].node_id, TRAIN_PIECE, create_task, handle_result)

@@ -101,7 +101,7 @@ def choose_limits(
         int(max(_DICTIONARY_SHARE * budget_bytes, _MIN_DICTIONARY_LIMIT_BYTES)),
         _FINE_ROUNDING_RATIO if has_few_hosts else _COARSE_ROUNDING_RATIO,
         float("inf") if has_few_hosts else _EXACT_TOTALS_TRAFFIC_SHARE * host_bytes,
-        _count_partitions(budget_bytes, host_count),
+        _count_partitions(budget_bytes, host_count) if host_count > MAX_DIRECT_REPORT_COUNT else 1,
         1 if is_settled else _choose_expected_growth(has_few_hosts, host_bytes),
         is_settled,
         _BACKGROUND_TAPER_RATIO if has_few_hosts and not is_settled else 1,
@@ -124,8 +124,14 @@ def _choose_expected_growth(has_few_hosts: bool, host_bytes: float) -> int:
     return _SMALL_WINDOW_GROWTH if host_bytes < _SMALL_WINDOW_HOST_BYTES else 1
 
 
+def partition_for_one_core(limits: WindowLimits) -> WindowLimits:
+    """Return `limits` for a merger that decodes on one core, and so also partitions the large reports of few hosts."""
+    is_large = limits.budget_bytes * limits.host_count >= _MIN_PARTITION_COUNT * _REPORTED_BYTES_PER_PARTITION
+    if not is_large or limits.host_count < 2 * _MIN_PARTITION_COUNT:
+        return limits
+    return msgspec.structs.replace(limits, partition_count=_count_partitions(limits.budget_bytes, limits.host_count))
+
+
 def _count_partitions(budget_bytes: float, host_count: int) -> int:
-    if host_count <= MAX_DIRECT_REPORT_COUNT:
-        return 1
     count = min(int(budget_bytes * host_count / _REPORTED_BYTES_PER_PARTITION), host_count // 2, _MAX_PARTITION_COUNT)
     return max(min(count, int(budget_bytes / _MIN_PARTITION_BYTES)), _MIN_PARTITION_COUNT)
