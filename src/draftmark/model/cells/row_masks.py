@@ -45,9 +45,9 @@ def mark_rows(model: PackedMixture, conditions: Conditions) -> np.ndarray:
 
 
 @compile_kernel
-def restrict_mask(model: PackedMixture, mask: np.ndarray, conditions: Conditions, first: int, stop: int) -> np.ndarray:
-    """Return `mask` under further `conditions`. It is valid for the rows from `first` to below `stop`."""
-    result = np.zeros(mask.shape, np.uint64)
+def restrict_mask(model: PackedMixture, mask: np.ndarray, conditions: Conditions, bounds: np.ndarray) -> np.ndarray:
+    """Return `mask` under further `conditions`. It is valid from the smallest of the rows `bounds` to the largest."""
+    result, first, stop = np.zeros(mask.shape, np.uint64), bounds.min(), min(bounds.max(), len(model.sample_times))
     for word in range(np.uint64(first // WORD_BITS), np.uint64(stop // WORD_BITS + 1)):
         result[word, PASSING], result[word, CUT] = mask[word, PASSING], mask[word, CUT]
     for index, column in enumerate(conditions.columns):

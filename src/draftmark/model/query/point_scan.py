@@ -212,14 +212,36 @@ def _identify_matches(source: _Source, scan: Scan, block: _Block) -> int:
 
 
 @compile_helper
-def _find_span(source: _Source, scan: Scan, segment: int) -> tuple[int, int]:
+def _find_spans(source: _Source, scan: Scan, spans: np.ndarray) -> None:
+    """Write spans[segment, (first point, last point + 1)]."""
+    point_count, position = len(source.multiplicities), 0
     if scan.time_column < 0:
-        return 0, len(source.multiplicities)
-    times, (low, high) = source.values[scan.time_column], scan.time_ranges[segment]
-    if len(times) == 0 or high <= times[0] or low > times[-1]:
-        return 0, 0
-    start = 0 if low <= times[0] else count_below(times, np.float64(low))
-    return start, len(times) if high > times[-1] else count_below(times, np.float64(high))
+        spans[:, 0], spans[:, 1] = 0, point_count
+        return
+    times, step = source.values[scan.time_column], 2 * point_count // max(len(spans), 1) + 1
+    for index in range(spans.size):
+        time = np.float64(scan.time_ranges.flat[index])
+        if position < point_count and time > times[-1]:
+            position = point_count
+        while position < point_count and times[position] < time:
+            position += count_below(times[position : position + step], time)
+        spans.flat[index] = position
+
+
+@compile_helper
+def _add_time_offsets(spans: np.ndarray, time_groups: np.ndarray, size: int, count: int, block: _Block) -> None:
+    """Add `size` times the time group of each of the `count` matches to `block.ids`. `spans` start at the block."""
+    ids, masks, segment, first, index, earlier_count = block.ids, block.masks[0], 0, 0, 0, 0
+    while first < count:
+        length, stop = spans[segment, 1] - block.start[0], count
+        if length < _BLOCK_SIZE:
+            while index < length // WORD_BITS:
+                index, earlier_count = index + 1, earlier_count + count_bits(masks[index])
+            stop = earlier_count + count_bits(masks[index] & ~(-1 << length % WORD_BITS))
+        offset = time_groups[segment] * size
+        for match in range(np.uint64(first), np.uint64(stop if offset else 0)):
+            ids[match] += offset
+        segment, first = segment + 1, stop
 
 
 @compile_helper
@@ -341,26 +363,33 @@ def sum_points(sources: np.ndarray, fields: tuple, table: tuple, slots: np.ndarr
     code_indices = np.empty(len(scan.digits) * (scan.is_single_lookup and len(scan.digits) < point_count), np.uint32)
     for code in range(len(code_indices)):  # No match has a rejected code.
         code_indices[code] = find_index(listed_ids, entries, is_dense, scan.base_id + max(scan.digits[code], 0))
+    spans = np.empty_like(scan.time_ranges)
     for member in range(len(sources)):
-        source = borrow_struct(_open_source(sources[member]))
-        for segment, time_group in enumerate(scan.time_groups):
-            start, stop = _find_span(source, scan, segment)
-            for first in range(start, stop, _BLOCK_SIZE):
-                count = _mark_block(source, scan, first, stop, block)
+        source, segment = borrow_struct(_open_source(sources[member])), 0
+        _find_spans(source, scan, spans)
+        for last in range(len(spans)):
+            if last + 1 < len(spans) and spans[last + 1, 0] == spans[last, 1]:
+                continue  # Blocks cross the ends of adjacent segments, which may have few points each.
+            for first in range(spans[segment, 0], spans[last, 1], _BLOCK_SIZE):
+                count = _mark_block(source, scan, first, spans[last, 1], block)
                 if not count:
                     continue
-                if is_one_group:
-                    _sum_one_group(source, block, count, slots, sums[0, time_group])
+                while spans[segment, 1] <= first:
+                    segment += 1
+                if is_one_group and spans[segment, 1] >= min(first + _BLOCK_SIZE, spans[last, 1]):
+                    _sum_one_group(source, block, count, slots, sums[0, scan.time_groups[segment]])
                     continue
                 if len(code_indices):
                     _read_words(source.words[scan.steps[-1, 1]], block)
                     for index in range(count):
-                        ids[index] = np.int64(code_indices[np.uint32(words[index])]) * stride + time_group * size
+                        ids[index] = np.int64(code_indices[np.uint32(words[index])]) * stride
                 else:
                     count = _identify_matches(source, scan, block)
                     for index in range(count):
-                        ids[index] = find_index(listed_ids, entries, is_dense, ids[index]) * stride + time_group * size
+                        ids[index] = find_index(listed_ids, entries, is_dense, ids[index]) * stride
+                _add_time_offsets(spans[segment:], scan.time_groups[segment:], size, count, block)
                 _sum_groups(source, block, count, slots, flat_sums)
+            segment = last + 1
     keep_alive(arrays)
 
 
@@ -396,8 +425,10 @@ def list_points(sources: np.ndarray, fields: tuple) -> tuple[np.ndarray, np.ndar
     ids, time_groups = np.empty(capacity, np.int64), np.empty(capacity, np.int64)
     for member in range(len(sources)):
         source = borrow_struct(_open_source(sources[member]))
+        spans = np.empty_like(scan.time_ranges)
+        _find_spans(source, scan, spans)
         for segment, time_group in enumerate(scan.time_groups):
-            start, stop = _find_span(source, scan, segment)
+            start, stop = spans[segment]
             for first in range(start, stop, _BLOCK_SIZE):
                 match_count = _mark_block(source, scan, first, stop, block) and _identify_matches(source, scan, block)
                 for index in range(match_count):

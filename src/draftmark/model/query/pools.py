@@ -74,7 +74,7 @@ class SamplePool:
             check_group_count(len(self._strata.ids) * len(offsets))
             self.ids = np.add.outer(offsets, self._strata.ids)
             self._cells = build_id_table([self.ids.ravel()], self._grouping.id_count)
-        self._time_groups = np.array(sorted(set(restriction.conjunction.sorted_groups[segments].tolist())), np.int64)
+        self._time_groups = np.bincount(restriction.conjunction.sorted_groups[segments]).nonzero()[0]
         self.expected_operands: list[Operand] = []  # If there are any, their sums are computed together and kept.
         self._kept_sums: _Sums | None = None
 

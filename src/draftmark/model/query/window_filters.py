@@ -9,6 +9,7 @@ from draftmark.model.query.regions import RangeSet
 from draftmark.model.window_model import WindowModel
 
 _NO_CONDITIONS = create_conditions({})
+_ALL_ROWS = np.array([[0, 2**62]])
 
 
 class WindowFilters:
@@ -53,17 +54,15 @@ class WindowFilters:
         """The sampled rows that may pass `conditions`."""
         if self._parent is None:
             return mark_rows(self.model.packed_mixture, self.conditions)
-        return self.mark_rows(0, len(self.model.mixture.sample.times))
+        return self.mark_rows(_ALL_ROWS)
 
-    def mark_rows(self, first: int, stop: int) -> np.ndarray:
-        """Return a mask that equals `mask` from row `first` to below `stop`."""
+    def mark_rows(self, bounds: np.ndarray) -> np.ndarray:
+        """Return a mask that equals `mask` within bounds[segment, (first row, last row + 1)]."""
         if self._parent is None:
             return self.mask
         if not self._own_shares:
             return self._parent.mask
-        return restrict_mask(
-            self.model.packed_mixture, self._parent.mask, create_conditions(self._own_shares), first, stop
-        )
+        return restrict_mask(self.model.packed_mixture, self._parent.mask, create_conditions(self._own_shares), bounds)
 
     @LazyProperty
     def lag_mask(self) -> np.ndarray:

@@ -63,15 +63,25 @@ class WindowSample:
         self._time_group_count, self._code_maps = segments.group_count, restriction.code_maps
         self._restriction, self._grouped_columns = restriction, grouped_columns
         bounds = self._sample.times.searchsorted(segments.ranges)
-        edges = bounds.ravel().tolist()
-        mask = filters.mark_rows(min(edges), max(edges))
+        mask = filters.mark_rows(bounds)
         if filters.lag_ranges:
             mask = mask.copy()
             mask[:, PASSING] &= filters.lag_mask[:, PASSING]
         self._selection = RowSelection(mask, filters.conditions, bounds, segments.groups)
-        # Listing the ids of a numeric axis changes the weights of `selected`.
-        self._ids = (
-            None if restriction.conjunction.grouping.axes.keys().isdisjoint(grouped_columns) else self._list_ids()
+        axes = restriction.conjunction.grouping.axes
+        self._bin_digits = {name: self._map_bins(name) for name in grouped_columns if name in axes}
+        # Listing the ids of a numeric axis that cuts a bin changes the weights of `selected`.
+        self._ids = None if all(map(len, self._bin_digits.values())) else self._list_ids()
+
+    def _map_bins(self, name: str) -> np.ndarray:
+        """Return the digit of each fine bin of a numeric axis, or none unless each bin lies in one bucket."""
+        if name not in self._model.number_bins:
+            return np.empty(0, np.int64)
+        grouping, bins = self._restriction.conjunction.grouping, describe_bins(self._model, name)
+        first, last = grouping.axes[name].edges.searchsorted([bins.lows, bins.highs], "right") - 1
+        return (
+            grouping.axes[name].positions.take(first if np.array_equal(first, last) else first[:0])
+            * grouping.strides[name]
         )
 
     @LazyProperty
@@ -112,7 +122,9 @@ class WindowSample:
     def _map_row_digits(self) -> RowDigits:
         indices, restriction = self._model.mixture.structure.encoding.column_indices, self._restriction
         digits = {
-            indices[name]: map_digits(restriction.get_digits(name), self._code_maps[name].codes)
+            indices[name]: self._bin_digits[name]
+            if name in self._bin_digits
+            else map_digits(restriction.get_digits(name), self._code_maps[name].codes)
             for name in self._grouped_columns
         }
         return RowDigits(restriction.base_id, *(concatenate_columns(digits, np.int64) if digits else _NO_DIGITS))
