@@ -13,6 +13,7 @@ from draftmark.model.cells.cell import Cell, add_cell
 from draftmark.model.cells.cell_errors import SQUARED_BIAS, VARIANCE, FittedCell, compute_errors
 from draftmark.model.cells.groups import Triple, compute_mean_and_variance, compute_row_squares, set_moments
 from draftmark.model.cells.integration import Integral, integrate_key, prefetch_entries
+from draftmark.model.cells.key_grids import read_key_grids
 from draftmark.model.cells.marginals import OVERALL, count_moments, prefetch_profile, prefetch_totals, read_marginals
 from draftmark.model.cells.regression import FIT, fit_cell, rake_patterns, sum_supersets
 from draftmark.model.cells.request import Request
@@ -193,12 +194,13 @@ def _calibrate_keys(
             _convert_to_patterns(
                 work.key_patterns[tree], work.table_patterns[tree, -1], np.bool_(False), min_variance, min_ratio
             )
+        grids = read_key_grids(request, tier_index, key)
         for time_group in range(groups.shape[1]):
-            arrivals = sum_arrivals(request, tier_index, key, time_group, time_slice)
+            arrivals = sum_arrivals(request, tier, grids, time_group, time_slice)
             if arrivals.max_count == 0:
                 continue
             count, variances = arrivals.row_count, work.row_variances
-            totals = sum_totals(request, tier, key, time_group, arrivals, variances[0], table_variance, time_slice)
+            totals = sum_totals(request, tier, grids, time_group, arrivals, variances[0], table_variance, time_slice)
             limits = sum_marginals(
                 request,
                 tier,
@@ -271,7 +273,7 @@ def _add_batch(
         own, time_group = cells[lane], int(cells[lane].time_group)
         read_lane(fits[0].rates[:], lane, rates)
         read_lane(batch.errors, lane, errors)
-        totals = Totals(int(own.totals[0]), own.totals[1], own.totals[2], own.totals[3], own.totals[4])
+        totals = Totals(own.totals[0], own.totals[1], own.totals[2], own.totals[3], own.totals[4])
         estimate = _create_cell(own.row_count, (own.limits[0], own.limits[1]), rates, errors)
         add_cell(request, totals, time_group, estimate, groups[int(own.group), time_group])
 

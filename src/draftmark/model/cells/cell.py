@@ -1,9 +1,7 @@
-"""Limits a cell, which is one key in one time group, and adds it to its group."""
+"""Limits a cell, which is one key in one time group, and adds it to its group. Its values may be vectors."""
 
 import math
 from typing import NamedTuple
-
-import numpy as np
 
 from draftmark.model.cells.grid_access import bound_float32_error
 from draftmark.model.cells.groups import Triple, add_errors, add_estimate, add_triple
@@ -11,7 +9,7 @@ from draftmark.model.cells.request import Request
 from draftmark.model.cells.time_slices import Totals
 from draftmark.model.format.model import VALID
 from draftmark.model.simd.lanes import TINY, Record, compile_inline
-from draftmark.model.simd.vectors import select_values
+from draftmark.model.simd.vectors import is_any_set, select_values
 
 _MAX_ROUNDING_DEVIATION_COUNT = 7
 _SHARED_SAMPLE_ERROR_FACTOR = 10
@@ -49,10 +47,10 @@ def limit_moments(request: Request, totals: Totals, min_count: float, max_count:
     min_valid, max_valid, error = min_count, max_count, bound_float32_error(totals.row_count)
     if filters.weights[VALID]:
         min_valid = max(min_valid - filters.passes_null * (totals.row_count - totals.valid_count + error), 0)
-        max_valid = min(max_valid, totals.valid_count + error) if totals.length else max_valid
+        max_valid = min(max_valid, totals.valid_count + error) if is_any_set(totals.length) else max_valid
         min_valid, max_valid = (min_valid, max_valid) if minimum <= maximum else (0.0, 0.0)
     low, high = min(minimum * min_valid, minimum * max_valid), max(maximum * min_valid, maximum * max_valid)
-    if totals.length:  # The sum is that of the touched buckets, less that of their other values.
+    if is_any_set(totals.length):  # The sum is that of the touched buckets, less that of their other values.
         other_count, (minimum, maximum) = totals.valid_count + error - min_valid, filters.value_range
         slack = _MAX_ROUNDING_DEVIATION_COUNT * math.sqrt(totals.rounding_variance) + 1e-5 * abs(totals.total)
         is_open = low < high
@@ -77,16 +75,16 @@ def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, grou
     add_triple(group.highs, (highs[0], highs[1], highs[2] * scale))
     count_scale, sum_scale = 1.0 * (lows[0] < highs[0]), scale**2 * (lows[2] < highs[2])
     relative_variance = count_scale * request.shared_errors.count_variances[time_group]
-    moved, squares = relative_variance * (count * scale) ** 2, (0.0, 0.0, 0.0)
-    if moved and highs[VALID]:
-        squares = compute_moved_squares(request, cell.valid_share, cell.mean, cell.row_variance)
+    moved = relative_variance * (count * scale) ** 2 * (highs[VALID] > 0)
+    moved_squares = compute_moved_squares(request, cell.valid_share, cell.mean, cell.row_variance)
     mean_bias = request.shared_errors.mean_variance * variation * valid_count
     mean_bias += (valid_count * (scale * cell.mean - mean)) ** 2  # An impossible mean errs by its clipped distance.
-    sum_bias, mean_bias = mean_bias + moved * squares[1], mean_bias + moved * squares[2]
+    sum_bias = mean_bias + select_values(moved, moved * moved_squares[1], 0)
+    mean_bias += select_values(moved, moved * moved_squares[2], 0)
     variances = count_scale * cell.variances[0], sum_scale * cell.variances[1], sum_scale * cell.variances[2]
     biases = (
-        np.sqrt(count_scale * cell.squared_biases[0] + relative_variance * count**2),
-        np.sqrt(sum_scale * cell.squared_biases[1] + sum_bias),
-        np.sqrt(sum_scale * cell.squared_biases[2] + mean_bias),
+        math.sqrt(count_scale * cell.squared_biases[0] + relative_variance * count**2),
+        math.sqrt(sum_scale * cell.squared_biases[1] + sum_bias),
+        math.sqrt(sum_scale * cell.squared_biases[2] + mean_bias),
     )
     add_errors(group, mean, variances, biases)

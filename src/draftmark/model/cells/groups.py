@@ -6,7 +6,7 @@ import numpy as np
 
 from draftmark.model.format.model import COUNT, MOMENT_COUNT, SQUARE, SUM, VALID
 from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_inline, prefetch
-from draftmark.model.simd.vectors import convert_like
+from draftmark.model.simd.vectors import convert_like, is_any_set
 
 # AVG is linearized as SUM - mean * VALID.
 COUNT_AGGREGATE, SUM_AGGREGATE, AVG_AGGREGATE, AGGREGATE_COUNT = range(4)
@@ -77,7 +77,7 @@ def add_estimate(group: Record, moments: tuple[float, float, float, float], samp
     """Add a mixture's `moments`. A sampled row of its model stands for `sample_weight` rows; 0 if none is added."""
     add_moments(group.sums, *moments)
     group.sample_variance += moments[COUNT] * sample_weight
-    if not sample_weight:
+    if not is_any_set(sample_weight):
         add_moments(group.sampled, *moments)
         group.independent_count += moments[COUNT]
 

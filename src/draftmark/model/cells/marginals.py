@@ -11,6 +11,7 @@ from draftmark.model.cells.grid_access import (
     sum_slots,
 )
 from draftmark.model.cells.groups import add_triple
+from draftmark.model.cells.key_grids import find_span
 from draftmark.model.cells.request import Request
 from draftmark.model.format.model import ARRIVALS, COUNT, COUNTS, HISTOGRAM, PROFILE, SERIES, SQUARE, SUM, TOTALS, VALID
 from draftmark.model.simd.lanes import TINY, Record, compile_inline, prefetch, prefetch_range
@@ -55,7 +56,7 @@ def read_marginals(
         item, bins = overall[index], filters.bins[index - 1, filters.level_starts[index - 1, level] :]
         clear_overall(item)
         for grid in range(COUNTS, (SERIES + 1) * has_buckets):
-            first, stop = _find_span(request, tier, grid)
+            first, stop = find_span(request, tier, grid)
             for moment in range(tables.shape[2]):
                 tables[grid, index, moment][first:stop] = 0
         first_slot, position = marginals.slot_starts[level, filters.columns[index]], np.int64(0)
@@ -82,7 +83,7 @@ def read_marginals(
 @compile_inline
 def _coarsen_totals(request: Request, tier: Record, key: int, grid: int, table: np.ndarray) -> None:
     """Write the key's TOTALS to `table[moment, bucket]`, at the time level of `grid`."""
-    values, weights, (first, stop) = request.marginals.totals, request.filters.weights, _find_span(request, tier, grid)
+    values, weights, (first, stop) = request.marginals.totals, request.filters.weights, find_span(request, tier, grid)
     counts = values[locate_values(tier, TOTALS, key, weights[COUNT], 0) :]
     valid_counts = values[locate_values(tier, TOTALS, key, weights[VALID], 0) :]
     sums = values[locate_values(tier, TOTALS, key, weights[SUM], 0) :]
@@ -128,7 +129,7 @@ def prefetch_totals(request: Request, tier: Record, key: int) -> None:
     for index in range(0 if request.time_groups.is_whole else 1 + SQUARE):
         grid = np.int64(TOTALS if index else ARRIVALS)
         offset = locate_values(tier, grid, key, request.filters.weights[max(index - 1, 0)], 0)
-        for bucket in _find_span(request, tier, grid):
+        for bucket in find_span(request, tier, grid):
             prefetch(request.marginals.totals, offset + bucket)
 
 
@@ -138,7 +139,7 @@ def _prefetch_slot(request: Request, tier: Record, key: int, slot: int, moment_c
     for moment in range(-1, moment_count):
         grid = np.int64(COUNTS if moment < 0 else SERIES)
         offset = locate_values(tier, grid, key, request.filters.weights[max(moment, 0)], slot)
-        first, stop = _find_span(request, tier, grid)
+        first, stop = find_span(request, tier, grid)
         prefetch_range(request.marginals.slot_sums, offset + first, offset + stop)
 
 
@@ -155,13 +156,6 @@ def get_count_limits(overall: Record) -> tuple[float, float]:
     """Return the most rows that can pass the filter, and the most that can fail it."""
     passing, failing = overall.max_passing_count, overall.max_failing_count
     return passing + bound_float16_error(passing), failing + bound_float16_error(failing)
-
-
-@compile_inline
-def _find_span(request: Request, tier: Record, grid: int) -> tuple[int, int]:
-    """Return the range of the buckets that the query touches, and of two more on each side."""
-    spans, level = request.time_groups.spans, tier.time_levels[grid]
-    return max(spans[level, 0] - 2, 0), min(spans[level, 1] + 2, tier.bucket_counts[grid])
 
 
 @compile_inline
@@ -193,14 +187,14 @@ def _add_slots(
     """
     values, scales, (slot, slot_count) = request.marginals.slot_sums, request.marginals.scales[key], slots
     share, scale = min(sums[0, COUNT] / sums[1, COUNT], 1), np.float64(scales[0])
-    first, stop = _find_span(request, tier, np.int64(COUNTS))
+    first, stop = find_span(request, tier, np.int64(COUNTS))
     table, source = tables[COUNTS, index], values[locate_values(tier, COUNTS, key, 0, slot) + first :]
     rows = slot_count, tier.key_count * tier.bucket_counts[COUNTS]
     add_float16_rows(table[COUNT][first:stop], share * scale, source, *rows)
     add_float16_rows(table[CUT if is_cut else CERTAIN][first:stop], scale, source, *rows)
     if share < 1:
         add_float16_rows(table[EDGE][first:stop], share * (1 - share) * scale, source, *rows)
-    table, (first, stop) = tables[SERIES, index], _find_span(request, tier, np.int64(SERIES))
+    table, (first, stop) = tables[SERIES, index], find_span(request, tier, np.int64(SERIES))
     rows = slot_count, tier.key_count * tier.bucket_counts[SERIES]
     for moment in range(moment_count):
         passing, total, weight, ratio = sums[0, moment], sums[1, moment], request.filters.weights[moment], share

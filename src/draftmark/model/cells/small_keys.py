@@ -124,10 +124,11 @@ def add_small_keys(
     slope, variance = min(rates.passing_variance / rates.variance, 1), rates.passing_variance * scale**2
     for first in range(0, len(keys) if time_share else 0, LANE_COUNT):
         for lane in range(LANE_COUNT):
-            position = np.uint64(min(first + lane, len(keys) - 1))
             later = np.uint64(min(first + lane + GROUP_PREFETCH_DISTANCE, len(keys) - 1))
             prefetch_group(groups, key_groups[later] * groups.shape[1] + time_group, 4)
-            scratch[lane] = key_groups[position] * groups.shape[1] + time_group
+            scratch[lane] = (
+                key_groups[np.uint64(first + lane)] * groups.shape[1] + time_group if first + lane < len(keys) else -1
+            )
         totals = _gather_totals(request, tier, keys, first, has_totals, is_exact)
         row_count, mean = totals.row_count, rates.passing_mean + slope * mean_change
         if has_totals:
@@ -151,6 +152,6 @@ def add_small_keys(
         biases = count_bias, count_bias * abs(row_mean) + mean_bias, mean_bias
         variances = count_variance, sum_variance, mean_variance
         add_errors(group, mean, variances, (row_count * biases[0], row_count * biases[1], row_count * biases[2]))
-        add_lanes_to_records(group, 0, 3, groups, scratch[: len(keys) - first])
+        add_lanes_to_records(group, 0, 3, groups, scratch)
         if not request.sample_weight:
-            add_lanes_to_records(group, 3, 4, groups, scratch[: len(keys) - first])
+            add_lanes_to_records(group, 3, 4, groups, scratch)

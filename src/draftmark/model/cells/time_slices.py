@@ -1,8 +1,10 @@
 """Sums a key's grids over one time group, with the variance of dividing the buckets that it cuts.
 
 The table's rows divide each cut bucket of the key's ARRIVALS, and those divide the buckets of the coarser grids.
+In `sum_arrivals` and `sum_totals`, the values of a key may be vectors, with one key of a tier in each lane.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -12,8 +14,8 @@ from draftmark.model.cells.grid_access import (
     bound_float32_error,
     find_children,
     find_position,
-    locate_values,
 )
+from draftmark.model.cells.key_grids import KeyGrids
 from draftmark.model.cells.marginals import CERTAIN, CUT, EDGE, get_count_limits
 from draftmark.model.cells.request import Request
 from draftmark.model.cells.table_trends import MEAN_SERIES, VALID_SERIES, follow_share
@@ -30,7 +32,8 @@ from draftmark.model.format.model import (
     TOTALS_ROUNDING_SHARE,
     VALID,
 )
-from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel, decode_float16
+from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
+from draftmark.model.simd.vectors import convert_like, is_any_set, select_values, widen_value
 
 MIXTURE = SERIES + 1  # Beside the grids, the source of the marginals that the mixture expects.
 
@@ -50,7 +53,7 @@ class TimeSlice(NamedTuple):
 
 
 class Arrivals(NamedTuple):
-    length: int  # The number of selected buckets.
+    length: int  # The number of buckets that are selected in any lane.
     row_count: float
     min_count: float
     max_count: float
@@ -61,7 +64,7 @@ class Arrivals(NamedTuple):
 class Totals(NamedTuple):
     """The sums of the entire TOTALS buckets that a slice touches."""
 
-    length: int
+    length: float
     row_count: float
     valid_count: float
     total: float
@@ -80,12 +83,6 @@ def allocate_time_slice(bucket_count: int, size: int) -> TimeSlice:
 def compute_rounding_variance(request: Request, deviation: float) -> float:
     """Return the variance per row that the hosts' rounding adds to TOTALS, from one of `rounding_deviations`."""
     return request.rounding_ratio * TOTALS_ROUNDING_SHARE * deviation**2
-
-
-@compile_inline
-def _get_arrival_variance(request: Request, tier_index: int, key: int) -> float:
-    variances, tier_count = request.marginals.arrival_variances, len(request.marginals.tiers)
-    return np.float64(variances[tier_count + key if tier_count + key < len(variances) else tier_index])
 
 
 @compile_inline
@@ -125,42 +122,46 @@ def _compute_trend_variance(
 
     `sums` ends with the last bucket. A negative `row_variance` stands for that of a proportion, times its magnitude.
     """
-    count, square, min_noise = np.float64(counts[bucket]) + TINY, 0.0, np.inf
+    count, total, square, min_noise = widen_value(counts[bucket]) + TINY, widen_value(sums[bucket]), 0.0, np.inf
     for neighbor in (bucket - 1, bucket + 1):
-        if 0 <= neighbor < len(sums) and counts[neighbor] > 0:
-            pooled = (sums[bucket] + sums[neighbor]) / (count + counts[neighbor])
-            variance = row_variance if row_variance >= 0 else -row_variance * abs(pooled * (1 - pooled))
-            noise = variance * (1 / count + 1 / counts[neighbor])
-            difference = sums[bucket] / count - np.float64(sums[neighbor]) / counts[neighbor]
-            square, min_noise = max(square, difference**2 - SIGNIFICANT_CHI_SQUARE * noise), min(min_noise, noise)
-    if square == 0:
-        return 0.0
-    trend = (share * (1 - share)) ** 2 * square
-    if row_variance < 0:  # No part of a bucket has more rows than the whole.
-        limit = (min(sums[bucket], count - sums[bucket]) / count) ** 2
-        trend, square = min(trend, limit), min(square, 16 * limit)
-    trend *= request.constants.trend**2
-    if request.is_targeted and length <= _MAX_TARGETED_BUCKET_COUNT:
-        trend = max(trend, request.constants.anomaly**2 * (1 - share) * square)
-    spike = (
-        _measure_spike(sums, counts, bucket, max(row_variance, 0)) if square > _SPIKE_CHI_SQUARE * min_noise else 0.0
-    )
-    spike_share = request.constants.spike**2 * (1 - share) * (1 if length <= _MAX_TARGETED_BUCKET_COUNT else share)
-    return count**2 * max(trend, spike_share * min(spike, square))
+        if 0 <= neighbor < len(sums):
+            other_count, other_total = widen_value(counts[neighbor]), widen_value(sums[neighbor])
+            pooled = (total + other_total) / (count + other_count)
+            variance = select_values(row_variance >= 0, row_variance, abs(row_variance * pooled * (1 - pooled)))
+            noise, difference = variance * (1 / count + 1 / other_count), total / count - other_total / other_count
+            square = max(square, select_values(other_count > 0, difference**2 - SIGNIFICANT_CHI_SQUARE * noise, 0))
+            min_noise = min(min_noise, select_values(other_count > 0, noise, np.inf))
+    if not is_any_set(square):
+        return square
+    limit = select_values(row_variance < 0, (min(total, count - total) / count) ** 2, np.inf)
+    trend = request.constants.trend**2 * min((share * (1 - share)) ** 2 * square, limit)
+    square = min(square, 16 * limit)  # No part of a bucket has more rows than the whole.
+    is_short, is_spike = length <= _MAX_TARGETED_BUCKET_COUNT, square > _SPIKE_CHI_SQUARE * min_noise
+    if request.is_targeted:
+        trend = max(trend, request.constants.anomaly**2 * (1 - share) * square * is_short)
+    if is_any_set(is_spike):
+        spike = select_values(is_spike, _measure_spike(sums, counts, bucket, max(row_variance, 0)), 0)
+        spike_share = request.constants.spike**2 * (1 - share) * select_values(is_short, 1, share)
+        trend = max(trend, spike_share * min(spike, square))
+    return count**2 * trend
 
 
 @compile_inline
 def _measure_spike(sums: np.ndarray, counts: np.ndarray, bucket: int, row_variance: float) -> float:
     """Return the square of how far a bucket's mean stands out on both sides, as far as that rivals their own means."""
-    mean, rise, fall = sums[bucket] / (np.float64(counts[bucket]) + TINY), np.inf, np.inf
+    mean, rise, fall = sums[bucket] / (widen_value(counts[bucket]) + TINY), np.inf, np.inf
     for direction in (-1, 1):
         low, high = np.inf, -np.inf
         for neighbor in (bucket + direction, bucket + 2 * direction):  # A spike may span two buckets.
-            if 0 <= neighbor < len(sums) and counts[neighbor] > 0:
-                low, high = min(low, sums[neighbor] / counts[neighbor]), max(high, sums[neighbor] / counts[neighbor])
-        if low <= high:
-            rise, fall = min(rise, mean - low), min(fall, high - mean)
-    square, baseline = max(rise, fall, 0) ** 2, mean - rise if rise > fall else mean + fall
+            if 0 <= neighbor < len(sums):
+                other, has_rows = sums[neighbor] / counts[neighbor], counts[neighbor] > 0
+                low, high = (
+                    min(low, select_values(has_rows, other, low)),
+                    max(high, select_values(has_rows, other, high)),
+                )
+        rise = min(rise, select_values(low <= high, mean - low, rise))
+        fall = min(fall, select_values(low <= high, high - mean, fall))
+    square, baseline = max(rise, fall, 0) ** 2, select_values(rise > fall, mean - rise, mean + fall)
     return square**2 / (square + baseline**2 + 0.05 * row_variance + TINY)
 
 
@@ -193,23 +194,29 @@ def _find_cut_entry(request: Request, level: int, group: int, bucket: int) -> in
 
 
 @compile_inline
-def sum_arrivals(request: Request, tier_index: int, key: int, group: int, time_slice: TimeSlice) -> Arrivals:
+def _select_whole_bucket(count: float) -> Arrivals:
+    error, zero = bound_float32_error(count), convert_like(0.0, count)
+    return Arrivals(int(is_any_set(count)), count, count - error, count + error, zero, zero)
+
+
+@compile_inline
+def sum_arrivals(request: Request, tier: Record, grids: KeyGrids, group: int, time_slice: TimeSlice) -> Arrivals:
     """Select the key's TOTALS buckets in the time group. Only cut or rounded ones need the finer ARRIVALS."""
-    groups, tier = request.time_groups, request.marginals.tiers[tier_index]
+    groups, level = request.time_groups, tier.time_levels[TOTALS]
     if groups.is_whole:
-        count = np.float64(request.marginals.row_counts[key])
-        return Arrivals(0, count, count - bound_float32_error(count), count + bound_float32_error(count), 0.0, 0.0)
-    level, buckets, shares = tier.time_levels[TOTALS], groups.buckets, groups.shares
-    counts = request.marginals.totals[locate_values(tier, TOTALS, key, 0, 0) :]
-    selected_buckets, row_counts = time_slice.buckets, time_slice.row_counts
-    length, row_count, min_count, max_count, variance, squared_bias = 0, 0.0, 0.0, 0.0, 0.0, 0.0
+        return _select_whole_bucket(grids.row_count)
+    buckets, shares, selected_buckets, row_counts = (
+        groups.buckets,
+        groups.shares,
+        time_slice.buckets,
+        time_slice.row_counts,
+    )
+    length = 0
+    row_count = min_count = max_count = variance = squared_bias = convert_like(0.0, grids.row_count)
     for entry in range(np.uint64(groups.starts[level, group]), np.uint64(groups.starts[level, group + 1])):
-        count = np.float64(counts[buckets[entry]])
-        own = Arrivals(
-            int(count != 0), count, count - bound_float32_error(count), count + bound_float32_error(count), 0.0, 0.0
-        )
-        if (shares[entry] < 1 and count) or own.min_count < own.max_count:
-            own = _divide_bucket(request, tier_index, key, group, np.int64(buckets[entry]))
+        own = _select_whole_bucket(widen_value(grids.totals[COUNT][buckets[entry]]))
+        if (shares[entry] < 1 and own.length) or is_any_set(own.min_count < own.max_count):
+            own = _divide_bucket(request, tier, grids, group, np.int64(buckets[entry]))
         selected_buckets[np.uint64(length)], row_counts[np.uint64(length)] = buckets[entry], own.row_count
         length, row_count = length + own.length, row_count + own.row_count
         min_count, max_count = min_count + own.min_count, max_count + own.max_count
@@ -218,43 +225,39 @@ def sum_arrivals(request: Request, tier_index: int, key: int, group: int, time_s
 
 
 @compile_inline
-def _divide_bucket(request: Request, tier_index: int, key: int, group: int, parent: int) -> Arrivals:
+def _divide_bucket(request: Request, tier: Record, grids: KeyGrids, group: int, parent: int) -> Arrivals:
     """Sum the key's ARRIVALS in the time group, within the bucket `parent` of TOTALS."""
-    groups, tier, constants = request.time_groups, request.marginals.tiers[tier_index], request.constants
+    groups, constants, arrivals = request.time_groups, request.constants, grids.arrivals
     level, cluster_size = tier.time_levels[ARRIVALS], request.cluster_sizes[-1]
-    arrivals = request.marginals.totals[locate_values(tier, ARRIVALS, key, 0, 0) :][: tier.bucket_counts[ARRIVALS]]
     table_counts = request.grid.row_counts[request.grid.starts[level] :]
-    first, stop = groups.starts[level, group], groups.starts[level, group + 1]
+    start, stop = groups.starts[level, group], groups.starts[level, group + 1]
     first_child, stop_child = find_children(request.grid, tier.time_levels[TOTALS], parent, level)
-    length, row_count, min_count, max_count, variance, squared_bias = 0, 0.0, 0.0, 0.0, 0.0, 0.0
-    start = (
-        find_position(groups.buckets, first, stop, np.int64(first_child))
-        if groups.buckets[first] < first_child
-        else first
-    )
+    entry_count = stop - start
+    if groups.buckets[start] < first_child:
+        start = find_position(groups.buckets, start, stop, np.int64(first_child))
+    row_count = min_count = max_count = variance = squared_bias = convert_like(0.0, grids.row_count)
     for entry in range(np.uint64(start), np.uint64(stop)):
         bucket, share = groups.buckets[entry], groups.shares[entry]
         if bucket >= stop_child:
             break
-        count = np.float64(arrivals[bucket])
-        if count == 0:
-            continue
-        length, row_count = 1, row_count + share * count
+        count = widen_value(arrivals[bucket])
+        row_count += share * count
         min_count += (count - bound_float32_error(count)) * (share == 1)
         max_count += count + bound_float32_error(count)
-        if share < WHOLE_SHARE:
+        if share < WHOLE_SHARE and is_any_set(count):
             risk = share * (1 - share) * abs(1 - count / table_counts[bucket])
-            variation = risk * _get_arrival_variance(request, tier_index, key)
+            variation = risk * grids.arrival_variance
             if groups.is_periodic:
                 variation += _compute_variation(request, level, share, request.marginals.time_variances[level, -1], 0.0)
             variance += constants.noise**2 * cluster_size * count * risk
             shared_variation = compute_shared_variation(request, level, share)
             variance += (constants.arrival_variation * count) ** 2 * max(variation - shared_variation, 0)
             squared_bias += (constants.shared_arrivals * count) ** 2 * shared_variation
-            variance += _compute_trend_variance(
-                request, arrivals, table_counts, np.int64(bucket), share, stop - first, -cluster_size
+            trend_variance = _compute_trend_variance(
+                request, arrivals, table_counts, np.int64(bucket), share, np.float64(entry_count), -cluster_size
             )
-    return Arrivals(length, row_count, min_count, max_count, variance, squared_bias)
+            variance += select_values(count, trend_variance, 0)
+    return Arrivals(int(is_any_set(max_count)), row_count, min_count, max_count, variance, squared_bias)
 
 
 @compile_inline
@@ -268,7 +271,7 @@ def _count_edge_rows(request: Request, count_variance: float, index: int) -> flo
 def sum_totals(
     request: Request,
     tier: Record,
-    key: int,
+    grids: KeyGrids,
     group: int,
     arrivals: Arrivals,
     row_variance: float,
@@ -276,34 +279,24 @@ def sum_totals(
     time_slice: TimeSlice,
 ) -> Totals:
     """Continue `sum_arrivals` with TOTALS. The two variances are the measure's, in the key and in the table."""
-    if request.time_groups.is_whole and key < request.exact_totals.shape[1]:
-        return _copy_exact_totals(request, key, time_slice)
-    values, size, weights = request.marginals.totals, tier.bucket_counts[TOTALS], request.filters.weights
-    counts = values[locate_values(tier, TOTALS, key, weights[COUNT], 0) :][:size]
-    valid_counts = values[locate_values(tier, TOTALS, key, weights[VALID], 0) :][:size]
-    sums = values[locate_values(tier, TOTALS, key, weights[SUM], 0) :][:size]
+    if grids.is_exact:
+        return _copy_exact_totals(grids, time_slice)
+    length = tier.bucket_counts[TOTALS] if request.time_groups.is_whole else arrivals.length
     grid, variances = np.int64(TOTALS), (row_variance, table_variance)
-    length = size if request.time_groups.is_whole else arrivals.length
-    count, valid_count, total, rounded_count = _sum_measure(
-        request, tier, grid, group, (counts, valid_counts, sums), arrivals, length, variances, time_slice
+    bucket_count, count, valid_count, total, rounded_count = _sum_measure(
+        request, tier, grid, group, grids.totals, arrivals, length, variances, time_slice
     )
-    bits = request.marginals.rounding_deviations[np.uint64(key), np.uint64(weights[SUM])]
-    rounding = compute_rounding_variance(request, np.float64(decode_float16(bits)))
+    rounding = compute_rounding_variance(request, grids.rounding_deviation)
     time_slice.cut_variances[TOTALS, 0, SUM] += request.constants.rounding**2 * rounding * rounded_count
     time_slice.cut_rows[ARRIVALS, 0] = arrivals.variance
-    return Totals(length, count, valid_count, total, rounding * count)
+    return Totals(bucket_count, count, valid_count, total, rounding * count)
 
 
 @compile_inline
-def _read_exact_totals(request: Request, key: np.uint64, row_count: float) -> Totals:
-    totals, weights = request.exact_totals, request.filters.weights
-    return Totals(1, row_count, totals[np.uint64(weights[VALID]), key], totals[np.uint64(weights[SUM]), key], 0.0)
-
-
-@compile_inline
-def _copy_exact_totals(request: Request, key: int, time_slice: TimeSlice) -> Totals:
+def _copy_exact_totals(grids: KeyGrids, time_slice: TimeSlice) -> Totals:
     """As `sum_totals`, over all time. The errors of cut buckets in `time_slice` stay 0."""
-    totals = _read_exact_totals(request, np.uint64(key), request.exact_totals[0, np.uint64(key)])
+    count, valid_count, total = grids.exact_totals
+    totals = Totals(convert_like(1.0, count), count, valid_count, total, convert_like(0.0, count))
     means, inverse = time_slice.means[TOTALS, 0], 1 / totals.row_count
     means[COUNT], means[VALID], means[SUM] = 1, totals.valid_count * inverse, totals.total * inverse
     time_slice.cut_variances[TOTALS, 0, SUM] = (_FLOAT32_ERROR * totals.total) ** 2
@@ -321,43 +314,53 @@ def _sum_measure(
     length: int,
     row_variances: tuple[float, float],
     time_slice: TimeSlice,
-) -> tuple[float, float, float, float]:
+) -> tuple[float, float, float, float, float]:
     """Sum the `moments[moment][bucket]` of all the key's rows at the time level of `grid`.
 
-    Return the sums of the entire touched buckets, and the rows whose rounding the slice's sum has.
+    Return the number and the sums of the entire touched buckets, and the rows whose rounding the slice's sum has.
     """
     (counts, valid_counts, sums), (row_variance, table_variance) = moments, row_variances
     is_whole, weights, constants = request.time_groups.is_whole, request.filters.weights, request.constants
-    all_count, all_valid_count, all_total, rounded_count = 0.0, 0.0, 0.0, 0.0
-    valid_count, total, cut_rows, valid_variance, variance, valid_change, change = 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0
+    all_count = all_valid_count = all_total = rounded_count = convert_like(0.0, arrivals.row_count)
+    valid_count = total = cut_rows = valid_variance = variance = valid_change = change = all_count
+    bucket_count = all_count + length * is_whole
+    for index in range(0 if is_whole else length):
+        bucket_count += time_slice.row_counts[index] > 0
     for index in range(length):
         bucket = index if is_whole else time_slice.buckets[index]
-        count, bucket_valid_count = np.float64(counts[bucket]), np.float64(valid_counts[bucket])
-        share = 1.0 if is_whole else time_slice.row_counts[index] / count
-        all_count, all_valid_count = all_count + count, all_valid_count + bucket_valid_count
-        all_total, rounded_count = all_total + sums[bucket], rounded_count + share**2 * count * (sums[bucket] != 0)
-        valid_count, total = valid_count + share * bucket_valid_count, total + share * sums[bucket]
-        if share >= WHOLE_SHARE or not weights[SUM]:
+        count, own_valid_count = widen_value(counts[bucket]), widen_value(valid_counts[bucket])
+        share, own_total = convert_like(1.0, count), widen_value(sums[bucket])
+        if not is_whole:
+            share = select_values(time_slice.row_counts[index], time_slice.row_counts[index] / count, 0)
+        all_count, all_valid_count = all_count + (share > 0) * count, all_valid_count + (share > 0) * own_valid_count
+        all_total += (share > 0) * own_total
+        rounded_count += share**2 * count * (abs(own_total) > 0)
+        valid_count, total = valid_count + share * own_valid_count, total + share * own_total
+        is_cut = (share > 0) * (share < WHOLE_SHARE)
+        if not (weights[SUM] and is_any_set(is_cut)):
             continue
-        cut_rows += _count_cut_rows(request, tier, grid, np.int64(0), count, share)
-        variance += _compute_trend_variance(request, sums, valid_counts, bucket, share, length, row_variance)
+        cut_rows += is_cut * _count_cut_rows(request, tier, grid, np.int64(0), count, share)
+        trend = _compute_trend_variance(request, sums, valid_counts, bucket, share, bucket_count, row_variance)
+        variance += select_values(is_cut, trend, 0)
         entry, added_count = _find_cut_entry(request, tier.time_levels[grid], group, bucket), 0.0
         if entry >= 0:
             rates = request.trends.rates[entry]
             if weights[VALID]:
-                valid_variance += _compute_trend_variance(request, valid_counts, counts, bucket, share, length, -1.0)
-                valid_share = follow_share(bucket_valid_count / count, rates[VALID_SERIES])
-                added_count = share * (count * valid_share - bucket_valid_count)
+                minus_one = convert_like(-1.0, count)
+                trend = _compute_trend_variance(request, valid_counts, counts, bucket, share, bucket_count, minus_one)
+                valid_variance += select_values(is_cut, trend, 0)
+                valid_share = follow_share(own_valid_count / count, rates[VALID_SERIES])
+                added_count = select_values(is_cut, share * (count * valid_share - own_valid_count), 0)
                 valid_change += added_count
-                total += added_count * sums[bucket] / (bucket_valid_count + TINY)
-            shift = (rates[MEAN_SERIES, 0] - rates[MEAN_SERIES, 1]) * np.sqrt(row_variance / table_variance)
-            change += (share * bucket_valid_count + added_count) * shift * (sums[bucket] != 0)
+                total += added_count * own_total / (own_valid_count + TINY)
+            shift = (rates[MEAN_SERIES, 0] - rates[MEAN_SERIES, 1]) * math.sqrt(row_variance / table_variance)
+            change += is_cut * (share * own_valid_count + added_count) * shift * (abs(own_total) > 0)
     means, variances, inverse = time_slice.means[grid, 0], time_slice.cut_variances[grid, 0], 1 / arrivals.row_count
     means[COUNT], means[VALID], means[SUM] = 1, (valid_count + valid_change) * inverse, (total + change) * inverse
     variances[VALID] = valid_variance + (constants.table_trend * valid_change) ** 2
     variances[SUM] = variance + (constants.table_trend * change) ** 2 + (_FLOAT32_ERROR * total) ** 2
     time_slice.cut_rows[grid, 0] = cut_rows + _count_edge_rows(request, arrivals.variance, np.int64(0))
-    return all_count, all_valid_count, all_total, rounded_count
+    return bucket_count, all_count, all_valid_count, all_total, rounded_count
 
 
 @compile_inline

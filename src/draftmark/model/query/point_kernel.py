@@ -51,7 +51,7 @@ class _Cells(NamedTuple):
     sums: np.ndarray
     strata: np.ndarray
     priors: np.ndarray
-    offsets: np.ndarray  # [(each of those arrays, the groups), lane]: flat.
+    offsets: np.ndarray  # [(each of those arrays, the groups), lane]: flat. An unused lane has the group -1.
 
 
 class _Ratio(NamedTuple):
@@ -202,8 +202,7 @@ def _compute_sign_covariance(pool: Pool, cells: _Cells, plus: _Ratio, minus: _Ra
 
 
 @compile_helper
-def _add_cells(pool: Pool, cells: _Cells, cell_count: int, counts_values: bool, groups: np.ndarray) -> None:
-    """Add the first `cell_count` lanes of `cells`."""
+def _add_cells(pool: Pool, cells: _Cells, counts_values: bool, groups: np.ndarray) -> None:
     kinds, row_count, group = pool.kinds, _read_strata(cells, 0)[TOTAL], create_zero_record(groups)
     hidden_count = _CONCENTRATION_FACTOR * _read_priors(cells, 0)[_MAX_SHARE] * row_count
     hidden_point_count = max(hidden_count, _MIN_PSEUDO_POINT_ROW_COUNT) * (1 / kinds[ONE].max_contribution)
@@ -229,7 +228,7 @@ def _add_cells(pool: Pool, cells: _Cells, cell_count: int, counts_values: bool, 
     )
     add_errors(group, mean, variances, (0.0, 0.0, 0.0))
     add_triple(group.independent_variances, variances)
-    add_lanes_to_records(group, 0, 4, groups, cells.offsets[3, :cell_count])
+    add_lanes_to_records(group, 0, 4, groups, cells.offsets[3])
 
 
 @compile_helper
@@ -302,4 +301,5 @@ def _add_all_cells(pool: Pool, cells: _Cells, counts_values: bool, groups: np.nd
                 stratum, index = stratum + 1, 0
             if stratum == stratum_count:
                 combination, stratum = combination + 1, 0
-        _add_cells(pool, cells, lane, counts_values, groups)
+        offsets[3, lane:] = -1
+        _add_cells(pool, cells, counts_values, groups)

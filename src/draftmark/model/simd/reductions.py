@@ -18,17 +18,21 @@ def _call_intrinsic(builder: Any, name: str, return_type: Any, operands: list[An
     return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), operands, **flags)
 
 
-def _mask_lanes(builder: Any, index: Any, stop: Any) -> Any:
-    """Return for each lane whether `index + lane` is below `stop`."""
-    counts = broadcast_value(builder, builder.trunc(builder.sub(stop, index), _INT32), _HALF_LANE_COUNT)
-    return builder.icmp_signed("<", counts.type(list(range(_HALF_LANE_COUNT))), counts)
+def mask_lanes(builder: Any, index: Any, stop: Any, lane_count: int = _HALF_LANE_COUNT) -> Any:
+    """Return an LLVM vector that says for each lane whether `index + lane` is below `stop`."""
+    counts = broadcast_value(builder, builder.trunc(builder.sub(stop, index), _INT32), lane_count)
+    return builder.icmp_signed("<", counts.type(list(range(lane_count))), counts)
+
+
+def load_masked(builder: Any, address: Any, mask: Any, vector_type: Any) -> Any:
+    """Return the LLVM vector at `address`. Lanes outside `mask` are not read, and are 0."""
+    name = f"llvm.masked.load.v{vector_type.count}{vector_type.element.intrinsic_name}.p0"
+    return _call_intrinsic(builder, name, vector_type, [address, _INT32(2), mask, vector_type(None)])
 
 
 def _load_float16(builder: Any, address: Any, mask: Any) -> Any:
-    """Return float32 values, with zeros outside `mask`."""
-    size, bits = _HALF_LANE_COUNT, ir.VectorType(ir.IntType(16), _HALF_LANE_COUNT)
-    items = _call_intrinsic(builder, f"llvm.masked.load.v{size}i16.p0", bits, [address, _INT32(2), mask, bits(None)])
-    return builder.fpext(builder.bitcast(items, ir.VectorType(ir.HalfType(), size)), _FLOATS)
+    bits = load_masked(builder, address, mask, ir.VectorType(ir.IntType(16), _HALF_LANE_COUNT))
+    return builder.fpext(builder.bitcast(bits, ir.VectorType(ir.HalfType(), _HALF_LANE_COUNT)), _FLOATS)
 
 
 @compile_intrinsic
@@ -39,7 +43,7 @@ def sum_float16(typing_context: Any, values: Any, first: Any, stop: Any) -> Any:
         data = context.make_array(values)(context, builder, arguments[0]).data
         sums = cgutils.alloca_once_value(builder, _FLOATS(None))
         with cgutils.for_range_slice(builder, arguments[1], arguments[2], _INT64(_HALF_LANE_COUNT)) as (index, _):
-            addends = _load_float16(builder, builder.gep(data, [index]), _mask_lanes(builder, index, arguments[2]))
+            addends = _load_float16(builder, builder.gep(data, [index]), mask_lanes(builder, index, arguments[2]))
             builder.store(builder.fadd(builder.load(sums), addends), sums)
         name, operands = f"llvm.vector.reduce.fadd.v{_HALF_LANE_COUNT}f32", [_FLOATS.element(-0.0), builder.load(sums)]
         return _call_intrinsic(builder, name, _FLOATS.element, operands, fastmath=("reassoc",))
@@ -58,7 +62,7 @@ def add_float16_rows(typing_context: Any, target: Any, scale: Any, values: Any, 
         output, source = (context.make_array(signature.args[i])(context, builder, arguments[i]) for i in (0, 2))
         scales, suffix = broadcast_value(builder, arguments[1], _HALF_LANE_COUNT), f"v{_HALF_LANE_COUNT}f32.p0"
         with cgutils.for_range_slice(builder, _INT64(0), output.nitems, _INT64(_HALF_LANE_COUNT)) as (index, _):
-            mask, sums = _mask_lanes(builder, index, output.nitems), cgutils.alloca_once_value(builder, _FLOATS(None))
+            mask, sums = mask_lanes(builder, index, output.nitems), cgutils.alloca_once_value(builder, _FLOATS(None))
             with cgutils.for_range(builder, arguments[3]) as loop:
                 address = builder.gep(source.data, [builder.add(index, builder.mul(loop.index, arguments[4]))])
                 builder.store(builder.fadd(builder.load(sums), _load_float16(builder, address, mask)), sums)

@@ -7,6 +7,7 @@ from numba import types
 from numba.core import cgutils
 
 from draftmark.model.simd.lanes import LANE_COUNT, compile_intrinsic
+from draftmark.model.simd.reductions import load_masked, mask_lanes
 from draftmark.model.simd.vectors import DOUBLES, VECTOR, VECTOR_BYTES, vectorize_type
 
 _ROW_SIZE = 4  # Of the rows that `gather_rows` transposes.
@@ -110,6 +111,31 @@ def gather_vector(typing_context: Any, values: Any, offset: Any, stride: Any, in
 
 
 @compile_intrinsic
+def transpose_rows(typing_context: Any, values: Any, offset: Any, rows: Any, span: Any, vectors: Any) -> Any:
+    """Set `vectors[index]` to the float32 `values[offset + rows[lane] * len(vectors) + index]`, at least in `span`.
+
+    LANE_COUNT vectors past the end of `vectors` may be overwritten.
+    """
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        source, keys, target = (
+            context.make_array(signature.args[i])(context, builder, arguments[i]) for i in (0, 2, 4)
+        )
+        floats, (first, stop) = ir.VectorType(ir.FloatType(), LANE_COUNT), cgutils.unpack_tuple(builder, arguments[3])
+        starts = [builder.load(builder.gep(keys.data, [_INT64(lane)])) for lane in range(LANE_COUNT)]
+        starts = [builder.add(arguments[1], builder.mul(start, target.nitems)) for start in starts]
+        with cgutils.for_range_slice(builder, first, stop, _INT64(LANE_COUNT)) as (index, _):
+            mask = mask_lanes(builder, index, stop, LANE_COUNT)
+            addresses = [builder.gep(source.data, [builder.add(start, index)]) for start in starts]
+            items = [load_masked(builder, address, mask, floats) for address in addresses]
+            for position, column in enumerate(interleave_vectors(builder, items, 3)):
+                address = builder.gep(target.data, [builder.add(index, _INT64(position))])
+                builder.store(builder.fpext(column, DOUBLES), address)
+
+    return types.void(values, types.int64, rows, types.UniTuple(types.int64, 2), vectors), generate_code
+
+
+@compile_intrinsic
 def load_vector(typing_context: Any, values: Any, first: Any) -> Any:
     """Return LANE_COUNT of the float64 `values`, from the index `first` on. It does not check bounds."""
 
@@ -163,7 +189,7 @@ def pack_flags(typing_context: Any, vector: Any) -> Any:
 
 @compile_intrinsic
 def add_lanes_to_records(typing_context: Any, record: Any, first: Any, stop: Any, records: Any, indices: Any) -> Any:
-    """Add each lane of `record` to `records.flat[indices[lane]]`. `indices` may be shorter than a vector.
+    """Add each lane of `record` to `records.flat[indices[lane]]`. A lane with a negative index is skipped.
 
     Only the cache lines from the literal `first` to below the literal `stop` are added.
     """
@@ -178,8 +204,9 @@ def add_lanes_to_records(typing_context: Any, record: Any, first: Any, stop: Any
             fields = [builder.load(builder.gep(source, [_INT64(offset)])) for offset in offsets]
             addends[line] = interleave_vectors(builder, fields, 3)
         for lane in range(LANE_COUNT):
-            with builder.if_then(builder.icmp_signed(">", positions.nitems, _INT64(lane)), likely=True):
-                item = builder.gep(target.data, [builder.load(builder.gep(positions.data, [_INT64(lane)]))])
+            index = builder.load(builder.gep(positions.data, [_INT64(lane)]))
+            with builder.if_then(builder.icmp_signed(">=", index, _INT64(0)), likely=True):
+                item = builder.gep(target.data, [index])
                 for line, lanes in addends.items():
                     address = builder.gep(builder.bitcast(item, DOUBLES.as_pointer()), [_INT64(line)])
                     builder.store(builder.fadd(builder.load(address, align=8), lanes[lane]), address, align=8)

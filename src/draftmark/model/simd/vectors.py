@@ -129,6 +129,25 @@ def convert_like(typing_context: Any, value: Any, template: Any) -> Any:
     return result(result, template), lambda context, builder, signature, arguments: arguments[0]
 
 
+@compile_inline
+def widen_value(value: Any) -> Any:
+    """Return a number as a float64, and a vector unchanged."""
+    return convert_like(value, value)
+
+
+@compile_intrinsic
+def is_any_set(typing_context: Any, value: Any) -> Any:
+    """Return whether a number, or any lane of a vector, is not 0."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        if value != VECTOR:
+            return context.is_true(builder, value, arguments[0])
+        bits = builder.bitcast(builder.fcmp_unordered("!=", arguments[0], DOUBLES(None)), ir.IntType(LANE_COUNT))
+        return builder.icmp_unsigned("!=", bits, bits.type(0))
+
+    return types.boolean(value), generate_code
+
+
 class _VectorRecord(types.Record):
     @property
     def dtype(self) -> np.dtype:
