@@ -109,6 +109,9 @@ class ServedView:
         """Return the bytes of the table's deltas, or 0 if all of their rows are newer than `min_age_us`."""
         return self._get_table_view(schema).measure_backlog(self.tick - min_age_us)
 
+    def measure_loaded_bytes(self) -> int:
+        return sum(model.size_bytes for table in self._loaded.tables.values() for model in table.models)
+
     def get_table_statistics(self, schema: TableSchema) -> TableStatistics:
         view = self._get_table_view(schema)
         records, (training_state, training_problem) = view.models, assess_training(view)

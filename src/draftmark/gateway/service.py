@@ -300,6 +300,9 @@ class GatewayService:
         if self._catalog.has_lease():
             await self._streams.update_metrics()
 
+    def measure_model_bytes(self) -> int:
+        return self._view_cache.latest_view.measure_loaded_bytes()
+
     def check_readiness(self) -> dict[str, Any]:
         if reason := self._find_unready_reason():
             raise DraftmarkError(ErrorCode.UNAVAILABLE, reason)

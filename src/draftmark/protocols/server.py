@@ -6,6 +6,7 @@ import gc
 import logging
 import os
 import sys
+from collections.abc import Callable
 from contextlib import AsyncExitStack
 from functools import partial
 
@@ -62,18 +63,21 @@ async def _serve_gateway(config: GatewayConfig, coordinator: Coordinator) -> Non
         http_port = await http_server.start(config.listen_host, config.http_port, ssl_context)
         stack.push_async_callback(http_server.close)
         logger.info("gateway %s serves HTTP on port %d", config.gateway_id, http_port)
-        await gather_or_cancel([_collect_garbage_on_growth(), _limit_heap_growth()])
+        await gather_or_cancel([_collect_garbage_on_growth(), _limit_heap_growth(gateway.measure_model_bytes)])
 
 
-async def _limit_heap_growth() -> None:
-    """While the process is large, map large buffers separately: freed ones would leave gaps that glibc cannot reuse."""
+async def _limit_heap_growth(measure_model_bytes: Callable[[], int]) -> None:
+    """While the heap is large, map large buffers separately: freed ones would leave gaps that glibc cannot reuse.
+
+    That costs every query page faults, so the limit excludes the arrays derived from models, which are about as large.
+    """
     process, mallopt = psutil.Process(), getattr(ctypes.CDLL(None), "mallopt", None)
     default_threshold_bytes = int(os.environ.get("MALLOC_MMAP_THRESHOLD_", _LOW_MMAP_THRESHOLD_BYTES))
     was_large = False
     while mallopt:
         await asyncio.sleep(_HEAP_CHECK_INTERVAL_S)
         memory = process.memory_info()
-        if (is_large := memory.rss - memory.shared > _MAX_HEAP_BYTES) != was_large:
+        if (is_large := memory.rss - memory.shared > _MAX_HEAP_BYTES + measure_model_bytes()) != was_large:
             mallopt(_M_MMAP_THRESHOLD, _LOW_MMAP_THRESHOLD_BYTES if is_large else default_threshold_bytes)
             was_large = is_large
 
