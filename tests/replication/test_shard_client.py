@@ -73,16 +73,6 @@ async def test_call_replica_hedges_and_then_avoids_the_slow_replica(cluster, mon
 
 
 @with_cluster
-async def test_call_replica_postpones_hedges_while_every_replica_is_slow(cluster, monkeypatch):
-    monkeypatch.setattr("draftmark.replication.client._SUSPICION_S", 3600)
-    await mock_replicas(cluster, monkeypatch, a=hang, b=hang)
-    assert await cluster.client.call_replica(0, GET_NAME, Empty(), 60, hedge_after_s=0.25) == "c"
-    called = await mock_replicas(cluster, monkeypatch, c=lambda: asyncio.sleep(0.6))
-    assert await cluster.client.call_replica(0, GET_NAME, Empty(), 60, hedge_after_s=0.25) == "c"
-    assert called == ["c"]
-
-
-@with_cluster
 async def test_call_replica_reports_a_timeout_or_a_bad_request(cluster, monkeypatch):
     await mock_replicas(cluster, monkeypatch, a=hang, b=fail_with(ErrorCode.INVALID_REQUEST))
     for expected_code in (ErrorCode.TIMEOUT, ErrorCode.INVALID_REQUEST):

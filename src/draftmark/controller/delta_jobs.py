@@ -27,7 +27,7 @@ logger = logging.getLogger(__name__)
 LARGE_DELTA_TIMEOUT_S = 5.0
 _MAX_MERGER_COUNT = 8  # Each keeps a connection to every primary.
 _MAX_PARALLEL_JOB_COUNT = 24  # Of small deltas, and again of large ones.
-_HEDGE_AFTER_S = 2.0  # Beyond the wait for the previous tick, so that an overloaded cluster does not double its work.
+_HEDGE_AFTER_S = 2.0
 _RETRY_DELAY_S = 0.2
 
 
@@ -123,9 +123,8 @@ class DeltaScheduler:
             while True:
                 ranked_ids = sorted(dict.fromkeys(node_ids), key=self._suspects.__contains__)
                 attempts = [partial(self._build_delta, request, node_id) for node_id in ranked_ids]
-                hedge_after_s = _HEDGE_AFTER_S + self._previous_wait_s
                 try:
-                    return await run_hedged(attempts[: 1 if request.is_large else 2], hedge_after_s)
+                    return await run_hedged(attempts[: 1 if request.is_large else 2], _HEDGE_AFTER_S)
                 except DraftmarkError as error:
                     # A merger waits for a shard beyond `deadline_s`, so work that timed out is left to the trainer.
                     if not error.retryable or time.monotonic() >= deadline_s:

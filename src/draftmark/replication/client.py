@@ -26,7 +26,6 @@ class ShardClient:
         self._topology = context.topology
         self._route_changes: dict[int, tuple[tuple[int, str | None], asyncio.Future[None]]] = {}
         self._suspected_until_s: dict[str, float] = {}
-        self._slow_until_s: dict[str, float] = {}  # For nodes on which a call has exceeded its hedge_after_s.
         context.topology.add_listener(self._notify_route_changes)
 
     def close(self) -> None:
@@ -77,8 +76,7 @@ class ShardClient:
         """Call one replica, and the next when it fails retryably, ignores pings or has taken `hedge_after_s`.
 
         `preferred_node_id` is tried first, and then the primary unless it failed or was slow recently. A replica is
-        tried again only if it was unavailable and another one has not failed yet. The hedge of a long call is
-        postponed while the next replica is slow too, since hedges would triple the work of an overloaded cluster.
+        tried again only if it was unavailable and another one has not failed yet.
         """
         deadline_s = time.monotonic() + timeout_s
         ranked = sorted(self._rank_replicas(shard_id), key=lambda node_id: node_id != preferred_node_id)
@@ -98,7 +96,7 @@ class ShardClient:
                     node_id, delay_s = waiting.popleft()
                     calls[asyncio.create_task(call_after(node_id, delay_s))] = node_id
                 if waiting:
-                    done = await self._wait_until_hedge(calls, hedge_after_s, waiting[0][0])
+                    done = await self._wait_until_hedge(calls, hedge_after_s)
                 else:
                     done, _ = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
                 for call in done:
@@ -127,23 +125,16 @@ class ShardClient:
         return [node_id for node_id in self._rank_replicas(shard_id) if not self._is_suspected(node_id)]
 
     async def _wait_until_hedge(
-        self, calls: dict[asyncio.Task[ResponseT], str], hedge_after_s: float | None, next_node_id: str
+        self, calls: dict[asyncio.Task[ResponseT], str], hedge_after_s: float | None
     ) -> set[asyncio.Task[ResponseT]]:
         """Return the first finished calls, or none after `hedge_after_s` or once all of their nodes are silent."""
         hedge_at_s = time.monotonic() + (math.inf if hedge_after_s is None else hedge_after_s)
         nodes, rpc_client = self._topology.nodes, self._context.rpc_client
-        latest_hedge_at_s = hedge_at_s + _SUSPICION_S * ((hedge_after_s or 0.0) >= PROBE_INTERVAL_S)
         while True:
             timeout_s = min(PROBE_INTERVAL_S, hedge_at_s - time.monotonic())
             done, _ = await asyncio.wait(calls, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
-            if done:
+            if done or timeout_s < PROBE_INTERVAL_S:
                 return done
-            if timeout_s < PROBE_INTERVAL_S:
-                self._slow_until_s.update(dict.fromkeys(calls.values(), time.monotonic() + _SUSPICION_S))
-                postponed_at_s = min(self._slow_until_s.get(next_node_id, 0.0), latest_hedge_at_s)
-                if postponed_at_s <= max(hedge_at_s, time.monotonic()):
-                    return done
-                hedge_at_s = postponed_at_s
             addresses = [nodes[node_id].address for node_id in calls.values() if node_id in nodes]
             if sum(map(rpc_client.probe_silence, addresses)) == len(addresses):
                 return done
