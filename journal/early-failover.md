@@ -79,3 +79,6 @@ Skipping the wait when the client has written nothing was not built: `exact` cov
 Nodes that are short of CPU amplify a pause, since the next ticks carry the backlog. With `tests.faults run --mean-row-count 5000` (seed 81, host load 43),
 exact queries took 2 to 5 s between pauses, and passed the client's 8 s timeout after two pauses of the controller. In a similar run, a node's event loop used 85%
 of a core, and the thread for small deltas was most often in the wire codec.
+
+With [cheaper deltas](ticks-under-load.md) (about d86592e, seed 93, host load 16 to 26), ten pauses added 1.37, -0.40, 0.99, 0.97, 0.74, 0.94, 1.25, 1.48, 1.11
+and 1.17 s. A report also expired after 1 s, so a later scan could start on the paused replica again. Scans now avoid it for 5 s; that was not measured by itself.

@@ -142,3 +142,30 @@ to a gateway that had restarted before, so the client now discards closed connec
 **The rewritten query path** was compared with itself on 2,456 random queries over freight rows, idle and under ingest,
 at the default and a 20 MB model budget. Every top-N result equalled the unpruned one, and the cached statement templates
 gave the same answers as the general parser on another gateway. Of 4.75M cells, 541 were outside their interval.
+
+## A failed run beside the test suite
+
+Each run had seed 121, `--mean-row-count 3000` and eight scenarios: `kill-controller`, `pause-node`, `training-kill-controller`,
+`training-power-loss`, `training-pause-peer`, `old-disk`, `cut-node-controller` and `slow-disk-node`. No run lost or changed a row.
+[ticks-under-load.md](ticks-under-load.md) has the cause and the changes. Runs 4 to 7 were starved on purpose: two at once on six shared cores.
+
+| Run | Source | Host load | Write; visible, s | Exact queries past the 8 s timeout | Result |
+|---|---|---|---|---|---|
+| 0 | About 2fecc7d | The test suite | 15.7; 21.6 | 35 of 133, with other failures | **`progress`, 3 times**; the output was not kept |
+| 1 | 2fecc7d | 16 to 28 | 3.8; 5.8 | 0 of 103 | Clean |
+| 2 | 2fecc7d | 23 to 51 | 3.4; 7.4 | 1 of 131 | **`unexpected_error`**: bug 12 |
+| 3 | About d86592e | 23 to 41 | 5.0; 5.9 | 0 of 129 | Clean |
+| 4 | 2fecc7d | Starved | 2.8; 5.9 | 0 of 151 | Clean; 17 estimates failed |
+| 5 | As run 3 | Starved | 4.1; 10.7 | 9 of 161 | Clean; 4 estimates failed |
+| 6 | 2fecc7d | Starved | 3.3; 7.2 | 0 of 142 | Clean |
+| 7 | As run 3, with a switch interval of 0.5 ms | Starved | 3.8; 9.3 | 6 of 154 | **`progress`**: a timeout in `cut-node-controller` |
+
+**Bug 12.** A query waited for `min_watermark` while `ADD COLUMN` ran. Its view then had a delta with a text column that its schema
+lacked, and it got HTTP 500. A model set now takes the columns that its models have beyond the schema.
+
+**Bug 13,** from the simulator. If at most one fast sync followed a slow period, the disk counted as slow until the next sync, so an idle
+shard never returned to its preferred primary. Ticks hide that in a real cluster. Only a slow or stalled sync now renews the verdict.
+
+**The exact query that failed after a zone was lost** ([doubling](../docs/benchmarks.md#doubling-under-load)) left no history. The code had one
+such path: if a primary dies just after it closes a tick, both followers refuse that tick after 0.5 s, before their election. A scan now
+retries for 4 s. A test with injected errors covers it; the loss of a zone was not repeated.

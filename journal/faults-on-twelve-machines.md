@@ -95,3 +95,21 @@ answers became `stale`. The documented recovery worked. `promtool` 2.42 accepts 
 
 Local runs listed a few PostgreSQL queries under the status 500. Seed 71 reproduced seven, all SQLSTATE 22023: retention had passed their
 `as_of`, which the checker allows. The test client mapped every error that is not retryable to 500. It now keeps that for the class XX.
+
+## Ten smaller machines: about commit 2c0682e, seed 1601
+
+Six cuts and four slow disks broke no rule; docs/fault-testing.md has the figures. The one scan of 6.3 s, through the controller's slow disk,
+was probably a [postponed hedge](ticks-under-load.md), which has since been reverted.
+
+From the last two cuts on, another client sent four exact `COUNT(*)` a second on a table of 9 to 14M rows. Each node was then paused twice for 6 s.
+
+| Slowest of those queries, s | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| In the 7 s before the pause | 1.2 | 2.3 | 1.8 | 2.8 | 2.7 | 2.6 | 2.9 | 4.1 |
+| Added by the pause | 1.0 | 1.5 | **6.1** | 0.4 | **3.1** | **2.1** | 1.6 | 1.6 |
+
+That **misses** the goal of 2 s three times. In pauses 3 and 5 the logs show new primaries after 1.2 s at most. In pause 3, answers kept arriving,
+but ever later, as from a queue. So the three remaining nodes probably lacked the capacity for six scans a second, and one of them had half of the primaries.
+
+Sending each shard's scan to the replica with the shortest queue was tried on four local nodes, with five grouped scans a second of 11M and 24M rows. Pauses added
+0.9 to 9.5 s without it (12 pauses) and 2.6 to 6.7 s with it (7). Both were past their capacity on a busy host, and three of the four runs were stopped early. It was not kept.

@@ -130,3 +130,21 @@ became 30 ms after the run in docs/fault-testing.md.
 
 Pacing the bodies further was not built. The loop's time is spread over reading, parsing and answering 1,200 requests that arrive at once. Between
 machines the network paces them, and the longest delay was 0.36 s.
+
+## Refusing before the work
+
+Most of the delay beside an oversized query was work that ended in a refusal anyway. Single local runs, at a host load of 20 to 40:
+
+| Query | Change | Refusal before; after, s |
+|---|---|---|
+| 200 concatenations | Their sizes follow from the columns and constants, and are charged before any is evaluated | 1.9; 0.27 |
+| 250 exact medians | Ungrouped doubles are counted by sorting, so the budget is reached sooner | 4.1; 0.76 |
+| Three slow model queries | The first pass counts as a step of the forecast, which may refuse after one aggregate with a margin of four | 4.8, 6.3; 3.2, 2.5 |
+| 16 oversized queries at once | Those above | 6.8; 2.1, 2.5 |
+
+A pass over 59 boxes also ran for about 0.3 s without a budget check, so it neither paused nor stopped. It now checks between boxes. Locally,
+the cheap query's p99 beside those model queries was 73 and 45 ms before, and 191 and 45 ms after, so **no gain showed there**. Between machines
+it fell from 291 to 60 ms, in one run each on different machines.
+
+What remains under the GIL is sqlglot's parser, building Arrow texts, freeing large buffers, and PostgreSQL's rows. A gateway process for expensive
+queries alone was considered and not built: it needs its own supervision, memory limits and copy of each model set, and results would still pass through the first process.
