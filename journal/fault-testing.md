@@ -159,6 +159,7 @@ Each run had seed 121, `--mean-row-count 3000` and eight scenarios: `kill-contro
 | 5 | As run 3 | Starved | 4.1; 10.7 | 9 of 161 | Clean; 4 estimates failed |
 | 6 | 2fecc7d | Starved | 3.3; 7.2 | 0 of 142 | Clean |
 | 7 | As run 3, with a switch interval of 0.5 ms | Starved | 3.8; 9.3 | 6 of 154 | **`progress`**: a timeout in `cut-node-controller` |
+| 8 | About 92ebf8c, with the hedges as before | 27 to 63 | 3.9; 7.8 | 0 of 124, but one took 8.0 s | Clean |
 
 **Bug 12.** A query waited for `min_watermark` while `ADD COLUMN` ran. Its view then had a delta with a text column that its schema
 lacked, and it got HTTP 500. A model set now takes the columns that its models have beyond the schema.

@@ -112,4 +112,4 @@ That **misses** the goal of 2 s three times. In pauses 3 and 5 the logs show new
 but ever later, as from a queue. So the three remaining nodes probably lacked the capacity for six scans a second, and one of them had half of the primaries.
 
 Sending each shard's scan to the replica with the shortest queue was tried on four local nodes, with five grouped scans a second of 11M and 24M rows. Pauses added
-0.9 to 9.5 s without it (12 pauses) and 2.6 to 6.7 s with it (7). Both were past their capacity on a busy host, and three of the four runs were stopped early. It was not kept.
+0.9 to 9.5 s without it (13 pauses) and 0.3 to 6.7 s with it (8). Both were past their capacity on a busy host, and three of the four runs were stopped early. It was not kept.

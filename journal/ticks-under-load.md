@@ -16,7 +16,7 @@ A slow tick has more rows. Past 500,000 values its delta counts as large, and af
 | Suspect | Finding |
 |---|---|
 | The codec | The largest amplifier found, but older than 51de788, which was not run again |
-| Two shards per node | Twice the deltas per tick, from about 45 s into the run. Not measured by itself. |
+| Two shards per node | Twice the deltas per tick, from about 20 s into the run. Not measured by itself. |
 | One session for a local cluster's nodes | Not the cause: a restarted node has its own, and every violation came after several restarts |
 | Denser deltas | Not the cause: at this load the minimum of 8,192 points sets the rate |
 | One thread for small deltas | Not measured by itself |
