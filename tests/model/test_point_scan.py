@@ -35,12 +35,14 @@ PREDICATES = [
     RangeCondition("weight", tuple((20.0 * index, 20.0 * index + 9) for index in range(40))),
     And((RangeCondition("margin", ((None, -2.0), (5.0, None)), matches_null=True), RangeCondition("depot", ((2, 9),)))),
     TextCondition("lane", "in", ("lane-1", "lane-5")),
+    TextCondition("lane", "in", tuple(f"lane-{index}" for index in range(1, 300, 3))),
 ]
 GROUP_KEYS = [
     (),
     (ColumnKey("lane"),),
     (ColumnKey("status"),),
     (TimeBucketKey("ts", "fixed", HOUR_US),),
+    (ColumnKey("status"), TimeBucketKey("ts", "fixed", 5 * HOUR_US)),
     (ColumnKey("depot"), NumericBucketKey("weight", 100)),
 ]
 

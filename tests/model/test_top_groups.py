@@ -2,11 +2,13 @@
 
 from functools import cache
 
+import numpy as np
 import pyarrow.compute as pc
 import pytest
 
 from draftmark.model.model_set import ModelSet
 from draftmark.model.query import evaluation
+from draftmark.model.query.top_groups import select_largest
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, Or, RangeCondition, TextCondition, TopGroups
 from tests.model.model_helpers import (
     HOUR_US,
@@ -103,3 +105,8 @@ def test_filtered_interval_does_not_exceed_that_of_its_time_range(predicate_name
 def test_second_round_adds_the_groups_that_a_high_guess_omits(monkeypatch, measure_index):
     monkeypatch.setattr(evaluation, "guess_threshold", lambda limits, *_: limits.max())
     test_pruning_keeps_null_and_largest_groups("one_filter", measure_index, is_streaming=True)
+
+
+def test_rank_counts_only_included_values():
+    values, is_included = np.array([3.0, 9.0, -1.0, 3.0, 5.0]), np.array([True, False, True, True, True])
+    assert [select_largest(values, is_included, rank) for rank in (1, 3, 4, 5, 2**31)] == [5, 3, -1, -np.inf, -np.inf]

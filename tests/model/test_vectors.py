@@ -8,6 +8,8 @@ import pytest
 
 from draftmark.model.simd.lanes import LANE_COUNT, compile_inline
 from draftmark.model.simd.reductions import sum_float16
+from draftmark.model.simd.rows import transpose_matrix
+from draftmark.model.simd.vector_memory import load_records, store_vector
 from draftmark.model.simd.vectors import allocate_vectors, read_lane, select_values, write_lane
 
 
@@ -63,3 +65,25 @@ def test_float16_sums_read_only_their_range():
     )
     for first, stop in [(0, 0), (3, 4), (5, 21), (1, 18), (0, 70), (69, 70)]:
         assert sum_range(values.view(np.uint16), first, stop) == sum(range(first, stop))
+
+
+@numba.njit
+def subtract_fields(records, differences):
+    for first in range(0, len(records), LANE_COUNT):
+        item = load_records(records, first)
+        store_vector(item.fields[6] - item.fields[1], differences, first)
+
+
+@pytest.mark.parametrize("record_count", [1, 8, 21])
+def test_loaded_records_keep_their_order_and_stores_stay_in_bounds(record_count):
+    values, differences = np.random.default_rng(2).random((record_count, 8)), np.zeros(record_count + LANE_COUNT)
+    subtract_fields(values.view([("fields", "f8", 8)]).ravel(), differences[:record_count])
+    assert np.array_equal(differences, [*(values[:, 6] - values[:, 1]), *[0] * LANE_COUNT])
+
+
+def test_matrices_of_any_width_are_transposed():
+    transpose = numba.njit(lambda source, target: transpose_matrix(source, target))
+    for shape in [(4, 1), (4, 35), (8, 16), (16, 47), (64, 33)]:
+        source, target = np.random.default_rng(3).random(shape, np.float32), np.empty(shape[::-1], np.float32)
+        transpose(source, target)
+        assert np.array_equal(target, source.T)
