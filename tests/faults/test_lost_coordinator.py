@@ -174,20 +174,25 @@ def test_local_cluster_is_rebuilt_after_power_losses_that_destroy_the_coordinato
         for name in destroyed_names:
             shutil.rmtree(cluster.directory / name)
 
-    async def issue_tick(tick):
+    async def commit_writes(writes):
+        """Return the keys that no version of Draftmark writes."""
         directory = ClusterDirectory(cluster.directory)
         config = directory.get_admin_config(directory.read_layout())
         coordinator = connect_coordinator(config.coordinator, config.secret)
-        await coordinator.commit_transaction({}, {TICK_KEY: encode_record(tick)})
+        await coordinator.commit_transaction({}, writes)
+        keys = await coordinator.list_keys("unknown/")
         await coordinator.close()
+        return keys
 
     asyncio.run(cluster.run_command("up", "--gateways=1"))
     cluster_file = cluster.read_cluster_file()
     try:
         with Session(cluster_file["gateways"][0]["http_url"], cluster_file["token"]) as session, run_workload(session):
+            for group in range(3):  # More keys and bytes than one transaction holds.
+                asyncio.run(commit_writes({f"unknown/{group}/{index}": bytes(5000 * group) for index in range(100)}))
             change_catalog(session)
             future_tick = time.time_ns() // 1000 + 3_600_000_000  # As from a controller whose clock is ahead.
-            asyncio.run(issue_tick(future_tick))
+            asyncio.run(commit_writes({TICK_KEY: encode_record(future_tick)}))
             while run_query(session, "SELECT COUNT(*) FROM events")["watermark"] < format_watermark(future_tick):
                 time.sleep(0.1)
             asyncio.run(lose_power("coordinator-0"))
@@ -199,5 +204,6 @@ def test_local_cluster_is_rebuilt_after_power_losses_that_destroy_the_coordinato
                 asyncio.run(cluster.run_command("rebuild-coordinator"))
                 session.base_url = cluster.read_cluster_file()["gateways"][0]["http_url"]
                 verify_catalog(session)
+                assert len(asyncio.run(commit_writes({}))) == 300
     finally:
         asyncio.run(cluster.run_command("down"))

@@ -1,0 +1,71 @@
+# Rebuilding a lost coordinator
+
+## Problem
+
+0.2.0 had no recovery from the loss of the coordinator's data, although every row was on three disks. Filling in the records by
+hand was dangerous: a table without a record lost its rows after 125 s, routing maps existed nowhere else, and a surviving
+gateway labelled a 45 s old watermark complete once revisions had gone back.
+
+## What to keep, and where
+
+Only the last option was built; the others were rejected by argument.
+
+| Option | Verdict |
+|---|---|
+| Every node persists its mirror of the topology | About 450 KB per node and change at 1,000 nodes (computed). It lacks users, routing maps and streams, and is asynchronous: a `REVOKE` could be acknowledged and lost. |
+| The catalog as entries of a shard's log | That shard needs its epoch record to start, and each kind of key needs code. |
+| Writers push their writes to nodes | A writer that fails after its commit leaves a gap, and deleted keys need tombstones. |
+| A majority of five fixed nodes copies everything | Three failed hosts among 500 would stop all DDL. |
+| **Any node copies everything on request** | A copy is a consistent snapshot, so the highest revision wins and no key needs code. All writers prefer the same nodes, and move on to others. |
+
+Waiting in the writer is not enough. If it fails between its commit and the copy, another gateway can route rows by a map, or
+store them under a schema, that the rebuild lacks. So a gateway's reads of single keys wait too, and an insert waits for the
+catalog's revision. Both are one comparison once the revision is known to be copied. Renewals of the catalog lease do not wait, or
+queries would depend on the nodes' disks.
+
+Epoch records change during failures, when a wait for other nodes is least welcome. Each node stores those of its own shards. A change of
+voters waits for that write. An election does not, and the rebuild skips 1,000 epochs instead. An override that has not led to an
+election is not skipped: its source recognizes it by `epoch == generation`, and would otherwise delete the only copy.
+
+The wall clock is no safe next tick, because a controller's clock may have been ahead. Waiting nodes read the last closed tick from their logs.
+
+Without the view, all models would be retrained. Restoring it as published would take the watermark back by up to 10 s. So it goes under a
+key that only the controller reads. A view that first omits deleted or expired rows is copied before it is published.
+
+## Surviving processes
+
+Revisions start again, and gateways cache by revision in several places. Instead of resetting each cache, a process restarts. It must notice before
+it uses a response. etcd's own cluster id follows from its command line, so it does not change. A lower revision is only a heuristic. But a new etcd is
+always a new TCP connection, so the client reads the incarnation once after each new connection, and compares it in each transaction.
+
+## Cost
+
+`python -m experiments.coordinator_copies`: etcd 3.4 with three members, 3,000 topology keys and 64 routing maps of 10 KB, as for 1,000 nodes, on a loaded host.
+
+| One node's update | CPU on the node | CPU in etcd, with its idle load during 0.3 s |
+|---|---|---|
+| The first | 52 ms | 110 ms |
+| Incremental, three runs of 20 | 5.7, 5.3, 5.1 ms | 50, 40, 37 ms |
+
+Four updates every 10 s are 2% of one etcd core. Continuous stream positions would cost about half a core (computed), because a node pauses 0.1 ms per key
+between updates; that pause also adds up to 0.3 s to a reservation. A rebuild of 1,000 nodes was not run.
+
+## On three machines
+
+f9a1f72, by docs/operations.md: 4 cores, 8 nodes, 4 gateways and an etcd 3.5.16 member each, with TLS, short host names and certificates for the full ones.
+One client inserted and one queried throughout. The Prometheus example, a certificate renewal, a restart of each host, `etcdctl auth enable`, a drain and a
+removal worked as written. The machines had no systemd, so the unit was not run.
+
+| Loss | Outcome |
+|---|---|
+| All of etcd | The command finished 10 s after the kill, and a gateway had answered the catalog checks after 13 s. The gateway with an insert in flight took 10 s longer to restart than the others. |
+| Again 16 s later, with the disks of one host's 8 nodes | The command waited its 60 s and proceeded. Answers resumed 8 s after those nodes were started empty. |
+
+All 2,640,000 rows were counted once, in `exact` and `model` mode. All 1,158 answers were complete and their watermarks monotonic; the client retried partial ones. No model file was lost.
+A dropped user, a revoked grant, a dropped table and deleted rows stayed gone.
+
+## Failed runs
+
+- The power loss test lost every copy. The emulation logs Python's `fsync` calls only, so it truncated SQLite's files to nothing. It now skips them, so
+  their durability rests on SQLite's `synchronous = FULL`. The run also showed that an emptied copy counted as an intact node without one; it no longer does.
+- `cluster up` crashed when a node's directory was a file, because the new check for lost data read it first.

@@ -1,0 +1,48 @@
+import asyncio
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from draftmark.coordinator.database import EntryDatabase
+from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.coordinator.records import EpochRecord, encode_record, get_epoch_key
+from draftmark.coordinator.topology import Topology
+from draftmark.errors import DraftmarkError
+from draftmark.node.coordinator_copy import ShardRecordFile
+from draftmark.node.data_directory import DataDirectory
+from tests.views.harness import run_scenario, wait_until
+
+
+def test_gateway_neither_acknowledges_nor_uses_a_write_until_two_of_three_nodes_have_it(tmp_path):
+    async def scenario(cluster):
+        coordinator = cluster.context.coordinator
+        paths = [DataDirectory(cluster.directory / node_id).coordinator_copy_path for node_id in cluster.node_ids]
+        await cluster.stop_nodes(*cluster.node_ids[1:])
+        with pytest.raises(DraftmarkError, match=r"took effect, but only \d of 2 required nodes"):
+            await coordinator.commit_transaction({}, {"future_feature/key": b"1"})
+        with pytest.raises(DraftmarkError, match="of 2 required nodes"):
+            await coordinator.read_entry("future_feature/key")
+        paths[1].write_bytes(b"corrupt" * 1000)
+        cluster.start_node(cluster.node_ids[1])
+        entry = await wait_until(lambda: coordinator.read_entry("future_feature/key"))
+        await cluster.stop_nodes(*cluster.node_ids[:2])
+        for path in paths[:2]:
+            with closing(EntryDatabase(path)) as database:
+                assert database.read_snapshot()["future_feature/key"] == entry
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_replica_observes_an_election_at_once_and_new_voters_once_they_are_on_disk(tmp_path):
+    async def run():
+        coordinator, previous = MemoryCoordinator(), EpochRecord(0, 1, "a", ("a", "b", "c"))
+        topology, moved = Topology(coordinator), replace(previous, members=("a", "b", "d"))
+        await coordinator.commit_transaction({}, {get_epoch_key(0): encode_record(moved)})
+        await topology.refresh()
+        file = ShardRecordFile(tmp_path / "records", topology, b"cluster")
+        assert file.can_observe(previous, replace(previous, epoch=2)) and not file.can_observe(previous, moved)
+        await file.store_records([0])
+        assert ShardRecordFile(tmp_path / "records", topology, b"cluster").can_observe(previous, moved)
+
+    asyncio.run(run())
