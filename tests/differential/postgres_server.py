@@ -3,16 +3,12 @@
 import os
 import secrets
 import shutil
-import socket
 import subprocess
 import tempfile
 from contextlib import contextmanager
 from pathlib import Path
 
-
-def _find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+from draftmark.cluster.processes import allocate_ports
 
 
 @contextmanager
@@ -21,7 +17,7 @@ def run_postgres():
     installations = sorted(Path("/usr/lib/postgresql").glob("*/bin/initdb"))
     assert installations, "the PostgreSQL server is not installed; run scripts/setup --dev"
     user = "postgres" if os.geteuid() == 0 else None  # The server refuses to run as root.
-    password, port = secrets.token_hex(16), _find_free_port()
+    password = secrets.token_hex(16)
     with tempfile.TemporaryDirectory(prefix="draftmark-postgres-") as directory:
 
         def run_program(name, *arguments):
@@ -33,6 +29,7 @@ def run_postgres():
             shutil.chown(path, user)
         locale = ("--encoding=UTF8", "--locale=C", "--lc-ctype=C.UTF-8")
         run_program("initdb", "--no-sync", "--username=oracle", "--auth=scram-sha-256", "--pwfile=password", *locale)
+        (port,) = allocate_ports(1)
         options = f"-h 127.0.0.1 -p {port} -k '' -c fsync=off -c jit=off"
         run_program("pg_ctl", "--log=log", "--options", options, "start")
         try:
