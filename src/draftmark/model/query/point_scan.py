@@ -10,7 +10,7 @@ from draftmark.model.query.point_words import decode_magnitude, decode_weights, 
 from draftmark.model.query.search import count_below
 from draftmark.model.simd.bits import WORD_BITS, count_bits
 from draftmark.model.simd.compression import append_selected
-from draftmark.model.simd.lanes import compile_callee, prefetch
+from draftmark.model.simd.lanes import compile_callee, prefetch, prefetch_range
 from draftmark.model.simd.point_vectors import (
     VECTOR_SIZE,
     append_bit_indices,
@@ -39,6 +39,7 @@ _BLOCK_SIZE = 512
 _MASK_COUNT = _BLOCK_SIZE // WORD_BITS
 _PREFETCH_DISTANCE = 2 * _BLOCK_SIZE
 _DECODED_COUNT = 32  # Loops over a multiple of this many items have no scalar remainder.
+_MIN_MATCHES_PER_CODE = 32  # In a block, from which one pass per code is faster than scattered additions.
 _UNUSED_WORD = -(2**31)
 _WORDS_PER_CACHE_LINE = 16
 
@@ -94,8 +95,8 @@ def _encode_bounds(steps: np.ndarray, bounds: np.ndarray) -> np.ndarray:
             first, last, is_low_exact, is_high_exact = np.int64(low), np.int64(high), True, True
             if kind == COMPARE_VALUES:
                 first, last = encode_number(low), encode_number(high)
-                is_low_exact = low == -np.inf or 0 < low == decode_magnitude(first)
-                is_high_exact = 0 < high == decode_magnitude(last)
+                is_low_exact = low == -np.inf or 0 <= low == decode_magnitude(first)
+                is_high_exact = 0 <= high == decode_magnitude(last)
             own = words[position]
             own[0], own[1], own[2], own[3] = first, last - is_high_exact, first + (not is_low_exact), last - 1
             if own[2] > own[3]:
@@ -306,6 +307,30 @@ def _sum_one_group(source: _Source, block: _Block, count: int, slots: np.ndarray
 
 
 @compile_callee
+def _sum_each_code(
+    source: _Source,
+    scan: Scan,
+    block: _Block,
+    indices: np.ndarray,
+    time_group: int,
+    slots: np.ndarray,
+    sums: np.ndarray,
+) -> None:
+    """Add the matches with each code of the last step to `sums[indices[code], time_group]`."""
+    codes, masks, start = source.words[scan.steps[-1, 1]], block.masks, block.start[0]
+    for index in range(_MASK_COUNT):
+        masks[1, index] = masks[0, index]
+    prefetch_range(codes, start + _PREFETCH_DISTANCE, start + _PREFETCH_DISTANCE + _BLOCK_SIZE)
+    for code in range(len(indices)):
+        count = 0
+        for index in range(_MASK_COUNT):
+            mask = masks[1, index] and masks[1, index] & compare_words(codes, start + index * WORD_BITS, code, code)
+            masks[0, index], count = mask, count + count_bits(mask)
+        if count:
+            _sum_one_group(source, block, count, slots, sums[indices[code], time_group])
+
+
+@compile_callee
 def _sum_groups(source: _Source, block: _Block, count: int, slots: np.ndarray, sums: np.ndarray) -> None:
     """`block.ids` are flat offsets into `sums`. A point adds to two adjacent slots at once."""
     _read_multiplicities(source, count, block)
@@ -376,8 +401,12 @@ def sum_points(sources: np.ndarray, fields: tuple, table: tuple, slots: np.ndarr
                     continue
                 while spans[segment, 1] <= first:
                     segment += 1
-                if is_one_group and spans[segment, 1] >= min(first + _BLOCK_SIZE, spans[last, 1]):
+                is_one_segment = spans[segment, 1] >= min(first + _BLOCK_SIZE, spans[last, 1])
+                if is_one_segment and is_one_group:
                     _sum_one_group(source, block, count, slots, sums[0, scan.time_groups[segment]])
+                    continue
+                if is_one_segment and 0 < _MIN_MATCHES_PER_CODE * len(code_indices) <= count:
+                    _sum_each_code(source, scan, block, code_indices, scan.time_groups[segment], slots, sums)
                     continue
                 if len(code_indices):
                     _read_words(source.words[scan.steps[-1, 1]], block)

@@ -1,7 +1,7 @@
 """Words: the 32-bit form of a point model's values, which scans read in place of the float64 matrix.
 
-A category's word is its shared code. A number's is its sign times the upper half of its magnitude's bits, so words are
-ordered as the numbers are, and decoding one rounds toward zero by less than a millionth.
+A category's word is its shared code. A number's is its sign times one more than the upper half of its magnitude's bits.
+So words are ordered as the numbers are, only 0 has the word 0, and decoding rounds toward zero by under a millionth.
 """
 
 import numpy as np
@@ -19,19 +19,19 @@ PADDING_COUNT = 64  # Vector loads can pass the last word by this many.
 # One weight of weights.py, times `scale`.
 SLOT = np.dtype([("row", "i8"), ("kind", "i8"), ("null_word", "i8"), ("scale", "f8")])
 
-_NULL_WORD = -0x7FF00000
+_NULL_WORD = -0x7FF00001
 
 
 @compile_helper
 def encode_number(value: float) -> int:
-    magnitude = np.float64(value).view(np.int64) >> 32 & 0x7FFFFFFF
+    magnitude = (np.float64(value).view(np.int64) >> 32 & 0x7FFFFFFF) + (value != 0)
     return -magnitude if value < 0 else magnitude  # type: ignore[return-value]
 
 
 @compile_helper
 def decode_magnitude(word: int) -> float:
     """Return the positive part of the number of `word`."""
-    return np.int64(np.int64(max(word, 0)) << 32).view(np.float64)
+    return np.int64(np.int64(max(word - 1, 0)) << 32).view(np.float64)
 
 
 @compile_helper
