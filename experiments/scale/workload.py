@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import math
+import random
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -115,6 +116,11 @@ def _build_moving_schedule(plan: LoadPlan, rows_per_s: float) -> tuple[list[Quer
     return queries, schedule
 
 
+def _shuffle_urls(target: Target, seed: int) -> Target:
+    """Processes advance through their URLs in step, so with one order they would all load the same gateway at once."""
+    return replace(target, urls=tuple(random.Random(seed).sample(target.urls, len(target.urls))))
+
+
 def run_queries(target: Target, plan: LoadPlan, rows_per_s: float, connection_count: float) -> Records:
     """Send the plan's queries open-loop, and return one record for each, the warm-up included."""
     queries, schedule = _build_moving_schedule(plan, rows_per_s)
@@ -122,7 +128,12 @@ def run_queries(target: Target, plan: LoadPlan, rows_per_s: float, connection_co
     process_count = math.ceil(max(plan.queries_per_s / _QUERIES_PER_S_PER_PROCESS, connection_count / len(target.urls)))
     with start_workers(process_count) as submit_task:
         futures = [
-            submit_task(send_queries, target, schedule[index::process_count], plan.mode)
+            submit_task(
+                send_queries,
+                _shuffle_urls(target, plan.query_seed * process_count + index),
+                schedule[index::process_count],
+                plan.mode,
+            )
             for index in range(process_count)
         ]
         wait_for_start()
