@@ -19,8 +19,28 @@ TIME_TERMS = (
     "anomaly",
     "spike",
 )
-BIN_TERMS = ("fine_bin", "fine_dependence", "key_bin", "bin_mean", "bin_slope", "drift", "bin_drift")
-MIXTURE_TERMS = ("shift", "interaction", "joint_drift", "mixture_drift", "disagreement", "min_bias")
+BIN_TERMS = (
+    "fine_bin",
+    "fine_dependence",
+    "key_bin",
+    "bin_mean",
+    "bin_tilt",
+    "bin_slope",
+    "drift",
+    "typical_drift",
+    "value_drift",
+    "bin_drift",
+)
+MIXTURE_TERMS = (
+    "shift",
+    "tree_misfit",
+    "key_misfit",
+    "interaction",
+    "joint_drift",
+    "mixture_drift",
+    "disagreement",
+    "min_bias",
+)
 
 
 class ScenarioTable:
@@ -50,6 +70,14 @@ class ScenarioTable:
         """Return a query for each aligned period, which cuts no time bucket of a large key."""
         ranges = [format_hours(first, hour_count) for first in range(0, 24, hour_count)]
         return [format_query("value", time_range, condition, key=key) for time_range in ranges]
+
+    def encode_filters(self):
+        """Convert the whole numbers `x` and `y` to text, so that no sums of theirs give their interaction."""
+        self.x, self.y = encode_text(self.x.astype(np.int64)), encode_text(self.y.astype(np.int64))
+
+    def draw_signs(self):
+        """The sums of a column with these signs say nothing about which of its values are 0."""
+        return self.random.choice([-1.0, 1.0], ROW_COUNT)
 
     def draw_effects(self, *labels):
         """Return for each row a number in [0, 1) that depends only on its `labels`, rounded down."""
@@ -263,7 +291,8 @@ def cause_mixture_drift(table):
     changes = np.sign(table.hours - 12) * (0.3 + 0.018 * signs)
     table.y = np.where(table.noise < 0.5 + changes, table.x, table.y.round())
     table.accounts %= 4
-    return table.format_periods("x = 1 AND y = 1", 12)
+    table.x, table.y = table.draw_signs() * table.x, table.draw_signs() * table.y
+    return table.format_periods("x <> 0 AND y <> 0", 12)
 
 
 @register_scenario(*SAMPLE_TERMS)
@@ -278,7 +307,8 @@ def cause_min_bias(table):
     table.accounts //= 10
     table.x, table.y = 1.0 * (table.x < 0.9), 1.0 * (table.y < 0.9)
     table.y = np.where((table.noise < 0.05) & (table.hours // 12 == table.accounts), table.x, table.y)
-    return table.format_periods("x = 1 AND y = 1", 12)
+    table.encode_filters()
+    return table.format_periods("x = '1' AND y = '1'", 12)
 
 
 @register_scenario(*SAMPLE_TERMS)
@@ -299,8 +329,9 @@ def cause_evidence(table):
     table.accounts //= 5
     table.x, table.y = table.x.round(), (table.x.round() + table.accounts + table.hours // 12) % 2
     table.budget_bytes = 300_000
+    table.encode_filters()
     return [
-        format_query("value", f"x = {x} AND y = 1", format_hours(first, 12), key="account")
+        format_query("value", f"x = '{x}' AND y = '1'", format_hours(first, 12), key="account")
         for first in (0, 12)
         for x in (0, 1)
     ]
@@ -370,3 +401,47 @@ def cause_edge_noise(table):
     table.accounts //= 10
     table.values *= 1 + 100 * (table.x > 0.99)
     return table.format_periods("x < 0.992", 3)
+
+
+@register_scenario(*SAMPLE_TERMS, *BIN_TERMS)
+def cause_bin_tilt(table):
+    is_second = table.x < 0.2
+    table.x, table.budget_bytes = 2.0 * table.accounts + is_second, 750_000
+    table.values += 0.05 * (is_second - 0.5)
+    table.x = np.where(table.y < 0.7, np.floor(40 * table.noise), table.x)
+    table.other_columns = {f"z{index}": table.random.integers(0, 2, ROW_COUNT) for index in range(12)}
+    return [format_query("value", f"account = {key}", f"x = {2 * key}") for key in range(20)]
+
+
+@register_scenario(*SAMPLE_TERMS, *BIN_TERMS)
+def cause_typical_drift(table):
+    table.accounts //= 5
+    table.x += 0.04 * np.sin(8 * table.x + 6 * table.draw_effects(table.accounts, table.hours // 6))
+    table.budget_bytes = 300_000
+    return [sql for bound in (0.21, 0.33, 0.56, 0.69, 0.8) for sql in table.format_periods(f"x < {bound}", 6)]
+
+
+@register_scenario(*SAMPLE_TERMS, *BIN_TERMS)
+def cause_value_drift(table):
+    table.accounts //= 5
+    table.x = np.where(table.noise < 0.02 * (table.hours < 12), 31, np.floor(100 * table.x))
+    table.budget_bytes = 300_000
+    return [sql for value in (30, 32) for sql in table.format_periods(f"x = {value}", 12)]
+
+
+@register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS)
+def cause_key_misfit(table):
+    table.accounts, table.budget_bytes = table.accounts // 5, 120_000
+    is_outer, is_flipped = table.x < 0.5, (table.accounts < 2) == (table.hours < 12)
+    table.y = table.draw_signs() * np.where(table.noise < 0.016, is_outer != is_flipped, table.y < 0.5)
+    table.x = table.draw_signs() * is_outer * (1 + table.accounts % 2)
+    table.other_columns = {f"z{index}": np.sin(5 * index * table.values) for index in range(1, 5)}
+    return table.format_periods("x <> 0 AND y <> 0", 12)
+
+
+@register_scenario(*SAMPLE_TERMS, *MIXTURE_TERMS)
+def cause_tree_misfit(table):
+    table.x, table.y = np.floor(4 * table.x), np.floor(4 * table.y)
+    table.y = np.where(table.noise < 0.6, table.x // 2 * 2 + table.y % 2, table.y)
+    table.y, table.budget_bytes = np.where(table.noise < 0.02, table.x, table.y), 1000  # Each tree has one component.
+    return [format_query("value", f"x IN {x} AND y IN {y}") for x in ((0, 3), (1, 2)) for y in ((0, 3), (1, 2))]

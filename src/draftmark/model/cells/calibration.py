@@ -26,8 +26,25 @@ from draftmark.model.cells.time_slices import (
     sum_marginals,
     sum_totals,
 )
-from draftmark.model.format.model import COUNT, COUNTS, MOMENT_COUNT, SERIES, SQUARE, SUM, TOTALS, VALID
-from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_callee, compile_inline, compile_kernel
+from draftmark.model.format.model import (
+    COUNT,
+    COUNTS,
+    MOMENT_COUNT,
+    SERIES,
+    SQUARE,
+    SUM,
+    TOTALS,
+    VALID,
+)
+from draftmark.model.simd.lanes import (
+    LANE_COUNT,
+    TINY,
+    Record,
+    compile_callee,
+    compile_inline,
+    compile_kernel,
+    decode_float16,
+)
 from draftmark.model.simd.structs import borrow_struct, keep_alive
 from draftmark.model.simd.vectors import allocate_vectors, read_lane, write_lane
 
@@ -35,6 +52,7 @@ _MIN_TWO_TREE_ROW_COUNT = 300
 _MIN_VARIANCE_RATIO = 0.3
 _MIN_ENTRY_COUNT = 64
 _ROWS_PER_ENTRY = 12
+_EQUAL_TREES_RISK = 0.2  # Added to the product of two trees' weights if their misfits are equal.
 
 _PENDING_CELL = np.dtype(
     [
@@ -44,8 +62,10 @@ _PENDING_CELL = np.dtype(
         ("key_row_count", "f8"),
         ("squared_bias", "f8"),  # Of `row_count`.
         ("dependence_change", "f8"),
+        ("rounded_count", "f8"),  # As in FIT.
         ("tree_count", "f8"),
         ("misfits", "f8", 2),  # [tree]
+        ("key_misfits", "f8", 2),
         ("limits", "f8", 2),  # Of the passing rows.
         ("totals", "f8", len(Totals._fields)),
     ]
@@ -107,7 +127,7 @@ def calibrate_keys(
         np.empty((2, len(integrals[0].time_values) + 1, *shape)),
     )
     for tree in range(tree_count):
-        _, split_values, time_values, _ = integrals[tree]
+        split_values, time_values = integrals[tree].split_values, integrals[tree].time_values
         for row in range(len(time_values) + 1):
             for index in range(split_values.shape[1]):
                 value = time_values[row, index] if row < len(time_values) else split_values[0, index]
@@ -195,6 +215,9 @@ def _calibrate_keys(
                 work.key_patterns[tree], work.table_patterns[tree, -1], np.bool_(False), min_variance, min_ratio
             )
         grids = read_key_grids(request, tier_index, key)
+        # Hosts round in units of the key's sampled deviation, which one large value can raise far above the mixture's.
+        deviation = np.float64(decode_float16(request.marginals.rounding_deviations[key, request.filters.weights[SUM]]))
+        rounding_ratio = request.rounding_ratio * max(deviation**2 / work.row_variances[0], 1)
         for time_group in range(groups.shape[1]):
             arrivals = sum_arrivals(request, tier, grids, time_group, time_slice)
             if arrivals.max_count == 0:
@@ -222,10 +245,11 @@ def _calibrate_keys(
                 if len(patterns) > 1:
                     _follow_table(table, patterns[-1], patterns[time_group], work.table)
                 write_lane(work.table if len(patterns) > 1 else table, lane, batch.tables[tree])
-                cell.misfits[tree] = integrals[own_tree].misfit
+                cell.misfits[tree], cell.key_misfits[tree] = integrals[own_tree].misfit, integrals[own_tree].key_misfit
             cell.group, cell.time_group, cell.tree_count = key_groups[position], time_group, tree_count
             cell.row_count, cell.key_row_count = count, request.marginals.row_counts[key]
             cell.squared_bias, cell.dependence_change = arrivals.squared_bias, work.dependence_changes[time_group]
+            cell.rounded_count = count * rounding_ratio
             cell.limits[0], cell.limits[1] = limits
             cell.totals[0], cell.totals[1], cell.totals[2], cell.totals[3], cell.totals[4] = totals
             write_lane(work.cells[lane : lane + 1], lane, batch.cell)
@@ -259,9 +283,9 @@ def _add_batch(
         return
     features = features[: len(features) if has_sums else len(features) // size + size - 1]
     for tree in range(tree_count):
-        table = batch.tables[tree]
+        table, fits[tree].rounded_count = batch.tables[tree], cell.rounded_count
         fit_cell(request, batch.time_slice, features, cell.row_count, table, batch.scales, batch.factor, fits[tree])
-        fits[tree].misfit = cell.misfits[tree]
+        fits[tree].misfit, fits[tree].key_misfit = cell.misfits[tree], cell.key_misfits[tree]
     _blend_fits(fits[0], fits[tree_count - 1])
     fitted = FittedCell(cell.row_count, cell.key_row_count, has_sums, cell.dependence_change, table_squares)
     compute_errors(
@@ -357,10 +381,13 @@ def _blend_fits(fit: Record, other: Record) -> None:
     """Average `other` into `fit`, weighting each by its tree's squared error to the power -1.5."""
     ratio = (other.misfit + other.shifts[COUNT] / 4 + 1e-12) / (fit.misfit + fit.shifts[COUNT] / 4 + 1e-12)
     weight = 1 / (1 + ratio * math.sqrt(ratio))
+    # One tree can fit a key's marginals by chance, so a tree that fits the family as well is never disregarded.
+    spread = 2 * math.sqrt(weight * (1 - weight) + _EQUAL_TREES_RISK * (fit.misfit + 1e-9) / (other.misfit + 1e-9))
     fit.misfit += weight * (other.misfit - fit.misfit)
+    fit.key_misfit += weight * (other.key_misfit - fit.key_misfit)
     fit.interaction += weight * (other.interaction - fit.interaction)
     for index in range(3):
-        fit.disagreements[index] = 2 * math.sqrt(weight * (1 - weight)) * (other.rates[index] - fit.rates[index])
+        fit.disagreements[index] = spread * (other.rates[index] - fit.rates[index])
         fit.residuals[index] += weight * (other.residuals[index] - fit.residuals[index])
         fit.corrections[index] += weight * (other.corrections[index] - fit.corrections[index])
         fit.shifts[index] += weight * (other.shifts[index] - fit.shifts[index])

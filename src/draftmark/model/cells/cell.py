@@ -81,10 +81,16 @@ def add_cell(request: Request, totals: Totals, time_group: int, cell: Cell, grou
     mean_bias += (valid_count * (scale * cell.mean - mean)) ** 2  # An impossible mean errs by its clipped distance.
     sum_bias = mean_bias + select_values(moved, moved * moved_squares[1], 0)
     mean_bias += select_values(moved, moved * moved_squares[2], 0)
-    variances = count_scale * cell.variances[0], sum_scale * cell.variances[1], sum_scale * cell.variances[2]
-    biases = (
-        math.sqrt(count_scale * cell.squared_biases[0] + relative_variance * count**2),
-        math.sqrt(sum_scale * cell.squared_biases[1] + sum_bias),
-        math.sqrt(sum_scale * cell.squared_biases[2] + mean_bias),
+    squares = (
+        count_scale * cell.squared_biases[0] + relative_variance * count**2,
+        sum_scale * cell.squared_biases[1] + sum_bias,
+        sum_scale * cell.squared_biases[2] + mean_bias,
     )
+    variances = (
+        count_scale * cell.variances[0] + request.independence * squares[0],
+        sum_scale * cell.variances[1] + request.independence * squares[1],
+        sum_scale * cell.variances[2] + request.independence * squares[2],
+    )
+    shared = 1 - request.independence
+    biases = math.sqrt(shared * squares[0]), math.sqrt(shared * squares[1]), math.sqrt(shared * squares[2])
     add_errors(group, mean, variances, biases)

@@ -93,6 +93,17 @@ def _compute_sensitivity(table: np.ndarray, index: int) -> float:
 
 
 @compile_inline
+def _interpolate_drift(request: Request, column: int, time_share: float) -> float:
+    """Return the family's drift variance of `column` in a period that has `time_share` of the rows."""
+    variances, period_count = request.drift_variances, 1 / time_share
+    variance = variances[0, column] * min(abs(period_count - 1), 1) ** 2
+    for level in range(1, len(variances)):
+        weight = min(max(period_count / (1 << level) - 1, 0), 1)
+        variance += weight * (variances[level, column] - variances[level - 1, column])
+    return variance
+
+
+@compile_inline
 def _add_bin_errors(
     request: Request,
     cell: FittedCell,
@@ -120,7 +131,12 @@ def _add_bin_errors(
         profile_edge = edge * item.profile_edge / overall_edge
         count_edge += sensitivity**2 * edge * abs(1 - time_share)
         measure_edge += sensitivity**2 * (edge * abs(1 - time_share) + profile_edge * time_share)
-        drifted = constants.drift**2 * (edge**2 * drift + (edge - overall_edge / cell.key_row_count) ** 2)
+        change = (edge - overall_edge / cell.key_row_count) ** 2
+        drifted = constants.drift**2 * (edge**2 * drift + change)
+        drifted += (constants.typical_drift * edge) ** 2 * _interpolate_drift(request, columns[index], time_share)
+        if request.filters.is_discrete[index - 1]:  # The whole change of the bin may be that of one value.
+            noise = request.cluster_sizes[columns[index]] * edge / (4 * cell.row_count)
+            drifted += constants.value_drift**2 * max(change - noise, 0)
         drifted += (constants.bin_drift * edge * item.drift_count / overall_edge) ** 2 * abs(1 - time_share)
         uncertain = (constants.key_bin * edge * item.uncertain[0] / overall_edge) ** 2
         base = mean * (columns[index] == columns[0])  # The offsets of the measure's own bins are their values.
@@ -135,8 +151,11 @@ def _add_bin_errors(
             squared_biases[0] += weight
             squared_biases[1] += weight * abs(moved_squares[1] + valid_share**2 * (2 * mean * offset + square))
             squared_biases[2] += weight * (moved_squares[2] + valid_share**2 * square)
+        square = (constants.bin_mean * item.slope) ** 2
+        if columns[index] != columns[0]:
+            square += (constants.bin_tilt * item.tilt) ** 2 * moved_squares[AVG_AGGREGATE]
         for aggregate in range(1, AGGREGATE_COUNT):
-            squared_biases[aggregate] += (constants.bin_mean * sensitivity * edge * item.slope / overall_edge) ** 2
+            squared_biases[aggregate] += (sensitivity * edge / overall_edge) ** 2 * square
     return count_edge, measure_edge, offset_variance
 
 
@@ -189,6 +208,7 @@ def _add_mixture_errors(
     relative_bias = (constants.mixture_drift * cell.dependence_change) ** 2
     relative_bias += constants.interaction**2 * max(fit.interaction - 2 * cluster_size / cell.row_count, 0)
     relative_bias += constants.joint_drift**2 * time_variances[0] * time_variances[1]
+    relative_bias += constants.tree_misfit**2 * fit.misfit + constants.key_misfit**2 * fit.key_misfit
     gaps = fit.disagreements
     for aggregate, disagreement in enumerate((gaps[COUNT], gaps[SUM], gaps[SUM] - mean * gaps[VALID])):
         if len(columns) > 2 or (aggregate and not cell.has_sums):

@@ -31,8 +31,11 @@ class ErrorConstants(NamedTuple):
     fine_dependence: float = 0.9
     key_bin: float = 1.9
     bin_mean: float = 0.8
+    bin_tilt: float = 1.2
     bin_slope: float = 1.0
     drift: float = 0.45
+    typical_drift: float = 0.5
+    value_drift: float = 2.0
     edge_noise: float = 1.4
     bin_drift: float = 1.0
     moved_rows: float = 0.5
@@ -43,10 +46,12 @@ class ErrorConstants(NamedTuple):
     rare_burst: float = 1.0
     unsummed: float = 0.35
     shift: float = 0.3
+    tree_misfit: float = 1.0
+    key_misfit: float = 0.01
     interaction: float = 0.42
     joint_drift: float = 0.02
     mixture_drift: float = 0.4
-    disagreement: float = 0.85
+    disagreement: float = 0.65
     min_bias: float = 0.002
     # The sample
     mixture_check: float = 1.0

@@ -56,6 +56,7 @@ class Filters(NamedTuple):
     weights: tuple[int, int, int]  # Those of the measure's COUNT, VALID and SUM; 0 where it equals COUNT.
     columns: np.ndarray  # The measure, or -1 without one, and then the filters.
     is_category: np.ndarray  # [filter]
+    is_discrete: np.ndarray  # [filter]: whether it accepts or rejects single values, as any filter of a category does.
     bins: np.ndarray  # FILTER_BIN [filter, bin of any level]
     level_starts: np.ndarray  # [filter, level + 1], into `bins`.
     value_range: tuple[float, float]  # Of the measure, in its unit.
@@ -143,6 +144,10 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
         max_bin_count = max(max_bin_count, len(model.columns[column].levels.edges))
         for position, start in enumerate(model.columns[column].levels.starts):
             level_starts[index, position] = start
+    is_discrete = np.empty(filter_count, np.int64)
+    for index in range(filter_count):
+        counts, shares = model.columns[columns[index + 1]].bins.counts, get_shares(conditions, index)
+        is_discrete[index] = is_category[index] or _has_isolated_bin(counts, shares)
     columns[0], drift_index, min_share = measure, 0, 1.0
     for size in DRIFT_BUCKET_COUNTS[:-1]:
         drift_index += size * time_share < 2
@@ -165,8 +170,23 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
     own_shares = get_shares(conditions, first_index) if has_own_filter else no_shares
     ranges = _find_value_range(model, measure, no_shares), _find_value_range(model, measure, own_shares)
     passes_null = weights[VALID] > 0 and (not has_own_filter or own_shares[0] > 0)
-    filters = Filters(weights, columns, is_category, bins, level_starts, ranges[0], ranges[1], passes_null, min_share)
+    filters = Filters(
+        weights, columns, is_category, is_discrete, bins, level_starts, ranges[0], ranges[1], passes_null, min_share
+    )
     return PreparedFilters(filters, factors, cuts)
+
+
+@compile_inline
+def _has_isolated_bin(counts: np.ndarray, shares: np.ndarray) -> bool:
+    """Return whether the share of one fine bin is above or below those of its neighbors, among the bins with values."""
+    before = middle = np.float32(np.nan)
+    for index in range(np.uint64(1), np.uint64(len(shares))):
+        if counts[index]:
+            after = shares[index]
+            if (middle > after and not middle <= before) or (middle < after and not middle >= before):
+                return True
+            before, middle = middle, after
+    return bool(abs(middle - before) > 0)
 
 
 @compile_inline

@@ -30,6 +30,7 @@ class Integral(NamedTuple):
     split_values: np.ndarray  # [split, value], from `integrate_splits`.
     time_values: np.ndarray  # [time group, value]: the table's. Without rows, those of all time apply.
     misfit: float
+    key_misfit: float  # The sum of Family.key_misfits over the query's columns.
 
 
 @compile_kernel

@@ -33,6 +33,7 @@ OVERALL = np.dtype(
         ("uncertain", "f8", 3),  # Of the standard deviation of the passing rows, over the key's finest bins.
         ("profile_edge", "f8"),  # As edges[0], over the bins of PROFILE.
         ("slope", "f8"),  # The same, with each bin times the change of the key's mean toward its neighbors.
+        ("tilt", "f8"),  # The same, times the standardized distance of the key's share s from the table's.
         ("drift_count", "f8"),  # The standard deviation of the passing rows from drift within coarse bins.
         ("max_passing_count", "f8"),
         ("max_failing_count", "f8"),
@@ -145,7 +146,7 @@ def _prefetch_slot(request: Request, tier: Record, key: int, slot: int, moment_c
 
 @compile_inline
 def clear_overall(overall: Record) -> None:
-    overall.profile_edge = overall.slope = overall.drift_count = 0
+    overall.profile_edge = overall.slope = overall.tilt = overall.drift_count = 0
     overall.max_passing_count = overall.max_failing_count = 0
     for moment in range(SQUARE):
         overall.passing[moment] = overall.edges[moment] = overall.uncertain[moment] = 0
@@ -239,11 +240,13 @@ def sum_profile(
         is_cut = 0 < share < 1 and count > 0
         if is_cut:
             _divide_bin(request, tier, key, index, bins[position - 1].edge, bins[position].edge, sums[2:], overall)
-            share = np.float64(min(sums[2, COUNT] / sums[3, COUNT], 1))
+            table_share, share = share, np.float64(min(sums[2, COUNT] / sums[3, COUNT], 1))
             overall.profile_edge += count * share * (1 - share)
             if moment_count > SUM:
                 slope = _measure_slope(request, tier, key, bins, start, position - 1)
                 overall.slope += count * share * (1 - share) * slope
+                tilt = abs(share - table_share) / np.sqrt((share + table_share) * (2 - share - table_share))
+                overall.tilt += count * share * (1 - share) * tilt
         else:
             overall.max_passing_count += count * share
             overall.max_failing_count += count * (1 - share)

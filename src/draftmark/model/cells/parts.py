@@ -24,6 +24,9 @@ _MAX_TARGETED_KEY_COUNTS = (8, 128)  # If they are most of the family, and if no
 _PERSISTENCE = 0.7  # See Request. It is divided among the keys of a group, as far as their errors are independent.
 _MIN_CHECKED_EDGE = 0.03  # With one filter, the table's profile answers for all but this share of the passing rows.
 _MEASURE_IMPORTANCE = 0.2  # In the choice of trees, relative to a filter.
+_KEY_MISFIT_IMPORTANCE = 5e-5  # In the choice of trees, relative to their misfit in the whole table.
+_WINDOW_INDEPENDENCE = 0.35  # See Request. Each window has its own bins, trees and sample.
+_MIN_DEFERRED_ROW_COUNT = 5000  # Of the expected passing rows of a cell.
 
 
 class Part(NamedTuple):
@@ -35,6 +38,7 @@ class Part(NamedTuple):
     time_groups: TimeGroups
     sample_weight: float  # As in Request.
     shared_weights: np.ndarray  # From weigh_shared_families.
+    max_deferred_key_count: int = 0  # See add_cells.
 
 
 @compile_kernel
@@ -55,25 +59,32 @@ def add_exact_cells(model: PackedMixture, part: Part, measure: ScaledMeasure, gr
 @compile_kernel
 def add_cells(
     model: PackedMixture, part: Part, measure: ScaledMeasure, constants: ErrorConstants, groups: np.ndarray
-) -> None:
-    """Add the cells of `part` to the GROUP array `groups[part.key_groups[position of key], time group]`."""
+) -> tuple[np.ndarray, np.ndarray]:
+    """Add the cells of `part` to the GROUP array `groups[part.key_groups[position of key], time group]`.
+
+    Up to `part.max_deferred_key_count` large keys are not added. Return their positions and GROUP [key, time group].
+    """
     family, table, time_groups = model.families[part.family], model.families[0], borrow_struct(part.time_groups)
     time_share = 0.0
     for time_group in range(len(time_groups.sums)):
         time_share = max(time_share, time_groups.sums[time_group, ROWS] / model.time_grid.row_counts[0])
     if not time_share:
-        return
+        return np.zeros(0, np.int64), np.zeros((0, 0), GROUP)
     prepared = prepare_filters(model, measure.column, part.conditions, time_share)
     filters, columns, cuts = borrow_struct(prepared.filters), prepared.filters.columns, prepared.cuts
-    first = second = _integrate_best_tree(model, prepared.factors, columns, time_groups, np.int64(-1))
+    first = second = _integrate_best_tree(
+        model, family.key_misfits, prepared.factors, columns, time_groups, np.int64(-1)
+    )
     # With one filter, the marginals determine the answer, and the mixture only its variance.
     if len(cuts) > 1 and len(model.misfits) > 1:
-        second = _integrate_best_tree(model, prepared.factors, columns, time_groups, first.tree)
+        second = _integrate_best_tree(model, family.key_misfits, prepared.factors, columns, time_groups, first.tree)
     values, passing = first.split_values[0], first.split_values[0][-MOMENT_COUNT:]
     variance, passing_variance = compute_mean_and_variance(values)[1], compute_mean_and_variance(passing)[1]
     trends = compute_table_trends(table.marginals, family.marginals, model.time_grid, filters, time_groups, variance)
     all_time, count_variances = select_all_time(model), np.zeros(len(time_groups.sums))
-    dependence, persistence, shared_arrivals = _measure_key_errors(model, part, columns, len(groups), constants)
+    dependence, persistence, independence, shared_arrivals = _measure_key_errors(
+        model, part, columns, len(groups), constants
+    )
     request = borrow_struct(  # Its first use is the check of the whole table.
         Request(
             table.marginals,
@@ -85,12 +96,14 @@ def add_cells(
             trends,
             SharedErrors(count_variances, 0.0, 0.0),
             constants,
-            model.cluster_sizes,
+            family.cluster_sizes,
+            family.drift_variances,
             model.rounding_ratio,
             part.sample_weight,
             measure.scale,
             dependence,
             persistence,
+            independence,
             shared_arrivals,
             _is_targeted(len(part.keys), len(family.marginals.row_counts), groups.shape[1]),
         )
@@ -116,15 +129,35 @@ def add_cells(
     request.exact_totals, request.time_groups = family.exact_totals, time_groups
     request.shared_errors.mean_variance, request.shared_errors.fine_bin_variance = mean_variance, fine_bin_variance
     pass_counts = scale_keys(request, part.keys, first, _CALIBRATION_LIMITS, part.key_groups, groups)
-    calibrate_keys(request, part.keys[: len(pass_counts)], pass_counts, (first, second), part.key_groups, groups)
+    positions, deferred_counts, indices = _defer_keys(pass_counts, part.max_deferred_key_count)
+    keys, cells = part.keys[: len(pass_counts)], np.zeros((len(positions), groups.shape[1]), GROUP)
+    calibrate_keys(request, keys[: len(deferred_counts)], deferred_counts, (first, second), indices, cells)
+    if len(positions) < len(keys):
+        calibrate_keys(request, keys, pass_counts, (first, second), part.key_groups, groups)
     keep_alive((prepared, trends, all_time, count_variances, shared_arrivals))
+    return positions, cells
+
+
+@compile_kernel
+def _defer_keys(pass_counts: np.ndarray, max_key_count: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Move the first large `pass_counts` to a new array. Return their positions, that array, and each one's index."""
+    positions, key_count, stop = np.empty(max_key_count, np.int64), 0, 0
+    deferred_counts, indices = np.empty(len(pass_counts)), np.empty(len(pass_counts), np.int32)
+    for position, pass_count in enumerate(pass_counts):
+        if key_count == max_key_count:
+            break
+        deferred_counts[position], indices[position] = -1, key_count
+        if pass_count >= _MIN_DEFERRED_ROW_COUNT:
+            deferred_counts[position], pass_counts[position], positions[key_count] = pass_count, -1, position
+            key_count, stop = key_count + 1, position + 1
+    return positions[:key_count], deferred_counts[:stop], indices
 
 
 @compile_kernel
 def _measure_key_errors(
     model: PackedMixture, part: Part, columns: np.ndarray, group_count: int, constants: ErrorConstants
-) -> tuple[float, float, np.ndarray]:
-    """Return the `dependence`, `persistence` and `shared_arrivals` of Request."""
+) -> tuple[float, float, float, np.ndarray]:
+    """Return the `dependence`, `persistence`, `independence` and `shared_arrivals` of Request."""
     shared_square, arrivals = 0.0, np.zeros((len(model.time_grid.parents), 2))
     for index, weight in enumerate(part.shared_weights):
         if weight:
@@ -139,12 +172,12 @@ def _measure_key_errors(
     if len(part.shared_weights):
         own_share = _count_groups(part.key_groups, np.zeros(group_count, np.bool_)) / len(part.keys)
     persistence = _PERSISTENCE * (shared_share + (1 - shared_share) * own_share)
-    return min(np.sqrt(max(square, shared_square)), 1.0), persistence, arrivals
+    return min(np.sqrt(max(square, shared_square)), 1.0), persistence, _WINDOW_INDEPENDENCE * own_share**2, arrivals
 
 
 @compile_kernel
 def _omit_time_values(integral: Integral) -> Integral:
-    return Integral(integral.tree, integral.split_values, integral.time_values[:0], integral.misfit)
+    return Integral(integral.tree, integral.split_values, integral.time_values[:0], integral.misfit, 0.0)
 
 
 @compile_inline
@@ -180,19 +213,34 @@ def _compute_misfit(misfits: np.ndarray, columns: np.ndarray) -> float:
     return misfit
 
 
+@compile_inline
+def _sum_key_misfits(key_misfits: np.ndarray, columns: np.ndarray) -> float:
+    """Return the sum of a tree's `key_misfits` over the `columns` of Filters."""
+    has_other_measure = columns[0] >= 0 and not (len(columns) > 1 and columns[0] == columns[1])
+    total = _MEASURE_IMPORTANCE * key_misfits[columns[0]] * has_other_measure
+    for column in columns[1:]:
+        total += key_misfits[column]
+    return total
+
+
 @compile_kernel
 def _integrate_best_tree(
-    model: PackedMixture, factors: Factors, columns: np.ndarray, time_groups: TimeGroups, excluded_tree: int
+    model: PackedMixture,
+    key_misfits: np.ndarray,
+    factors: Factors,
+    columns: np.ndarray,
+    time_groups: TimeGroups,
+    excluded_tree: int,
 ) -> Integral:
     tree, min_misfit = 0, np.inf
     for other in range(len(model.misfits)):
         misfit = _compute_misfit(model.misfits[other], columns)
+        misfit += _KEY_MISFIT_IMPORTANCE * _sum_key_misfits(key_misfits[other], columns)
         if misfit < min_misfit and other != excluded_tree:
             tree, min_misfit = other, misfit
     density, level = model.densities[tree], model.component_time_level
     values = integrate_splits(density, model.layout, factors)
+    time_values = np.empty((0, values.shape[1]))
     if len(columns) > 2 and not time_groups.is_whole:
-        return Integral(
-            tree, values, integrate_time_groups(density, model.time_grid, level, time_groups, values), min_misfit
-        )
-    return Integral(tree, values, np.empty((0, values.shape[1])), min_misfit)
+        time_values = integrate_time_groups(density, model.time_grid, level, time_groups, values)
+    return Integral(tree, values, time_values, min_misfit, _sum_key_misfits(key_misfits[tree], columns))

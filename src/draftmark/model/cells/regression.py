@@ -32,7 +32,9 @@ FIT = np.dtype(
         ("shifts", "f8", 3),  # [aggregate]: the squared standardized error of the mixture in the marginals.
         ("corrections", "f8", 3),  # [aggregate]: the squared change of the rate that the filters' exact counts caused.
         ("interaction", "f8"),  # As `shifts`, in the dependence between the measure and the other columns' filters.
-        ("misfit", "f8"),
+        ("misfit", "f8"),  # It and the next are those of Integral.
+        ("key_misfit", "f8"),
+        ("rounded_count", "f8"),  # The variance of the hosts' rounding in the cell's sum, divided by that of one row.
     ]
 )
 
@@ -137,7 +139,7 @@ def _regress_answers(
     fit: Record,
 ) -> None:
     (mean, variance), count = compute_mean_and_variance(table[-1]), len(features)
-    rounding_rows = request.constants.rounding**2 * request.rounding_ratio * row_count
+    rounding_rows = request.constants.rounding**2 * fit.rounded_count
     for aggregate, residual in enumerate((table[-1, COUNT], table[-1, SQUARE], table[-1, VALID] * variance)):
         rate, feature_variance, explained, weighted_shift, sum_shift, correction = 0.0, 0.0, TINY, 0.0, 0.0, 0.0
         interaction, interaction_count = 0.0, TINY
@@ -150,8 +152,10 @@ def _regress_answers(
             subset, inverse_variance = table[1 << index >> 1], factor[column, column] ** 2
             square = (answers[COUNT], answers[SUM], answers[SUM] - mean * answers[VALID])[aggregate] ** 2
             is_damped = grid == SERIES and moment == SUM > aggregate  # An outlying sum says little about a count.
-            rate += answers[aggregate] * values[grid] / (1 + 9 * values[grid] ** 2 if is_damped else 1)
             residual -= square
+            # A sum that determines the count is not damped, since no residual would cover what the damping omits.
+            damping = 9 * values[grid] ** 2 * abs(residual) / (abs(residual) + square + TINY) if is_damped else 0
+            rate += answers[aggregate] * values[grid] / (1 + damping if is_damped else 1)
             cut_rows = time_slice.cut_rows[grid if column else ARRIVALS, index]
             if grid == SERIES:
                 cut_rows = math.sqrt(cut_rows * time_slice.cut_rows[grid, 0])

@@ -32,12 +32,14 @@ class Request(NamedTuple):
     trends: TableTrends
     shared_errors: SharedErrors
     constants: ErrorConstants
-    cluster_sizes: np.ndarray
+    cluster_sizes: np.ndarray  # It and the next are those of Family.
+    drift_variances: np.ndarray
     rounding_ratio: float
     sample_weight: float  # The rows that one sampled row stands for, or 0 if the sample is not used.
     scale: float  # The model's unit of the measure, divided by that of the groups.
     dependence: float  # The root of the share of the query's columns' variance that the keys explain.
     persistence: float  # The share of a key's own variance that counts as bias, since other cells repeat it.
+    independence: float  # The share of a cell's squared bias that counts as variance, since other windows lack it.
     shared_arrivals: (
         np.ndarray
     )  # [time level, (time variance, cut variance)] of the arrivals of a group's keys together.

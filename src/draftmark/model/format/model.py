@@ -27,6 +27,7 @@ HISTOGRAM_SCALE = np.float32(2**15)
 CORRELATION_SCALE = np.float32(127)
 DRIFT_SCALE = 64
 DRIFT_BUCKET_COUNTS = (8, 48, 256)
+DRIFT_LEVEL_COUNT = 6  # Level k divides the table's rows into 2 << k periods.
 
 # Keys of similar size form a tier, whose grids have one resolution.
 TIER = np.dtype(
@@ -95,6 +96,10 @@ class Family:
     component_weights: tuple[ComponentWeights, ...]  # [tree]
     dependence: np.ndarray  # [column]: the root of the share of its variance that the keys explain.
     exact_totals: np.ndarray  # float64 [weight, key], of the first keys. They include all with 2^24 rows or more.
+    cluster_sizes: np.ndarray  # [column + 1]: how many rows of a key repeat one value; last, how many arrive together.
+    key_misfits: np.ndarray  # [tree, column]: the squared standardized distance of a typical key from its mixture.
+    # [drift level, column]: the variance in time of a key's share s in one of two adjacent bins, over (s - s^2)^2.
+    drift_variances: np.ndarray
 
     def get_codes(self, name: str, keys: np.ndarray) -> np.ndarray:
         key_column, mapping = self.attributes[name]
@@ -121,7 +126,6 @@ class Model:
     densities: tuple[Density, ...]  # [tree]
     families: tuple[Family, ...]  # The first is the whole table.
     sample: Sample
-    cluster_sizes: np.ndarray  # [column + 1]: how many rows repeat one value; last, how many arrive together.
     time_roughness: float  # The variance of interpolating a fine time bin at the share s, divided by s * (1 - s).
     lag_dependence: dict[str, np.ndarray]  # [column]: the root of the share of a lag's variance that it explains.
     # [column, (explained, total), other column]: the share of the other's variance that lies within the

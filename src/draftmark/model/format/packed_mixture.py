@@ -28,6 +28,9 @@ class PackedFamily(NamedTuple):
     dependence: np.ndarray
     exact_totals: np.ndarray
     key_columns: np.ndarray
+    cluster_sizes: np.ndarray
+    key_misfits: np.ndarray
+    drift_variances: np.ndarray
 
 
 class PackedMixture(NamedTuple):
@@ -46,7 +49,6 @@ class PackedMixture(NamedTuple):
     sample_rate: float
     sample_times: np.ndarray
     sample_starts: np.ndarray
-    cluster_sizes: np.ndarray
     fine_dependence: np.ndarray
     bin_drifts: np.ndarray
     rounding_ratio: float
@@ -62,6 +64,9 @@ def pack_mixture(model: Model) -> Any:
             family.dependence.astype(np.float64),
             family.exact_totals,
             np.array([encoding.column_indices[name] for name in family.key_codes], np.int64),
+            family.cluster_sizes.astype(np.float64),
+            family.key_misfits.astype(np.float64),
+            family.drift_variances.astype(np.float64),
         )
         for family in model.families
     ]
@@ -79,7 +84,6 @@ def pack_mixture(model: Model) -> Any:
         float(model.sample.rate),
         model.sample.times,
         model.sample.bin_starts,
-        model.cluster_sizes,
         model.fine_dependence,
         model.bin_drifts,
         float(model.rounding_ratio),

@@ -7,10 +7,11 @@ from itertools import product
 
 import numpy as np
 
+from draftmark.model.cells.auxiliary import add_part
 from draftmark.model.cells.constants import ErrorConstants, pack_constants
 from draftmark.model.cells.filters import create_conditions
 from draftmark.model.cells.groups import ScaledMeasure
-from draftmark.model.cells.parts import Part, add_cells, add_exact_cells
+from draftmark.model.cells.parts import Part, add_exact_cells
 from draftmark.model.cells.time_groups import ROWS, TimeGroups, locate_time_groups, select_all_time
 from draftmark.model.columns import LOWEST_NUMBER
 from draftmark.model.query.conjunctions import ALL_TIME, Restriction
@@ -155,7 +156,7 @@ class WindowPlan:
             add_exact_cells(model, part._replace(keys=keys[:stop]), measure, groups)
             part = part._replace(keys=keys[stop:], key_groups=indices[stop:])
         if len(part.keys):
-            add_cells(model, part, measure, pack_constants(constants), groups)
+            add_part(model, part, measure, pack_constants(constants), groups)
         return uses_sample
 
     def has_sums(self, name: str) -> bool:

@@ -24,8 +24,10 @@ from draftmark.model.simd.lanes import TINY
 from draftmark.model.training.binning import compute_correlation_ratio, compute_ranks
 from draftmark.model.training.blocks import DENSITY_FAMILY, Block, BlockId
 from draftmark.model.training.budget import count_grid_values
+from draftmark.model.training.cluster_sizes import measure_cluster_sizes
 from draftmark.model.training.component_weights import write_component_weights
 from draftmark.model.training.density_sums import DensitySums, build_density
+from draftmark.model.training.key_errors import KeyErrorMeter
 from draftmark.model.training.packed_rows import find_leaves
 from draftmark.model.training.plan import FamilyPlan, Plan, TrainingSample
 from draftmark.model.training.planner import DEPENDENCE_SAMPLE_SIZE
@@ -35,7 +37,6 @@ from draftmark.model.training.trees import measure_dependence
 from draftmark.model.training.variation import (
     measure_arrival_variances,
     measure_bin_drifts,
-    measure_cluster_sizes,
     measure_fine_dependence,
     measure_time_roughness,
     measure_time_variances,
@@ -66,7 +67,7 @@ def assemble_mixture(
     for index, family in enumerate(plan.families):
         tier_count = np.count_nonzero(family.tiers["bucket_counts"][:, TOTALS])
         tier_sums = [cast(TierSums, blocks.pop((index, tier))) for tier in range(tier_count)]
-        families.append(assembler.assemble_family(family, key_totals[index], tier_sums))
+        families.append(assembler.assemble_family(family, key_totals[index], tier_sums, cluster_sizes[index]))
     retained = _retain_sample(structure.encoding, sample, grid.row_counts[0])
     return Model(
         structure,
@@ -76,7 +77,6 @@ def assemble_mixture(
         tuple(densities),
         tuple(families),
         retained,
-        cluster_sizes,
         measure_time_roughness(time_bins, retained.times, retained.bin_starts),
         {name: _measure_lag_dependence(sample, *values) for name, values in sample.lagged_values.items()},
         measure_fine_dependence(structure, sample.rows),
@@ -107,9 +107,12 @@ class _FamilyAssembler:
     def __init__(self, structure: Structure, grid: TimeGrid, densities: list[Density], sample: TrainingSample) -> None:
         self._structure, self._grid, self._densities, self._sample = structure, grid, densities, sample.rows
         self._leaves = find_leaves(structure, sample.rows.top_bins)
+        self._error_meter = KeyErrorMeter(structure, grid, densities)
         self._time_order = np.argsort(sample.times).astype(np.uint32)
 
-    def assemble_family(self, plan: FamilyPlan, totals: KeyTotals, tier_sums: list[TierSums]) -> Family:
+    def assemble_family(
+        self, plan: FamilyPlan, totals: KeyTotals, tier_sums: list[TierSums], cluster_sizes: np.ndarray
+    ) -> Family:
         structure, sample, key_count = self._structure, self._sample, plan.reported_key_count
         keys = plan.find_keys(structure.encoding, sample, len(totals.row_counts))
         ranks, starts = sort_rows(keys[self._time_order], len(totals.row_counts) + 1)
@@ -138,7 +141,11 @@ class _FamilyAssembler:
         )
         features = structure.feature_columns, structure.feature_values
         dependence = measure_dependence(*features, sample.top_bins, keys[:DEPENDENCE_SAMPLE_SIZE])
-        return Family(plan.key_codes, plan.attributes, marginals, weights, dependence, totals.exact_totals)
+        counts = [sums.counts for sums in tier_sums]
+        errors = self._error_meter.measure_family(plan.tiers, plan.slot_starts, counts, weights, cluster_sizes)
+        return Family(
+            plan.key_codes, plan.attributes, marginals, weights, dependence, totals.exact_totals, cluster_sizes, *errors
+        )
 
 
 def _choose_component_weights(

@@ -5,14 +5,11 @@ import math
 import numpy as np
 
 from draftmark.model.format.bins import FineBins, TimeGrid
-from draftmark.model.format.model import ARRIVALS, COUNTS, DRIFT_BUCKET_COUNTS, DRIFT_SCALE
+from draftmark.model.format.model import ARRIVALS, DRIFT_BUCKET_COUNTS, DRIFT_SCALE
 from draftmark.model.format.structure import Encoding, Structure
 from draftmark.model.simd.lanes import TINY, compile_kernel
 from draftmark.model.training.binning import measure_refinement, standardize_scores
-from draftmark.model.training.blocks import Block, BlockId
-from draftmark.model.training.plan import Plan
 from draftmark.model.training.row_encoding import EncodedRows
-from draftmark.model.training.tier_sums import TierSums
 
 _MIN_OWN_PAIR_COUNT = 100  # Of sampled rows that share a bucket, for a key to have its own arrival variance.
 _MAX_POOLED_PAIR_COUNT = 20_000  # The largest weight of one key in the variance of its tier.
@@ -20,9 +17,6 @@ _PAIR_DEVIATION = 6 / 90**0.5  # Of the statistic of one pair, if arrivals follo
 _MAX_FINE_DEPENDENCE_PRODUCT_COUNT = 200_000_000
 _MAX_DRIFT_SAMPLE_SIZE = 300_000
 _DRIFT_PARENT_LEVEL = 2
-_CLUSTER_QUANTILE = 0.3
-_MIN_CLUSTER_KEY_ROW_COUNT = 500
-_MIN_CLUSTER_PAIR_COUNT = 100
 
 
 def measure_time_variances(
@@ -170,40 +164,6 @@ def measure_bin_drifts(encoding: Encoding, time_counts: np.ndarray, sample: Enco
             variation = is_significant * np.sqrt(np.abs(chi_square) / (counts.sum(0) + 1))
             drifts[index, column, :size] = np.minimum(DRIFT_SCALE * variation, 255)
     return drifts
-
-
-def measure_cluster_sizes(plan: Plan, grid: TimeGrid, blocks: dict[BlockId, Block]) -> np.ndarray:
-    """Return Model.cluster_sizes: the dispersion between adjacent time buckets, in tiers with little drift."""
-    dispersions: list[list[float]] = [[] for _ in range(len(plan.structure.scores) + 1)]
-    for (family_index, tier_index), sums in blocks.items():
-        if not isinstance(sums, TierSums):
-            continue
-        family = plan.families[family_index]
-        tier, row_count = family.tiers[tier_index], family.sizes.mean_row_counts[tier_index]
-        starts, bucket_counts = family.slot_starts[tier["bin_levels"][COUNTS]], tier["bucket_counts"]
-        is_usable = tier["key_count"] * (bucket_counts - 1) >= _MIN_CLUSTER_PAIR_COUNT
-        for column in np.flatnonzero(np.diff(starts) > 1) if is_usable[COUNTS] else ():
-            counts = sums.counts[:, :, starts[column] : starts[column + 1]]
-            # Drift moves rows between adjacent bins, which hardly changes the share of the odd bins, and into a bin
-            # that holds most rows, such as that of 0.
-            totals = counts.sum((0, 1))
-            if len(totals) > 2 and 2 * totals.max() > totals.sum():
-                counts = np.delete(counts, totals.argmax(), 2)
-            dispersions[column].append(_compute_dispersion(counts[..., 1::2].sum(2), counts.sum(2)))
-        if family_index and is_usable[ARRIVALS] and row_count >= _MIN_CLUSTER_KEY_ROW_COUNT:
-            totals = grid.row_counts[grid.starts[tier["time_levels"][ARRIVALS]] :][: bucket_counts[ARRIVALS]]
-            dispersions[-1].append(_compute_dispersion(sums.arrivals, totals[None]))
-    return np.array([max(float(np.quantile(values or [1], _CLUSTER_QUANTILE)), 1.0) for values in dispersions])
-
-
-def _compute_dispersion(counts: np.ndarray, totals: np.ndarray) -> float:
-    """Return the chi-square per degree of freedom between adjacent shares `counts` / `totals`, of [key, bucket]."""
-    pooled = (counts[:, 1:] + counts[:, :-1]) / (totals[:, 1:] + totals[:, :-1] + TINY)
-    precisions = totals[:, 1:] * totals[:, :-1] / (totals[:, 1:] + totals[:, :-1] + TINY)
-    observed = precisions * np.diff(counts / (totals + TINY), axis=1) ** 2
-    expected = (precisions > 0) * pooled * (1 - pooled) + TINY
-    typical = np.median(observed / expected) + 1
-    return float(np.minimum(observed, 8 * typical * expected).sum() / expected.sum())
 
 
 def measure_time_roughness(bins: FineBins, times: np.ndarray, bin_starts: np.ndarray) -> float:
