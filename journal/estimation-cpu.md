@@ -6,6 +6,8 @@ Estimation took 10.5 ms on `freight` and 8.6 on `many_to_many`, against a target
 cluster with 14 windows. [The windows' kernels](window-kernels.md) and [the deltas' scan](delta-scans.md) had each been
 optimized once. The hope was a structural change that makes the cost follow the result's groups.
 
+[A later attempt](estimation-vectors.md) continues from here.
+
 ## Method
 
 `freight`, seed 1, 300 queries per mix, in three states:
