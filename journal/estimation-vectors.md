@@ -91,6 +91,8 @@ five sets. At 1B, 5 of 84,378 groups lost `may_be_empty`. The suite was therefor
   save 10 to 17% by the profile. It was not built, since samples and expressions need the same filters in Python.
 - **Huge pages** gave 0.89 and 0.96 for the whole heap, 0.97 for the deltas' words, and 0.96 for the models, which this
   kernel's page cache already maps in huge pages. The first [costs the sharing between forks](gateway-serving-cost.md).
+- **LLVM's compression is portable.** Compiled for AVX2, it moves each lane separately, and the scan at 1B took 9.9 ms. A table
+  of permutations takes 5.2.
 - **Poor code from numba.** Invariant loads of the requests' fields, without loop vectorization, did not speed up queries by lane.
 - **Calibration waits for memory.** A key takes 0.8 µs in a covered window under one filter, about 3 µs under two, and 11 µs in
   a window that the time range cuts. Changes 6 and 7 left it at over 40% of the time at 60 TB.

@@ -15,7 +15,7 @@ from draftmark.model.simd.vector_memory import interleave_vectors
 VECTOR_SIZE = 8
 
 _INT32 = ir.IntType(32)
-_BIT_OFFSETS = np.array([sorted(range(8), key=lambda bit: ~byte >> bit & 1) for byte in range(256)], np.uint32)
+BIT_OFFSETS = np.array([sorted(range(8), key=lambda bit: ~byte >> bit & 1) for byte in range(256)], np.uint32)
 
 
 def _locate_vector(
@@ -79,7 +79,7 @@ def append_bit_indices(mask: int, first: int, target: np.ndarray, count: int) ->
     """
     if mask:
         for shift in range(0, WORD_BITS, 8):
-            _store_offsets(target, count, _BIT_OFFSETS, 8 * (mask >> shift & 255), first + shift)
+            _store_offsets(target, count, BIT_OFFSETS, 8 * (mask >> shift & 255), first + shift)
             count += count_bits(mask >> shift & 255)
     return count
 
