@@ -42,6 +42,10 @@ The first idea was to keep hashing with the old id. That loses rows: after `DROP
 the shards still have the records of files loaded after the backup, and would skip them. Each restore therefore XORs a random mask
 into the half of the hash that does not select the home shard.
 
+The independent check found that a killed gateway left five acknowledged permanent batches unfinished, because the acknowledgement
+did not wait for the home record. The backup stored them as abandoned, and loading those files into the restored table was refused.
+The source would have done the same after 25 hours. A permanent batch now waits for that third round trip.
+
 ## Restore
 
 Nodes run the gateways' `BatchWriter` on one row group at a time, under a permanent key. That gives routing, failover and

@@ -151,6 +151,16 @@ def test_permanent_key_outlives_the_deduplication_window(run_with_cluster, monke
     run_with_cluster(scenario)
 
 
+def test_permanent_batch_is_finished_before_it_is_acknowledged(run_with_cluster, monkeypatch):
+    monkeypatch.setattr(dispatcher, "BACKGROUND_FLUSH_S", 3600)
+
+    async def scenario(cluster, writer):
+        await writer.write_batch(SCHEMA, generate_rows(0, 100), "permanent:key")
+        assert not any(store._state.open_records for store in cluster.stores.values())
+
+    run_with_cluster(scenario)
+
+
 def test_permanent_batch_that_expired_unfinished_is_not_stored_again(run_with_cluster, monkeypatch):
     monkeypatch.setattr(shard_state, "BATCH_RETENTION_US", 1)
 

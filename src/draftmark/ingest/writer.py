@@ -199,9 +199,12 @@ class BatchWriter:
         finish = FinishBatch(
             batch_key, result.routing.batch_id, min(stored_ticks), max(stored_ticks), is_retained, is_permanent
         )
-        # The acknowledgement does not wait for this: until it commits, a duplicate gets its ticks from the pieces.
+        # Until this commits, a duplicate gets its ticks from the pieces.
         finished = self._dispatcher.get_outbox(home_shard_id).submit_command(finish)
         finished.add_done_callback(partial(self._release_pieces, piece_ticks))
+        if is_permanent:  # Nobody retries an acknowledged batch, so a record that stayed open would be abandoned.
+            self._dispatcher.get_outbox(home_shard_id).flush_commands()
+            await asyncio.shield(finished)
         return finish.first_tick, finish.last_tick
 
     async def _propose_routing(self, batch: _Batch, maps: RoutingMaps) -> Routing:
