@@ -9,13 +9,14 @@ from pathlib import Path
 
 import click
 
+from tests.faults.backup_run import run_backup_test
 from tests.faults.dataset import Dataset
 from tests.faults.history import HistoryWriter, read_history
 from tests.faults.report import Report, build_report
 from tests.faults.run import RunOptions, run_fault_test
 from tests.faults.scenarios import SCENARIOS
 from tests.faults.transport import GatewayAddress, open_transport
-from tests.faults.workload import Workload
+from tests.faults.workload import CHANGING_LOAD, Workload
 
 _PATH = click.Path(path_type=Path)
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -40,7 +41,18 @@ def run_scenarios(output_directory: Path, seed: int, scenarios: tuple[str, ...],
     """Start a local cluster, inject faults under load and check the history."""
     output_directory.mkdir(parents=True)
     scenarios = scenarios or tuple(random.Random(seed).sample(list(SCENARIOS), len(SCENARIOS)))
-    _exit_with_report(run_fault_test(output_directory, RunOptions(seed, scenarios, **options)))
+    _exit_with_report(run_fault_test(output_directory, RunOptions(seed, scenarios, load=CHANGING_LOAD, **options)))
+
+
+@main.command("backup")
+@_output_option
+@_seed_option
+def check_backups(output_directory: Path, seed: int) -> None:
+    """Back up a changing cluster and restore it into a smaller one, repeatedly and with faults in both."""
+    output_directory.mkdir(parents=True)
+    violation_count = asyncio.run(run_backup_test(output_directory.resolve(), seed))
+    click.echo("FAILED" if violation_count else "PASSED")
+    sys.exit(bool(violation_count))
 
 
 @main.command("plant")
@@ -98,7 +110,7 @@ def record_history(
     async def apply_load(history: HistoryWriter) -> None:
         token, dataset = token_file.read_text().strip(), Dataset(seed, mean_row_count)
         async with open_transport([GatewayAddress(*gateway) for gateway in gateways], ca_file) as transport:
-            await Workload(transport, token, dataset, history).run_during(wait_for_stop_file)
+            await Workload(transport, token, dataset, history, CHANGING_LOAD).run_during(wait_for_stop_file)
 
     with contextlib.closing(HistoryWriter(history_path)) as history:
         asyncio.run(apply_load(history))

@@ -7,7 +7,7 @@ import contextlib
 import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
@@ -56,6 +56,14 @@ class Command(Exchange):
     expected_values: list[int] | None = None  # Of the aggregates in its one row, unless the answer is partial.
 
 
+class ChangeRequest(Exchange):
+    """A request on the table whose rows are deleted and whose group columns change."""
+
+    kind: Literal["insert", "delete", "regroup", "model", "exact"]
+    batch_count: int = 0  # An insert stores the last of this many batches. A DELETE matches `part` of all of them.
+    part: str = ""
+
+
 class Fault(msgspec.Struct, tag=True):
     name: str
     started_s: float
@@ -66,7 +74,7 @@ class Fault(msgspec.Struct, tag=True):
     is_degradation: bool = False  # A cut link or a slow disk, which may neither cost an answer nor delay rows much.
 
 
-Event = Header | Insert | Query | Command | Fault
+Event = Header | Insert | Query | Command | ChangeRequest | Fault
 
 
 class History:
@@ -76,6 +84,7 @@ class History:
         self.inserts = [event for event in events if isinstance(event, Insert)]
         self.queries = [event for event in events if isinstance(event, Query)]
         self.commands = [event for event in events if isinstance(event, Command)]
+        self.change_requests = [event for event in events if isinstance(event, ChangeRequest)]
         self.faults = [event for event in events if isinstance(event, Fault)]
         self.answers = [query for query in self.queries if query.http_status == 200]
         self.started_s = min((event.sent_s for event in (*self.inserts, *self.queries)), default=0.0)

@@ -28,7 +28,7 @@ class RecoveryError(Exception):
 
 
 class ClusterCommands:
-    """Runs `draftmark cluster` with `options`, which say how to reach the cluster."""
+    """Runs `draftmark` with `options`, which say how to reach the cluster."""
 
     def __init__(self, options: list[str], environment: dict[str, str]) -> None:
         self._options = options
@@ -47,17 +47,32 @@ class ClusterCommands:
         return status["controller"]
 
     async def run_command(self, command: str, *arguments: str, is_failure_allowed: bool = False) -> bytes:
+        return await self.run_program(f"cluster {command}", *arguments, is_failure_allowed=is_failure_allowed)
+
+    async def run_program(self, command: str, *arguments: str | Path, is_failure_allowed: bool = False) -> bytes:
+        """Run any subcommand of `draftmark`, and return its standard output."""
+        async with self.open_program(command, *arguments) as process:
+            output, error_output = await process.communicate()
+        if process.returncode and not is_failure_allowed:
+            raise RecoveryError(f"`{command}` exited with {process.returncode}: {error_output.decode()}")
+        return output
+
+    @contextlib.asynccontextmanager
+    async def open_program(self, command: str, *arguments: str | Path) -> AsyncIterator[asyncio.subprocess.Process]:
+        """The process gets SIGKILL on exit from the context, if it still runs."""
         process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-c", "from draftmark.cli.main import main; main()"),
-            *("cluster", command, *self._options, *arguments),
+            *(*command.split(), *self._options, *arguments),
             env=self._environment,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
         )
-        output, error_output = await process.communicate()
-        if process.returncode and not is_failure_allowed:
-            raise RecoveryError(f"`cluster {command}` exited with {process.returncode}: {error_output.decode()}")
-        return output
+        try:
+            yield process
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()
 
 
 class LocalCluster(ClusterCommands):

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from tests.faults.checker import SafetyChecker
 from tests.faults.history import History
 from tests.faults.progress import check_progress, measure_fault
+from tests.faults.table_changes import check_table_changes
 
 _MAX_EXAMPLE_COUNT = 3
 
@@ -22,6 +23,9 @@ def build_report(history: History, recovery_errors: Sequence[str] = ()) -> Repor
     verdict, ledgers = checker.check_history(), checker.ledgers
     for message in (*recovery_errors, *check_progress(history, ledgers, verdict)):
         verdict.violations["progress"].append(message)
+    for rule, message in check_table_changes(history):
+        verdict.violations[rule].append(message)
+    changes = Counter(f"{request.kind} {request.http_status}" for request in history.change_requests)
     batch_count = sum(ledger.batch_count for ledger in ledgers.values())
     row_count = sum(ledger.row_counts.sum() for ledger in ledgers.values())
     outcomes = Counter(
@@ -37,6 +41,7 @@ def build_report(history: History, recovery_errors: Sequence[str] = ()) -> Repor
         f"longest gap between queries: {max_gap_s:.1f} s (over 1 s means that the client itself stalled)",
         f"inserts by HTTP status: {_format_counts(Counter(insert.http_status for insert in history.inserts))}",
         f"other requests by HTTP status: {_format_counts(commands)}",
+        f"requests on the changing table by HTTP status: {_format_counts(changes)}",
         f"PostgreSQL queries by equivalent HTTP status: {_format_counts(postgres_statuses)}",
         f"{len(history.queries):,} queries: {_format_counts(outcomes)}",
         *(

@@ -12,7 +12,7 @@ from tests.faults.local_cluster import RecoveryError, open_local_cluster
 from tests.faults.report import Report, build_report
 from tests.faults.scenarios import CONDITION_SCENARIOS, FaultInjector
 from tests.faults.transport import GatewayAddress, open_transport
-from tests.faults.workload import Workload
+from tests.faults.workload import FULL_LOAD, Load, Workload
 
 
 @dataclass(frozen=True)
@@ -24,6 +24,7 @@ class RunOptions:
     coordinator: str = "etcd"
     mean_row_count: int = 1500
     planted_bug: str | None = None
+    load: Load = FULL_LOAD
 
 
 def run_fault_test(output_directory: Path, options: RunOptions) -> Report:
@@ -58,6 +59,6 @@ async def _record_history(output_directory: Path, options: RunOptions, history: 
         ]
         async with open_transport(addresses, None) as transport:
             dataset = Dataset(options.seed, options.mean_row_count)
-            workload = Workload(transport, cluster_file["token"], dataset, history)
+            workload = Workload(transport, cluster_file["token"], dataset, history, options.load)
             await workload.run_during(inject_faults)
     return recovery_errors

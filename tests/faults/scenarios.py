@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import resource
 import shutil
 import signal
 import sys
@@ -123,6 +124,25 @@ class FaultInjector:
             generator = random.Random(self._random.random())  # The file count must not affect later faults.
             await asyncio.to_thread(damage, self._cluster.directory / node, generator)
             await self._cluster.start_missing_processes()
+
+    async def fill_disk(self, name: str, role: str) -> None:
+        """Every file write of a node fails. It must exit, and restart on the same directory."""
+        targets = self._choose_targets(role, 1)
+        with self._record_fault(name, targets, is_tolerated=True):
+            (process,) = self._cluster.send_signal(targets, 0)
+            process.rlimit(resource.RLIMIT_FSIZE, (0, 0))
+            await asyncio.sleep(_DURATION_RANGE_S[1])
+            if process.is_running() and process.status() != "zombie":
+                raise RecoveryError(f"{targets[0]} still runs {_DURATION_RANGE_S[1]} s after its writes began to fail")
+            await self._cluster.start_missing_processes()
+
+    async def rebuild_coordinator(self, name: str, lost_node_count: int = 0) -> None:
+        """A power loss destroys the data of every coordinator process, and of `lost_node_count` nodes."""
+        with self._record_fault(name, [], is_tolerated=False):
+            await self._cluster.kill_processes(self._choose_targets("all", 1), is_power_loss=True)
+            for target in (*self._cluster.list_names("coordinator"), *self._choose_targets("node", lost_node_count)):
+                await asyncio.to_thread(shutil.rmtree, self._cluster.directory / target)
+            await self._cluster.run_command("rebuild-coordinator")
 
     async def replace_replicas(self, name: str) -> None:
         """A node stays away until its replicas are rebuilt elsewhere, and then returns with its old ones."""
@@ -282,6 +302,10 @@ SCENARIOS: dict[str, Scenario] = {
     "corrupt-disk": partial(FaultInjector.damage_directory, damage=_corrupt_files),
     "power-loss-empty-disk": partial(FaultInjector.damage_directory, damage=_delete_directory, is_power_loss=True),
     "power-loss-corrupt-disk": partial(FaultInjector.damage_directory, damage=_corrupt_files, is_power_loss=True),
+    "full-disk-node": partial(FaultInjector.fill_disk, role="node"),
+    "full-disk-controller": partial(FaultInjector.fill_disk, role="controller"),
+    "lost-coordinator": FaultInjector.rebuild_coordinator,
+    "lost-coordinator-empty-disk": partial(FaultInjector.rebuild_coordinator, lost_node_count=1),
     "replace-replicas": FaultInjector.replace_replicas,
     "add-node": FaultInjector.add_node,
     "deposed-primary": FaultInjector.resume_deposed_primary,

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 from tests.faults.catalog_workload import PASSWORD, CatalogWorkload
 from tests.faults.dataset import BUCKET_COUNT, EXPIRING_TABLE, TABLES, Dataset, Statement, format_create_table
 from tests.faults.history import Command, Header, HistoryWriter, Insert, Query
+from tests.faults.table_changes import ChangeWorkload
 from tests.faults.transport import Transport
 
 WRITERS_PER_TABLE = 32  # Enough that the load continues while some wait for a paused gateway.
@@ -30,9 +31,11 @@ class Load(NamedTuple):
     estimate_interval_s: float
     exact_interval_s: float
     estimate_options: tuple[dict[str, Any], ...]
+    has_table_changes: bool = False
 
 
 FULL_LOAD = Load(3.0, 0.025, 1.0, ({"mode": "model"}, {"mode": "model"}, {"mode": "auto"}))
+CHANGING_LOAD = FULL_LOAD._replace(has_table_changes=True)
 # For runs that allow no failed query, on cores that other tests may saturate.
 LIGHT_LOAD = Load(12.0, 0.1, 3.0, ({"mode": "model", "timeout_ms": 5000},))
 
@@ -66,6 +69,9 @@ class Workload:
         writers = [asyncio.create_task(self._write_batches(table)) for table in TABLES * WRITERS_PER_TABLE]
         for run_cycles in (catalog.run_table_cycles, catalog.run_user_cycles):
             writers.append(asyncio.create_task(run_cycles(self._stopping.is_set)))
+        if self._load.has_table_changes:
+            changes = ChangeWorkload(self._transport, self._admin_token, self._history, self._dataset.seed)
+            writers.append(asyncio.create_task(changes.run_until(self._stopping.is_set)))
         timers = [
             asyncio.create_task(self._send_periodically(interval_s, send))
             for interval_s, send in (
