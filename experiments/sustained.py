@@ -26,7 +26,7 @@ from draftmark.bench.accuracy import fetch_truth
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.faults import Fault, inject_fault
 from draftmark.bench.ingest import IngestPlan, IngestRun
-from draftmark.bench.load import LoadPlan, build_schedule, summarize_outcomes
+from draftmark.bench.load import LoadPlan, build_schedule, submit_schedule, summarize_outcomes
 from draftmark.bench.load_client import Outcome, send_queries
 from draftmark.bench.query import Query
 from draftmark.bench.scoring import score_answer
@@ -114,10 +114,7 @@ def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan) -> Report
     worker_count = process_count + len(scored) + plan.ingest.process_count
     with start_workers(worker_count) as submit_task, ThreadPoolExecutor(1) as fault_pool:
         ingest_run = IngestRun(ingest_target, plan.ingest, submit_task)
-        futures = [
-            submit_task(send_queries, target.rotate_urls(index), schedule[index::process_count], plan.mode)
-            for index in range(process_count)
-        ]
+        futures = submit_schedule(submit_task, target, schedule, plan.mode, process_count)
         scored_futures = {mix: submit_task(send_queries, target, items, "model") for mix, (_, items) in scored.items()}
         start_s = wait_for_start()
         sampler, samples = Sampler(target, ingest_target, table_name), []

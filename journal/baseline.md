@@ -77,3 +77,9 @@ The same floor decides the goals against the peers. Draftmark takes 7.9 ms a que
 663x less than exact DuckDB and ClickHouse, and 28x less than `SAMPLE 0.01`. The goals of 1,000x and 50x need 4.8 and
 4.4 ms. Alone in a process, the same queries take 4.6 to 5.5 ms; the cause of the difference was not isolated. Queries
 over all lanes are a tenth of the mix and about 40% of its time.
+
+## Mixture models
+
+a430663 and 236fb6b ran alternately; [docs/benchmarks.md](../docs/benchmarks.md#against-earlier-versions) has the figures. The ratio
+of the medians of gateway CPU is 0.73, but it flatters the new commit: the hypervisor withheld four to five cores in two of the baseline's
+runs and in one of the new ones. The undisturbed pair has 0.87, and the ranges overlap. The clear gain is accuracy under ingest.

@@ -65,3 +65,16 @@ wait, and keeping the result if the table has not changed, was not built. It wou
 Matching ClickHouse is still **missed**. On `payments` (30M rows, seed 61, commit 1d8759b, one run on five cores of a host at a load of 36 to 49), the median was 95 ms,
 73 with `as_of`, against ClickHouse's 39. The mean was 130 against 68 ms, and the mean CPU time 252 against 239 ms. So long scans cost about the
 same CPU, and short ones pay the fixed costs above.
+
+## Scanning during the wait for the watermark
+
+That early scan is now built, for tables without a new row for 3 s. A scan reads the rows that its schema and tick range select, so
+the result is kept only if the table's view, the shards and their generations are unchanged, and no shard lags.
+
+Two gateways with and without it took the same 60 queries in turn, on 30M `freight` rows and a host at a load of 19. The medians of
+three rounds were 82, 78 and 73 ms against 87, 82 and 79, and the median difference per query was 7, 7 and 9 ms. That is half
+of the expected gain. A first comparison, of whole rounds on 10M rows, was within the noise: 66, 46 and 67 against 65, 72 and 59 ms.
+A new tick still costs the cluster 20 to 40 ms of CPU, which competes with the scan.
+
+On `payments`, a node's samples were 22% filtering, 23% decoding, 22% aggregating and 12% the event loop. Reading and
+verifying pages, 12 points, is part of the first two. No step is large enough to close the gap, so ClickHouse stays 1.7 to 2.5 times faster.

@@ -84,3 +84,71 @@ and 197 ms, of 384, 259 and 224 ms during the pause, and 21 to 22 ms of CPU. Now
 estimation, denser deltas and the shared session all came in between, and **their effects were not separated**: the one run with a
 session per node had a p99 of several seconds, but its hypervisor withheld half of the CPU. So it did, less, in a `freight` run with one
 session for all processes (p99 624 ms). `many_to_many` had a p99 of 408 ms at 596d402 with that one session, and has 140 ms now.
+
+# Five minutes on one host
+
+Every earlier run lasted 36 s. `experiments.sustained` at 1aed10c, seed 91, one run per table, by 30 s interval. A node was
+paused in the sixth. The hypervisor withheld 2.4 cores from the first run and 0.9 from the second.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `freight`: p99, ms | 194 | 207 | 218 | 236 | 288 | 365 | 351 | 444 | 565 | 197 failed |
+| Gateway CPU per query, ms | 18 | 22 | 23 | 26 | 30 | 34 | 34 | 37 | 40 | 43 |
+| Deltas | 13 | 21 | 23 | 27 | 39 | 41 | 27 | 28 | 38 | 38 |
+| Idle cores | 9.6 | 7.6 | 7.0 | 4.8 | 4.5 | 3.5 | 3.6 | 3.3 | 2.0 | 1.1 |
+| `many_to_many`: p99, ms | 160 | 184 | 189 | 219 | 207 | 220 | 220 | 226 | 267 | 314 |
+| Gateway CPU per query, ms | 18 | 22 | 22 | 23 | 25 | 26 | 27 | 28 | 31 | 34 |
+| Node cores | 11.2 | 11.1 | 11.8 | 10.8 | 13.0 | 14.9 | 14.4 | 15.3 | 14.8 | 13.8 |
+
+So the short run had hidden a growing backlog. First-level jobs grew from 28M to 64M rows, and to 107M on `freight`, and the models
+from 0.4 to 1.2 and 1.4 GB. Queries then cost more, and took cores from the training threads. Of the cells with 10,000+ / 100,000+ rows,
+62 / 92% and 63 / 95% were within 2%, and 43 / 60% and 45 / 64% of the ad hoc mix were certified. The simulated state had predicted 91 / 99 and 55 / 82 for `freight`.
+
+The load generator had a flaw in these and all earlier runs. Its processes went through the gateways in step, so consecutive
+queries reached the same one. They now start at evenly spaced gateways. That change was not measured by itself.
+
+## The cost outside estimation, again
+
+The aim was to remove it. **It is missed: about 6 ms remain.** A CPU-time sampler in two gateways, at 25 queries/s each on a
+loaded host, divided the event loop's 13.5 ms as follows. No function outside estimation had over 1.5%.
+
+| Estimation | Refinement | Finishing | HTTP and Arrow | Parsing and planning | Coordinator reads | The rest |
+|---|---|---|---|---|---|---|
+| 58% | 7% | 6% | 7% | 6% | 3% | 13% |
+
+Preparing views took another 0.8 ms in a thread, under 1.7M rows/s. An idle process uses 15 ms a second, or 0.6 ms a query. The
+roofline of this design is the interpreter with cold caches, so only compiling the request path would remove most of it.
+
+| Option, side by side on the same queries | CPU per query, ms | Verdict |
+|---|---|---|
+| Keep the high mmap threshold while the heap is large only because of models | 14.3 and 14.5 against 15.5; in Linux, 1.1 against 3.0 | Kept. A process's heap grew from 328 to 579 MB with about 250 MB of deltas, so a long run probably passed the limit of 768 MiB. |
+| No clipping of columns that are in range, one copy of an Arrow body, and a template's properties shared by its plans | 13.0 against 13.1 | Kept, but within the noise. The profile gave them about 2%. |
+| Processes map a cached model file at once, not in turn under its download lock | Not timed | Kept |
+| No result cache, no `malloc_trim` and rare garbage collection, together | 11.7 against 12.0 | Rejected |
+| The event loop pinned to a core | 10.2, 9.4, 9.3 against 11.2, 9.9, 9.3 | Rejected: no gain when busy, and the host is shared with nodes. |
+| A model in anonymous huge pages | 7.07 against 7.07 | Rejected. Linux already mapped the file with huge pages. |
+
+## Overload, again
+
+The collapse of goodput on 64 cores did not repeat with fixed models. Three processes answered 299, 381 and 264 a second at 360, 700
+and 1,500 offered. So most of it was probably the models' growth from step to step, which doubled the cost of a query.
+
+The slow 429s did repeat, once each estimate was computed four times to imitate those models: their p99 was 1.5 s.
+
+- Queries over 100 ms waited in their own queue of 16, to be refused after 1 s. Under overload, one per user now waits.
+- A refusal needs about three iterations of the event loop, and each ran a query. Six iterations without a query now follow each slice.
+- An overloaded process runs queries of up to 100 ms on the loop, and accepts offloaded ones only while it has fewer than two.
+  A first trial showed 20 against 27 ms of CPU. **That was the difference between cores**, and vanished when they were swapped.
+- A mild overload drained now and then, and each time let the queue grow to 1 s again. For 10 s, a standing queue now restores the
+  short bound at once. In the tests' simulation at 105% load and 15 ms a query, answers within 300 ms rose from 43 to 78% of capacity.
+
+The first three were measured only together. Two processes on two cores, 20 s each including the onset, then with the cores swapped:
+
+| Offered per second | | Answers per second | Their p50 / p99, ms | 429s: p50 / p99, ms |
+|---|---|---|---|---|
+| 100 | Before | 82; 74 | 159 / 941; 174 / 1,643 | 54 / 289; 59 / 1,284 |
+| 100 | After | 90; 73 | 218 / 1,194; 124 / 576 | 17 / 167; 20 / 135 |
+| 300 | Before | 100; 79 | 148 / 1,772; 175 / 1,722 | 48 / 282; 55 / 530 |
+| 300 | After | 102; 79 | 108 / 1,094; 124 / 1,149 | 14 / **1,094**; 17 / 118 |
+
+Left: at the onset of an overload, up to 64 queued queries per process still wait 1 s. A lower bound would refuse connection pools.

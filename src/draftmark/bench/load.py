@@ -5,7 +5,7 @@ import os
 import time
 from collections import Counter
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import islice
 from typing import Any
@@ -22,7 +22,7 @@ from draftmark.bench.query_builder import QueryBuilder
 from draftmark.bench.query_mix import draw_queries, iterate_queries
 from draftmark.bench.report import summarize_latencies
 from draftmark.bench.summary import summarize_cells
-from draftmark.bench.target import CpuMeter, Target, start_workers, wait_for_start
+from draftmark.bench.target import CpuMeter, SubmitTask, Target, start_workers, wait_for_start
 from draftmark.client.answer import decode_answer
 
 _CPU_SAMPLE_INTERVAL_S = 1.0
@@ -57,10 +57,7 @@ def run_load(target: Target, plan: LoadPlan) -> dict[str, Any]:
     worker_count = process_count + (plan.ingest.process_count if plan.ingest else 0)
     with start_workers(worker_count) as submit_task, ThreadPoolExecutor(1) as fault_pool:
         ingest_run = IngestRun(target, plan.ingest, submit_task) if plan.ingest else None
-        futures = [
-            submit_task(send_queries, target, schedule[index::process_count], plan.mode)
-            for index in range(process_count)
-        ]
+        futures = submit_schedule(submit_task, target, schedule, plan.mode, process_count)
         start_s = wait_for_start()
         time.sleep(plan.warmup_s)
         fault_future = fault_pool.submit(_run_fault, target, plan.fault, queries[0].table) if plan.fault else None
@@ -104,6 +101,14 @@ def run_load(target: Target, plan: LoadPlan) -> dict[str, Any]:
         "client_send_delay_p99_ms": summarize_latencies([outcome.send_delay_s for outcome in outcomes])["p99_ms"],
         "client_host_core_count": os.cpu_count(),
     }
+
+
+def submit_schedule(
+    submit_task: SubmitTask, target: Target, schedule: Sequence[ScheduledQuery], mode: str, process_count: int
+) -> list[Future[list[Outcome]]]:
+    """The processes start at evenly spaced gateways, or consecutive queries would all go to the same one."""
+    targets = [target.rotate_urls(index * len(target.urls) // process_count) for index in range(process_count)]
+    return [submit_task(send_queries, each, schedule[index::process_count], mode) for index, each in enumerate(targets)]
 
 
 def build_schedule(plan: LoadPlan) -> tuple[list[Query], list[ScheduledQuery]]:
