@@ -135,6 +135,9 @@ def test_a_dropped_table_returns_with_the_permanent_keys_of_the_backup_and_no_la
         insert_events(source, range(start, start + 10), f"permanent:{key}")
     store_offsets(open_partition(source, "events"), range(20, 30))
     assert read_ids(source, "events") == list(range(40))
+    source.query("ALTER TABLE events RENAME TO changed")
+    run_restore(source_cluster, "--table", "events", directory)
+    assert read_ids(source, "events") == list(range(10, 30))
 
 
 def test_both_commands_resume_and_work_without_one_node(source_cluster, target_cluster, source, target, tmp_path):

@@ -176,8 +176,10 @@ def _get_temporary_name(table_id: str) -> str:
 
 
 def _find_copy(catalog: Catalog, table: TableBackup, tick: int) -> TableSchema | None:
+    """A copy that a user has renamed does not count."""
     for schema in catalog.tables.values():
-        if schema.origin and (schema.origin.table_id, schema.origin.tick) == (table.schema.table_id, tick):
+        is_copy = schema.origin and (schema.origin.table_id, schema.origin.tick) == (table.schema.table_id, tick)
+        if is_copy and schema.name in (table.schema.name, _get_temporary_name(schema.table_id)):
             return schema
     return None
 
