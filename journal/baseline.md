@@ -83,3 +83,7 @@ over all lanes are a tenth of the mix and about 40% of its time.
 a430663 and 236fb6b ran alternately; [docs/benchmarks.md](../docs/benchmarks.md#against-earlier-versions) has the figures. The ratio
 of the medians of gateway CPU is 0.73, but it flatters the new commit: the hypervisor withheld four to five cores in two of the baseline's
 runs and in one of the new ones. The undisturbed pair has 0.87, and the ranges overlap. The clear gain is accuracy under ingest.
+
+The peers ran on 100M rows, since 1B need 40 GB of disk and over an hour of training CPU. Three runs with their files in tmpfs were
+discarded: ClickHouse took 1,084 to 1,557 ms there, against 614 to 662 from a disk's page cache. Draftmark took 5.3, 7.1 and 7.2 ms in
+those, and 8.6 ms in one run of 1aed10c.

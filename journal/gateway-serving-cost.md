@@ -79,7 +79,21 @@ Left: 0.1 to 1.4% of the queries got 503 under overload, when a view loaded late
 
 ## Result on one host
 
-[docs/benchmarks.md](../docs/benchmarks.md#one-host) has abfa58f against 0.2.0. The earlier figures, of 56f60e1 with seed 54, were a p99 of 298, 224
+Alternating 36 s runs of `experiments/throughput.py` with seed 56, from 60M settled `freight` rows, with the basic mix. The last column has the standard mix.
+
+| | Version 0.2.0 | abfa58f | abfa58f, `many_to_many` |
+|---|---|---|---|
+| Load, M rows/s, on three replicas | 4.5, 5.4, 5.9 | 4.6, 4.6, 5.0 | 4.8 |
+| Gateway CPU per query, ms | 10.9, 11.4, 11.4 | **18.6, 20.3, 19.6** | **20.1** |
+| p50, ms | 23, 23, 23 | 31, 33, 33 | 33 |
+| p99, ms | 140, 139, 142 | 128, 134, 137 | 140 |
+| ... before the pause | 118, 141, 119 | 121, 113, 118 | 131 |
+| ... during the pause | 155, 125, 149 | 138, 130, 143 | 133 |
+| Node cores | 12.9, 12.4, 11.6 | 10.2, 10.0, 9.3 | 10.5 |
+| Cells with 100,000+ rows within 2%, in the checked answers, % | 93.6, 93.9, 94.5 | 98.5, 98.1, 97.8 | 99.1 |
+| Coverage of those answers, % | 100.0, 100.0, 100.0 | 100.0, 100.0, 100.0 | 100.0 |
+
+The earlier figures, of 56f60e1 with seed 54, were a p99 of 298, 224
 and 197 ms, of 384, 259 and 224 ms during the pause, and 21 to 22 ms of CPU. Now they are 128 to 137, 130 to 143 and 19 to 20 ms. Cheaper
 estimation, denser deltas and the shared session all came in between, and **their effects were not separated**: the one run with a
 session per node had a p99 of several seconds, but its hypervisor withheld half of the CPU. So it did, less, in a `freight` run with one
