@@ -185,7 +185,7 @@ The second run's history failed the checker's progress rules: the recorder was s
 `OPTIMIZE TABLE` had ended. Jobs of 27,000 rows had waited up to 68 s for slots that the load's reports held. Jobs of up to 1M
 rows now have their own slots, the recorder got 90 s, and the last two histories passed.
 
-What remains:
+What remained after those runs:
 
 - **Training is limited by latency.** A job of 300M rows takes 180 to 200 s, of which one node plans for 21 to 39 s and
   assembles for 27 s, and each of the other phases waits for the slowest host. The 40 servers were 39% idle over the load.
@@ -193,3 +193,73 @@ What remains:
   deltas. A lower limit would trade the load's rate for it; that was not measured.
 - Saturated servers answer probes late, so 4 to 31 links a run were taken for cut, and up to two tasks were retried.
 - The second shards appear during the first 30 s, and 14 to 36 replicas then move.
+
+### Where training's time went
+
+Training put 45,000 rows/s per core into windows, or 22 µs a row, although a report took 2.2 to 4.4 µs of CPU. The factors are
+estimates from the jobs' phase times:
+
+| Cause | Factor |
+|---|---|
+| First-level reports have one slot on a two-core host | 2 |
+| That thread competes with the event loop, logs and checkpoints, and each phase waits for the slowest host | 2 to 3 |
+| The slot is idle while one node plans, decodes and assembles a window of 228 MB | The rest |
+
+| Change | Evidence |
+|---|---|
+| [Faster reports and tree growth](report-kernels.md) | 1.3 to 1.7 times; 2.8 times |
+| First-level windows of at most 50 MB from four hosts on, not only over 40 | With the row above, on 300M rows: the plan from 21-39 s to 5-7 s, and assembly from 27 s to 2-4 s. Its cost in accuracy until the merge is not measured. |
+| A node starts tasks in their order of arrival | Not measured alone |
+| Summaries have their own slot | On pinned cores they had waited 17 and 19 s behind reports. On real servers they now take 2 to 15 s. |
+| A merger with one slot partitions large reports from eight hosts on | Decoding ten reports is about 10 s of its CPU. Not measured alone. |
+| The deltas of a bulk load share 1.2M points, with at least 30,000 each | Below |
+| A load waits at 64 MiB of deltas while a gateway is busy | Below |
+
+Estimation on 400 standard queries of seed 23, in CPU ms on one host:
+
+| Deltas, points each | 1, 35,000 | 35, 35,000 | 10, 125,000 | 35, 125,000 |
+|---|---|---|---|---|
+| Mean / p99 | 5.2 / 18 | 7.1 / 23 | 8.1 / 23 | 13.2 / 61 |
+
+So the cost follows the points and hardly the number of deltas. Fewer points keep the load's rate, which a lower limit on bytes
+would not. No fixed limit suits every query rate, so gateways also report through the controller whether they are busy. A threshold of
+half a core was raised to 75% by calculation: the earlier run kept its p99 up to about that. A threshold on latency was rejected,
+since a table of slow queries would always hold back the load.
+
+Three alternating runs of 2fecc7d and 85c51cd, on ten servers with two pinned cores each of an idle host, 24M rows each, seed 5:
+
+| | Before | After |
+|---|---|---|
+| Rows/s per core | 171,000, 238,000, 248,000 | 241,000, 242,000, 222,000 |
+| p99 on four gateway cores, ms | 120, 500, 99 | 138, 326, 92 |
+
+**They show no gain.** A load of 50 s never reaches the limit on deltas, and the report phase took 25 s on both sides: the guess that
+faster kernels would shorten it was wrong. The summaries' slot and the partitions followed from these runs.
+
+On the shared host, one rehearsal was abandoned because other processes starved the loaders. In another, a single gateway process
+refused 28 of 620 queries; the fault test's load alone took 0.7 of its core. The first attempt on real servers loaded nothing, because the
+driver lacked a library.
+
+### The second pair of runs
+
+docs/benchmarks.md has the results of 4b407fb. They are not paired with the earlier ones, and these machines were probably faster: the
+gateway's insert path took 380 ns a row against 530. Node CPU until each host's load ended, in ns per row, with the fault test's share:
+
+| Threads | 10 servers | 40 servers |
+|---|---|---|
+| Event loop | 1,030 | 780 |
+| Logs, checkpoints, deltas and foreground scans | 1,270 | 940 |
+| Training | 930 | 840 |
+| Background scans | 160 | 75 |
+| The whole machine, with the loader and gateway | 4,650 | 3,750 |
+
+On 40 servers, jobs of 260M to 320M rows took 41 to 95 s, where they had taken 180 to 200. Models peaked at 371 MiB with 31 deltas. The
+gateways used at most 3.4 of 8 cores, so the limit for busy gateways probably never applied.
+
+What remains:
+
+- **Reports get under half a core per host during the load,** and take 50 to 75% of a late job. A second slot or a higher priority would
+  move time from the load to training; neither was tried.
+- No job extended a window. Each server advances through its own time range, so new rows fall into the previous window's gaps.
+- The first rows were visible after about 15 s, since each loader first validates all its files.
+- Saturated servers still had 14 and 16 links taken for cut, which failed 2 and 13 training tasks. All were retried.
