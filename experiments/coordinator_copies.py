@@ -1,6 +1,6 @@
 """Measures the CPU that one update of a node's copy costs, on a real etcd with the keys of a large cluster.
 
-Usage: python -m experiments.coordinator_copies [NODE_COUNT]
+Usage: python -m experiments.coordinator_copies [NODES]
 """
 
 import asyncio
