@@ -10,6 +10,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer
 from draftmark.rpc.client import MAX_CONNECTING_COUNT, MAX_ONE_WAY_QUEUED_BYTES
 from draftmark.rpc.frames import FrameKind, Message
+from draftmark.tls import create_client_context
 from tests.waiting import wait_until
 
 SECRET = "the-secret-of-this-test"
@@ -93,6 +94,22 @@ def test_concurrent_calls_of_all_sizes(run, has_tls, tmp_path):
             assert await asyncio.gather(*(client.call(address, ECHO, body, 30) for body in bodies)) == bodies
 
     run(run_test())
+
+
+def test_a_tls_handshake_that_outlasts_the_server_gets_no_service(tmp_path):
+    tls = issue_certificate(tmp_path, tmp_path, ["127.0.0.1"])
+
+    async def run_test():
+        server = RpcServer("secret", tls)
+        reader, writer = await asyncio.open_connection("127.0.0.1", await server.start("127.0.0.1", 0))
+        await asyncio.sleep(0.1)  # Lets the server accept the connection.
+        await server.close()
+        with suppress(OSError):
+            await writer.start_tls(create_client_context(tls), server_hostname="127.0.0.1")
+            assert await reader.read(100) == b""
+        writer.close()
+
+    uvloop.run(run_test())
 
 
 def test_small_call_completes_during_a_large_transfer():

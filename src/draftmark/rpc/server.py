@@ -25,18 +25,25 @@ _SILENCE_CHECK_COUNT = 24  # A live client pings or closes its connection long b
 
 class _ServerConnection(Connection):
     def __init__(
-        self, secret: str, connections: set[Connection], start_request: Callable[["_ServerConnection", Message], None]
+        self,
+        secret: str,
+        connections: set[Connection],
+        start_request: Callable[["_ServerConnection", Message], None],
+        is_listening: Callable[[], bool],
     ) -> None:
         super().__init__(secret)
         self.caller_kind: int = CallerKind.OTHER
         self._connections = connections
         self._start_request = start_request
+        self._is_listening = is_listening
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._connections.add(self)
         if len(self._connections) > MAX_CONNECTION_COUNT:
             self.close(f"more than {MAX_CONNECTION_COUNT} connections are open")
+        if not self._is_listening():  # The TLS handshake outlasted the server.
+            self.close("the server was closed")
         self.write_control(FrameKind.HANDSHAKE, self._nonce)
 
     def handle_handshake(self, body: bytes) -> None:
@@ -77,6 +84,7 @@ class RpcServer:
         self._connections: set[Connection] = set()
         self._tasks: set[asyncio.Task[None]] = set()
         self._listener: asyncio.Server | None = None
+        self._is_listening = False
 
     def register(
         self, method: Method[RequestT, ResponseT], handler: Callable[[RequestT], Awaitable[ResponseT]]
@@ -99,6 +107,7 @@ class RpcServer:
         await self._create_listener(sock=listener)
 
     async def close(self) -> None:
+        self._is_listening = False
         if self._listener is not None:
             self._listener.close()
         for connection in list(self._connections):
@@ -108,8 +117,9 @@ class RpcServer:
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     async def _create_listener(self, **options: Any) -> int:
+        self._is_listening = True
         self._listener = await asyncio.get_running_loop().create_server(
-            lambda: _ServerConnection(self._secret, self._connections, self._start_request),
+            lambda: _ServerConnection(self._secret, self._connections, self._start_request, lambda: self._is_listening),
             ssl=self._ssl_context,
             backlog=4096,
             **options,
