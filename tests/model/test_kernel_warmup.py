@@ -38,6 +38,7 @@ for names, group_count, has_time, row_count in itertools.product(column_sets, ra
     if time_column and "weight" in names:
         predicate = And((predicates[1], RangeCondition("pieces", ((2, None),))))
         model_set.estimate_groups(Aggregation(predicate, (TimeFieldKey("ts", "hour"),), measures), 0.95)
+        model_set.estimate_groups(Aggregation(predicate, (), (Measure("count", None),)), 0.95)
 """
 
 

@@ -4,7 +4,8 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.column_types import ColumnType
-from draftmark.model.cells.auxiliary import add_blended_cells
+from draftmark.model.cells.auxiliary import add_blended_cells, move_to_front
+from draftmark.model.cells.filters import create_conditions
 from draftmark.model.cells.groups import GROUP
 from draftmark.model.cells.row_masks import clear_rows
 from draftmark.model.delta import build_delta, merge_deltas
@@ -62,7 +63,8 @@ def compile_kernels() -> None:
             model_set.estimate_groups(Aggregation(predicate, group_keys, measures, TopGroups(0, 1)), 0.95)
     _compile_code_types()
     cells = np.zeros((0, 0), GROUP)
-    add_blended_cells(cells, cells, False, np.zeros(0, np.int32), cells)  # Only large cells need it.
+    add_blended_cells(cells, cells, False, np.zeros(0, np.int32), cells)  # Only large cells need it and the next.
+    move_to_front(create_conditions(dict.fromkeys((0, 1), np.ones(1, np.float32))), 1)
     subtract_from_strata(np.zeros((0, 0)), np.zeros((0, 0)))  # Only large deltas need it.
     clear_rows(np.frombuffer(b""), np.zeros((0, 2)), np.zeros((0, 2), np.uint64))  # For a lagged column.
     # The parallel compilation skips kernels, and so fails at this query, which needs their results.

@@ -37,7 +37,7 @@ def add_part(
         add_cells(model, part, measure, constants, groups)
         return
     if measure.column < 0:
-        part = part._replace(conditions=_move_to_front(conditions, column))
+        part = part._replace(conditions=move_to_front(conditions, column))
         add_cells(model, part, ScaledMeasure(column), constants, groups)
         return
     own_part = part._replace(max_deferred_key_count=min(_MAX_CELL_COUNT // groups.shape[1], _MAX_KEY_COUNT))
@@ -45,7 +45,7 @@ def add_part(
     if len(positions):
         indices, auxiliary_cells = np.arange(len(positions), dtype=np.int32), np.zeros(cells.shape, GROUP)
         large_part = part._replace(
-            keys=part.keys.take(positions), key_groups=indices, conditions=_move_to_front(conditions, column)
+            keys=part.keys.take(positions), key_groups=indices, conditions=move_to_front(conditions, column)
         )
         add_cells(model, large_part, ScaledMeasure(column), constants, auxiliary_cells)
         has_own_filter = conditions.columns.item(0) == measure.column
@@ -53,7 +53,7 @@ def add_part(
 
 
 @compile_kernel
-def _move_to_front(conditions: Conditions, column: int) -> Conditions:
+def move_to_front(conditions: Conditions, column: int) -> Conditions:
     """Return `conditions` with that of `column` first."""
     result, position = Conditions(conditions.columns.copy(), conditions.starts.copy(), conditions.shares.copy()), 0
     for is_first in (True, False):
