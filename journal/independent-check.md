@@ -80,3 +80,26 @@ Two faults of reruns were known from the design:
 | The new types in JSON, Arrow, PostgreSQL text and binary, Python and the command line | 2 queries, before and after a restart | Equal |
 | `recover-shard` of two shards, one from a stale replica, during inserts | 1 run on 6 nodes | Models and scans both had 94,680 rows, and `OPTIMIZE` succeeded. |
 | Expired rows, after that recovery and after deleting all models | 2 tables | None returned |
+
+## Backup, recovery and upgrade
+
+A model that wrote none of the product followed the docs of `backup`, `restore` and `rebuild-coordinator`. It read their
+source to choose inputs and to explain failures. [Fault testing](fault-testing.md#version-03) has the runs under load.
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| A gateway acknowledged a batch before its record was finished. Killed in between, it left a permanent key open that no client would retry. | One kill left five. A backup 93 s later exported them as abandoned, and the restored table refused a file that had been loaded in full. No row was lost. | A permanent batch is finished first. |
+| A closed RPC server still accepted a connection that was in its TLS handshake. A peer then stayed connected to the temporary server that a node runs before a rebuild. | In one of two rebuilds with TLS, 4 of 16 shards stayed under-replicated until the cluster was stopped 90 s later. The history was clean: only `cluster status` showed it. | A closed server closes late connections. |
+| `restore` of a table whose earlier copy had been renamed reported success and created nothing. | A manual trial | It restores the table again. |
+
+| Trial | Result |
+|---|---|
+| An empty cluster; one node into four, of which one is dead; a table name with `/` and `ß` | Restored |
+| `load` killed after 3M of 12M rows, a backup, a restore, and the load again | It stored the other 9M. |
+| A backup of a restored table, restored beside its source; `load` before and after `TRUNCATE` | Skipped, then stored |
+| One flipped bit in a Parquet file | `restore` named the file, and the next backup replaced it. |
+| A rebuild in which one of four nodes has a disk from before a `CREATE TABLE` and two deletions | Nothing was lost, and no row returned. |
+| A cluster of 589413b with etcd, killed under six writers | All 1,352 acknowledged batches were whole. Retries completed the other 6, and stored none twice. |
+| 153 steps from the README and docs of 589413b, with its client and the new one | They differ only in the changelog's new columns, and in the rounding of one sum of doubles. Three fail on both versions. |
+
+A backup also copies the `restoring_ID` tables of an unfinished restore. That was left as it is.

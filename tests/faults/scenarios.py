@@ -136,9 +136,12 @@ class FaultInjector:
                 raise RecoveryError(f"{targets[0]} still runs {_DURATION_RANGE_S[1]} s after its writes began to fail")
             await self._cluster.start_missing_processes()
 
-    async def rebuild_coordinator(self, name: str, lost_node_count: int = 0) -> None:
+    async def rebuild_coordinator(self, name: str, lost_node_count: int = 0, is_growing: bool = False) -> None:
         """A power loss destroys the data of every coordinator process, and of `lost_node_count` nodes."""
         with self._record_fault(name, [], is_tolerated=False):
+            if is_growing:  # Shards are then created and moved at the time of the loss.
+                await self._cluster.run_command("add-node")
+                await asyncio.sleep(self._random.uniform(0, 3))
             await self._cluster.kill_processes(self._choose_targets("all", 1), is_power_loss=True)
             for target in (*self._cluster.list_names("coordinator"), *self._choose_targets("node", lost_node_count)):
                 await asyncio.to_thread(shutil.rmtree, self._cluster.directory / target)
@@ -306,6 +309,7 @@ SCENARIOS: dict[str, Scenario] = {
     "full-disk-controller": partial(FaultInjector.fill_disk, role="controller"),
     "lost-coordinator": FaultInjector.rebuild_coordinator,
     "lost-coordinator-empty-disk": partial(FaultInjector.rebuild_coordinator, lost_node_count=1),
+    "lost-coordinator-add-node": partial(FaultInjector.rebuild_coordinator, is_growing=True),
     "replace-replicas": FaultInjector.replace_replicas,
     "add-node": FaultInjector.add_node,
     "deposed-primary": FaultInjector.resume_deposed_primary,
