@@ -79,10 +79,20 @@ The changes within a commit were not timed alone. These are their kernels' times
 
 **Answers.** As a mean over measures, the widths changed by under 0.05%. The largest change was 9.5%, in one measure at 60 TB,
 whose scaled counts are not integers. The certified shares at 2% and 0.5%, and the listed groups, were equal on all
-five sets. At 1B, 5 of 84,378 groups lost `may_be_empty`. The suite was therefore not rerun.
+five sets; 60 TB was last compared at dac3fec. At 1B, 5 of 84,378 groups lost `may_be_empty`. The suite was therefore not rerun.
+
+## Result
+
+[docs/benchmarks.md](../docs/benchmarks.md#estimation-cpu) has three alternating runs on an idle host, with seeds 171 and 172. **The gains there are
+smaller than in lockstep, and the target is still missed.** The standard mix on Suppliers took 10.6, 8.9 and 9.0 ms before, and
+8.4, 7.0 and 7.8 after. At 60 TB it took 34, 36 and 36 ms, then 34, 33 and 33, with no gain in p99.
+
+Those runs include the auxiliary count of 1c2cf9b, which reduces gross misses. In lockstep with 4b407fb, the code and models
+after it took 1.06 times as long on Suppliers and 1.09 on Live. Against 2fecc7d they took 0.73 and 0.86.
 
 ## Failures and wrong guesses
 
+- **An idle host halves the times,** so that these gains would meet the target. Its times were about those of the loaded one.
 - **Vectors gain nothing for scaled keys,** said the first attempt, from `freight` alone. Settled `lineitem` has 33,333 of them, at
   200 ns each. The formulas now have one source for numbers and vectors, and tiers of under four keys still use numbers.
 - **Summing sampled rows by fine bin,** which avoids the groups' cache lines, gave only 0.47 to 0.42 ms. It stayed.
