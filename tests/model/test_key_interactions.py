@@ -104,3 +104,14 @@ def test_the_biases_of_many_windows_add_less_than_linearly():
     (truths, _, lows, highs), *parts = (compare_cells(each, rows, "COUNT(*)", "x = 1 AND y = 1") for each in model_sets)
     assert ((lows <= truths) & (truths <= highs)).all()
     assert (highs - lows < 0.87 * sum(part[3] - part[2] for part in parts)).all()
+
+
+def test_groups_of_a_second_timestamp_count_the_sampled_rows_of_each_window_once():
+    table = ScenarioTable(np.random.default_rng(1))
+    table.other_columns["done"] = convert_hours(table.hours + 0.1 * table.noise)
+    model_set, rows = train_table(table, window_count=6)
+    sql = f"SELECT date_trunc('hour', done), COUNT(*) FROM {model_set.schema.name} GROUP BY 1"
+    (aggregation,) = plan_select(parse_statement(sql), model_set.schema, 0, "UTC").aggregations
+    groups = list_groups(model_set.estimate_groups(aggregation, 0.95))
+    for key, (truth,) in compute_truth(model_set.schema, rows, aggregation).items():
+        assert groups[key][0] == pytest.approx((truth,) * 3, abs=1000)

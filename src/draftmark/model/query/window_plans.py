@@ -139,6 +139,7 @@ class WindowPlan:
             indices, groups = indices * groups.shape[1] + self.restriction.first_time_group, groups.reshape(-1, 1)
         # Without a filter, only the buckets at the ends of a time group are uncertain.
         uses_sample = bool(pass_counts) or len(self.family.key_codes) + (groups.shape[1] > 1) > 1
+        uses_sample |= self.part_count > 1  # The sampled rows of all parts are added together, so all must expect them.
         if not (uses_sample or time_groups.is_whole):
             is_short = time_groups.sums[:, ROWS].max().item() <= _MIN_UNSAMPLED_TIME_SHARE * row_count
             uses_sample = time_groups.is_periodic or is_short
