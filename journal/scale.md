@@ -2,8 +2,7 @@
 
 ## 50 separate servers, with mixtures
 
-The plan was a rehearsal on 50 machines and then a run on 500. The rehearsal failed, and its fixes took the remaining
-time, so **the run on 500 machines was not made**.
+These runs rehearsed the [run on 500 servers](#500-separate-servers). The first seven failed.
 
 Each node had a virtual machine of one core and 4 GB, and so ten times the rows per second of one of 500. The machines
 differed in speed by a factor of two, and lost up to 20% of their time to the hypervisor. The table was `freight` under
@@ -189,6 +188,29 @@ No node died and no promise was broken, but **training still does not keep up be
 Two options were rejected. A limit on a new window's rows, from 1.6M to 3.2M per host, makes each window outgrow its origin
 sooner: in `test_slow_jobs_still_extend_their_windows`, 8 to 11 jobs started a window where 6 may. The memory slot would
 make first-level tasks wait for a merge's report, so they stay exempt. The run on 500 machines should still wait.
+
+### Eighth run
+
+Commit dac3fec has [partitions by key range](training-backlog.md#the-roofline-of-500-servers), faster report kernels and a lower size
+limit per host. The run had seed 8308, a backfill of 600M rows, 48 gateway cores and 1,800 client connections. Only one `exact` query
+ran at a time, since each already scans three times the rows per server that it would on 500. No change was measured alone.
+
+| Job, M rows | Summaries | Plan | Reports | Combination | Assembly | Total, s | MB |
+|---|---|---|---|---|---|---|---|
+| First level | | | | | | 4 to 38 | |
+| Merge, 453 | 6 | 13 | 32 | 24 | 30 | 109 | 198 |
+| `OPTIMIZE TABLE`, 807 | 19 | 22 | 177 | 162 | 32 | 400 | 213 |
+| Merge, 278, beside it | 76 | 27 | 133 | 37 | 19 | 297 | 184 |
+
+Training kept up, with at most 27 deltas and 8 windows. No query failed, no promise was broken, and the largest node peaked at 2.82 GB.
+
+- **p99 was 526 ms, on gateways that were 28% busy.** The wrong guesses were packet loss and stolen time. Each of a client's 19 processes
+  went through the gateways in the same order, so 152 consecutive queries reached one host. The first three of such a burst had a p99 of
+  244 ms. On a loaded local host, shuffling the order took p50 from 544, 140 and 158 ms to 198, 47 and 99.
+- The destroyed server had already reported for `OPTIMIZE TABLE`. Only the combination noticed, and then waited for new reports.
+- The merge's summaries waited for the memory slot.
+- The controller handed over during the cut, so the pause that was meant for it hit an ordinary node.
+- One ingest gateway host passed only 3.5M rows/s. The slowest inserts took 40 and 47 s, which is not explained. The clients counted 17,694 TCP timeouts.
 
 ## 1,000 nodes, with version 0.2.0
 
