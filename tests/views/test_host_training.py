@@ -153,6 +153,7 @@ def test_other_nodes_combine_each_partition_exactly_once(tmp_path, monkeypatch, 
 def test_on_many_hosts_a_node_trains_several_of_its_replicas_without_sending_rows(tmp_path, monkeypatch):
     monkeypatch.setattr(training_policy, "FIRST_LEVEL_INTERVAL_US", 10**12)
     monkeypatch.setattr(shard_groups, "MAX_SPREAD_HOST_COUNT", 2)
+    monkeypatch.setattr(piece_collector, "MAX_SPREAD_HOST_COUNT", 2)
     monkeypatch.setattr(shard_trainer.ShardTrainer, "send_rows", None)
     source_counts, train_piece = [], shard_trainer.ShardTrainer.train_piece
     monkeypatch.setattr(

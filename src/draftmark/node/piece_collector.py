@@ -26,7 +26,7 @@ from draftmark.controller.model_messages import (
 )
 from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task
 from draftmark.controller.replica_placement import REPLICA_COUNT
-from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.context import ProcessContext, ping_node
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.report_partitions import fetch_partition
 from draftmark.node.shard_groups import Group, group_sources, list_primary_nodes
@@ -41,6 +41,7 @@ ResultHandler = Callable[[bytes], Awaitable[None]]
 
 _PARTITION_ATTEMPT_COUNT = 3
 _MAX_PARALLEL_GROUP_COUNT = 256
+_MAX_CONNECTING_COUNT, _CONNECT_TIMEOUT_S = 3, 3.0
 _MAX_HELD_RESULT_COUNT = 6
 _MEMORY_BYTES_PER_RESULT = 1 << 30  # A large window's summary or report takes hundreds of megabytes.
 _REPLICA_ROUND_COUNT = 3
@@ -87,6 +88,7 @@ class PieceCollector:
         self._request = request
         self._memory_bytes = memory_bytes
         self._is_large = (request.max_bytes or 0) >= _MIN_LARGE_WINDOW_BYTES
+        self._connect_slots = asyncio.Semaphore(_MAX_CONNECTING_COUNT)
         self._result_slots = asyncio.Semaphore(
             min(1 + memory_bytes // _MEMORY_BYTES_PER_RESULT, _MAX_HELD_RESULT_COUNT)
         )
@@ -235,6 +237,7 @@ class PieceCollector:
                     await stack.enter_async_context(self._result_slots)
                 chunks.append(chunk)
 
+            await self._connect_node(node_id)
             address = get_node_address(context, node_id)
             with self._receiver.receive_output(add_chunk) as task_id:
                 task = create_task(task_id)
@@ -243,6 +246,16 @@ class PieceCollector:
                 content = await asyncio.to_thread(b"".join, chunks) if len(chunks) > 1 else chunks[0]
                 chunks.clear()
                 await handle_result(content)
+
+    async def _connect_node(self, node_id: str) -> None:
+        """Start tasks only as fast as this node can open connections.
+
+        Hundreds at once stall a small server for seconds. Its peers then look for detours, which opens yet more.
+        """
+        nodes = self._context.topology.nodes
+        if len(nodes) > MAX_SPREAD_HOST_COUNT and (node := nodes.get(node_id)):
+            async with self._connect_slots:
+                await ping_node(self._context.rpc_client, node, _CONNECT_TIMEOUT_S)
 
     def _list_replicas(self, shard_id: int) -> list[str]:
         """The primary comes first: primaries are spread evenly, and a failover has replaced an unreachable one."""

@@ -22,7 +22,7 @@ from draftmark.tasks import gather_bounded
 _MAX_RETENTION_S = 3600.0  # Of a report whose merger has failed to release it.
 _MAX_STORED_BYTES = 256 << 20  # About six reports on the largest window.
 _READ_TIMEOUT_S, _CHECK_TIMEOUT_S = 30.0, 5.0
-_MAX_PARALLEL_READ_COUNT = 32
+_MAX_PARALLEL_READ_COUNT = 4  # Most reads open a connection, which takes more CPU time than the transfer.
 _READ_ATTEMPT_COUNT = 2
 
 
