@@ -49,7 +49,9 @@ def test_a_row_does_not_depend_on_its_batch(generator):
     assert generator.generate_rows(indices).to_pylist() == expected
 
 
-@pytest.mark.parametrize("name", ["freight", "payments", "wide", "shipments_2", "ad_bids", "attack_cycles"])
+@pytest.mark.parametrize(
+    "name", ["freight", "payments", "wide", "shipments_2", "ad_bids", "cdn_requests", "attack_cycles"]
+)
 def test_seed_determines_the_rows_and_time_continues_past_the_data_set(name):
     first, same, other = (create_generator(name, seed, 1000) for seed in (1, 1, 2))
     assert first.generate_batch(0, 100) == same.generate_batch(0, 100) != other.generate_batch(0, 100)
@@ -93,6 +95,26 @@ def test_shipments_has_its_documented_features():
     # Of the 3% late events, those that would be received after the last day are absent.
     assert (events_per_shipment, late_share, price_ratio) == pytest.approx((4.9, 0.0293, 1.08), rel=0.02)
     assert outage_row_count == 0 and strike_delay >= 240 and is_sorted
+
+
+def test_cdn_requests_has_its_documented_incidents():
+    with duckdb.connect(config={"threads": 2}) as database:
+        database.execute("SET TimeZone = 'UTC'")
+        database.from_arrow(create_generator("cdn_requests", 3, 200_000).generate_sql_batch(0, 200_000)).create("log")
+        flood_share, release_byte_share, outage_error_share, drained_row_count, hit_origin_count = database.sql(
+            """SELECT avg((hostname = 'host0037')::INT)
+                    FILTER (request_time BETWEEN '2027-01-07 03:10' AND '2027-01-07 03:35'),
+                sum(response_bytes) FILTER (request_time::DATE = '2027-01-12' AND hostname = 'host0011')
+                    / sum(response_bytes) FILTER (request_time::DATE = '2027-01-12'),
+                avg((status_code >= 500)::INT) FILTER (hostname = 'host0002' AND origin_ms IS NOT NULL
+                    AND request_time BETWEEN '2027-01-14 14:20' AND '2027-01-14 15:50'),
+                count(*) FILTER (edge_site = 'edge00'
+                    AND request_time BETWEEN '2027-01-09 06:00' AND '2027-01-09 16:00'),
+                count(origin_ms) FILTER (cache_status = 'hit')
+            FROM log"""
+        ).fetchall()[0]
+    assert flood_share > 0.8 and release_byte_share > 0.2 and outage_error_share > 0.6
+    assert drained_row_count == hit_origin_count == 0
 
 
 def test_alias_table_reproduces_its_weights():

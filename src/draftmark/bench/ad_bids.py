@@ -5,8 +5,6 @@ version is adopted every week. One exchange changes to first-price auctions on 2
 It has three incidents: click fraud on publisher 3, a tenfold bid of four campaigns, and lost viewability measurements.
 """
 
-from dataclasses import dataclass
-
 import numpy as np
 import pyarrow as pa
 
@@ -18,16 +16,13 @@ from draftmark.bench.generator import (
     DataProfile,
     Incident,
     Interaction,
-    build_nullable_array,
     build_schema,
-    build_text_array,
     convert_hours_to_us,
 )
-from draftmark.bench.random_values import compute_zipf_weights, derive_row_state, draw_uniform, draw_zipf_indices
+from draftmark.bench.random_columns import Columns, RandomColumns, build_table, is_during
+from draftmark.bench.random_values import compute_zipf_weights, draw_zipf_indices
 from draftmark.bench.repeating_generator import RepeatingGenerator
 from draftmark.column_types import ColumnType
-from draftmark.model.jit import compile_kernel
-from draftmark.storage_types import StorageType
 
 _DAY_COUNT = 28
 _SLOT_COUNT = 1500  # A slot has a constant share of the bids, and runs one campaign at a time.
@@ -73,44 +68,6 @@ _COLUMN_TYPES = {
     **dict.fromkeys(("spend_usd", "view_seconds", "fee_rate"), ColumnType.DOUBLE),
 }
 
-_Columns = dict[str, np.ndarray]  # Text is a code, NUMERIC is in cents, and a masked value is NULL.
-
-
-@compile_kernel
-def _draw_uniforms(seed: int, indices: np.ndarray, stream: int) -> np.ndarray:
-    values = np.empty(len(indices))
-    for position, index in enumerate(indices):
-        values[position] = draw_uniform(derive_row_state(seed, index), stream)
-    return values
-
-
-@dataclass
-class _RandomColumns:
-    """Each call draws one value per index from the next stream. Equal indices get equal values."""
-
-    seed: int
-    indices: np.ndarray
-    stream: int = 0
-
-    def draw_uniform(self) -> np.ndarray:
-        self.stream += 1
-        return _draw_uniforms(self.seed, self.indices, self.stream)
-
-    def draw_lognormal(self, sigma: float) -> np.ndarray:
-        return np.exp(sigma * np.sqrt(-2 * np.log(self.draw_uniform())) * np.cos(2 * np.pi * self.draw_uniform()))
-
-    def draw_zipf(self, count: int, exponent: float = 1.0) -> np.ndarray:
-        return np.searchsorted(np.cumsum(compute_zipf_weights(count, exponent))[:-1], self.draw_uniform())
-
-    def draw_category(self, weights: np.ndarray, conditions: np.ndarray) -> np.ndarray:
-        """`weights` is indexed by [condition, category]."""
-        thresholds = np.cumsum(weights / weights.sum(axis=1, keepdims=True), axis=1)[:, :-1]
-        return (thresholds[conditions] < self.draw_uniform()[:, None]).sum(axis=1)
-
-
-def _is_during(hours: np.ndarray, hour_range: tuple[float, float]) -> np.ndarray:
-    return (hours >= hour_range[0]) & (hours < hour_range[1])
-
 
 class AdBidGenerator(RepeatingGenerator):
     """Bids in the order of logged_at."""
@@ -146,7 +103,7 @@ class AdBidGenerator(RepeatingGenerator):
         )
 
     def generate_first_period(self, row_indices: np.ndarray) -> pa.Table:
-        random = _RandomColumns(self.seed, row_indices)
+        random = RandomColumns(self.seed, row_indices)
         logged_hours = self._arrivals.compute_hours(row_indices)
         lag_hours = np.where(random.draw_uniform() < 0.02, 3, 0.0005) * random.draw_lognormal(1)
         hours = logged_hours - np.minimum(lag_hours, logged_hours * random.draw_uniform())
@@ -159,20 +116,12 @@ class AdBidGenerator(RepeatingGenerator):
         self._add_requests(columns, random, hours)
         self._add_auctions(columns, random, hours)
         _add_engagement(columns, random, hours)
-        arrays = []
-        for column in self.schema.columns:
-            values, null_mask = np.ma.getdata(columns[column.name]), np.ma.getmaskarray(columns[column.name])
-            if column.storage_type is StorageType.TEXT:
-                dictionary = self.dictionaries.get(column.name, pa.array(["false", "true"]))
-                arrays.append(build_text_array(values.astype(np.int32), dictionary, null_mask))
-            else:
-                arrays.append(build_nullable_array(values, null_mask))
-        return pa.Table.from_arrays(arrays, schema=self.schema.to_arrow())
+        return build_table(self.schema, self.dictionaries, columns)
 
     def _find_campaigns(self, slots: np.ndarray, hours: np.ndarray) -> np.ndarray:
         return slots * _CAMPAIGNS_PER_SLOT + (hours // self._campaign_hours[slots]).astype(np.int64)
 
-    def _add_requests(self, columns: _Columns, random: _RandomColumns, hours: np.ndarray) -> None:
+    def _add_requests(self, columns: Columns, random: RandomColumns, hours: np.ndarray) -> None:
         slots = random.draw_zipf(_SLOT_COUNT, 0.95)
         is_targeted = random.draw_uniform() < 0.55
         targeted_publishers = self._slot_publishers[slots, random.draw_zipf(8)]
@@ -201,7 +150,7 @@ class AdBidGenerator(RepeatingGenerator):
             page_position=1 + random.draw_zipf(10, 1.4),
         )
 
-    def _add_auctions(self, columns: _Columns, random: _RandomColumns, hours: np.ndarray) -> None:
+    def _add_auctions(self, columns: Columns, random: RandomColumns, hours: np.ndarray) -> None:
         slots, formats, exchanges = columns["slot"], columns["ad_format"], columns["exchange"]
         campaigns = self._find_campaigns(slots, hours)
         quality = (
@@ -212,7 +161,7 @@ class AdBidGenerator(RepeatingGenerator):
         floors = (list_cents // 100 * 25).astype(np.int64) * (exchanges != 5)
         # Every fifth slot bids a fixed price.
         bids = self._campaign_prices[campaigns] * np.where(slots % 5 == 3, 250, market_cents * quality)
-        bids *= np.where(np.isin(slots, _OVERBID_SLOTS) & _is_during(hours, _OVERBID_HOURS), 10, 1)
+        bids *= np.where(np.isin(slots, _OVERBID_SLOTS) & is_during(hours, _OVERBID_HOURS), 10, 1)
         bids = np.ceil(bids).astype(np.int64)
         rival_bids = np.ceil(market_cents * random.draw_lognormal(0.7)).astype(np.int64)
         rival_bids *= np.ma.getmaskarray(columns["deal_code"])
@@ -238,16 +187,16 @@ class AdBidGenerator(RepeatingGenerator):
         )
 
 
-def _add_engagement(columns: _Columns, random: _RandomColumns, hours: np.ndarray) -> None:
+def _add_engagement(columns: Columns, random: RandomColumns, hours: np.ndarray) -> None:
     is_won, is_video = columns["is_won"], columns["ad_format"] == _VIDEO
-    is_bot = random.draw_uniform() < np.where((columns["publisher"] == 3) & _is_during(hours, _FRAUD_HOURS), 0.7, 0.01)
+    is_bot = random.draw_uniform() < np.where((columns["publisher"] == 3) & is_during(hours, _FRAUD_HOURS), 0.7, 0.01)
     is_clicked = is_won & (random.draw_uniform() < np.where(is_bot, 0.4, columns["predicted_click_rate"]))
     is_converted = is_clicked & ~is_bot & (random.draw_uniform() < 0.15)
     order_cents = 900 * (1 + columns["industry"]) * random.draw_lognormal(0.7) * random.draw_uniform() ** -0.55
     video_lengths = np.array([15, 30, 6, 15, 60])[columns["creative_id"] % 5]
     view_seconds = np.where(is_video, 9, 2.5) * random.draw_lognormal(1.3) / columns["page_position"] * ~is_bot
     view_seconds = np.round(np.minimum(view_seconds, np.where(is_video, video_lengths, 3600)), 1)
-    is_unmeasured = ~is_won | (columns["device_type"] == _TV) | _is_during(hours, _UNMEASURED_HOURS)
+    is_unmeasured = ~is_won | (columns["device_type"] == _TV) | is_during(hours, _UNMEASURED_HOURS)
     fraud_odds = np.where(is_bot, 6, 0.04) * random.draw_lognormal(1.2)
     columns.update(
         is_clicked=is_clicked,

@@ -9,6 +9,7 @@ import msgspec
 
 from draftmark.bench.ad_bids import AdBidGenerator
 from draftmark.bench.attack_tables import ATTACK_TABLES
+from draftmark.bench.cdn_requests import CdnRequestGenerator
 from draftmark.bench.flights import create_flights_generator
 from draftmark.bench.freight import FreightGenerator, ManyToManyGenerator
 from draftmark.bench.generator import RowGenerator
@@ -29,6 +30,7 @@ GENERATORS: dict[str, Callable[[int, int], RowGenerator]] = {
     "many_to_many": ManyToManyGenerator,
     **{name: partial(ShipmentGenerator, name, columns) for name, columns in SHIPMENT_GROUP_COLUMNS.items()},
     "ad_bids": AdBidGenerator,
+    "cdn_requests": CdnRequestGenerator,
     "lineitem": create_lineitem_generator,
     "flights": create_flights_generator,
     **{name: partial(table.create_generator, name) for name, table in ATTACK_TABLES.items()},

@@ -16,6 +16,7 @@ OWN_MIX = "own"
 _STATEMENT_FILES = {
     **dict.fromkeys(SHIPMENT_GROUP_COLUMNS, "shipments.sql"),
     "ad_bids": "ad_bids.sql",
+    "cdn_requests": "cdn_requests.sql",
     "lineitem": "lineitem.sql",
     "flights": "flights.sql",
 }
