@@ -76,7 +76,9 @@ that noise. Only `ad_bids` still missed, under two filters. Seed 3; the pairs ar
 Eight trees cost no query CPU, because a query integrates two and each has fewer components: 0 to 11% less than four trees on
 `freight` and `ad_bids`, in three alternating runs.
 
-## Open
+## What remained
+
+These were open after this round. [The wrong intervals of single keys](key-interactions.md) has their causes and fixes.
 
 - `freight`, standard mix: under `delay_minutes <= -12.6 AND piece_count >= 5` with the measure `cost_usd`, ten carriers are gross
   misses. Without a measure, other trees are chosen and the counts are right.

@@ -50,7 +50,15 @@ changes kept so far.
 The on-time share of 9E at JFK is now 68.9 ± 1.4% for a truth of 69.0%; it was 71.4 ± 0.7%. The new measurements take 0.3 to 0.4% of
 training CPU.
 
-FRESH
+On seeds that tuning did not use, before (2fecc7d) and after (1c2cf9b):
+
+| Table | Gross misses per query | Coverage per query | Certified, ad hoc | Under two filters | Own queries |
+|---|---|---|---|---|---|
+| `flights`, seeds 81 to 83 | 0.062 to 0.003 | 99.2 to 99.4 | | | |
+| `ad_bids`, seed 83 | 0.034 to 0.012 | 99.2 to 99.3 | 78.1 / 93.2 to 78.0 / 93.5 | 62.6 / 89.0 to 62.7 / 89.6 | 92.5 / 93.6 to 92.7 / 93.8 |
+| `shipments_4`, seed 83 | 0.016 to 0.012 | 99.3 to 99.6 | 78.6 / 93.8 to 79.0 / 94.1 | 67.0 / 87.9 to 67.2 / 90.2 | 84.6 / 92.8 to 83.4 / 90.7 |
+
+A suspected 0.25% on streaming `many_to_many` did not reproduce: it had 0.002% on seed 3 before, and 0.011% on seed 83 after.
 
 ## Rejected
 
@@ -75,10 +83,18 @@ These were run-time switches of a prototype, which was not committed.
 - The regression damps a large shift of a sum. With binary columns no residual remains, so no term covered the omitted part.
   The damping now fades with the residual.
 - The scenarios of `mixture_drift`, `min_bias` and `evidence` used binary columns, and became exact. They now use text or random signs, with unchanged effects.
+- `SUM(spend_usd)` by `billing_date` was twice the truth on one day, in `ad_bids` with several windows. Long days were added as
+  independent of the sample, but a short one added the sampled rows of all days, and the evidence then preferred the doubled sum.
+  All parts of a window now use the sample. The runs in the `throughput` state that showed this predate the fix (d4733b6).
 - Empty fine bins made range filters look like single values, which cost `freight` 0.7 points.
 
 ## Open
 
+- `core_carrier_two_ranges` on `shipments_4`, seed 83, went from ±2.1% to ±8.8%, and its median error from 0.7 to 1.4%. The second tree
+  fits the keys' histograms well and the table's dependence 240 times worse, so the floor on `disagreement` applies. Requiring
+  both misfits to be similar is untried.
+- Under two filters, `ad_bids` in the `throughput` state still has half-widths of 10.04 and 10.4 times the error on two seeds, against a limit of 10.
+  They are about 6% wide. Treating 50 to 70% of the squared biases as independent lowered the ratio by 0.5, but doubled its gross misses.
 - `core_carrier_ltl_revenue` covers 97% on `shipments_3`, but is 1.6% low for the median carrier. Keys follow the table's change in
   counts and totals within a bucket, and not its change in the mean of the passing rows.
 - The hourly counts of `many_to_many` still cover only 94%, at ±0.16%.

@@ -98,3 +98,8 @@ A cluster test also had one zero-width miss, on `shipments_3` with 100,000 rows,
 recur in about 25 runs of that test's workload, 36 on other seeds, or 68 retrainings. The likely cause is its 99th percentile of
 `piece_count`, whose intervals ranged from [24, 26] to [26, 28] around a truth of 26, but that is unconfirmed. The report now
 lists such cells.
+
+A second search replayed that workload offline 132 times, with random tick boundaries, hosts, sample seeds and windows, and 12 times
+with other seeds and 7.5 times the queries. No interval of zero width missed, no group was missing, and coverage per query was at least 98.3% where it was
+read (115 replays). The percentile queries alone did not miss in 86 more replays, even without the rule of 7 standard deviations. So the cause remains
+unconfirmed.
