@@ -5,13 +5,13 @@ import asyncio
 import click
 import pyarrow as pa
 
+from benchmarks.comparison import CONFIDENCE, compare_methods, score_answers
 from draftmark.bench.accuracy import answer_from_models, execute_query
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.offline_models import ModelState, build_models
 from draftmark.bench.query_mix import generate_queries
 from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, load_truths
 from draftmark.cli.bench_options import Report, output_report, pass_datasets
-from experiments.comparison import CONFIDENCE, compare_methods, score_answers
 from experiments.pair_models import PairModels
 from experiments.samples import Sample, measure_parquet_row_bytes
 

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import click
 import pyarrow as pa
 
+from benchmarks.comparison import CONFIDENCE, compare_methods, score_answers
 from draftmark.bench.accuracy import answer_from_models, execute_query
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.offline_models import ModelState, build_models
@@ -14,7 +15,6 @@ from draftmark.bench.truth import DEFAULT_CACHE_DIRECTORY, load_truths
 from draftmark.cli.bench_options import Report, add_query_options, output_report, pass_datasets
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
-from experiments.comparison import CONFIDENCE, compare_methods, score_answers
 from experiments.shard_models import answer_on_shard, merge_shard_answers, train_shard_models
 
 _EXPONENTS = {"per shard, variances summed": 2, "per shard, widths summed": 1}

@@ -10,9 +10,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet
 
+from benchmarks.comparison import NORMAL_QUANTILE
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.query import Aggregate, Query
-from experiments.comparison import NORMAL_QUANTILE
 
 _BATCH_ROW_COUNT = 1 << 20
 _PILOT_ROW_COUNT = 2_000_000

@@ -13,6 +13,7 @@ import psutil
 import pyarrow as pa
 import uvloop
 
+from benchmarks.comparison import CONFIDENCE, compare_methods, score_answers
 from draftmark.bench.accuracy import AggregateSource, execute_query
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.offline_models import ModelState, build_models
@@ -25,7 +26,6 @@ from draftmark.model.model_set import ModelSet, open_model
 from draftmark.rpc import Method, RpcClient, RpcServer, format_address
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Aggregation, GroupEstimates
-from experiments.comparison import CONFIDENCE, compare_methods, score_answers
 from experiments.shard_models import answer_on_shard, merge_shard_answers, train_shard_models
 
 _HOST = "127.0.0.1"

@@ -6,12 +6,12 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pyarrow as pa
 
+from benchmarks.comparison import CONFIDENCE
 from draftmark.bench.generator import RowGenerator
 from draftmark.bench.placement import ShardedRows
 from draftmark.model.model_set import ModelSet
 from draftmark.model.training.window_training import train_window
 from draftmark.sql.aggregation import Aggregation, GroupEstimates, Interval, Measure
-from experiments.comparison import CONFIDENCE
 
 
 def train_shard_models(generator: RowGenerator, shard_count: int, thread_count: int) -> list[bytes]:

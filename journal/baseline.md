@@ -52,7 +52,7 @@ The guess was that coarse young windows were to blame. The sample was, and it is
 
 ## Version 0.2.0
 
-`experiments/throughput.py` on an idle 32-core machine, old and new alternately, three runs each. Unlike the earlier
+`benchmarks/throughput.py` on an idle 32-core machine, old and new alternately, three runs each. Unlike the earlier
 comparison, it settles the loaded rows before the queries start, which removed the tail of the first 12 s for every commit.
 So the earlier p99 of 700 ms was the backlog's, and 0.1.0 already met 300 ms without it.
 

@@ -80,7 +80,7 @@ reading and verifying 12%, numbering groups 12%.
 
 ## On an idle host
 
-32 AMD EPYC cores. `experiments/node_cpu.py`, three alternating runs: 32 nodes, 2M rows/s under `key` for 45 s, which is too
+32 AMD EPYC cores. `benchmarks/node_cpu.py`, three alternating runs: 32 nodes, 2M rows/s under `key` for 45 s, which is too
 short for merges of models. The second column includes every other change since 0.2.0.
 
 | | Version 0.2.0 | Bit-packed rows (2f0136f) |
@@ -95,7 +95,7 @@ The goal of 6 cores is **missed**. Those exact queries gained nothing, probably 
 seconds after such an ingest. In a node of a smaller cluster, the event loop had 46% of the CPU, checkpoints 17%, the log 11%
 and deltas 9%. So the bottleneck is the interpreted cost of each message, and fewer messages would delay acknowledgements.
 
-`experiments.exact_scans`: three nodes and a gateway on five cores, and then ClickHouse on the same cores. The five runs shared
+`benchmarks.exact_scans`: three nodes and a gateway on five cores, and then ClickHouse on the same cores. The five runs shared
 the host. payments and wide were not used for tuning.
 
 | Table | Median, ms | ClickHouse | Median CPU, ms | ClickHouse |

@@ -10,7 +10,7 @@ controller's id.
 Now the five candidates ping every node each 25 s, which keeps their connections open, and the mergers do not depend on the
 controller.
 
-`python -m experiments.takeover` has 1,000 host ids on one loaded machine, with real etcd, TLS, election, publisher and
+`python -m benchmarks.takeover` has 1,000 host ids on one loaded machine, with real etcd, TLS, election, publisher and
 mergers, but simulated replicas without rows. Four processes serve all the simulated nodes, which inflates the cost of
 handshakes. Three takeovers in one run of each variant:
 

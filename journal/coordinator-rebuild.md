@@ -40,7 +40,7 @@ always a new TCP connection, so the client reads the incarnation once after each
 
 ## Cost
 
-`python -m experiments.coordinator_copies`: etcd 3.4 with three members, 3,000 topology keys and 64 routing maps of 10 KB, as for 1,000 nodes, on a loaded host.
+`python -m benchmarks.coordinator_copies`: etcd 3.4 with three members, 3,000 topology keys and 64 routing maps of 10 KB, as for 1,000 nodes, on a loaded host.
 
 | One node's update | CPU on the node | CPU in etcd, with its idle load during 0.3 s |
 |---|---|---|

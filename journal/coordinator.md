@@ -1,7 +1,7 @@
 # The coordinator and the controller
 
 **Problem.** A majority read is on every query's path, every process mirrors the topology, and both must survive a
-paused member. Latencies are from `python -m experiments.control_plane` (etcd 3.4.23 over mutual TLS, shared 32-core VM).
+paused member. Latencies are from `python -m benchmarks.control_plane` (etcd 3.4.23 over mutual TLS, shared 32-core VM).
 
 | Median | Embedded | etcd |
 |---|---|---|

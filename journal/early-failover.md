@@ -65,7 +65,7 @@ It now covers every exact query, and fails without one.
 
 On eleven machines an exact query took 5.7 s through a pause, and 1.6 s before the first fault. That seemed to miss the goal by 2 s. But
 the query before the pause took 4.0 s: the tables had grown, and a slow disk had just ended. In the logs of a local run, elections followed pauses by 0.9 to 1.3 s.
-`experiments/paused_replica.py` therefore pairs each pause with the preceding 6 s, at 150,000 rows/s in ten batches.
+`benchmarks/paused_replica.py` therefore pairs each pause with the preceding 6 s, at 150,000 rows/s in ten batches.
 
 | Seed, host load | Added to the slowest query, s |
 |---|---|

@@ -79,7 +79,7 @@ certified share in two decimals. Those windows are rarely thinned, so `test_thin
 
 ## Whole mixes
 
-Medians of three runs of `experiments.query_cpu measure --seed 62`, with both versions running at once at load averages of 30 to
+Medians of three runs of `benchmarks.query_cpu measure --seed 62`, with both versions running at once at load averages of 30 to
 79; mean / p99 in ms. `docs/benchmarks.md` has all tables from a later run.
 
 | Models | Standard, cbd6420 | Standard, e182f73 | Ad hoc, cbd6420 | Ad hoc, e182f73 |

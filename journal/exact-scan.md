@@ -15,7 +15,7 @@ Rows get dense group codes, from dictionary indices and small integer ranges dir
 
 ## Measurements
 
-Nanoseconds of CPU a row, for 4M freight rows in memory, in three alternating runs on one core of a loaded machine (`experiments/sql_overhead.py`).
+Nanoseconds of CPU a row, for 4M freight rows in memory, in three alternating runs on one core of a loaded machine (`benchmarks/sql_overhead.py`).
 
 | Query | Draftmark | DuckDB |
 |---|---|---|

@@ -79,7 +79,7 @@ Left: 0.1 to 1.4% of the queries got 503 under overload, when a view loaded late
 
 ## Result on one host
 
-Alternating 36 s runs of `experiments/throughput.py` with seed 56, from 60M settled `freight` rows, with the basic mix. The last column has the standard mix.
+Alternating 36 s runs of `benchmarks/throughput.py` with seed 56, from 60M settled `freight` rows, with the basic mix. The last column has the standard mix.
 
 | | Version 0.2.0 | abfa58f | abfa58f, `many_to_many` |
 |---|---|---|---|
@@ -101,7 +101,7 @@ session for all processes (p99 624 ms). `many_to_many` had a p99 of 408 ms at 59
 
 # Five minutes on one host
 
-Every earlier run lasted 36 s. `experiments.sustained` at 1aed10c, seed 91, one run per table, by 30 s interval. A node was
+Every earlier run lasted 36 s. `benchmarks.sustained` at 1aed10c, seed 91, one run per table, by 30 s interval. A node was
 paused in the sixth. The hypervisor withheld 2.4 cores from the first run and 0.9 from the second.
 
 | | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |

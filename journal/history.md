@@ -56,7 +56,7 @@ The plain pool looked free, but under `'arrival'`, where every key is in every p
 
 ## A trillion rows
 
-Tests and experiments multiply real pieces by a power of two (`experiments/scaled_models.py`).
+Tests and experiments multiply real pieces by a power of two (`benchmarks/scaled_models.py`).
 
 | Quantity | Finding |
 |---|---|

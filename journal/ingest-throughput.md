@@ -78,7 +78,7 @@ count was still rising at the end, so these runs do not show that merges keep up
 
 ## Beside retraining
 
-`python -m experiments.retraining`, one run at 03c9e76 on 32 cores: 32 nodes, 400 queries/s and 2M rows/s, and OPTIMIZE TABLE
+`python -m benchmarks.retraining`, one run at 03c9e76 on 32 cores: 32 nodes, 400 queries/s and 2M rows/s, and OPTIMIZE TABLE
 after 8 of 24 s. No query failed, and the checked cells were 100.0% covered.
 
 | Training | Rows at the start | p50 / p99 before, ms | p50 / p99 while retraining, ms | Visible, p99 |

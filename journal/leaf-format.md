@@ -169,7 +169,7 @@ for cells with 10,000+ rows:
 
 ## One host and peers in version 0.2.0
 
-`python experiments/throughput.py --seed 42 --query-gateways 16`: one 32-core machine runs 32 nodes, 16 query gateways, 3
+`python benchmarks/throughput.py --seed 42 --query-gateways 16`: one 32-core machine runs 32 nodes, 16 query gateways, 3
 ingest gateways and the clients. It loads and settles 150M rows, then sends 400 queries/s for 36 s beside 2M rows/s, and
 pauses one node for the middle 12 s. The baseline commit a430663 and version 0.2.0 ran alternately on an otherwise idle
 machine; the table has all three runs of each. No query failed.
@@ -188,7 +188,7 @@ machine; the table has all three runs of each. No query failed.
 Coverage was 100.0% in every run. With `--rate 1000 --query-gateways 20 --seed 43` the host is saturated: no query failed
 in three runs, at a p99 of 627, 302 and 363 ms.
 
-`python -m experiments.retraining` retrains every shard at once under the same traffic. In one run, p99 rose from 80 to
+`python -m benchmarks.retraining` retrains every shard at once under the same traffic. In one run, p99 rose from 80 to
 315 ms without the training slots and the low priority, and from 108 to 194 ms with them. Rows stayed visible within 5 s.
 
 On 12 cores (`taskset`), six nodes and two gateways stored 2M rows/s for 170 s with 9.2 cores busy, and rows were visible
@@ -208,7 +208,7 @@ The following are single runs with 4 nodes and 38M rows on a busy host, without 
 
 ### Peers
 
-`python -m experiments.peers load DIR --rows 1e9 --seed 21`, then `python -m experiments.peers measure DIR`: 60 queries of
+`python -m benchmarks.peers load DIR --rows 1e9 --seed 21`, then `python -m benchmarks.peers measure DIR`: 60 queries of
 the standard mix in one process, on the same rows, with warm caches and 8 threads for each peer, on a half-busy 32-core
 host. Draftmark's time is from SQL text to Arrow table, without HTTP, on a model of generated shards.
 

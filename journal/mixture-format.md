@@ -72,7 +72,7 @@ rounding variance of a tenth of the sampling variance, all messages took 8.9% of
 ## Under ingest
 
 Self-contained windows kept the cluster's protocol, on the guess that a window would cost a query under 1 ms. It costs 2 to
-5 ms, so parts of one structure must add before the query. Three alternating runs of `experiments/throughput.py`:
+5 ms, so parts of one structure must add before the query. Three alternating runs of `benchmarks/throughput.py`:
 
 | Commit, seed | Gateway CPU per query, ms (0.2.0) | p99, ms (0.2.0) | 100,000+ rows within 2% (0.2.0) |
 |---|---|---|---|

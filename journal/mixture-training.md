@@ -79,7 +79,7 @@ counts; and a sample four times as large gains only 3 points.
 
 On the basic mix, a window of 20M or 40M rows added 2.6 ms to a query, and a delta of 4M rows 1 ms. A window of leaves had
 added 0.3 ms. Preparing a new model took a gateway 24 to 33 ms and decoding it 19 to 67 ms, which matters little. With those
-costs, `experiments/training_schedule.py` gives for five minutes at 2M rows/s on one host:
+costs, `benchmarks/training_schedule.py` gives for five minutes at 2M rows/s on one host:
 
 | First level | Growth | Windows | Deltas | Query ms: mean, most | Trainings per row |
 |---|---|---|---|---|---|

@@ -40,7 +40,7 @@ unchanged.
 
 ## Result
 
-Freight, seed 7, 32 pieces; percent of the raw bytes. `python -m experiments.model_transfer FILES`.
+Freight, seed 7, 32 pieces; percent of the raw bytes. `python -m benchmarks.model_transfer FILES`.
 
 | Change, in order | Delta of 4M rows | 20M | 130M | 1B, settled |
 |---|---|---|---|---|

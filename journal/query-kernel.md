@@ -9,7 +9,7 @@ kernel took 67 s to compile. Answers had to stay the same up to float rounding.
 ## Result
 
 An idle 32-core machine, the same 100M-row settled freight model for both commits, 300 queries, three alternating runs
-(`experiments/query_cpu.py`, ddbd709 against 78a0c96). Mean ms per query, median and range of the runs:
+(`benchmarks/query_cpu.py`, ddbd709 against 78a0c96). Mean ms per query, median and range of the runs:
 
 | Class | Before | After |
 |---|---|---|

@@ -24,7 +24,7 @@ every query, so the query now runs again locally. If that succeeds, the sibling 
 
 ## Against 589413b
 
-`experiments/default_cluster.py` on an otherwise idle 32-core host: 3 nodes, 8 gateways, 20M to 48M `freight` rows, the basic
+`benchmarks/default_cluster.py` on an otherwise idle 32-core host: 3 nodes, 8 gateways, 20M to 48M `freight` rows, the basic
 mix in `auto` mode at 400 queries/s for 12 s. Three alternating runs. The first run of 589413b was starved of CPU by its
 hypervisor. The versions also differ in much else. Eight answers a run were checked: 100% of the new cells were covered.
 
@@ -70,7 +70,7 @@ of 6 to 31; other work disturbed the first two runs.
 | Counted, on the loop up to 12 ms instead of 25 | 156, 105, 98 | 23.7, 24.6, 23.2 |
 | Counted, on the loop up to 50 ms | 114, 93, 112 | 20.8, 20.2, 22.8 |
 
-**No gain shows by itself** with four processes. With 16, `experiments/throughput.py --seed 53` at cca27ba had a p99 of 375, 276
+**No gain shows by itself** with four processes. With 16, `benchmarks/throughput.py --seed 53` at cca27ba had a p99 of 375, 276
 and 424 ms and 24 to 26 ms of CPU a query, beside 252, 130 and 117 ms and 11 to 12 ms for 0.2.0. That is below the earlier 472 to
 1,105 ms, but the same commit also extends windows instead of adding them.
 

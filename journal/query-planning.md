@@ -7,7 +7,7 @@ had 1.8 GB of private memory (`scale.md`). The benchmark in `query-kernel.md` sh
 model set. A gateway gets a new one every 2 s and answers 10 to 40 queries with it, so every cache that belonged to a
 model set was rebuilt for a handful of queries.
 
-`experiments/query_cpu.py` now does the same: 20 queries per tick, a new delta each tick, and every fifth tick a new
+`benchmarks/query_cpu.py` now does the same: 20 queries per tick, a new delta each tick, and every fifth tick a new
 window and five deltas fewer. That alone showed a cost that nobody had seen: drill-downs took 50 ms, not 2 to 3.
 
 ## Result

@@ -8,7 +8,7 @@ where equal runs differ by up to 1.8 times.
 
 ## Result
 
-`experiments.training_cpu`, seed 1, three alternating runs of 2fecc7d and 5f16714 on the same plans:
+`benchmarks.training_cpu`, seed 1, three alternating runs of 2fecc7d and 5f16714 on the same plans:
 
 | Window | Before | After |
 |---|---|---|

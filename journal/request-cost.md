@@ -27,7 +27,7 @@ PostgreSQL prints the shortest digits that parse back, and the JSON kernel had o
 is now accepted if its exact distance from the float is under half an ulp. Floats at that boundary take the slow path.
 2M floats, ties and powers included, equal Python's output.
 
-`python -m experiments.request_cost`: 3M `freight` rows, `model` mode, one process. CPU outside the models in ms, three
+`python -m benchmarks.request_cost`: 3M `freight` rows, `model` mode, one process. CPU outside the models in ms, three
 runs with both versions side by side, on a 32-core host at a load of 25 to 40. "Before" lacks only these changes.
 
 | Workload | Clients | Interface | Before | After |

@@ -3,7 +3,7 @@
 **Problem.** One layer carries heartbeats, 20 MiB log appends and model files, between up to 1,000 processes that may
 be paused or cut off at any time. A heartbeat that waits behind a transfer causes a false failover.
 
-Figures are from `python -m experiments.control_plane`, on loopback in a shared 32-core VM.
+Figures are from `python -m benchmarks.control_plane`, on loopback in a shared 32-core VM.
 
 ## Large and small messages on one connection
 

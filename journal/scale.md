@@ -214,7 +214,7 @@ Training kept up, with at most 27 deltas and 8 windows. No query failed, no prom
 
 ## 1,000 nodes, with version 0.2.0
 
-There were two series of runs. The second used `experiments/scale/`; the first is at the end of this file.
+There were two series of runs. The second used `benchmarks/scale/`; the first is at the end of this file.
 
 ### Second series
 

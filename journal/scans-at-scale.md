@@ -57,7 +57,7 @@ narrowed again.
 
 ## Result
 
-`python -m experiments.scans_at_scale`, before and after, in percent. Sizes, segments and costs are **simulated**; the planner,
+`python -m benchmarks.scans_at_scale`, before and after, in percent. Sizes, segments and costs are **simulated**; the planner,
 the refiner and the merge policy are the real ones. Each side uses its own cost model.
 
 | Table | Placement | Drill-downs refined: light load | Timeout of 2 s | 10 s | Answers that can be audited |

@@ -40,7 +40,7 @@ lanes; the query is the top five by `delay > 240`. Before and after `OPTIMIZE` a
 | `model` | 0 of 20 | 0 of 20 |
 | `auto`, default timeout | 20 of 20 | 20 of 20 |
 
-Executor CPU in microseconds, from `experiments.sql_overhead`, three alternating runs on a loaded 32-core machine:
+Executor CPU in microseconds, from `benchmarks.sql_overhead`, three alternating runs on a loaded 32-core machine:
 
 | Query | Groups | 0.2.0 | First version (two runs) | Final |
 |---|---|---|---|---|

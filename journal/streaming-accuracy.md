@@ -70,7 +70,7 @@ steps, and seven deltas. The steps were chosen by hand.
 | Its keys of a quarter of the rows get bins | 61 / 79 | 86 / 95 | 84 / 98 |
 | At e89dcf1, with that change in both windows and other changes of the error model | 62 / 81 | 86 / 95 | 83 / 98 |
 
-A cluster of 4 nodes at 688fe69 took 500,000 rows/s after 25M settled rows, with a node paused for 20 of 60 s (`experiments/throughput.py`,
+A cluster of 4 nodes at 688fe69 took 500,000 rows/s after 25M settled rows, with a node paused for 20 of 60 s (`benchmarks/throughput.py`,
 seed 62). Its 200 checked ad hoc answers, in `auto` mode, certified 70 / 94% of the cells with 10,000 to 100,000 rows and with more, and covered 98.2 / 99.6%.
 
 ## Rejected

@@ -18,5 +18,5 @@ conda-forge nor Debian has a broker. The position holds the timestamp of its las
 topic only if that one offset has no record any more.
 
 Three passes of 500,000 JSON records took 352,000, 323,000 and 352,000 records per consumer CPU second. In the same run of
-`experiments/growth.py`, the count and the sum of 1,591,000 ids were exact after a paused consumer, and a killed consumer,
+`benchmarks/growth.py`, the count and the sum of 1,591,000 ids were exact after a paused consumer, and a killed consumer,
 gateway and node.

@@ -44,7 +44,7 @@ model format and discarded it. Gateways reported `ok` during retraining, and a n
 
 ## Measurements
 
-`python -m experiments.table_changes [--kill]`: 5M rows of four columns, up to 50,000 new rows/s, 3 nodes on a shared
+`python -m benchmarks.table_changes [--kill]`: 5M rows of four columns, up to 50,000 new rows/s, 3 nodes on a shared
 32-core host. Each figure is the time until the statement has returned and the table's state is `ok`.
 
 | Statement | No fault | With node kills (two runs) |

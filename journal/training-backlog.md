@@ -116,7 +116,7 @@ a sample of 130 MB costs the traffic that it saves. Hosts could cache first-leve
 
 ## The roofline of 500 servers
 
-`python -m experiments.scale_steps` runs each step that one server would. Times are CPU seconds of single runs on a host whose
+`python -m benchmarks.scale_steps` runs each step that one server would. Times are CPU seconds of single runs on a host whose
 load varied, so equal work differs by up to 40%. These are for 210 reports, at commit 2fecc7d:
 
 | Step | First level, 128M rows | Merge, 896M | `OPTIMIZE TABLE`, 4B |

@@ -17,7 +17,7 @@ never coalesced. Only job kinds that can start are planned now.
 
 ## Choosing the growth
 
-On 1,000 nodes, 14 to 29 windows were live. `experiments/training_schedule.py` runs the policy at 2M rows/s with job
+On 1,000 nodes, 14 to 29 windows were live. `benchmarks/training_schedule.py` runs the policy at 2M rows/s with job
 durations that follow the model's bytes, as they did there: 4 MB/s. Its query cost adds 0.28 ms for a window of 20M rows,
 0.53 ms for 130M and 0.35 ms for a delta, which were measured by adding models to a set, and an assumed 3 ms from 1B rows.
 Ten hours, with no row limit and background windows of 2%:

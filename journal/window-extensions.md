@@ -86,7 +86,7 @@ wrong: `app_version` and `l_linestatus` drift too, and a new category value has 
 ## The schedule
 
 An extension adds no window, so a fast table on few hosts is now due every 6 s, not 14 s.
-`experiments/training_schedule.py` at 2M rows/s, if every extension fits:
+`benchmarks/training_schedule.py` at 2M rows/s, if every extension fits:
 
 | Cluster | Time | Windows: mean, most | Deltas | Trainings per row | To a gateway, % of raw |
 |---|---|---|---|---|---|

@@ -2,8 +2,8 @@
 
 import pytest
 
-from experiments.scale.history import History, write_records
-from experiments.scale.promises import check_promises
+from benchmarks.scale.history import History, write_records
+from benchmarks.scale.promises import check_promises
 
 
 def build_history():

@@ -7,12 +7,12 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from benchmarks.scans_at_scale import SHARD_COUNT, SimulatedTable, is_refined
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import ClusterSettings
 from draftmark.gateway import audit_budget, auditor
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.scan_costs import ScanLimits
-from experiments.scans_at_scale import SHARD_COUNT, SimulatedTable, is_refined
 
 pytestmark = pytest.mark.anyio
 TOPOLOGY = SimpleNamespace(settings=ClusterSettings(), shards=range(SHARD_COUNT))

@@ -1,0 +1,1 @@
+"""Benchmarks of the product. Run as `python -m benchmarks.NAME`."""

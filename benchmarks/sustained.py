@@ -1,0 +1,188 @@
+"""The five-minute one-host run: queries beside ingest, a paused node, the training backlog and scored answers.
+
+python -m benchmarks.sustained --generator freight --seed 11
+
+Beside the timed queries, --check queries of each scored mix run in `model` mode. After the run, they are scored against
+`exact` at their watermarks. The run is shortened if its rows would fill the disk.
+"""
+
+import json
+import math
+import os
+import shutil
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from itertools import pairwise
+from pathlib import Path
+
+import psutil
+import pyarrow as pa
+
+from benchmarks.throughput import DEFAULT_INGEST_BYTES_PER_S, Benchmark, Report, create_parser, format_summary
+from draftmark.bench.accuracy import fetch_truth
+from draftmark.bench.datasets import DatasetSpec
+from draftmark.bench.faults import Fault, inject_fault
+from draftmark.bench.ingest import IngestPlan, IngestRun
+from draftmark.bench.load import LoadPlan, build_schedule, submit_schedule, summarize_outcomes
+from draftmark.bench.load_client import Outcome, send_queries
+from draftmark.bench.query import Query
+from draftmark.bench.scoring import score_answer
+from draftmark.bench.suite_job import MAX_STRATUM_SIZE
+from draftmark.bench.summary import summarize_cells
+from draftmark.bench.target import CpuMeter, Target, start_workers, wait_for_start
+from draftmark.client.answer import decode_answer
+from draftmark.cluster import read_cluster_file
+from draftmark.errors import DraftmarkError
+
+_SCORED_MIXES = ("standard", "ad_hoc")
+_SCORING_THREAD_COUNT = 8
+_INTERVAL_COUNT = 10
+_PAUSED_INTERVAL_INDEX = 5
+_QUERIES_PER_S_PER_PROCESS = 200
+_MAX_DISK_SHARE = 0.9  # Of the free bytes. Three replicas and their logs take less than the raw size.
+
+
+def open_target(directory: Path) -> Target:
+    cluster = read_cluster_file(directory)
+    return Target(tuple(gateway.http_url for gateway in cluster.gateways), cluster.token, None, directory)
+
+
+class Sampler:
+    """Reads the table's status, and CPU seconds by role since its creation."""
+
+    def __init__(self, target: Target, ingest_target: Target, table_name: str) -> None:
+        self._ingest_target, self._table_name = ingest_target, table_name
+        self._meter = CpuMeter(target)
+
+    def read_sample(self) -> Report:
+        host_times = psutil.cpu_times()
+        sample = {"time_s": time.monotonic(), "idle": host_times.idle + host_times.iowait, "steal": host_times.steal}
+        sample |= self._meter.measure_cpu_s()
+        with self._ingest_target.connect_client() as client:
+            return sample | client.get_status()["tables"][self._table_name]
+
+
+def summarize_interval(first: Report, last: Report, outcomes: Sequence[Outcome]) -> Report:
+    latencies, elapsed_s = summarize_outcomes(outcomes), last["time_s"] - first["time_s"]
+    cpu_s = {role: last[role] - first[role] for role in ("gateway", "node", "idle", "steal")}
+    return {
+        **{name: latencies[name] for name in ("failure_count", "p50_ms", "p99_ms")},
+        "gateway_cpu_ms": 1000 * cpu_s.pop("gateway") / len(outcomes),
+        **{f"{role}_cores": value / elapsed_s for role, value in cpu_s.items()},
+        **{name: last[name] for name in ("window_count", "delta_count")},
+        "model_mb": last["model_bytes"] // 10**6,
+    }
+
+
+def score_outcomes(target: Target, queries: Sequence[Query], outcomes: Sequence[Outcome]) -> Report:
+    """A pair is for the cells with 10,000+ and 100,000+ rows. A query without a complete answer counts as refused."""
+
+    def score_outcome(outcome: Outcome) -> pa.Table | None:
+        query = queries[outcome.query_index]
+        answer = decode_answer(outcome.answer).table if outcome.status == "complete" else None
+        try:
+            with target.rotate_urls(outcome.query_index).connect_client() as client:
+                truth = fetch_truth(client, query, outcome.watermark)
+        except DraftmarkError as error:
+            print(f"the exact answer of {query.sql} failed: {error}")
+            return None
+        return score_answer(outcome.query_index, query, 0.95, answer, truth, MAX_STRATUM_SIZE)
+
+    with ThreadPoolExecutor(_SCORING_THREAD_COUNT) as pool:
+        tables = [table for table in pool.map(score_outcome, outcomes) if table is not None]
+    cells = pa.concat_tables(tables)
+    (overall,) = summarize_cells(cells)
+    bands = [row for size in (10_000, 100_000) for row in summarize_cells(cells, (), size) if row["cells"]]
+    summary = {"scored": len(tables)} | {name: overall[name] for name in ("refused", "cover_95", "missing")}
+    for name in ("query_cover_95", "within_2", "query_within_2", "certified", "query_certified"):
+        summary[name] = "/".join(f"{band[name]:.1f}" for band in bands)
+    return summary | {"query_gross": f"{overall['query_gross'] or 0:.3f}"}
+
+
+def run_traffic(target: Target, ingest_target: Target, plan: LoadPlan) -> Report:
+    table_name, interval_s = plan.dataset.create_generator().schema.name, plan.duration_s / _INTERVAL_COUNT
+    _, schedule = build_schedule(replace(plan, checked_answer_count=0))
+    scored_plan = replace(plan, queries_per_s=plan.checked_answer_count / plan.duration_s)
+    scored = {
+        mix: build_schedule(replace(scored_plan, mix=mix, query_seed=plan.query_seed + 1)) for mix in _SCORED_MIXES
+    }
+    process_count = math.ceil(plan.queries_per_s / _QUERIES_PER_S_PER_PROCESS)
+    worker_count = process_count + len(scored) + plan.ingest.process_count
+    with start_workers(worker_count) as submit_task, ThreadPoolExecutor(1) as fault_pool:
+        ingest_run = IngestRun(ingest_target, plan.ingest, submit_task)
+        futures = submit_schedule(submit_task, target, schedule, plan.mode, process_count)
+        scored_futures = {mix: submit_task(send_queries, target, items, "model") for mix, (_, items) in scored.items()}
+        start_s = wait_for_start()
+        sampler, samples = Sampler(target, ingest_target, table_name), []
+        for index in range(_INTERVAL_COUNT + 1):
+            time.sleep(max(0, start_s + plan.warmup_s + index * interval_s - time.monotonic()))
+            samples.append(sampler.read_sample())
+            if index == _PAUSED_INTERVAL_INDEX:
+                fault = fault_pool.submit(inject_fault, target, Fault("pause", 0, interval_s, 1), table_name)
+        fault.result()
+        intervals: list[list[Outcome]] = [[] for _ in range(_INTERVAL_COUNT)]
+        for outcome in (outcome for future in futures for outcome in future.result()):
+            if (offset_s := schedule[outcome.query_index].offset_s - plan.warmup_s) >= 0:
+                intervals[int(offset_s / interval_s)].append(outcome)
+        ingest = ingest_run.wait_for_report(start_s)
+    outcomes = [outcome for interval in intervals for outcome in interval]
+    report = {
+        "intervals": [
+            summarize_interval(*pair, items) for pair, items in zip(pairwise(samples), intervals, strict=True)
+        ],
+        "total": {"duration_s": plan.duration_s, **Counter(outcome.status for outcome in outcomes)}
+        | summarize_interval(samples[0], samples[-1], outcomes)
+        | {"rows_per_s": round(ingest["ingest_rows_per_s"]), "visible_max_ms": ingest["ingest latency"][1]["max_ms"]}
+        | {"memory_gb": psutil.virtual_memory().used / 1e9},
+    }
+    for mix, (queries, items) in scored.items():
+        kept = [outcome for outcome in scored_futures[mix].result() if items[outcome.query_index].keeps_answer]
+        report[mix] = score_outcomes(target, queries, kept)
+    return report
+
+
+def main() -> None:
+    parser = create_parser(__doc__.splitlines()[0])
+    parser.set_defaults(query_gateways=16, rows=60_000_000, duration=300, check=200, mix="standard")
+    options = parser.parse_args()
+    row_bytes = DatasetSpec(options.generator, options.seed, 100_000).create_generator().schema.raw_row_bytes
+    rows_per_s = options.ingest_rate or DEFAULT_INGEST_BYTES_PER_S // row_bytes
+    with tempfile.TemporaryDirectory() as name:
+        max_row_count = int(_MAX_DISK_SHARE * shutil.disk_usage(name).free / row_bytes)
+        duration_s = min(options.duration, (max_row_count - options.rows) // rows_per_s - options.warmup)
+        if duration_s <= 0:
+            parser.error(f"{name} has free space for {max_row_count} rows, but --rows is {options.rows}")
+        rows = range(options.rows, options.rows + rows_per_s * (options.warmup + duration_s))
+        options.dataset_rows = options.dataset_rows or rows.stop
+        dataset = DatasetSpec(options.generator, options.seed, options.dataset_rows)
+        plan = LoadPlan(
+            dataset,
+            rows[len(rows) // 2],
+            options.rate,
+            duration_s,
+            options.warmup,
+            mix=options.mix,
+            query_seed=options.seed,
+            checked_answer_count=options.check,
+            ingest=IngestPlan(dataset, rows, rows_per_s=rows_per_s, process_count=3),
+        )
+        benchmark = Benchmark(Path(name), options)
+        with benchmark.run_cluster():
+            benchmark.load_table()
+            report = run_traffic(open_target(Path(name, "query")), open_target(Path(name, "ingest")), plan)
+    if options.json:
+        options.json.write_text(json.dumps(report, indent=1))
+    intervals = report.pop("intervals")
+    print(f"cores={os.cpu_count()}", ",".join(intervals[0]), sep="\n")
+    for interval in intervals:
+        print(",".join(f"{round(value, 1):g}" for value in interval.values()))
+    for title, summary in report.items():
+        print(title, format_summary(summary))
+
+
+if __name__ == "__main__":
+    main()
