@@ -9,14 +9,15 @@ from pathlib import Path
 import click
 import zstandard
 
+from draftmark.cluster.kernels import compile_all_kernels
 from draftmark.model.model_set import open_model
-from draftmark.model.wire.wire_format import CHUNK_BYTES, compile_wire_kernels, decode_chunk, encode_chunk
+from draftmark.model.wire.wire_format import CHUNK_BYTES, decode_chunk, encode_chunk
 
 
 @click.command()
 @click.argument("files", nargs=-1, type=Path)
 def main(files):
-    compile_wire_kernels()
+    compile_all_kernels()
     print("rows, file % of raw, zstd % of raw, wire % of raw, encoding ns/byte, decoding ns/byte")
     for file in files:
         content = memoryview(file.read_bytes())
