@@ -1,8 +1,52 @@
 # Runs on many machines
 
+## 470 separate servers
+
+The plan was 500 servers, but only 500 machines were available, and 30 ran etcd, gateways and clients. There was one run, of commit 8583561
+with seed 8500. docs/benchmarks.md has its figures: p99 was 225 ms, and no query failed.
+
+### Mergers stalled on their connections
+
+The first two first-level jobs of the backfill failed, and eight more later. A new merger connected to all reporting nodes at once, and each
+connected back. Peers found it silent, declared the link cut and probed it through three relays each. One merger had 2,200 open TCP
+connections, the tunnels' included. Each failed group was retried by shard, on yet more nodes. The controller then halved the jobs, which
+started more new mergers. The table reached 57 deltas and later 25 windows, though every probe stayed complete.
+
+The wrong guess was that the combination's all-to-all connections were the risk, and a single merger's were not. The rehearsal with
+501 nodes missed it: it had 11 machines, and only clusters of over 256 set up their tunnels on demand.
+
+Commit c3e17f0 opens a merger's connections three at a time, and a combining node's four at a time. All nodes were restarted with it, and
+were replicated again after about 30 s. No job failed afterwards, though single tasks still did. The backfill was not repeated.
+
+| Job, M rows | Summaries | Plan | Reports | Combination | Assembly | Total, s | MB |
+|---|---|---|---|---|---|---|---|
+| First level, 118 to 122 | 7 to 14 | 1 to 4 | 4 to 11 | 7 to 11 | 2 to 3 | 24 to 36 | 13 to 32 |
+| Merge, 837 | 13 | 13 | 46 | 56 | 14 | 145 | 179 |
+| Settling, 3,200 | 45 | 23 | 84 | 73 | 19 | 250 | 240 |
+| `OPTIMIZE TABLE`, 3,319, under load and faults | 18 | 20 | 134 | 124 | 22 | 325 | 227 |
+
+The [roofline](training-backlog.md#the-roofline-of-500-servers) had 10, 117 and 198 s. It omits connections, which probably explain the first level.
+
+### An error in the procedure
+
+One producer fell behind by up to 30M rows, for an unknown reason. The table was dropped for the `'key'` run while it was still sending, and a
+producer writes its records only at its end. The checker therefore reports 14,568 of 21,316 counts as violations of promise 1, and the
+exact total of 4,462,732,000 rows could not be compared with the generator's. The excess over the other producers' acknowledgements was never
+negative, never fell and was always a multiple of 4,000. That fits the missing records, but does not prove the promise.
+
+### Open
+
+- A search for detours adds load to a peer that is only overloaded, and failures that have nothing to do with size halve the jobs.
+- A controller failover leaves 0.4 s of the 15 s for visibility. The loss of the delta merger was not tested at this size.
+- A query probe of 15 s on 13 windows, the gateways' first queries, had a p99 of 432 ms.
+- Traffic is about 15% against 10, a row is read five times, and the accuracy targets are missed.
+- p99 was 363 ms under `'key'`, and its rows took 116% of the raw bytes.
+- One insert of the backfill took 40 s.
+- Not measured: `shipments`, and model changes after 8583561.
+
 ## 50 separate servers, with mixtures
 
-These runs rehearsed the [run on 500 servers](#500-separate-servers). The first seven failed.
+These runs rehearsed the [run on 470 servers](#470-separate-servers). The first seven failed.
 
 Each node had a virtual machine of one core and 4 GB, and so ten times the rows per second of one of 500. The machines
 differed in speed by a factor of two, and lost up to 20% of their time to the hypervisor. The table was `freight` under
