@@ -121,6 +121,22 @@ from 0.4 to 1.2 and 1.4 GB. Queries then cost more, and took cores from the trai
 The load generator had a flaw in these and all earlier runs. Its processes went through the gateways in step, so consecutive
 queries reached the same one. They now start at evenly spaced gateways. That change was not measured by itself.
 
+The same at 069e4fd with seed 94, with under 0.2 cores withheld. Training and estimation had become cheaper too, and **the effects
+were not separated**. No query failed. [docs/benchmarks.md](../docs/benchmarks.md#five-minutes) has the totals and the accuracy.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `freight`: p99, ms | 171 | 184 | 203 | 208 | 204 | 207 | 200 | 206 | 206 | 229 |
+| Gateway CPU per query, ms | 16 | 18 | 20 | 24 | 23 | 24 | 22 | 23 | 25 | 28 |
+| Deltas | 9 | 11 | 19 | 27 | 19 | 16 | 22 | 18 | 25 | 19 |
+| Node cores | 11.7 | 12.4 | 15.3 | 15.7 | 13.2 | 12.2 | 14.5 | 11.9 | 16.3 | 14.8 |
+| `many_to_many`: p99, ms | 146 | 159 | 166 | 187 | 196 | 183 | 191 | 206 | 195 | 214 |
+| Gateway CPU per query, ms | 15 | 17 | 17 | 21 | 24 | 21 | 22 | 24 | 23 | 26 |
+| Deltas | 13 | 12 | 18 | 24 | 14 | 28 | 20 | 11 | 16 | 20 |
+| Node cores | 11.1 | 12.2 | 13.2 | 16.6 | 15.6 | 15.7 | 11.6 | 12.7 | 13.3 | 15.6 |
+
+At 22 ms a query, 64 gateway cores would answer at most 2,900 a second.
+
 ## The cost outside estimation, again
 
 The aim was to remove it. **It is missed: about 6 ms remain.** A CPU-time sampler in two gateways, at 25 queries/s each on a
