@@ -112,29 +112,3 @@ def test_sample_rate_bounds_the_points_per_second(row_count, duration_s, host_co
 def test_sample_rate_falls_to_the_base_rate_while_training_is_behind():
     rates = [choose_sample_rate(2_000_000, 2, 1, backlog_s) for backlog_s in (20, 40, 600)]
     assert rates == pytest.approx([0.06, 0.03, 0.02])
-
-
-def test_time_bound_costs_only_the_precision_of_the_delta_that_it_cuts(monkeypatch):
-    random, row_count, delta_size = np.random.default_rng(1), 200_000, 20_000
-    lags = random.exponential(row_count, row_count) * (random.random(row_count) < 0.01)
-    times = (np.arange(row_count) - lags).astype("int64").astype("datetime64[us]")
-    columns = {"ts": times, "a": random.integers(40, size=row_count), "x": random.lognormal(size=row_count)}
-    schema, rows = infer_table(columns, "a")
-    starts = range(0, row_count, delta_size)
-    models = ModelSet(schema, [sample_model(schema, rows.slice(start, delta_size), 0.2, start) for start in starts])
-    aggregations = [
-        Aggregation(RangeCondition("ts", (bounds,)), (ColumnKey("a"),), (COUNT, Measure("sum", "x")))
-        for bounds in ((90_000, None), (None, 118_000), (50_000, 150_000))
-    ]
-
-    def measure_width(aggregation):
-        groups = list_groups(models.estimate_groups(aggregation, 0.95))
-        return np.mean([high - low for cells in groups.values() for _, low, high in cells])
-
-    for aggregation in aggregations:
-        misses, cell_count = list_misses(models, rows, aggregation)
-        assert len(misses) <= 0.05 * cell_count
-    widths = np.array([*map(measure_width, aggregations)])
-    monkeypatch.setattr("draftmark.model.query.delta_plans._MAX_TIME_STRATUM_COUNT", 1)
-    ratios = widths / np.array([*map(measure_width, aggregations)])
-    assert ratios.max() <= 1 and ratios[-1] < 0.75  # Only the last range pooled inner and outer deltas.

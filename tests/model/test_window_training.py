@@ -14,7 +14,6 @@ from draftmark.model.format.model import ARRIVALS, COUNTS, PROFILE, SERIES, TOTA
 from draftmark.model.model_set import ModelSet
 from draftmark.model.training import reports, summaries
 from draftmark.model.training.blocks import DENSITY_FAMILY
-from draftmark.model.training.budget import count_grid_bytes
 from draftmark.model.training.packed_rows import find_leaves
 from draftmark.model.training.reports import (
     Report,
@@ -37,7 +36,7 @@ from draftmark.model.training.window_training import (
 from draftmark.model.window_model import open_window_model
 from draftmark.model.wire.wire_format import compress_message, decompress_message
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, Measure, RangeCondition
-from tests.model.model_helpers import SCHEMA, compute_truth, generate_rows, infer_table, list_groups, split_rows
+from tests.model.model_helpers import SCHEMA, compute_truth, generate_rows, list_groups, split_rows
 
 ROWS = generate_rows(1, 120_000)
 LIMITS = choose_limits(SCHEMA, len(ROWS), 2e6, 1)
@@ -264,16 +263,3 @@ def test_leaves_match_a_descent_in_numpy(plan, row_count):
 def test_merger_with_one_core_partitions_the_large_reports_of_few_hosts(host_count, max_bytes, expected):
     limits = choose_limits(SCHEMA, 100_000_000, max_bytes, host_count, is_settled=False)
     assert (limits.partition_count, partition_for_one_core(limits).partition_count) == (1, expected)
-
-
-def test_exact_totals_of_many_keys_leave_a_background_window_its_grids():
-    random = np.random.default_rng(1)
-    schema, rows = infer_table({"a": random.integers(30_000, size=90_000), "x": random.random((90_000,))}, "a")
-
-    def count_marginal_bytes(is_settled):
-        merger = WindowMerger(schema, choose_limits(schema, len(rows), 5e5, 1, is_settled))
-        merger.add_summary(answer_request(merger.request_summaries(), [rows], 0))
-        plan = decompress_message(merger.request_reports(), ReportRequest)[0].plan
-        return sum(count_grid_bytes(family.tiers) for family in plan.families)
-
-    assert count_marginal_bytes(is_settled=False) > 2 * count_marginal_bytes(is_settled=True)

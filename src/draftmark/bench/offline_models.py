@@ -57,8 +57,8 @@ class ModelState:
 
     A settled table has fully trained windows. A streaming one has background windows, then `tick_count` deltas. In
     the state "deltas", training has not started, and `tick_count` deltas hold all rows. A "scheduled" table has the
-    windows and deltas that the training policy leaves when each host takes 4,000 rows/s. "throughput" has the shares
-    of rows and the sample rate that one host has at 128 MB/s if training keeps up. A busy host has more rows in deltas.
+    windows and deltas that the training policy leaves when each host takes 4,000 rows/s. "throughput" has the mean
+    shares of rows and the sample rate of the one-host throughput run.
     """
 
     name: StateName = "settled"

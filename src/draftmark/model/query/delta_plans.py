@@ -40,7 +40,6 @@ _MAX_OPTIONAL_COMBINATION_COUNT = 50_000  # To read more costs more than the sca
 _MIN_SAVED_POINT_COUNT = 20_000  # Subtracting the excluded points weakens the lower hard limits a little.
 _GROUP_COST = 8  # Of one possible group, in combinations.
 _MAX_MEMBER_KEY_COUNT = 20_000  # Of keys times members. Past it, a plan of most of a run uses the whole run's sums.
-_MAX_TIME_STRATUM_COUNT, _MAX_STRATIFIED_CELL_COUNT = 4, 5000  # Each stratum estimates every key in every segment.
 
 
 class _Matches(NamedTuple):
@@ -288,24 +287,8 @@ class DeltaPlan:
         return index if index < len(self.run.summaries) else -1
 
 
-def _stratify_members(conjunction: Conjunction, plan: DeltaPlan) -> list[np.ndarray]:
-    """Divide the members into those mostly within each segment, those mostly outside all segments, and the rest.
-
-    Late rows make every member overlap a time bound. The ratio of such a stratum is near 0 or 1, and so is precise.
-    Return no strata if they would cost too much.
-    """
-    run, members, edges = plan.run, plan.members, conjunction.sorted_ranges[plan.segments].ravel()
-    first, last = (edges.searchsorted(each.take(members), "right") for each in (run.early_times_us, run.late_times_us))
-    labels = np.where(first == last, first * (first % 2), -1)
-    distinct = sorted(set(labels.tolist()))
-    if distinct[-1] <= 0 or not 1 < len(distinct) <= _MAX_TIME_STRATUM_COUNT:
-        return []
-    cell_count = len(plan.selected_keys[0]) * len(edges) // 2
-    return [members[labels == label] for label in distinct] if cell_count <= _MAX_STRATIFIED_CELL_COUNT else []
-
-
 def plan_run(conjunction: Conjunction, indexed: IndexedModel[DeltaRun]) -> list[DeltaPlan]:
-    """Return a plan of the members whose totals are the answer for each time group, and plans of the other members."""
+    """Return a plan of the members whose totals are the answer for each time group, and one of the other members."""
     if (restriction := conjunction.restrict_to(indexed)) is None:
         return []
     run, all_members = indexed.model, np.arange(len(indexed.model.members))
@@ -330,7 +313,5 @@ def plan_run(conjunction: Conjunction, indexed: IndexedModel[DeltaRun]) -> list[
         parts = {group: members[whole_groups == group] for group in set(whole_groups.tolist())}
         if max(parts) >= 0:
             return [plan.select_members(part, find_segments(part), group >= 0) for group, part in parts.items()]
-        if len(time_strata := _stratify_members(conjunction, plan)) > 1:
-            return [plan.select_members(part, find_segments(part)) for part in time_strata]
     is_widened = len(members) < len(all_members) and plan.prefers_run_sums
     return [plan.select_members(all_members, plan.segments) if is_widened else plan]

@@ -24,7 +24,6 @@ from draftmark.model.simd.lanes import allocate_aligned
 from draftmark.model.weights import Weight, WeightSet
 
 _MIN_SUMMED_KEY_COUNT = 30_000  # Of all members together. A query adds up fewer in about 0.1 ms per weight.
-_TIME_QUANTILES = np.array([0.15, 0.5, 0.85])
 
 CodeMaps = dict[str, CodeMap]
 
@@ -68,10 +67,6 @@ def _unite_code_maps(code_maps: Sequence[CodeMap]) -> CodeMap:
     return CodeMap(code_maps[0].dictionary, is_present.nonzero()[0].astype(np.int32))
 
 
-def _get_quantiles(sorted_times: np.ndarray) -> np.ndarray:
-    return sorted_times.take((_TIME_QUANTILES * len(sorted_times)).astype(int)) if len(sorted_times) else np.zeros(3)
-
-
 class DeltaRun:
     """The models are all exact or all sampled. Arrays of addresses are valid while the run exists."""
 
@@ -89,9 +84,7 @@ class DeltaRun:
             all_extents = [model.summaries[get_time_index(self.schema)].extents for model in models]
             self.first_times_us, self.last_times_us = np.array([(each[0][0], each[-1][1]) for each in all_extents]).T
             all_times = [model.values[get_time_index(self.schema)] for model in models]
-            self.early_times_us, self.median_times_us, self.late_times_us = np.array(
-                [*map(_get_quantiles, all_times)]
-            ).T
+            self.median_times_us = np.array([times[len(times) // 2] if len(times) else 0.0 for times in all_times])
         if not self.is_exact:
             self._prepare_keys()
 

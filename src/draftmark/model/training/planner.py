@@ -37,7 +37,8 @@ _STRUCTURE_SAMPLE_SIZE = 1_000_000
 _TIME_CONTEXT_COUNT = 200
 _MAX_STRUCTURE_PRODUCT_COUNT = 1_500_000_000  # Sampled rows times squared columns, which the trees' time follows.
 _MIN_RETAINED_SAMPLE_SIZE, _MAX_RETAINED_SAMPLE_SIZE = 60_000, 500_000  # The first may take twice the sample's share.
-_EXACT_TOTALS_SHARE = 0.25  # Of the budget.
+# Shares of the budget. Keys and their exact totals are never dropped to fit it, so they can take a window past it.
+_MIN_TIER_SHARE, _EXACT_TOTALS_SHARE = 0.2, 0.25
 _MIN_EXACT_TOTALS_LIMIT_BYTES = 32_000_000
 _EXACT_KEY_GROWTH = 128  # Extensions can multiply the rows by about this, before a key lacks required exact totals.
 _GROWN_BYTES_EXPONENT = 0.5  # An extended window's bytes grow with about this power of its rows.
@@ -134,7 +135,7 @@ def _plan_families(
     used_bytes += sum(KEY_BYTES * len(keys.row_counts) + count_bytes(keys.attributes) for keys in all_keys)
     deviation_bytes = 0
     for _ in range(2):  # The first pass tells how many keys store their rounding deviations.
-        tier_bytes = max(limits.budget_bytes - used_bytes - deviation_bytes, limits.min_tier_bytes)
+        tier_bytes = max(limits.budget_bytes - used_bytes - deviation_bytes, _MIN_TIER_SHARE * limits.budget_bytes)
         all_tiers, planned_counts = _plan_growing_tiers(structure, sizes, tier_bytes, limits)
         deviation_bytes = 2 * encoding.weight_count * sum(map(count_reported_keys, all_tiers))
     items = zip(all_keys, all_tiers, planned_counts, exact_counts, strict=True)

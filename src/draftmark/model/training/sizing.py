@@ -32,8 +32,6 @@ _SETTLED_DENSITY_SHARE, _BACKGROUND_DENSITY_SHARE = 0.12, 0.08
 _LARGE_SETTLED_DENSITY_SHARE, _LARGE_BUDGET_BYTES = 0.14, 60_000_000  # From this budget on, there are eight trees.
 _SETTLED_SAMPLE_SHARE, _BACKGROUND_SAMPLE_SHARE = 0.2, 0.11
 _MANY_HOSTS_DENSITY_SHARE, _MANY_HOSTS_SAMPLE_SHARE = 0.18, 0.06  # Of a large background window.
-# Keys and their exact totals are never dropped. If they leave the tiers less, the window exceeds its budget.
-_MIN_TIER_SHARE, _FEW_HOSTS_BACKGROUND_TIER_SHARE = 0.2, 0.75
 _BUDGET_BYTES_PER_SAMPLED_ROW = 80
 _MAX_SAMPLE_RATE = 0.03
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_BYTES = 50_000, 200_000_000
@@ -63,7 +61,6 @@ class WindowLimits(msgspec.Struct, frozen=True):
     budget_bytes: float
     density_bytes: float
     retained_sample_bytes: float
-    min_tier_bytes: float
     bin_budget_bytes: float  # Sets the number of fine bins, which every host receives and reports.
     host_count: int
     sample_rate: float
@@ -97,7 +94,6 @@ def choose_limits(
         budget_bytes,
         budget_bytes * density_share,
         budget_bytes * sample_share,
-        budget_bytes * (_FEW_HOSTS_BACKGROUND_TIER_SHARE if has_few_hosts and not is_settled else _MIN_TIER_SHARE),
         budget_bytes if has_few_hosts else min(budget_bytes, _BIN_BUDGET_HOST_RATIO * host_bytes),
         host_count,
         min(max(sample_size, _MIN_SAMPLE_SIZE) / row_count, 1.0),
