@@ -170,3 +170,28 @@ shard never returned to its preferred primary. Ticks hide that in a real cluster
 **The exact query that failed after a zone was lost** ([doubling](../docs/benchmarks.md#doubling-under-load)) left no history. The code had one
 such path: if a primary dies just after it closes a tick, both followers refuse that tick after 0.5 s, before their election. A scan now
 retries for 4 s. A test with injected errors covers it; the loss of a zone was not repeated.
+
+## Version 0.3
+
+The load gained a table with a `DELETE` about every 15 s and new group columns about as often. Each `DELETE` matches only
+acknowledged batches, so its retry is harmless and the legal counts form a short list. The short runs of pytest keep their load.
+The power loss now skips SQLite's files, whose syncs the hook cannot see. It treats every other file as before, so only a
+real power loss tests the nodes' copies of the coordinator. [The independent check](independent-check.md#backup-recovery-and-upgrade) lists the bugs.
+
+| Local run | Source | Faults | Rows | Result |
+|---|---|---|---|---|
+| `backup`, seed 1 | Before f2973b1 | 12 | 26M | **Failed** in the last round: a restored table refused a loaded file. An earlier attempt had stopped on an unsupported statement of the test. |
+| The same, after the fix | d63d5a9 | 12 | 22M | Clean |
+| Seed 1901 | Before f2973b1 | 7 | 6.1M | Clean |
+| A rebuild under running servers with TLS, seed 1902 | d63d5a9 | 1 | 5.1M | A clean history, but **4 shards stayed under-replicated**. A second try did not reproduce that; a unit reproduction did. |
+| Seed 1903 | 070a528 | 10 | 6.2M | Clean |
+| Half of the 54 scenarios, seed 1910 | 85c3a22 | 27 | 27M | **`progress`**, in `cut-coordinator-gateway-one-way` |
+| The other half, seed 1911 | 85c3a22 | 27 | 31M | **`progress`**, in `cut-node-node` and `cut-gateway-controller` |
+| `backup`, seed 1912 | 85c3a22 | 12 | 26M | Clean |
+| A killed cluster of 589413b, and the steps of its docs | 85c3a22 | 1 | 10M | Clean |
+
+The two failed halves ran at once, at a load average of 16 to 40 on 32 cores, and were not repeated. They violated no safety rule.
+Of the 955 exact queries that overlapped a cut link or a slow disk, 7 passed the client's timeout of 8 s. None of them had `as_of`, so each waited
+for a tick, and 4 were sent before their cut began. The cause is not established. The obvious guess, a busy host, does not explain everything:
+the two clusters' watermark ages had a correlation of only 0.2. During `empty-disk` and `old-disk`, one cluster's watermark was 9 to 11 s old while the
+other's was 1 s old, and in `empty-disk` a batch took 16.5 s to become visible. The next thing to try is the same run without the deletions.
