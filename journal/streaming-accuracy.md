@@ -105,3 +105,64 @@ seven tables meet 55 / 75. Under two filters, `shipments_4` has 27 / 60%, agains
 the `streaming` state, so the likely limit is the bytes of small windows, whose keys include 200,000 customers. That was not decomposed again.
 
 Its deltas also take its streaming models to 6.7% of the raw bytes, since each has the totals of every customer and column.
+
+## A second round
+
+**None of this round's changes is in the product.** Figures are single runs of seed 3. The first table has 400 queries a mix in the
+`throughput` state of `shipments_4`, from 2fecc7d. "Within 2%" is per cell.
+
+| Variant | Certified | Within 2%: standard | Own |
+|---|---|---|---|
+| None | 59.3 / 86.5 | 88.6 / 96.1 | 84.4 / 91.8 |
+| Deltas sampled at 12% | 61.4 / 86.6 | 89.6 / 96.9 | 86.9 / 94.3 |
+| Exact deltas | 65.1 / 87.5 | 91.2 / 97.1 | 90.7 / 94.6 |
+| Tiers of twice the budget in the largest background window | 63.3 / 87.8 | 89.9 / 96.4 | 86.6 / 93.3 |
+| ... in the two smaller ones | 63.0 / 90.4 | 89.5 / 96.6 | 84.7 / 92.1 |
+| ... in all three | 68.8 / 93.5 | 91.4 / 97.1 | 87.5 / 94.5 |
+| Background tiers of at least 65% of the budget, not 20% | 64.2 / 91.1 | 90.3 / 96.9 | 86.4 / 94.0 |
+| Deltas in strata: inside, cut by and outside the time range | 59.4 / 86.5 | 88.8 / 96.1 | 86.3 / 93.3 |
+| The last two together | 64.3 / 91.1 | 90.6 / 97.0 | 88.5 / 96.0 |
+
+A window of 41 MB had about 6 MB of grids, since the exact totals of 181,000 customers took 20 MB.
+
+Commit 8c95f56 has the last two changes. It was reverted because its cost in the five-minute run is unmeasured. Applied to all four
+windows, the larger tiers added 29% to their bytes, 38% to their reports and 20% to their training CPU. On seed 117 with 250 queries, that
+commit certified 62.4 / 91.4. Within 2% were 87.3 / 97.1 of the standard mix and 88.7 / 94.5 of the own queries. Pooled coverage per query
+was 99.5 without a gross miss, but 93.8 in the 27 ad hoc queries with two filters and 100,000+ rows. That seed has no baseline.
+
+### The simulated state is too kind
+
+The guess that it copies the real run was wrong. It has no extensions and 8% of the rows in deltas, whereas
+[the real run](gateway-serving-cost.md#five-minutes-on-one-host) had an estimated 20 to 40%. Offline, with 332M `freight` rows and 300 queries a mix:
+
+| Models | Certified | Within 2%, standard |
+|---|---|---|
+| 60M rows settled; 180M in 170 MB; 60M in 45 MB; 32M in deltas at 3% | 61.8 / 83.4 | 88.6 / 99.0 |
+| The deltas at 10% | 67.2 / 85.7 | 91.9 / 99.4 |
+| The newest window's rows in deltas at 2% | 56.1 / 79.3 | 82.5 / 97.8 |
+| The newest window in 26 MB | 60.6 / 81.4 | 87.8 / 98.9 |
+| ... and the large one extended from 30M rows, to 70 MB | 58.3 / 80.1 | 87.0 / 98.9 |
+| ... or to 138 MB | 59.5 / 80.6 | 86.7 / 99.0 |
+
+So `freight` would meet both targets if training kept up, and the windows' bytes matter little. None of these rows is as low as the real
+run's 43 / 60, and **that gap is not fully explained**. The run draws its time ranges for the middle of the stream, so early ones reach past the newest row.
+
+### Shorter first-level jobs
+
+One run of 150 s after 20M settled rows, on a 32-core host that lost 3.7 cores to its hypervisor, tried these together:
+
+- Each report runs on a node that has three of its shards, and needs 110 MB of raw rows instead of 2.5M rows.
+- First-level jobs have niceness 2 and start with at most 50 MB, and the merger decodes in ten threads.
+- The scored time ranges follow the stream.
+
+The jobs still grew: 11M, 40M, 54M, 53M and 102M rows took 19, 25, 26, 49 and 55 s, the last two beside a merge. The run certified 36 / 57,
+had 71 / 92 of the standard mix within 2%, and a p99 of 235 ms. It had no baseline. The changes were dropped.
+
+| Seconds | Summaries | Plan | Reports | Assembly |
+|---|---|---|---|---|
+| 20M rows, settled on the idle host | 0.9 | 3.6 | 5.8 | 1.8 |
+| 40M rows under load | 2.4 | 2.1 | 17.1 | 3.1 |
+| 102M rows, beside a merge | 10.3 | 9.5 | 30.8 | 3.1 |
+
+Reports are the bottleneck: ten of them take up to four shards each, while 4 to 9 cores are idle. The next thing to measure is
+sixteen slots for first-level jobs, with windows of at most 32 MB, or 52 MB once extended.
