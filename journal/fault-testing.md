@@ -195,3 +195,8 @@ Of the 955 exact queries that overlapped a cut link or a slow disk, 7 passed the
 for a tick, and 4 were sent before their cut began. The cause is not established. The obvious guess, a busy host, does not explain everything:
 the two clusters' watermark ages had a correlation of only 0.2. During `empty-disk` and `old-disk`, one cluster's watermark was 9 to 11 s old while the
 other's was 1 s old, and in `empty-disk` a batch took 16.5 s to become visible. The next thing to try is the same run without the deletions.
+
+One run on eight virtual machines (85c3a22, seed 1920, 8 core-hours) violated no rule; docs/fault-testing.md has its figures. Five pauses added
+3.0, 0.8, 0.2, 2.4 and 2.4 s to the slowest exact query, so the limit of 2 s is still missed. The p99 of estimates, a third of them in `auto` mode, was 1.1 to 9 times
+that of the quiet first seconds, when the tables were also smallest. The full disk reached the nodes and the gateways, but etcd logged no failed write in its 12 s.
+The restore went into the same cluster, after the load had ended.
