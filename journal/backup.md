@@ -30,7 +30,7 @@ could neither repeat nor skip that batch.
 |---|---|
 | Store which pieces are in the backup | A finished record has no routing, and the target has other shards. |
 | Subtract the stored rows when the batch is resent | Ambiguous for equal rows of different batches. |
-| **Hold back permanent keys for two ticks** | Chosen. It delays streams and loads by about 5 s per backup. |
+| **Hold back permanent keys for two ticks** | Chosen. It delays streams and loads by about 5 s per backup (computed from the tick interval). |
 
 The command waits for a view V, reads the positions, and waits for a view W that was issued after that read. A batch that was
 acknowledged before the read has its rows by W, and one that was reserved later has none by V. So the positions agree with W if no
