@@ -10,7 +10,8 @@ import time
 from dataclasses import dataclass
 
 from draftmark.controller.deletions import get_deletion_key
-from draftmark.controller.view import VIEW_KEY, Manifest, TableView, ViewRecord, decode_manifest, decode_view
+from draftmark.controller.health import fetch_manifest
+from draftmark.controller.view import VIEW_KEY, Manifest, TableView, ViewRecord, decode_view
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record
 from draftmark.coordinator.table_records import STREAMS_PREFIX
@@ -23,7 +24,6 @@ from draftmark.node.backup_service import QuietPeriod
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And
 from draftmark.storage.commands import AddTombstone, decode_entry
-from draftmark.storage.model_transfer import FileDownload
 
 _WATERMARK_TIMEOUT_S = 30.0
 
@@ -57,10 +57,6 @@ async def wait_for_view(context: ProcessContext, min_tick: int) -> ViewRecord:
             return view
         await asyncio.sleep(0.05)
     raise DraftmarkError(ErrorCode.UNAVAILABLE, "the cluster's watermark is not advancing")
-
-
-async def fetch_manifest(context: ProcessContext, view: ViewRecord) -> Manifest:
-    return decode_manifest(await FileDownload(context, view.manifest).fetch_content())
 
 
 def check_complete(context: ProcessContext, manifest: Manifest) -> None:

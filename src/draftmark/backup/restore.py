@@ -11,10 +11,11 @@ import numpy as np
 import zstandard
 from msgspec.structs import replace
 
-from draftmark.backup.cluster_state import check_complete, fetch_manifest, read_issued_tick, wait_for_view
+from draftmark.backup.cluster_state import check_complete, read_issued_tick, wait_for_view
 from draftmark.backup.index import BackupIndex, RowFile, TableBackup, check_files_exist, read_index
 from draftmark.backup.retries import ReportProgress, retry_step
 from draftmark.backup.row_loader import RowLoader
+from draftmark.controller.health import fetch_manifest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.coordinator.table_records import STREAMS_PREFIX

@@ -6,8 +6,9 @@ import time
 from collections import Counter
 from functools import partial
 
-from draftmark.backup.cluster_state import fetch_manifest, wait_for_view
+from draftmark.backup.cluster_state import wait_for_view
 from draftmark.backup.retries import ReportProgress, retry_step
+from draftmark.controller.health import fetch_manifest
 from draftmark.controller.view import Manifest, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError

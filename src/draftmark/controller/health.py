@@ -37,6 +37,10 @@ def assess_training(table: TableView) -> tuple[TrainingState, str | None]:
     return "ok", None
 
 
+async def fetch_manifest(context: ProcessContext, view: ViewRecord) -> Manifest:
+    return decode_manifest(await FileDownload(context, view.manifest).fetch_content())
+
+
 async def read_published_manifest(context: ProcessContext) -> Manifest:
     return (await _read_view(context))[0]
 
@@ -53,6 +57,6 @@ async def _read_view(context: ProcessContext) -> tuple[Manifest, list[FileRefere
     entry = await context.coordinator.read_entry(VIEW_KEY)
     if entry is None:
         return Manifest(), []
-    reference = decode_view(entry.value, ViewRecord).manifest
-    manifest = decode_manifest(await FileDownload(context, reference).fetch_content())
-    return manifest, [reference, *manifest.iterate_files()]
+    view = decode_view(entry.value, ViewRecord)
+    manifest = await fetch_manifest(context, view)
+    return manifest, [view.manifest, *manifest.iterate_files()]

@@ -136,10 +136,6 @@ class Topology:
         entry = self._snapshot.get(key)
         return entry.revision if entry else 0
 
-    def get_value(self, key: str) -> bytes | None:
-        entry = self._snapshot.get(key)
-        return entry.value if entry else None
-
     async def _follow_changes(self) -> None:
         while self._watch_relay is not None:
             try:

@@ -126,7 +126,9 @@ class BatchWriter:
 
     async def _wait_for_barrier(self) -> None:
         deadline_s = time.monotonic() + _MAX_BARRIER_WAIT_S
-        while decode_record(self._context.topology.get_value(BARRIER_KEY) or b"0", int) > self._get_published_tick():
+        while barrier := self._context.topology.get_entry(BARRIER_KEY):
+            if decode_record(barrier.value, int) <= self._get_published_tick():
+                return
             if time.monotonic() > deadline_s:
                 raise DraftmarkError(ErrorCode.OVERLOADED, "a backup is choosing its watermark; retry the batch")
             await asyncio.sleep(_CAPACITY_POLL_S)
