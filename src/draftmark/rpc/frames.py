@@ -14,7 +14,7 @@ from itertools import islice
 
 import numpy as np
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 HEADER = struct.Struct("<BBIQII")
 FRAGMENT_BYTES = 256 << 10
 MAX_MESSAGE_BYTES = (1 << 30) + (1 << 20)
