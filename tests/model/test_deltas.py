@@ -74,6 +74,20 @@ def test_compact_delta_that_is_coalesced_with_a_full_one_is_honest(names, predic
     assert len(misses) <= 0.05 * cell_count
 
 
+@pytest.mark.parametrize(("value", "last_value"), [("ok", None), (1.5, -1.0)])
+@pytest.mark.parametrize("is_coalesced", [True, False])
+def test_weight_that_only_a_full_delta_has_does_not_pass_for_sums_by_key(value, last_value, is_coalesced):
+    random = np.random.default_rng(1)
+    columns = {"lane": encode_text(random.integers(0, 20, 40_000)), "cost": random.integers(1, 1000, 40_000)}
+    schema, rows = infer_table(columns | {"last": [value] * 39_999 + [last_value]}, "lane")
+    compact, _, _ = merge_compact_deltas(schema, rows[:30_000], [CompactDeltaBuilder()] * 3, KeyReference())
+    files = [compact, merge_deltas(schema, [build_delta(schema, [rows[30_000:]], 0.05, 9)])]
+    model_set = ModelSet(schema, list(map(open_model, [merge_deltas(schema, files)] if is_coalesced else files)))
+    aggregation = Aggregation(And(), (ColumnKey("lane"),), (Measure("sum", "cost"), Measure("avg", "cost")))
+    misses, cell_count = list_misses(model_set, rows, aggregation)
+    assert cell_count == 40 and len(misses) <= 2
+
+
 def test_deltas_list_thousands_of_texts_but_only_sampled_identifiers():
     labels = np.random.default_rng(1).integers(0, 6000, 8000)
     schema, rows = infer_table({"label": encode_text(labels), "id": encode_text(np.arange(8000))})

@@ -21,7 +21,7 @@ import xxhash
 
 from draftmark.errors import DraftmarkError, ErrorCode
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 MAGIC = b"DMMF"
 _PREFIX = struct.Struct("<4sIQQ")
 _ALIGNMENT = 64

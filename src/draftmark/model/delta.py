@@ -197,7 +197,7 @@ def _merge_models(schema: TableSchema, parts: Sequence[tuple[PointHeader, Arrays
     for model, key_map in zip(models, key_maps, strict=True):
         totals[:, key_map[: model.keys.first_combination]] += model.weights.select_rows(model.totals, weights)
         row_counts[key_map[model.keys.first_combination :]] += model.combination_counts
-    if np.isnan(totals[-1]).any():  # Compact deltas have no sums by key.
+    if not all(model.has_key_totals for model in models):
         totals[1:, 1:] = np.nan
     combination_counts = row_counts[keys.first_combination :]
     if combination_counts.sum() < totals[0, 0] or len(combination_counts) > _MAX_COMBINATION_COUNT:

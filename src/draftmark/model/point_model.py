@@ -3,6 +3,7 @@
 from functools import cached_property
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 
 from draftmark.model.base_model import Model, ModelHeader
@@ -21,6 +22,8 @@ class PointModel(Model):
     def __init__(self, header: PointHeader, arrays: Arrays, size_bytes: int) -> None:
         super().__init__(header, load_key_set(header.schema, arrays), size_bytes)
         self.totals = arrays["totals"]  # [weight, key]; combinations have only combination_counts
+        # Otherwise all totals are NaN but the table's and the row counts, as in a compact delta.
+        self.has_key_totals = not np.isnan(self.totals[:, -1]).any()
         self.combination_counts = arrays["combination_counts"]
         # [weight]: the most that one point with a multiplicity above 1 contributes.
         self.max_contributions = arrays["max_contributions"]

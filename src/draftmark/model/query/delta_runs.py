@@ -94,7 +94,7 @@ class DeltaRun:
         contributions = [model.weights.select_rows(model.max_contributions, weights) for model in models]
         self.max_contributions = np.array(contributions)  # [member, weight]: of one point.
         self.has_combinations = all(len(model.combination_counts) for model in models)
-        self.has_key_totals = not any(np.isnan(model.totals[-1, -1]) for model in models)
+        self.has_key_totals = all(model.has_key_totals for model in models)
         # KEY_SOURCE [family, member]
         self.totals = np.array([member.totals for member in self.members], KEY_SOURCE).T
         self.member_sums = np.array([member.key_sums.sources for member in self.members], KEY_SOURCE).T
