@@ -52,9 +52,13 @@ class ScopeColumn(NamedTuple):
     name: str
     expression: Expression | Callable[[], Expression]
     needs_qualifier: bool = False  # JOIN ... USING has replaced it with a merged column.
+    row_marker: Expression | Callable[[], Expression] = TRUE  # NULL where a LEFT JOIN has no row of its relation.
 
     def get_expression(self) -> Expression:
         return self.expression() if callable(self.expression) else self.expression
+
+    def get_row_marker(self) -> Expression:
+        return self.row_marker() if callable(self.row_marker) else self.row_marker
 
     def is_visible(self, qualifier: str) -> bool:
         return qualifier == self.qualifier if qualifier else not self.needs_qualifier
@@ -82,11 +86,19 @@ class Binder:
     def find_columns(self, name: Name) -> list[ScopeColumn]:
         return [item for item in self._scope if item.name == name.name and item.is_visible(name.qualifier)]
 
-    def expand_star(self, star: Star) -> list[tuple[str, Expression]]:
+    def _find_star_columns(self, star: Star) -> list[ScopeColumn]:
         columns = [column for column in self._scope if column.is_visible(star.qualifier)]
         if not columns:
             raise build_invalid_error(f'"{star.qualifier or "*"}" does not refer to a table of the FROM clause')
-        return [(column.name, column.get_expression()) for column in columns]
+        return columns
+
+    def expand_star(self, star: Star) -> list[tuple[str, Expression]]:
+        return [(column.name, column.get_expression()) for column in self._find_star_columns(star)]
+
+    def _bind_argument(self, call: AggregateCall, bind: Callable[[Node], Expression]) -> Expression:
+        if type(call.argument) is Star and call.name == "count" and not call.is_distinct:
+            return self._find_star_columns(call.argument)[0].get_row_marker()
+        return TRUE if call.argument is None else bind(call.argument)
 
     def get_alias(self, name: str) -> Expression:
         if len(set(self.aliases[name])) > 1:
@@ -108,7 +120,7 @@ class Binder:
 
     def _bind_aggregate(self, call: AggregateCall) -> Expression:
         self.has_aggregates = True
-        operand = TRUE if call.argument is None else self.bind_scalar(call.argument, "aggregate functions")
+        operand = self._bind_argument(call, lambda node: self.bind_scalar(node, "aggregate functions"))
         condition = self.bind_condition(call.filter, "FILTER")
         fraction = None if call.fraction is None else self.bind_scalar(call.fraction, call.name)
         name = "count_distinct" if call.is_distinct else call.name
@@ -127,9 +139,8 @@ class Binder:
         elif function.is_distinct:
             raise build_unsupported_error("DISTINCT in a window function")
         else:
-            operand, condition = (
-                self.bind_node(node or Literal(True)) for node in (function.argument, function.filter)
-            )
+            operand = self._bind_argument(function, self.bind_node)
+            condition = self.bind_node(function.filter or Literal(True))
             result = build_window_aggregate(function.name, operand, condition, window)
         if any(len(find_calls(item, "window")) > 1 for item in find_calls(result, "window")):
             raise build_invalid_error("window functions cannot be nested")

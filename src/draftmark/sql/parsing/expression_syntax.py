@@ -281,7 +281,7 @@ def _convert_call(node: exp.Expr, depth: int, sorted_argument: Node | None = Non
         raise build_invalid_error(f"{name}() takes 1 argument, not {len(call.arguments)}")
     if sorted_argument is not None:
         return AggregateCall(name, sorted_argument, fraction=call.arguments[0])
-    return AggregateCall(name, None if name == "count" and type(call.arguments[0]) is Star else call.arguments[0])
+    return AggregateCall(name, None if name == "count" and call.arguments[0] == Star() else call.arguments[0])
 
 
 def _convert_within_group(node: exp.Expr, depth: int) -> Node:

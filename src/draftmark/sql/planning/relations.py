@@ -116,8 +116,8 @@ def join_relations(
     source = LookupSource(index, "join", inner, keys, outer_keys)
     has_row = build_is_true(source.build_lookup(TRUE))
 
-    def build_column(column: ScopeColumn, condition: Expression) -> Expression:
-        value = column.get_expression()
+    def build_column(get_value: Callable[[], Expression], condition: Expression) -> Expression:
+        value = get_value()
         if value in keys and get_scale(value) == get_scale(outer_key := outer_keys[keys.index(value)]):
             value, condition = outer_key, build_and(has_row, condition)
         else:
@@ -125,7 +125,13 @@ def join_relations(
         return build_case([(condition, value)], Constant(None, value.type)) if join.is_left else value
 
     def build_scope(condition: Expression) -> list[ScopeColumn]:
-        joined = [column._replace(expression=partial(build_column, column, condition)) for column in inner.scope]
+        joined = [
+            column._replace(
+                expression=partial(build_column, column.get_expression, condition),
+                row_marker=partial(build_column, column.get_row_marker, condition),
+            )
+            for column in inner.scope
+        ]
         return [*joined, *outer.scope] if looks_up_left else [*outer.scope, *joined]
 
     binder = create_binder(build_scope(TRUE))
