@@ -11,9 +11,9 @@ from draftmark.model.base_model import Model
 from draftmark.model.cells.constants import DEFAULT_CONSTANTS, ErrorConstants
 from draftmark.model.container import unpack_arrays
 from draftmark.model.point_model import PointHeader, PointModel
-from draftmark.model.query.evaluation import Evaluation, Settings
+from draftmark.model.query.evaluation import Evaluation, Settings, uses_expressions
 from draftmark.model.query.explanation import explain_measure
-from draftmark.model.query.expression_measures import estimate_with_expressions, uses_expressions
+from draftmark.model.query.expression_measures import estimate_with_expressions
 from draftmark.model.query.frequent_values import estimate_frequent_values
 from draftmark.model.query.measures import bound_measures
 from draftmark.model.query.table_index import TableIndex
@@ -70,7 +70,8 @@ class ModelSet:
 
     def explain_aggregation(self, aggregation: Aggregation, confidence: float) -> list[str]:
         """Describe the models that answer, and where the width of each measure's intervals comes from."""
-        evaluation = Evaluation(self._index, aggregation, Settings(confidence, 1.0, self._constants))
+        settings = Settings(confidence, 1.0, self._constants)
+        evaluation = Evaluation(self._index, aggregation, settings, ignores_expressions=True)
         lines = [
             f"Model of {model.row_count:,} rows in {model.size_bytes:,} bytes: {model.describe_contents()}"
             for model in self.models

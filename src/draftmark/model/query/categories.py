@@ -5,6 +5,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
+from draftmark.model.dictionaries import NULL_CODE
 from draftmark.model.query.arrow_arrays import take_values
 from draftmark.model.query.group_ids import build_id_table
 from draftmark.model.query.table_index import TableIndex
@@ -19,6 +20,8 @@ class Category:
 
     def __init__(self, index: TableIndex, name: str) -> None:
         codes = [each.code_maps[name].codes for each in index.all_models if name in each.code_maps]
+        if len(codes) < len(index.all_models):  # The rows of a model that lacks the column are NULL in it.
+            codes.append(np.array([NULL_CODE]))
         for window in index.windows[:1]:
             if (family := window.model.column_families.get(name)) is not None:
                 codes.insert(0, window.code_maps[name].codes.take(window.model.key_tables[family].key_codes[name]))

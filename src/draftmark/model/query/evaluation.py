@@ -16,11 +16,12 @@ from draftmark.model.query.group_ids import build_id_table
 from draftmark.model.query.grouping import Grouping, check_group_count
 from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.operands import Operand
-from draftmark.model.query.table_index import TableIndex
+from draftmark.model.query.table_index import TableIndex, build_exact_error
 from draftmark.model.query.top_groups import compute_limits, find_contenders, guess_threshold, select_largest
 from draftmark.query_budget import ByteScope, charge_bytes
 from draftmark.sql.aggregation import MAX_GROUP_COUNT, Aggregation, And, Measure, Predicate, TopGroups
 from draftmark.sql.execution.cell_limit import check_cell_count
+from draftmark.sql.planning.predicate_algebra import has_expressions
 from draftmark.storage_types import StorageType
 
 NO_FILTER = And()
@@ -81,10 +82,23 @@ class Pass:
         return values if len(self.listed) == len(self.groups) else values.take(self.listed, -1)
 
 
+def needs_points(predicate: Predicate, measure: Measure) -> bool:
+    return bool(measure.expression) or has_expressions(predicate) or has_expressions(measure.filter)
+
+
+def uses_expressions(aggregation: Aggregation) -> bool:
+    return has_expressions(aggregation.predicate) or any(needs_points(And(), each) for each in aggregation.measures)
+
+
 class Evaluation:
     """`listed` are the groups that may hold a matching row, as indices of [id in `table`, time group]."""
 
-    def __init__(self, index: TableIndex, aggregation: Aggregation, settings: Settings) -> None:
+    def __init__(
+        self, index: TableIndex, aggregation: Aggregation, settings: Settings, ignores_expressions: bool = False
+    ) -> None:
+        """With `ignores_expressions`, each ExpressionCondition counts as true, and the caller must apply it."""
+        if not ignores_expressions and uses_expressions(aggregation):
+            raise build_exact_error("the models do not give this aggregate with a row expression such as a > b")
         start_cpu_s = time.thread_time()
         self.index, self.settings, self._predicate = index, settings, aggregation.predicate
         for measure in aggregation.measures:

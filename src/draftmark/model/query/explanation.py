@@ -4,8 +4,7 @@ import numpy as np
 
 from draftmark.model.cells.groups import COUNT_AGGREGATE, SUM_AGGREGATE
 from draftmark.model.format.model import COUNT, SUM
-from draftmark.model.query.evaluation import Evaluation
-from draftmark.model.query.expression_measures import needs_points
+from draftmark.model.query.evaluation import Evaluation, needs_points
 from draftmark.sql.aggregation import Measure, Predicate
 
 

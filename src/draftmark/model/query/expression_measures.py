@@ -4,7 +4,8 @@ The models answer the query without those conditions. The points give the ratio 
 counts or sums, which is the control variate.
 """
 
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import product
 from typing import NamedTuple
@@ -17,7 +18,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, SUM_AGGREGATE
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.format.model import COUNT
-from draftmark.model.query.evaluation import Evaluation, Settings
+from draftmark.model.query.evaluation import Evaluation, Settings, needs_points
 from draftmark.model.query.filter_plans import FilterPlan
 from draftmark.model.query.group_ids import build_id_table
 from draftmark.model.query.grouping import Grouping
@@ -55,23 +56,36 @@ class _Estimate(NamedTuple):
     has_value: np.ndarray  # [(LIKELY, CERTAIN, POSSIBLE), group]
 
 
-def needs_points(predicate: Predicate, measure: Measure) -> bool:
-    return bool(measure.expression) or has_expressions(predicate) or has_expressions(measure.filter)
+def select_expressions(predicate: Predicate) -> And:
+    """Return the conjuncts of `predicate` that an Evaluation does not fully apply."""
+    return And(tuple(filter(has_expressions, list_conjuncts(predicate))))
 
 
-def uses_expressions(aggregation: Aggregation) -> bool:
-    return has_expressions(aggregation.predicate) or any(needs_points(And(), each) for each in aggregation.measures)
+def list_point_columns(index: TableIndex, predicate: Predicate, names: set[str]) -> list[str]:
+    """Return the sorted `names`. Refuse those whose values the points do not tell apart."""
+    index.check_listed_texts(predicate, names)
+    for name in names:
+        index.check_precision(name)
+    return sorted(names)
+
+
+@contextmanager
+def refuse_expression_errors() -> Iterator[None]:
+    """A point need not match, so only a scan can tell whether its error is the query's."""
+    try:
+        yield
+    except DraftmarkError as error:
+        if error.code is not ErrorCode.INVALID_REQUEST:
+            raise
+        raise build_exact_error(f"an expression fails on a row that the models retain: {error}") from None
 
 
 class _SampledMeasure:
     def __init__(self, evaluation: Evaluation, predicate: Predicate, measure: Measure) -> None:
         self._evaluation, self._measure, index = evaluation, measure, evaluation.index
-        self._condition = And(tuple(filter(has_expressions, list_conjuncts(And((predicate, measure.filter))))))
+        self._condition = select_expressions(And((predicate, measure.filter)))
         self._inputs = collect_expression_columns(measure.expression) if measure.expression else {measure.column or ""}
-        names = sorted((self._inputs | collect_columns(self._condition)) - {""})
-        index.check_listed_texts(predicate, names)
-        for name in names:
-            index.check_precision(name)
+        names = list_point_columns(index, predicate, (self._inputs | collect_columns(self._condition)) - {""})
         self._plan = evaluation.get_plan(measure.filter)
         points, multiplicity = self._plan.collect_points(evaluation.table, names)
         self._points = points = index_listed_groups(evaluation, points, points.row_counts > 0)
@@ -202,13 +216,8 @@ class _SampledMeasure:
 def _estimate_measure(evaluation: Evaluation, predicate: Predicate, measure: Measure) -> _Estimate:
     if measure.function not in ("count", "sum", "avg"):
         raise build_exact_error("with expressions such as a * b or a > b, the models give only COUNT, SUM and AVG")
-    try:
-        with ByteScope():
-            return _SampledMeasure(evaluation, predicate, measure).estimate_groups()
-    except DraftmarkError as error:
-        if error.code is not ErrorCode.INVALID_REQUEST:
-            raise
-        raise build_exact_error(f"an expression fails on a row that the models retain: {error}") from None
+    with refuse_expression_errors(), ByteScope():
+        return _SampledMeasure(evaluation, predicate, measure).estimate_groups()
 
 
 def _convert_estimate(index: TableIndex, measure: Measure, estimate: _Estimate) -> Interval:
@@ -229,7 +238,8 @@ def _convert_estimate(index: TableIndex, measure: Measure, estimate: _Estimate) 
 
 
 def estimate_with_expressions(index: TableIndex, aggregation: Aggregation, settings: Settings) -> GroupEstimates:
-    evaluation, predicate = Evaluation(index, replace(aggregation, top_groups=None), settings), aggregation.predicate
+    evaluation = Evaluation(index, replace(aggregation, top_groups=None), settings, ignores_expressions=True)
+    predicate = aggregation.predicate
     forecast = ModelForecast(len(aggregation.measures), f"{len(aggregation.measures)} aggregates of expressions")
     estimates, intervals = {}, []
     if aggregation.group_keys and has_expressions(predicate):

@@ -20,8 +20,10 @@ _CONTENDER_MARGIN = 0.1
 @compile_hot_kernel
 def _add_limits(indices: np.ndarray, addends: np.ndarray, limits: np.ndarray) -> None:
     """Add addends[key] to the limit at each of indices[part, key]."""
+    assert indices.shape[1] == len(addends), "indices and addends have different key counts"
     for part in range(len(indices)):
         for key in range(len(addends)):
+            assert indices[part, key] < len(limits), "the id table lacks a group"
             limits[np.uint32(indices[part, key])] += addends[key] * _LIMIT_MARGIN
 
 

@@ -24,7 +24,7 @@ from draftmark.model.query.regions import RangeSet
 from draftmark.model.query.selection import select_family
 from draftmark.model.query.shared_attributes import weigh_shared_families
 from draftmark.model.query.window_filters import WindowFilters
-from draftmark.model.query.window_samples import WindowSample, describe_bins
+from draftmark.model.query.window_samples import WindowSample, read_bins
 from draftmark.model.window_model import WindowModel
 from draftmark.query_budget import check_budget
 
@@ -76,7 +76,7 @@ class WindowPlan:
     def find_indices(self, table: IdTable) -> np.ndarray:
         """Return the indices of `list_ids` in `table`, which has them all."""
         if self.part_count == 1:
-            return self._select_listed(table, 0)[1][None]
+            return self._select_listed(table, 0)[1].reshape(1, len(self.keys))
         return table.find_indices(self.list_ids().ravel()).reshape(self.part_count, -1)
 
     def scale_measure(self, operand: Operand) -> ScaledMeasure:
@@ -184,7 +184,7 @@ class WindowPlan:
         bins = counts.nonzero()[0]
         group = table.find_indices(np.array([restriction.base_id]))[0] * conjunction.grouping.time_group_count
         groups = np.full(len(bins), group + restriction.first_time_group)
-        columns = {names[0]: describe_bins(self.model, names[0]).take(bins)}
+        columns = {names[0]: read_bins(restriction, names[0], bins)}
         return Points(groups, counts.take(bins), np.zeros(len(bins)), counts.take(bins), columns)
 
     @LazyProperty

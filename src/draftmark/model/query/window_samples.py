@@ -51,6 +51,14 @@ def describe_bins(model: WindowModel, name: str) -> PointValues:
     return PointValues(means, lows, highs, np.where(is_null, 0, np.fmin(deviations, highs / 2 - lows / 2)))
 
 
+def read_bins(restriction: Restriction[WindowModel], name: str, bins: np.ndarray) -> PointValues:
+    """Return the values in the fine `bins` of any encoded column."""
+    if name in restriction.code_maps and pa.types.is_string(restriction.model.dictionaries[name].type):
+        codes = restriction.code_maps[name].codes.take(bins)
+        return wrap_exact_values(np.where(codes == NULL_CODE, NULL_VALUE, codes))
+    return describe_bins(restriction.model, name).take(bins)
+
+
 class WindowSample:
     def __init__(
         self,
@@ -131,11 +139,8 @@ class WindowSample:
 
     def read_values(self, name: str | None) -> PointValues:
         encoding, rows = self._model.mixture.structure.encoding, self.selected.rows
-        if name in self._code_maps and pa.types.is_string(self._model.dictionaries[name].type):
-            codes = self._code_maps[name].codes.take(self._sample.columns[name].take(rows))
-            return wrap_exact_values(np.where(codes == NULL_CODE, NULL_VALUE, codes))
         if name in encoding.column_indices:
-            return describe_bins(self._model, name).take(self._sample.columns[name].take(rows))
+            return read_bins(self._restriction, name, self._sample.columns[name].take(rows))
         if name in encoding.lagged_columns:
             return wrap_exact_values(self._sample.columns[name].take(rows))
         if name and name == encoding.time_column:

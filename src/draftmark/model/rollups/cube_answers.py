@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.model.query.expression_measures import uses_expressions
+from draftmark.model.query.evaluation import uses_expressions
 from draftmark.model.query.measures import round_to_integers
 from draftmark.model.query.table_index import IndexedModel, TableIndex
 from draftmark.model.rollups.cube_measures import CellStates, CubeReader, is_null_test

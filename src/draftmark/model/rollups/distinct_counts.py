@@ -9,14 +9,17 @@ from datasketches import hll_sketch, hll_union
 from draftmark.model.columns import NULL_VALUE, UNLISTED_TEXT
 from draftmark.model.format.rollups import LOG_REGISTER_COUNT, Sketches, update_sketch
 from draftmark.model.query.evaluation import NO_FILTER, Evaluation, Settings
+from draftmark.model.query.expression_measures import list_point_columns, refuse_expression_errors, select_expressions
 from draftmark.model.query.measures import bound_measure
+from draftmark.model.query.point_expressions import CERTAIN, POSSIBLE, match_points
 from draftmark.model.query.point_measures import index_listed_groups
 from draftmark.model.query.table_index import TableIndex, build_exact_error
 from draftmark.model.rollups.cell_selection import Cells, select_cells
 from draftmark.model.rollups.group_union import exclude_mixtures, spread_values, unite_groups
 from draftmark.model.window_model import WindowModel
 from draftmark.query_budget import check_budget
-from draftmark.sql.aggregation import Aggregation, GroupEstimates, Interval, Measure
+from draftmark.scan.predicates import collect_columns
+from draftmark.sql.aggregation import Aggregation, GroupEstimates, Interval, Measure, Predicate
 
 _MAX_GROUP_COUNT = 2000
 _MAX_UNSEEN_SHARE = 0.04  # Of the distinct values. With more rows whose values no model has, a scan answers.
@@ -36,18 +39,24 @@ def _select_sketches(index: TableIndex, aggregation: Aggregation, name: str) -> 
     return selections
 
 
-def _collect_values(evaluation: Evaluation, name: str) -> tuple[np.ndarray, pa.Array, np.ndarray]:
+def _collect_values(evaluation: Evaluation, predicate: Predicate, name: str) -> tuple[np.ndarray, pa.Array, np.ndarray]:
     """Return the groups and values of the points that certainly match, and each group's bound on its other values."""
-    index = evaluation.index
-    points, _ = evaluation.get_plan(NO_FILTER).collect_points(evaluation.table, [name])
+    index, condition = evaluation.index, select_expressions(predicate)
+    names = sorted({name, *list_point_columns(index, predicate, collect_columns(condition))})
+    points, _ = evaluation.get_plan(NO_FILTER).collect_points(evaluation.table, names)
+    points = index_listed_groups(evaluation, points, points.columns[name].lows != NULL_VALUE)
+    with refuse_expression_errors():
+        is_match = match_points(index, condition, points, np.arange(len(points.groups)))
     _, lows, highs, _ = points.columns[name]
     is_text = pa.types.is_string(index.dictionaries.get(name, pa.nulls(0)).type)
     is_known = (points.certain_counts > 0) & (lows == highs) & (not index.summaries[name].is_rounded)
     if is_text:
         is_known &= lows != index.dictionaries[name].index(UNLISTED_TEXT).as_py()
-    points = index_listed_groups(evaluation, points, is_known & (lows != NULL_VALUE))
+    is_known &= is_match[CERTAIN]
+    decided_counts = points.certain_counts * (is_known | ~is_match[POSSIBLE])
     value_counts = bound_measure(evaluation, Measure("count", name)).high.to_numpy()
-    unseen_counts = (value_counts - np.bincount(points.groups, points.certain_counts, len(value_counts))).clip(0)
+    unseen_counts = (value_counts - np.bincount(points.groups, decided_counts, len(value_counts))).clip(0)
+    points = points.take(is_known.nonzero()[0])
     values = pa.array(points.columns[name].lows.astype(np.int64))
     return points.groups, index.dictionaries[name].take(values) if is_text else values, unseen_counts
 
@@ -73,8 +82,8 @@ def estimate_distinct_counts(index: TableIndex, aggregation: Aggregation, settin
     name = aggregation.measures[0].column or ""
     selections = _select_sketches(index, aggregation, name)
     counts = Aggregation(aggregation.predicate, aggregation.group_keys, (Measure("count"),))
-    evaluation = Evaluation(exclude_mixtures(index, selections), counts, settings)
-    point_groups, values, unseen_counts = _collect_values(evaluation, name)
+    evaluation = Evaluation(exclude_mixtures(index, selections), counts, settings, ignores_expressions=True)
+    point_groups, values, unseen_counts = _collect_values(evaluation, aggregation.predicate, name)
     parts = [(keys, len(indices)) for _, indices, keys in selections.values()]
     keys, (*sketch_groups, listed_groups) = unite_groups([*parts, (evaluation.keys, len(evaluation.listed))])
     group_count = len(keys[0]) if keys else 1

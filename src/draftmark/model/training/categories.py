@@ -60,13 +60,12 @@ def create_category(
 def append_category(base: Category, added: Category, max_bytes: int | None) -> tuple[Category, np.ndarray]:
     """Return the union, in which the values of `base` keep their codes, and the codes of both categories' values.
 
-    A truncated `base` lists no further value, since its earlier rows have the code of unlisted values.
+    A truncated `base` gains only NULL, since its earlier rows of any other value have the code of unlisted values.
     """
-    values, unlisted_code = base.values, -1
+    candidates, unlisted_code = added.values, -1
     if base.is_truncated:
-        unlisted_code = values.index(UNLISTED_TEXT).as_py()
-    else:
-        values = pa.concat_arrays([values, added.values.filter(pc.invert(pc.is_in(added.values, values)))])
+        candidates, unlisted_code = candidates.filter(candidates.is_null()), base.values.index(UNLISTED_TEXT).as_py()
+    values = pa.concat_arrays([base.values, candidates.filter(pc.invert(pc.is_in(candidates, base.values)))])
     codes = np.append(np.arange(len(base.values), dtype=np.int32), encode_category(added.values, values, unlisted_code))
     counts = np.bincount(codes, np.append(base.counts, added.counts)).astype(np.int64)
     return Category(values, counts, base.is_truncated or added.is_truncated or _is_too_large(values, max_bytes)), codes

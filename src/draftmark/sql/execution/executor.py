@@ -1,8 +1,8 @@
 """Execution of a plan over the aggregations that a source answers at one watermark."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
-from typing import Protocol
+from typing import Protocol, cast
 
 import numpy as np
 import pyarrow as pa
@@ -17,7 +17,6 @@ from draftmark.sql.aggregation import (
     Measure,
     Predicate,
     RowOrder,
-    TimeBucketKey,
 )
 from draftmark.sql.arrays import convert_to_numpy, encode_groups, get_null_mask
 from draftmark.sql.binding.operators import build_and
@@ -39,14 +38,10 @@ from draftmark.sql.execution.projection import GroupSelector, Projection, projec
 from draftmark.sql.execution.regroup import regroup_frame
 from draftmark.sql.execution.windows import append_windows
 from draftmark.sql.expressions import (
-    TIME_TYPES,
-    TRUE,
     Call,
     Constant,
     Expression,
     Slot,
-    SqlType,
-    TableColumn,
     build_invalid_error,
     build_needs_exact_error,
     build_unsupported_error,
@@ -54,7 +49,13 @@ from draftmark.sql.expressions import (
     walk_expression,
 )
 from draftmark.sql.parsing.tokens import check_limit
-from draftmark.sql.planning.filters import FilterCompiler, Prerequisites
+from draftmark.sql.planning.filters import (
+    FilterCompiler,
+    Prerequisites,
+    build_day_aggregation,
+    list_calendar_columns,
+    list_occupied_days,
+)
 from draftmark.sql.planning.fixed_point import encode_sortable
 from draftmark.sql.planning.grouping import KeyCase
 from draftmark.sql.planning.lookups import resolve_subqueries
@@ -164,7 +165,10 @@ class _Executor:
             combines_rows = keeps_possible_rows or isinstance(source, WindowScan)
             await self._run_subquery(subquery, combines_rows or not subquery.is_series_limit, is_empty)
         if self._tables:
-            stage = stage.replace_expressions(partial(resolve_subqueries, tables=self._tables, folds_constants=False))
+            resolve = partial(resolve_subqueries, tables=self._tables, folds_constants=False)
+            stage = stage.replace_expressions(resolve)
+            if isinstance(source, WindowScan):
+                source = replace(source, calls=tuple(cast(Call, resolve(call)) for call in source.calls))
         if isinstance(source, AggregateScan):
             projection = await self._run_aggregate_scan(source, stage, keeps_possible_rows, is_empty)
         else:
@@ -221,23 +225,21 @@ class _Executor:
         return await self._get_source(rows).aggregate(aggregation, select_groups)
 
     async def _find_occupied_days(self, rows: TableRows, column: str, prerequisites: Prerequisites) -> np.ndarray:
-        """A source lists every bucket that may hold a row, so no row has its `column` on another day."""
         condition = prerequisites.resolve_expression(rows.condition)
         conjuncts = condition.arguments if type(condition) is Call and condition.name == "and" else (condition,)
         condition = build_and(*(conjunct for conjunct in conjuncts if not find_calls(conjunct, "field")))
         predicate = FilterCompiler(prerequisites, rows.has_subqueries).compile_condition(condition)
-        aggregation = Aggregation(predicate, (TimeBucketKey(column, "day"),), (_COUNT_ROWS,))
         selector = GroupSelector(Stage(None, (), limit=0), lambda estimates: Frame([], estimates.group_count), False)
-        days = (await self._aggregate(rows, aggregation, selector, False)).keys[0].drop_null()
-        return np.sort(convert_to_numpy(conform_array(days, SqlType.TIMESTAMP)))
+        return list_occupied_days(
+            await self._aggregate(rows, build_day_aggregation(predicate, column), selector, False)
+        )
 
     async def _load_prerequisites(self, rows: TableRows, conditions: list[Expression]) -> Prerequisites | None:
-        fields = [call for condition in conditions if condition is not TRUE for call in find_calls(condition, "field")]
-        if not fields and not rows.has_subqueries:
+        columns = list_calendar_columns(conditions)
+        if not columns and not rows.has_subqueries:
             return None
         prerequisites = Prerequisites(self._tables if rows.has_subqueries else {})
-        nodes = [node for call in fields for node in walk_expression(call)]
-        for column in sorted({node.name for node in nodes if type(node) is TableColumn and node.type in TIME_TYPES}):
+        for column in columns:
             prerequisites.occupied_days[column] = await self._find_occupied_days(rows, column, prerequisites)
         return prerequisites
 

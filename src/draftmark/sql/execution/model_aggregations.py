@@ -27,7 +27,13 @@ from draftmark.sql.evaluation.frames import concatenate_intervals, take_interval
 from draftmark.sql.evaluation.row_expressions import decode_expression
 from draftmark.sql.execution.cell_limit import check_cell_count
 from draftmark.sql.expressions import Call, Constant, build_needs_exact_error
-from draftmark.sql.planning.filters import FilterCompiler, Prerequisites
+from draftmark.sql.planning.filters import (
+    FilterCompiler,
+    Prerequisites,
+    build_day_aggregation,
+    list_calendar_columns,
+    list_occupied_days,
+)
 from draftmark.sql.planning.predicate_algebra import NO_ROWS, combine_predicates
 from draftmark.storage_types import StorageType
 
@@ -151,12 +157,19 @@ def _estimate_measures(schema: TableSchema, aggregation: Aggregation, estimate: 
     return replace_fields(groups, measures=tuple(intervals))
 
 
-def _split_by_labels(predicate: Predicate, keys: list[ComputedKey]) -> list[tuple[tuple[int | None, ...], Predicate]]:
+def _split_by_labels(
+    predicate: Predicate, keys: list[ComputedKey], estimate: Estimator
+) -> list[tuple[tuple[int | None, ...], Predicate]]:
     """Return each combination of labels that matching rows can have, with the predicate on those rows."""
     parts: list[tuple[tuple[int | None, ...], Predicate]] = [((), predicate)]
     for key in keys:
-        lookup, compiler = decode_expression(key.expression), FilterCompiler(Prerequisites(), has_subqueries=True)
+        lookup = decode_expression(key.expression)
         assert type(lookup) is Call
+        days = {
+            column: list_occupied_days(estimate(build_day_aggregation(predicate, column)))
+            for column in list_calendar_columns([lookup])
+        }
+        compiler = FilterCompiler(Prerequisites(occupied_days=days), has_subqueries=True)
         previous_parts, parts = parts, []
         for label in [*lookup.parameter.table.frame.columns[-1].estimate.drop_null().unique().to_pylist(), None]:
             condition = compiler.compile_condition(build_is_not_distinct(lookup, Constant(label, lookup.type)))
@@ -175,7 +188,7 @@ def estimate_aggregation(schema: TableSchema, aggregation: Aggregation, estimate
         return _estimate_measures(schema, aggregation, estimate)
     other_keys = tuple(key for key in aggregation.group_keys if key not in joined_keys)
     parts, key_parts = [], []
-    for labels, predicate in _split_by_labels(aggregation.predicate, joined_keys):
+    for labels, predicate in _split_by_labels(aggregation.predicate, joined_keys, estimate):
         part = _estimate_measures(
             schema, Aggregation(predicate, other_keys, (*aggregation.measures, _COUNT_ROWS)), estimate
         )

@@ -1,6 +1,6 @@
 """Translation of three-valued SQL conditions on rows into two-valued predicates."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -8,7 +8,17 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.sql.aggregation import ExpressionCondition, Predicate, TextCondition, TimeFieldKey
+from draftmark.sql.aggregation import (
+    Aggregation,
+    ExpressionCondition,
+    GroupEstimates,
+    Measure,
+    Predicate,
+    TextCondition,
+    TimeBucketKey,
+    TimeFieldKey,
+)
+from draftmark.sql.arrays import convert_to_numpy
 from draftmark.sql.binding.operators import (
     build_is_null,
     build_is_true,
@@ -17,6 +27,7 @@ from draftmark.sql.binding.operators import (
     escape_pattern,
 )
 from draftmark.sql.evaluation.evaluator import evaluate_condition
+from draftmark.sql.evaluation.frame_types import conform_array
 from draftmark.sql.evaluation.frames import Frame, LookupTable, build_exact_interval
 from draftmark.sql.evaluation.letter_case import convert_case
 from draftmark.sql.evaluation.row_expressions import encode_expression
@@ -24,6 +35,7 @@ from draftmark.sql.evaluation.time_buckets import compute_time_edges, get_grid
 from draftmark.sql.evaluation.vectors import require_exact
 from draftmark.sql.expressions import (
     INTEGER_TYPES,
+    TIME_TYPES,
     Call,
     Constant,
     Expression,
@@ -34,6 +46,7 @@ from draftmark.sql.expressions import (
     create_call,
     find_calls,
     replace_nodes,
+    walk_expression,
 )
 from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.planning.fixed_point import remove_decimals
@@ -77,14 +90,33 @@ _CASE_OPERATORS = {
 
 @dataclass
 class Prerequisites:
-    """Results that some filters need first. Without them, a filter is compiled only to validate it."""
+    """Results that some filters need first."""
 
     tables: Mapping[int, LookupTable] = field(default_factory=dict)  # By subquery index.
     # For each time column, the sorted starts of the UTC days that may hold a row.
     occupied_days: dict[str, np.ndarray] = field(default_factory=dict)
+    # A condition whose prerequisites are missing becomes ALL_ROWS. Such a predicate must not be executed.
+    is_validation: bool = False
 
     def resolve_expression(self, expression: Expression) -> Expression:
         return resolve_subqueries(expression, self.tables, folds_constants=True) if self.tables else expression
+
+
+def list_calendar_columns(conditions: Iterable[Expression]) -> list[str]:
+    """Return the time columns whose `occupied_days` the `conditions` need."""
+    fields = [call for condition in conditions if type(condition) is Call for call in find_calls(condition, "field")]
+    nodes = [node for call in fields for node in walk_expression(call)]
+    return sorted({node.name for node in nodes if type(node) is TableColumn and node.type in TIME_TYPES})
+
+
+def build_day_aggregation(predicate: Predicate, column: str) -> Aggregation:
+    """A source lists every bucket that may hold a row, so no matching row has its `column` on another day."""
+    return Aggregation(predicate, (TimeBucketKey(column, "day"),), (Measure("count"),))
+
+
+def list_occupied_days(estimates: GroupEstimates) -> np.ndarray:
+    """`estimates` is the result of `build_day_aggregation`."""
+    return np.sort(convert_to_numpy(conform_array(estimates.keys[0].drop_null(), SqlType.TIMESTAMP)))
 
 
 def _compile_text_comparison(
@@ -147,6 +179,7 @@ class FilterCompiler:
             return TextCondition(operand.name, "in", ("true" if truth_value else "false",))
         if self._has_subqueries:
             if is_unresolved(condition):
+                assert self._prerequisites.is_validation, "the condition reads a subquery that has not run"
                 return ALL_ROWS
             if lookup := find_sole_lookup(condition):
                 return self._compile_joined_condition(condition if truth_value else build_not(condition), lookup)
@@ -239,7 +272,7 @@ class FilterCompiler:
             return None
         days = self._prerequisites.occupied_days.get(key.column)
         if days is None:  # A condition that a subquery's result gave rise to had no chance to request them.
-            return None if self._prerequisites.tables else ALL_ROWS
+            return ALL_ROWS if self._prerequisites.is_validation else None
         if len(days) == 0:
             return NO_ROWS
         bucket_count = len(days) * DAY_US // get_grid(key)[0]

@@ -73,7 +73,7 @@ class AggregateScan:
 
     def __post_init__(self) -> None:
         # These run as they are if the scan has no prerequisites. Otherwise, compiling them validates the filters.
-        self.static_aggregations = self.compile_aggregations(Prerequisites())
+        self.static_aggregations = self.compile_aggregations(Prerequisites(is_validation=True))
 
     def compile_aggregations(self, prerequisites: Prerequisites) -> list[tuple[tuple[KeyCase, ...], Aggregation]]:
         """Return an aggregation for each combination of key cases. They cover disjoint rows and groups."""

@@ -175,7 +175,7 @@ def build_preview_stage(select: BoundSelect, rows: TableRows, default_column: Ta
     if limit is None:
         raise build_unsupported_error("selecting rows without an aggregate or LIMIT", "add LIMIT n for a preview")
     check_limit("the row count of a preview", limit + select.offset, max_row_count)
-    FilterCompiler(Prerequisites(), rows.has_subqueries).compile_condition(rows.condition)
+    FilterCompiler(Prerequisites(is_validation=True), rows.has_subqueries).compile_condition(rows.condition)
     slots: dict[TableColumn, Slot] = {}
 
     def get_replacement(node: Expression) -> Expression | None:

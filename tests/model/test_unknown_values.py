@@ -1,0 +1,117 @@
+"""What a model has not evaluated or does not store must not pass for all rows, no group or a value."""
+
+from functools import cache
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from draftmark.bench.accuracy import SmallTable
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.cells.constants import DEFAULT_CONSTANTS
+from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.query.evaluation import Evaluation, Settings
+from draftmark.sql.aggregation import ExpressionCondition
+from draftmark.sql.planning.filters import FilterCompiler, Prerequisites
+from tests.model.local_table import LocalTable, create_rows
+from tests.model.model_helpers import SCHEMA, STATE_NAMES, build_model_set, generate_rows, infer_table, sample_model
+from tests.model.test_extension import replace_column, train_rows
+
+SHIFTS = SmallTable(
+    *create_rows(
+        "CREATE TABLE shifts (code BIGINT, shift TEXT, floor BIGINT)",
+        range(1, 23),
+        ["night"] * 4 + ["day"] * 16 + [None] * 2,
+        [1, 2] * 11,
+    )
+)
+
+
+@cache
+def build_table(state):
+    return LocalTable.build_in_state(state, SCHEMA, generate_rows(1, 5000 if state == "points" else 60_000), SHIFTS)
+
+
+@pytest.mark.parametrize("state", STATE_NAMES)
+@pytest.mark.parametrize("new_row_count", [0, 1000])
+def test_rows_before_an_added_column_form_its_null_group(state, new_row_count):
+    numbers = np.arange(50_000 + new_row_count)
+    columns = {"carrier": numbers % 30, "depot": pa.array((numbers % 100).astype(str), mask=numbers < 50_000)}
+    schema, rows = infer_table(columns, "carrier")
+    old_schema = msgspec.structs.replace(schema, columns=schema.columns[:1])
+    models = build_model_set(old_schema, rows[:50_000].select([0]), state).models
+    models += [sample_model(schema, rows[50_000:], 1.0)] if new_row_count else []
+    table = LocalTable(schema, rows, ModelSet(schema, models))
+    table.assert_exact_answer("SELECT depot, COUNT(*) FROM events GROUP BY 1 ORDER BY 1")
+    table.assert_exact_answer("SELECT depot, COUNT(*) FROM events WHERE carrier > 0 GROUP BY 1 ORDER BY 2 DESC LIMIT 1")
+
+
+@pytest.mark.parametrize("state", ["points", *STATE_NAMES])
+@pytest.mark.parametrize("column", ["depot", "pieces", "lane"])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT COUNT(DISTINCT {}) AS n FROM shipments WHERE margin > 0.7 * weight",
+        "SELECT COUNT(DISTINCT {}) FILTER (WHERE pieces > depot + 15) AS n FROM shipments",
+        "SELECT COUNT(DISTINCT {}) AS n FROM shipments WHERE depot = 3 OR margin * depot > 10 * weight",
+    ],
+)
+def test_distinct_count_applies_a_row_expression(state, column, template):
+    table, sql = build_table(state), template.format(column)
+    (expected,) = table.answer_from_rows(sql).table.to_pylist()
+    try:
+        (actual,) = table.answer_from_models(sql).table.to_pylist()
+    except DraftmarkError as error:
+        assert error.code is ErrorCode.NEEDS_EXACT and state != "points" and column == "pieces"
+    else:
+        assert actual == expected if state == "points" else actual["n_low"] <= expected["n"] <= actual["n_high"]
+
+
+def test_evaluation_refuses_a_row_expression_that_its_caller_does_not_apply():
+    table = build_table("points")
+    for sql in ("SELECT COUNT(*) FROM shipments WHERE margin > weight", "SELECT SUM(margin * weight) FROM shipments"):
+        (aggregation,) = table.plan_query(sql).aggregations
+        with pytest.raises(DraftmarkError, match="row expression"):
+            Evaluation(table.model_set._index, aggregation, Settings(0.95, 1.0, DEFAULT_CONSTANTS))
+        assert table.model_set.explain_aggregation(aggregation, 0.95)
+
+
+@pytest.mark.parametrize("state", ["points", *STATE_NAMES])
+@pytest.mark.parametrize("keys", ["shift", "shift, floor"])
+@pytest.mark.parametrize(
+    "join",
+    [
+        "JOIN shifts ON code = extract(hour FROM ts)",
+        "LEFT JOIN shifts ON code = extract(hour FROM ts AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Kathmandu')::int + 1",
+        "LEFT JOIN shifts ON code = extract(isodow FROM ts)",
+    ],
+)
+def test_join_on_a_calendar_field_divides_the_rows(state, keys, join):
+    table, sql = build_table(state), f"SELECT COUNT(*) AS n FROM shipments {join} GROUP BY {keys} ORDER BY {keys}"
+    expected_counts = table.answer_from_rows(sql).table["n"].to_pylist()
+    for row, expected in zip(table.answer_from_models(sql).table.to_pylist(), expected_counts, strict=True):
+        assert expected - 0.06 * len(table.rows) < row["n_low"] <= expected <= row["n_high"]
+
+
+def test_calendar_condition_without_its_days_is_a_row_expression():
+    plan = build_table("points").plan_query("SELECT COUNT(*) FROM shipments WHERE extract(hour FROM ts) = 3")
+    predicate = FilterCompiler(Prerequisites(), False).compile_condition(plan.stage.source.rows.condition)
+    assert isinstance(predicate, ExpressionCondition)
+
+
+@pytest.mark.parametrize("frequent_row_count", [0, 1000])
+def test_extension_keeps_the_first_nulls_of_an_identifier(frequent_row_count):
+    """Without a frequent value, the NULLs need a new family of keys, and so a new window."""
+    parts, models, checkpoint = [], [], None
+    for step, null_share in enumerate((0, 0.02, 0.01)):
+        rows, numbers = generate_rows(step, 70_000, 10 * step, 10), 70_000 * step + np.arange(70_000)
+        numbers[:frequent_row_count] = -1
+        is_null = np.random.default_rng(step + 10).random(len(rows)) < null_share
+        parts.append(replace_column(rows, "status", pa.array(numbers.astype(str), mask=is_null)))
+        merger = train_rows(parts[-1], checkpoint)
+        assert merger.is_extension == (step > (frequent_row_count == 0))
+        checkpoint = merger.save_checkpoint()
+        models = [*models[: len(models) - merger.is_extension], open_model(merger.build_model())]
+        table = LocalTable(SCHEMA, pa.concat_tables(parts), ModelSet(SCHEMA, models))
+        table.assert_exact_answer("SELECT COUNT(status), COUNT(*) FILTER (WHERE status IS NULL) FROM shipments")
