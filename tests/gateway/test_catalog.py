@@ -1,14 +1,16 @@
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 
 from draftmark.column_types import ColumnType
 from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.coordinator.records import get_table_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog
 from draftmark.schema import Column, TableSchema
-from draftmark.sql.parsing.statements import AddColumn, CreateTable, CreateUser, DropTable, DropUser
+from draftmark.sql.parsing.statements import AddColumn, CreateTable, CreateUser, DropTable, DropUser, RenameTable
 
 CREATE_TABLE = CreateTable(TableSchema("t", (Column("x", ColumnType.BIGINT),)))
 
@@ -26,6 +28,31 @@ def test_recreated_table_is_never_confused_with_the_dropped_one():
         await change_catalog(first, DropTable("t"), 5)
         await change_catalog(first, CREATE_TABLE, 5)
         assert (await second.get_table("t", 5)).table_id != dropped.table_id
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("statement", [DropTable("t"), RenameTable("t", "archive")])
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_create_waits_for_the_unfinished_statement_that_freed_its_name(statement, is_refused):
+    async def wait_for_table(coordinator, exists):
+        while (await coordinator.read_entry(get_table_key("t")) is not None) != exists:
+            await asyncio.sleep(0)
+
+    async def run():
+        coordinator = MemoryCoordinator()
+        first, second = create_catalogs(coordinator)
+        await change_catalog(first, CREATE_TABLE, 5)
+        previous = await second.get_table("t", 5)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(change_catalog(first, statement, 5))
+            await wait_for_table(coordinator, False)
+            if is_refused:
+                group.create_task(change_catalog(first, CREATE_TABLE, 5))
+                await wait_for_table(coordinator, True)
+            with pytest.raises(DraftmarkError, match="already exists") if is_refused else nullcontext():
+                await change_catalog(Catalog(coordinator, "token"), CREATE_TABLE, 5)
+            assert (await second.get_table("t", 5)).table_id != previous.table_id
 
     asyncio.run(run())
 

@@ -2,8 +2,11 @@
 
 Every change also writes VERSION_KEY. A gateway uses its copy for LEASE_S after it, or another process of its host,
 sent a majority read of that key that showed nothing newer. A change returns LEASE_S after a majority shows it, so by
-then no gateway uses an older copy. CREATE TABLE skips that wait, because a gateway renews its lease before it reports
-an unknown table. Renewals do not involve the coordinator's leader, so losing one member delays no query.
+then no gateway uses an older copy. Renewals do not involve the coordinator's leader, so losing one member delays no
+query.
+
+CREATE TABLE invalidates no copy, because a gateway renews its lease before it reports an unknown table. It still waits
+for the last change that did, which may have freed the name. The value of VERSION_KEY starts with that change's id.
 """
 
 import asyncio
@@ -12,11 +15,13 @@ import itertools
 import logging
 import time
 import uuid
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.records import TABLES_PREFIX, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import ReadResult, SharedRead
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
 from draftmark.schema import TableSchema
@@ -28,6 +33,7 @@ LEASE_S = 1.0
 _RENEWAL_INTERVAL_S = 0.2
 _RETRY_INTERVAL_S = 0.02
 _MAX_VERIFIED_TOKEN_COUNT = 100_000
+_CHANGE_ID_BYTES = 16
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +46,8 @@ class Catalog:
         self._revision = -1
         self._read_revision = 0  # At which the records were read. A lagging member must not take them back.
         self._validated_at = -LEASE_S  # When the last successful renewal was sent, by time.monotonic().
+        self._change_ids: set[bytes] = set()  # Those that the last majority read showed.
+        self._lease_expiry_time = 0.0  # When every lease from before those changes has expired, by time.monotonic().
         self._renewal: asyncio.Task[None] | None = None
         self._verified_tokens = {_hash_token(admin_token): self._admin}
         self.tables: dict[str, TableSchema] = {}
@@ -92,6 +100,13 @@ class Catalog:
                 return table
         raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{schema.name}" was dropped during the request')
 
+    async def confirm_tables(self, schemas: Sequence[TableSchema], view: ServedView, timeout_s: float) -> None:
+        """Raise UNKNOWN_TABLE if `view`, or an earlier one, lacks one of the tables because it was dropped."""
+        if not all(map(view.has_table, schemas)):
+            await self.refresh(timeout_s)
+            for schema in schemas:
+                self.get_current_schema(schema)
+
     async def find_user_by_name(self, name: str, timeout_s: float) -> UserRecord | None:
         """Without a coordinator quorum, a known user is still found, so that it can read the status and metrics."""
         try:
@@ -116,30 +131,44 @@ class Catalog:
             self._verified_tokens[digest] = user
         return user
 
-    async def commit_change(self, create_writes: Callable[[], Mapping[str, bytes | None]], timeout_s: float) -> None:
+    async def commit_change(
+        self, create_writes: Callable[[], Mapping[str, bytes | None]], timeout_s: float, invalidates_copies: bool = True
+    ) -> None:
         """Commit `create_writes()`, a function of the current catalog, and return once a majority shows the change."""
         try:
             async with asyncio.timeout(timeout_s):
                 revision = None
                 while revision is None:
                     version = await self._coordinator.read_entry(VERSION_KEY)
-                    await self._load_catalog(version.revision if version else 0)
-                    writes = {**create_writes(), VERSION_KEY: uuid.uuid4().bytes}
-                    revision = await self._coordinator.commit_transaction({VERSION_KEY: self._revision}, writes)
-                while not await self._is_on_majority(revision):
-                    await asyncio.sleep(_RETRY_INTERVAL_S)
+                    expected_revision = version.revision if version else 0
+                    await self._load_catalog(expected_revision)
+                    await self._wait_for_majority(expected_revision)  # A refusal also reveals the catalog.
+                    change_id = version.value[:_CHANGE_ID_BYTES] if version else bytes(_CHANGE_ID_BYTES)
+                    value = (uuid.uuid4().bytes if invalidates_copies else change_id) + uuid.uuid4().bytes
+                    writes = {**create_writes(), VERSION_KEY: value}
+                    revision = await self._coordinator.commit_transaction({VERSION_KEY: expected_revision}, writes)
+                await self._wait_for_majority(revision)
         except TimeoutError:
             message = "the coordinator did not confirm the statement within timeout_ms; it may still take effect"
             raise DraftmarkError(ErrorCode.TIMEOUT, message) from None
 
-    async def _is_on_majority(self, revision: int) -> bool:
-        try:
-            return min(await self._read_revisions()) >= revision
-        except DraftmarkError:
-            return False
+    async def wait_for_old_leases(self) -> None:
+        """Return once no gateway uses a copy that was invalid when the last `commit_change` ended."""
+        await asyncio.sleep(self._lease_expiry_time - time.monotonic())
+
+    async def _wait_for_majority(self, revision: int) -> None:
+        while True:
+            with suppress(DraftmarkError):
+                if min(await self._read_revisions()) >= revision:
+                    return
+            await asyncio.sleep(_RETRY_INTERVAL_S)
 
     async def _read_revisions(self) -> list[int]:
-        return [entry.revision if entry else 0 for entry in await self._coordinator.read_majority(VERSION_KEY)]
+        entries = await self._coordinator.read_majority(VERSION_KEY)
+        change_ids = {entry.value[:_CHANGE_ID_BYTES] for entry in entries if entry}
+        if change_ids != self._change_ids:
+            self._change_ids, self._lease_expiry_time = change_ids, time.monotonic() + LEASE_S
+        return [entry.revision if entry else 0 for entry in entries]
 
     async def _join_renewal(self) -> None:
         if self._renewal is None or self._renewal.done():

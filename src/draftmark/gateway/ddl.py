@@ -1,7 +1,7 @@
 """Statements that change the catalog."""
 
-import asyncio
 import uuid
+from collections.abc import Mapping
 from functools import partial
 
 from msgspec.structs import replace
@@ -10,7 +10,7 @@ from draftmark.access import Role
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.coordinator.table_records import plan_table_drop
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.catalog import LEASE_S, USERS_PREFIX, Catalog
+from draftmark.gateway.catalog import USERS_PREFIX, Catalog
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
 from draftmark.sql.parsing.statements import (
     AddColumn,
@@ -56,15 +56,24 @@ def describe_command(statement: CatalogStatement) -> tuple[str, Role]:
 
 
 async def change_catalog(catalog: Catalog, statement: CatalogStatement, timeout_s: float) -> None:
-    """Return once `statement` is in effect on every gateway."""
+    """Return once `statement` is in effect on every gateway, or raise once the reason for its refusal is."""
+    try:
+        await catalog.commit_change(
+            partial(_plan_writes, catalog, statement), timeout_s, not isinstance(statement, CreateTable)
+        )
+    except DraftmarkError as error:
+        if not error.retryable:
+            await catalog.wait_for_old_leases()
+        raise
+    await catalog.wait_for_old_leases()
+
+
+def _plan_writes(catalog: Catalog, statement: CatalogStatement) -> Mapping[str, bytes | None]:
     if isinstance(statement, CreateTable | DropTable | AlterTable):
-        await catalog.commit_change(partial(_plan_table_writes, catalog, statement), timeout_s)
-    elif isinstance(statement, ChangeGrants):
-        await catalog.commit_change(partial(_plan_grant_writes, catalog, statement), timeout_s)
-    else:
-        await catalog.commit_change(partial(_plan_user_writes, catalog, statement), timeout_s)
-    if not isinstance(statement, CreateTable):
-        await asyncio.sleep(LEASE_S)
+        return _plan_table_writes(catalog, statement)
+    if isinstance(statement, ChangeGrants):
+        return _plan_grant_writes(catalog, statement)
+    return _plan_user_writes(catalog, statement)
 
 
 def _plan_table_writes(catalog: Catalog, statement: CreateTable | DropTable | AlterTable) -> dict[str, bytes | None]:

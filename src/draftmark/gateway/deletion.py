@@ -43,6 +43,7 @@ class RowDeleter:
         """
         set_deadline(deadline)
         view = await self._acquire_complete_view(deadline)
+        await self._catalog.confirm_tables(schemas, view, deadline - time.monotonic())
         scopes = {schema.name: RowScope.from_view(view, schema) for schema in schemas}
         source = _CountingSource(self._engines, scopes[schemas[0].name], ScanJob(deadline), scopes)
         row_count = (await run_select(count_plan, source)).table[0][0].as_py()

@@ -68,6 +68,10 @@ class ServedView:
     def shard_ids(self) -> tuple[int, ...]:
         return self._loaded.manifest.shard_ids
 
+    def has_table(self, schema: TableSchema) -> bool:
+        """False means that the table has never had a row, or that it was dropped."""
+        return schema.table_id in self._loaded.manifest.tables
+
     def has_models(self, schema: TableSchema) -> bool:
         return not self.lacks_models(schema.table_id)
 

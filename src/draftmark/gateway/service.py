@@ -219,12 +219,13 @@ class GatewayService:
             plan, (schema, *others) = await _plan_select(select, request, now, schemas), schemas or [NO_TABLE]
             clock_value = now if plan.reads_clock else None
             query = PlannedQuery(request, schema, plan, arrival_time, backlog_entry, clock_value, tuple(others))
+            run = self._query_runner.explain_query if isinstance(statement, Explain) else self._query_runner.run_query
             try:
-                if isinstance(statement, Explain):
-                    return await self._query_runner.explain_query(query)
-                return await self._query_runner.run_query(query)
+                result = await run(query)
             except DraftmarkError as error:
                 raise schema.translate_error(error) from None
+            await self._catalog.confirm_tables(schemas, self._view_cache.latest_view, timeout_s)
+            return result
 
         return await self._choose_main_table(select, user, timeout_s, run_query)
 
@@ -370,6 +371,7 @@ class GatewayService:
         timeout_s = get_timeout_s(request, DEFAULT_DDL_TIMEOUT_S)
         deadline = time.monotonic() + timeout_s
         if isinstance(statement, DeleteRows | TruncateTable):
+            await self._catalog.refresh(timeout_s)
             await self._authorize_user(user, "admin", timeout_s)
             if isinstance(statement, TruncateTable):
                 schema = await self._catalog.get_table(statement.table_name, timeout_s)
