@@ -3,20 +3,24 @@
 import asyncio
 import errno
 import logging
+import os
 import shutil
 import threading
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from draftmark.coordinator.base import MemberHealth
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import TICK_KEY, encode_record, get_epoch_key
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
 from draftmark.node import hosted_replica, replica_host, snapshots
 from draftmark.replication import settings
 from draftmark.replication.override import force_recovery
 from draftmark.replication.survey import survey_nodes
-from draftmark.storage import wal
+from draftmark.storage import checkpoints, wal
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal_segment import SegmentWriter, WalRecord
 from tests.replication.local_cluster import wait_until, with_cluster
@@ -278,3 +282,168 @@ async def test_directory_is_refused_to_a_second_process_another_node_and_another
     cluster.coordinator = MemoryCoordinator()
     with pytest.raises(DraftmarkError, match="belongs to"):
         await cluster.run_node("a", cluster.directory / "a")
+
+
+async def list_problems(cluster, kind: str) -> list[str]:
+    problems = (await survey_nodes(cluster.context)).list_problems(MemberHealth())
+    return [problem.message for problem in problems if problem.kind == kind]
+
+
+async def wait_for_problems(cluster, kind: str, expected_count: int) -> None:
+    async def has_problems() -> bool:
+        return len(await list_problems(cluster, kind)) == expected_count
+
+    await wait_until(has_problems)
+
+
+async def write_epoch_record(cluster, record) -> None:
+    await cluster.coordinator.commit_transaction({}, {get_epoch_key(0): encode_record(record)})
+
+
+@with_cluster
+async def test_failed_merge_stops_no_node_and_is_reported(cluster, monkeypatch):
+    await cluster.create_shard("abc")
+    with monkeypatch.context() as patch:
+        patch.setattr(checkpoints, "merge_segments", lambda *_: 1 // 0)
+        while len(problems := await list_problems(cluster, "failed_rewrite")) < 3:
+            await cluster.write_rows(10_000, timeout_s=20)
+        assert all('merge of table "numbers" failed: ZeroDivisionError' in problem for problem in problems)
+        await cluster.verify_replicas()
+    await cluster.write_rows(10_000)
+    await wait_for_problems(cluster, "failed_rewrite", 0)
+
+
+@pytest.mark.parametrize("has_checksum", [True, False])
+@with_cluster
+async def test_flipped_generation_in_the_marker_keeps_the_only_copy(cluster, has_checksum):
+    await cluster.create_shard("a")
+    await fill_and_compact(cluster)
+    await cluster.stop_nodes("a")
+    path = cluster.directory / "a/shards/0/replica.json"
+    content = path.read_text() if has_checksum else '{"generation":0,"is_intact":true}'
+    path.write_text(content.replace('"generation":0', '"generation":1'))
+    await cluster.start_nodes("a")
+    await force_recovery(cluster.coordinator, 0, "a")
+    await cluster.verify_replicas()
+
+
+@pytest.mark.parametrize("fault", ["before the override", "flipped generation", "generation above the epoch"])
+@with_cluster
+async def test_coordinator_with_another_generation_is_refused_and_deletes_nothing(cluster, fault):
+    await cluster.create_shard("abc")
+    wrong_record = cluster.record
+    if fault == "before the override":
+        await force_recovery(cluster.coordinator, 0, "a")
+        await wait_until(lambda: cluster.record.generation and len(cluster.record.members) == 3)
+    await fill_and_compact(cluster)
+    await cluster.stop_nodes(*"abc")
+    await cluster.context.topology.refresh()
+    record = cluster.record
+    if fault != "before the override":
+        wrong_record = replace(record, generation=1 if fault == "flipped generation" else 64)
+    await write_epoch_record(cluster, wrong_record)
+    for node_id in "abc":
+        with pytest.raises(DraftmarkError, match="from an earlier state"):
+            await cluster.start_nodes(node_id)
+    await write_epoch_record(cluster, record)
+    await cluster.start_nodes(*"abc")
+    await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_copy_and_its_log_outlast_an_override_whose_source_never_takes_over(cluster):
+    await cluster.create_shard("ab")
+    await fill_and_compact(cluster)
+    await cluster.stop_nodes("b")
+    await force_recovery(cluster.coordinator, 0, "b")
+    await wait_until(lambda: not cluster.hosts["a"].stores)
+    await asyncio.sleep(3 * replica_host._CLEANUP_INTERVAL_S)
+    await cluster.stop_nodes("a")
+    await cluster.start_nodes("a")
+    epoch, version = cluster.record.epoch + 1, cluster.record.version + 1
+    await write_epoch_record(
+        cluster, replace(cluster.record, epoch=epoch, generation=epoch, primary="a", members=("a",), version=version)
+    )
+    await cluster.start_nodes("b")
+    await cluster.verify_replicas()
+    assert list(cluster.directory.glob(f"b/shards/0/superseded-{epoch}/*.segment"))
+
+
+@with_cluster
+async def test_replica_that_the_coordinator_omits_stays_while_no_voter_has_its_rows(cluster):
+    await cluster.create_shard("a")
+    await fill_and_compact(cluster)
+    await cluster.stop_nodes("a")
+    await cluster.set_target("b")
+    await write_epoch_record(cluster, replace(cluster.record, members=("b",)))
+    await cluster.start_nodes("a", "b")
+    await asyncio.sleep(10 * settings.REMOVAL_DELAY_S)
+    assert list_store_files(cluster.directory / "a")
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@with_cluster
+async def test_read_errors_on_every_replica_discard_no_store(cluster, monkeypatch, is_restarted):
+    def fail_read(*_):
+        raise OSError(errno.EIO, "injected")
+
+    await cluster.create_shard("abc")
+    await fill_and_compact(cluster)
+    tick = await cluster.close_tick()
+    await cluster.verify_replicas()
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", fail_read)
+        for node_id in "abc":
+            with pytest.raises(DraftmarkError, match="injected"):
+                cluster.read_values(node_id, tick)
+        if is_restarted:
+            await cluster.stop_nodes(*"abc")
+            await cluster.start_nodes(*"abc")
+        await asyncio.sleep(20 * replica_host._CLEANUP_INTERVAL_S)
+        assert not list(cluster.directory.rglob("corrupt"))
+        await wait_for_problems(cluster, "damaged_replica", 3)
+    await cluster.write_rows()
+    await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_only_copy_with_a_damaged_file_exits_and_an_override_loses_only_that_file(cluster):
+    await cluster.create_shard("a")
+    for file_count in (1, 2):
+        previous_paths = list_store_files(cluster.directory / "a")
+        await cluster.write_rows(10_000)
+        await wait_until(lambda: not cluster.hosts["a"].get_store(0).unflushed_bytes)
+        assert len(list_store_files(cluster.directory / "a")) == file_count
+    flip_byte(previous_paths[0], 100)
+    del cluster.acknowledged_values[0]
+    with pytest.raises(DraftmarkError, match="is damaged"):
+        cluster.read_values("a", await cluster.close_tick())
+    with pytest.raises(DraftmarkError):
+        await cluster.client.call_primary(0, CLOSE_TICK, CloseTickRequest(0, 1, 1), 1.0)
+    with pytest.raises(DraftmarkError, match="is damaged"):
+        await asyncio.wait_for(cluster.tasks.pop("a"), 60)
+    await force_recovery(cluster.coordinator, 0, "a")
+    await cluster.start_nodes("a")
+    await cluster.verify_replicas()
+    assert [path.name for path in cluster.directory.glob("a/shards/0/corrupt/*")] == [previous_paths[0].name]
+
+
+@pytest.mark.parametrize("is_applied", [True, False])
+@with_cluster
+async def test_damaged_log_entry_stops_no_node(cluster, monkeypatch, is_applied):
+    await cluster.create_shard("abc")
+    await cluster.stop_nodes("c")
+    await cluster.write_rows()
+    node_id = cluster.record.primary if is_applied else min({"a", "b"} - {cluster.record.primary})
+    hosted = cluster.hosts[node_id]._replicas[0]
+    with monkeypatch.context() as patch:
+        if not is_applied:
+            patch.setattr(hosted, "_prepare_next_entry", lambda: False)
+        await cluster.write_rows()
+        record = hosted.state.log.get_payload(hosted.state.log.last_index)
+        record.evict()
+        with record.segment.path.open("r+b") as file:
+            os.pwrite(file.fileno(), b"damage", record.offset + 100)
+    await cluster.start_nodes("c")
+    await cluster.verify_replicas()
+    assert not any(task.done() for task in cluster.tasks.values())

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.keys import PERMANENT_KEY_PREFIX, STREAM_KEY_PREFIX
 from draftmark.sql.aggregation import And, RangeCondition, TextCondition
-from draftmark.storage import checkpoints
+from draftmark.storage import checkpoints, compaction, purging
 from draftmark.storage.checkpoints import open_checkpoint
 from draftmark.storage.commands import (
     AddTombstone,
@@ -108,6 +108,40 @@ def test_purging_removes_deleted_values_from_the_files(tmp_path):
     (segment,) = open_checkpoint(tmp_path, store.shard_id, 0).segments[SCHEMA.table_id]
     lanes = segment.read_column(SCHEMA, "lane")
     assert (lanes.dictionary.to_pylist(), store.is_purging) == (["lane-3"], False)
+
+
+@pytest.mark.parametrize("step_name", ["merge", "compaction", "purge"])
+def test_failed_rewrite_affects_only_its_table_and_is_retried(tmp_path, monkeypatch, step_name):
+    def fail_for_first_table(directory, schema, *arguments):
+        if schema.table_id == SCHEMA.table_id:
+            raise ValueError("injected")
+        return checkpoints.write_segment(directory, schema, *arguments)
+
+    def count_stored_rows():
+        return [[span.row_count for span in store.describe_segments(each.table_id).spans] for each in schemas]
+
+    if step_name == "compaction":
+        monkeypatch.setattr(compaction, "MAX_COMPACTED_BYTES", 3 * 64 * 1000)
+        monkeypatch.setattr(compaction, "RECENT_SEGMENT_COUNT", 1)
+    if step_name != "merge":
+        monkeypatch.setattr(checkpoints, "FULL_SEGMENT_BYTES", 1)
+    expected = {"merge": [4000], "compaction": [3000, 1000], "purge": [990, 1000, 1000, 1000]}[step_name]
+    store, first = open_store(tmp_path), replace(SCHEMA, deletion_count=int(step_name == "purge"))
+    schemas = [first, replace(first, table_id="other", name="other")]
+    with monkeypatch.context() as patch:
+        patch.setattr(purging if step_name == "purge" else compaction, "write_segment", fail_for_first_table)
+        for schema in schemas:
+            for index in range(4):
+                write_segment(store, generate_rows(index * 1000, 1000), schema)
+            if schema.deletion_count:
+                apply_command(store, AddTombstone(schema, 0, store.closed_tick, RangeCondition("row_id", ((0, 10),))))
+                apply_command(store, PurgeRows(schema.table_id, 1))
+        asyncio.run(store.checkpoint())
+    assert store.list_failures() == [f'the {step_name} of table "shipments" failed: ValueError: injected']
+    assert count_stored_rows() == [[1000] * 4, expected]
+    assert read_all_rows(open_store(tmp_path), first) == read_all_rows(store, schemas[1])
+    asyncio.run(store.checkpoint())
+    assert (store.list_failures(), count_stored_rows()) == ([], [expected] * 2)
 
 
 def test_keys_of_truncated_batches_store_their_rows_once_more(tmp_path):

@@ -1,6 +1,8 @@
 """Archives the directory of a killed cluster, with its exact answers, so that later versions can be tested on it.
 
 PYTHONPATH=RELEASE/src python -m tests.upgrade.snapshot tests/upgrade/VERSION.tar.xz
+
+With --crash, the archive also has a table on which every checkpoint of version 0.3.0 fails.
 """
 
 import json
@@ -10,6 +12,7 @@ import tarfile
 import tempfile
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import click
@@ -28,6 +31,8 @@ TABLE_OPTIONS = {
     "streaming": "time_column = 't', group_columns = 'lane', placement = 'arrival', retention = '100 years'",
     "empty": "",
 }
+CRASH_TABLE_NAME = "parcels"
+CRASH_QUERY = f"SELECT COUNT(*), MIN(id), COUNT(note) FROM {CRASH_TABLE_NAME}"
 _AGGREGATES = "COUNT(*), COUNT(weight), SUM(pieces), AVG(weight)"
 _FILTERS = (
     "TRUE",
@@ -112,19 +117,47 @@ def fill_cluster(cluster: ClusterFile, session: Session, row_count: int) -> dict
     }
 
 
+def crash_nodes(cluster: ClusterFile, session: Session, step: str) -> list[int]:
+    """Make the flush or the purge of a checkpoint stop the nodes. Return the true values of CRASH_QUERY."""
+
+    def insert_rows(ids: list[int], notes: list[str | None], lane_count: int = 1) -> None:
+        lanes = [f"L{index % lane_count}" for index in range(len(ids))]
+        session.insert_columns(CRASH_TABLE_NAME, lane=lanes, id=ids, note=pa.array(notes, pa.string()))
+
+    def count_stopped_nodes() -> int:
+        return sum(node["state"] == "unreachable" for node in session.get("/v1/status").json()["nodes"])
+
+    session.run_query(
+        f"CREATE TABLE {CRASH_TABLE_NAME} (lane TEXT, id BIGINT, note TEXT) WITH (group_columns = 'lane')"
+    )
+    if step == "flush":
+        insert_rows(np.random.default_rng(1).integers(10**18, 2**63 - 1, 1000).tolist(), [None] * 1000)
+        insert_rows([-(2**63)], [None])
+    else:
+        insert_rows(list(range(1000)), ["test" if index == 3 else None for index in range(1000)], lane_count=40)
+        session.run_query(f"DELETE FROM {CRASH_TABLE_NAME} WHERE lane || ':' || note = 'L3:test'")
+        insert_rows(list(range(1000, 1011)), ["x" * 5000] * 11, lane_count=40)
+    poll_until(lambda: count_stopped_nodes() >= len(cluster.nodes) - 1)
+    return [1001, -(2**63), 0] if step == "flush" else [1010, 0, 11]
+
+
 @click.command()
+@click.option("--crash", type=click.Choice(["flush", "purge"]), help="The step of a checkpoint that fails in 0.3.0.")
 @click.option("--row-count", type=click.IntRange(10_000), default=10_000, help="Rows per batch.")
 @click.option("--coordinator", type=click.Choice(["embedded", "etcd"]), default="embedded")
 @click.argument("archive_path", type=click.Path(path_type=Path))
-def write_snapshot(row_count: int, coordinator: str, archive_path: Path) -> None:
+def write_snapshot(crash: str | None, row_count: int, coordinator: str, archive_path: Path) -> None:
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         cluster = start_cluster(directory, node_count=3, coordinator=coordinator)
         try:
             with Session(cluster.gateways[0].http_url, cluster.token) as session:
                 expectations = fill_cluster(cluster, session, row_count)
+                if crash:
+                    expectations["crash_values"] = crash_nodes(cluster, session, crash)
             for process in (*cluster.nodes, *cluster.gateways, *cluster.coordinators):
-                os.kill(process.pid, signal.SIGKILL)
+                with suppress(ProcessLookupError):
+                    os.kill(process.pid, signal.SIGKILL)
         finally:
             stop_cluster(directory)
         (directory / EXPECTATIONS_FILE_NAME).write_text(json.dumps(expectations))

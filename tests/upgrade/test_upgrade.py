@@ -12,7 +12,16 @@ from draftmark.cluster import start_cluster, stop_cluster
 from draftmark.cluster.credentials import create_secret_file
 from draftmark.cluster.processes import allocate_ports
 from tests.gateway.session import Session, assert_error
-from tests.upgrade.snapshot import EXPECTATIONS_FILE_NAME, PASSWORD, REPLAYED_BATCH, TABLE_OPTIONS, generate_columns
+from tests.upgrade.snapshot import (
+    CRASH_QUERY,
+    CRASH_TABLE_NAME,
+    EXPECTATIONS_FILE_NAME,
+    PASSWORD,
+    REPLAYED_BATCH,
+    TABLE_OPTIONS,
+    generate_columns,
+    poll_until,
+)
 
 ARCHIVE_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
 RETRAINING_TIMEOUT_S = 120
@@ -67,8 +76,8 @@ def check_model_answers(session, expected_rows):
     assert sum(outcomes) >= 0.95 * len(outcomes) and median_error <= MAX_MEDIAN_ERROR
 
 
-def check_catalog(url, session):
-    assert {table["name"] for table in session.get("/v1/tables").json()["tables"]} == set(TABLE_OPTIONS)
+def check_catalog(url, session, table_names):
+    assert {table["name"] for table in session.get("/v1/tables").json()["tables"]} == table_names
     assert "retained_since" in session.run_query("SELECT COUNT(*) FROM streaming")
     with Session(url, f"reader_user:{PASSWORD}") as reader:
         assert reader.run_query("SELECT COUNT(*) FROM empty")["rows"] == [[0, 0, 0]]
@@ -96,14 +105,19 @@ def check_writes(writer, expectations):
 @pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.name)
 def test_released_directory_opens_whole(archive_path, tmp_path):
     expectations = extract_cluster(archive_path, tmp_path)
+    manifests = {path: path.read_bytes() for path in tmp_path.rglob("MANIFEST")}
     try:
         cluster = start_cluster(tmp_path)
         url = cluster.gateways[0].http_url
         with Session(url, cluster.token) as session, Session(url, f"writer_user:{PASSWORD}") as writer:
             check_exact_answers(session, expectations["rows"])
             check_model_answers(session, expectations["rows"])
-            check_catalog(url, session)
+            crash_values = expectations.get("crash_values")
+            check_catalog(url, session, {*TABLE_OPTIONS, CRASH_TABLE_NAME} if crash_values else set(TABLE_OPTIONS))
             check_writes(writer, expectations)
+            if crash_values:
+                poll_until(lambda: all(path.read_bytes() != content for path, content in manifests.items()))
+                assert session.run_query(CRASH_QUERY, mode="exact")["rows"][0][::3] == crash_values
     finally:
         stop_cluster(tmp_path)
     assert not list(tmp_path.rglob("corrupt"))

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
+import xxhash
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.storage.files import create_directory, sync_directory, write_file_atomically
@@ -20,9 +21,13 @@ class Identity(msgspec.Struct, frozen=True):
     node_id: str
 
 
-class ReplicaMarker(msgspec.Struct, frozen=True):
+class ReplicaMarker(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     generation: int
     is_intact: bool
+    checksum: int | None = None  # Absent in the markers of version 0.3.0 and earlier.
+
+    def compute_checksum(self) -> int:
+        return xxhash.xxh32_intdigest(msgspec.json.encode((self.generation, self.is_intact)))
 
 
 class ReplicaDirectory:
@@ -30,30 +35,45 @@ class ReplicaDirectory:
         self.path = path
         self.store_path = path / "store"
         self.staging_path = path / "staging"
+        self.quarantine_path = path / "corrupt"
         self._marker_path = path / "replica.json"
 
     def read_marker(self) -> ReplicaMarker | None:
+        """Return None if it is absent or damaged."""
         try:
-            return msgspec.json.decode(self._marker_path.read_bytes(), type=ReplicaMarker)
+            marker = msgspec.json.decode(self._marker_path.read_bytes(), type=ReplicaMarker)
         except (FileNotFoundError, ValueError):
             return None
+        return marker if marker.checksum in (None, marker.compute_checksum()) else None
 
     def write_marker(self, marker: ReplicaMarker) -> None:
+        marker = msgspec.structs.replace(marker, checksum=marker.compute_checksum())
         create_directory(self.path)
         write_file_atomically(self._marker_path, msgspec.json.encode(marker))
 
     def mark_damaged(self) -> None:
         marker = self.read_marker()
         if marker is not None and marker.is_intact:
-            self.write_marker(ReplicaMarker(marker.generation, is_intact=False))
+            marker = msgspec.structs.replace(marker, is_intact=False)
+            if marker.checksum is None:  # Its generation is unverified, so it must not gain a checksum.
+                write_file_atomically(self._marker_path, msgspec.json.encode(marker))
+            else:
+                self.write_marker(marker)
 
     def discard_store(self) -> None:
         """Move a corrupt store aside, replacing any earlier one."""
+        self._move_store(self.quarantine_path)
+
+    def supersede_store(self, generation: int) -> None:
+        """Move aside the store that the override of `generation` replaces. It may have rows that no other has."""
+        self._move_store(self.path / f"superseded-{generation}")
+
+    def _move_store(self, target_path: Path) -> None:
         self.mark_damaged()
-        quarantine_path = self.path / "corrupt"
-        shutil.rmtree(quarantine_path, ignore_errors=True)
-        self.store_path.rename(quarantine_path)
-        sync_directory(self.path)
+        if self.store_path.exists():
+            shutil.rmtree(target_path, ignore_errors=True)
+            self.store_path.rename(target_path)
+            sync_directory(self.path)
 
     def delete_staging(self) -> None:
         shutil.rmtree(self.staging_path, ignore_errors=True)

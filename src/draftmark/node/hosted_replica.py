@@ -1,12 +1,14 @@
 """Connects one replica's state machine to sockets, the write-ahead log, the coordinator and its store."""
 
 import asyncio
+import errno
 import logging
 import random
 import secrets
 import threading
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, cast
 
@@ -75,6 +77,7 @@ class HostedReplica:
             epoch=record.epoch,
         )
         self.replica = Replica(self.state)
+        self.lost_index: int | None = None  # Of a damaged log entry that the store lacks.
         self._node = node
         self._is_stopped = False
         self._known_primary: Primary | None = None
@@ -90,8 +93,17 @@ class HostedReplica:
         self._wal_bytes_at_checkpoint = node.wal.appended_bytes
 
     @property
-    def needs_rebuild(self) -> bool:
-        return self.store.damage is not None and self.state.record.members != (self.state.node_id,)
+    def is_stopped(self) -> bool:
+        return self._is_stopped
+
+    @property
+    def is_only_copy(self) -> bool:
+        return self.state.record.members == (self.state.node_id,)
+
+    def list_log_records(self) -> list[WalRecord]:
+        """Return the entries with which a stopped replica can be opened again."""
+        log = self.state.log
+        return self._list_wal_records(range(log.base.log_index + 1, self.lost_index or log.last_index + 1))
 
     def dispatch(self, handle_event: Callable[..., object], *arguments: object) -> None:
         """Run one event handler of the replica, then act on its new state. An exception stops the replica."""
@@ -147,6 +159,7 @@ class HostedReplica:
             durable_index=state.log.durable_index,
             commit_index=state.commit_index,
             stored_bytes=self.store.stored_bytes,
+            has_damaged_file=self.store.damage is not None or self.lost_index is not None,
         )
 
     async def stop(self) -> None:
@@ -200,9 +213,18 @@ class HostedReplica:
     def _handle_failure(self, error: BaseException) -> None:
         self._is_stopped = True
         self._fail_proposals(ErrorCode.UNAVAILABLE, "has failed")
-        is_store_damaged = isinstance(error, DraftmarkError) and self.store.damage is not None
-        if not (is_store_damaged and self.needs_rebuild):
+        is_damaged = self.store.damage is not None or self.lost_index is not None
+        if not (isinstance(error, DraftmarkError) and is_damaged) or self.is_only_copy:
             self._node.report_failure(error)
+
+    @contextmanager
+    def _suppress_damage(self) -> Iterator[None]:
+        """For steps that can be repeated. Applying waits until the host has verified the file or replaced the store."""
+        try:
+            yield
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.CORRUPT_DATA or self.store.damage is None:
+                raise
 
     def _track_role(self) -> None:
         if self.replica.primary is not self._known_primary:
@@ -243,12 +265,17 @@ class HostedReplica:
         if (payload := self._get_wal_record(state.applied_index + 1).payload) is None:
             self._start_task("load", lambda: self._load_entries(state.log.select_append_indices(state.applied_index)))
             return False
-        if "load" in self._tasks:
+        if "load" in self._tasks or self.store.damage is not None:
             return False
-        if payload and (read_records := self.store.prepare_entry(payload)):
-            self._start_task("load", lambda: run_disk_io(read_records))
-            return False
-        return True
+        with self._suppress_damage():
+            if not payload or not (read_records := self.store.prepare_entry(payload)):
+                return True
+            self._start_task("load", lambda: self._prefetch_records(read_records))
+        return False
+
+    async def _prefetch_records(self, read_records: Callable[[], object]) -> None:
+        with self._suppress_damage():
+            await run_disk_io(read_records)
 
     async def _send_evicted_entries(self, indices: range) -> None:
         await self._load_entries(indices)
@@ -259,14 +286,29 @@ class HostedReplica:
 
     async def _load_entries(self, indices: range) -> None:
         records = self._list_wal_records(indices)
+        payloads: list[memoryview] = []
         try:
-            payloads = await run_disk_io(lambda: [record.read() for record in records])
+            await run_disk_io(payloads.extend, (record.read() for record in records))
         except FileNotFoundError:
             if self.state.log.base.log_index > records[0].previous.log_index:
                 return  # A checkpoint has replaced the entries, so their segments were deleted.
             raise
+        except (DraftmarkError, OSError) as error:
+            if isinstance(error, OSError) and error.errno != errno.EIO:
+                raise
+            await self._drop_unreadable_entry(records[len(payloads)].previous.log_index + 1, error)
+            return
         for record, payload in zip(records, payloads, strict=True):
             record.payload = payload
+
+    async def _drop_unreadable_entry(self, index: int, error: Exception) -> None:
+        """If the store has the entry, peers get a checkpoint instead. Otherwise the host reopens the log without it."""
+        logger.error("shard %d: log entry %d is unreadable: %s", self.shard_id, index, error)
+        if index > self.state.applied_index:
+            self.lost_index = min(index, self.lost_index or index)
+            raise error
+        await self.refresh_checkpoint()
+        self.replica.compact_log(Position.unpack(self.store.durable_index), keep_for_peers=False)
 
     def _list_wal_records(self, indices: range) -> list[WalRecord]:
         """Omit the entries that have been compacted or truncated."""
@@ -300,7 +342,8 @@ class HostedReplica:
         async with self._store_lock:
             self._checkpoint_at_s = time.monotonic()
             self._wal_bytes_at_checkpoint = self._node.wal.appended_bytes
-            await self.store.checkpoint()
+            with self._suppress_damage():
+                await self.store.checkpoint()
 
     async def _compare_and_swap(self, record: EpochRecord) -> None:
         topology, key = self._node.context.topology, get_epoch_key(self.shard_id)

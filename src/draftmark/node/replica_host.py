@@ -7,7 +7,8 @@ import secrets
 import shutil
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Iterable
+from dataclasses import dataclass, field
 
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.incarnations import parse_incarnation
@@ -18,14 +19,17 @@ from draftmark.node.coordinator_copy import ShardRecordFile
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.hosted_replica import HostedReplica, NodeResources
 from draftmark.node.joining import create_or_join_cluster
-from draftmark.node.replica_storage import open_replica_storage
+from draftmark.node.replica_storage import DamagedStoreError, open_replica_storage
 from draftmark.node.snapshots import SnapshotServer
 from draftmark.replication import methods, settings
-from draftmark.replication.methods import Envelope, NodeReport
+from draftmark.replication.methods import Envelope, NodeReport, ReplicaStatus
 from draftmark.replication.override import is_override_source
+from draftmark.replication.quorum import compute_write_quorum
 from draftmark.replication.state import ReplicaState
+from draftmark.replication.survey import survey_nodes
 from draftmark.rpc import Empty
 from draftmark.storage.commands import CloseTick, encode_entry
+from draftmark.storage.data_files import DamagedFileError
 from draftmark.storage.files import run_disk_io
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal import WriteAheadLog
@@ -39,6 +43,15 @@ _CLEANUP_INTERVAL_S = 2.0
 _BUSY_WAL_BYTES_PER_S = 16 << 20  # Above it, cleanup runs ten times as often.
 _HANDOVER_TIMEOUT_S = 0.5
 _MEMBER_CHECK_S_PER_NODE = 0.2
+_DAMAGE_CHECK_COUNT = 2  # A file counts as damaged once it has been unreadable for this many cleanup intervals.
+
+
+@dataclass
+class _ClosedReplica:
+    """A replica that is on disk and does not run. The node keeps its log, and tries to open it again."""
+
+    wal_records: list[WalRecord] = field(default_factory=list)
+    damage: DraftmarkError | None = None
 
 
 class ReplicaHost:
@@ -50,6 +63,8 @@ class ReplicaHost:
         self._directory = directory
         self._record_file = record_file
         self._replicas: dict[int, HostedReplica] = {}
+        self._closed: dict[int, _ClosedReplica] = {}
+        self._damaged_since_s: dict[int, float] = {}
         self._unassigned_since_s: dict[int, float] = {}
         self._topology_changed = asyncio.Event()
         self._incarnation = secrets.randbits(62)
@@ -144,7 +159,17 @@ class ReplicaHost:
             exchanged_bytes=context.rpc_server.exchanged_bytes,
             disk_free_bytes=usage.free,
             disk_total_bytes=usage.total,
+            storage_problems=self._list_problems(),
         )
+
+    def _list_problems(self) -> list[tuple[str, str]]:
+        damages = {key: each.damage for key, each in self.stores.items()}
+        damages |= {key: each.damage for key, each in self._closed.items()}
+        causes = [("damaged_replica", key, str(damage)) for key, damage in damages.items() if damage]
+        causes += [
+            ("failed_rewrite", key, cause) for key, each in self.stores.items() for cause in each.list_failures()
+        ]
+        return [(kind, f"shard-{shard_id} on {self._node_id}: {cause}") for kind, shard_id, cause in causes]
 
     async def _prepare_snapshot_source(self, shard_id: int) -> tuple[ShardStore, ReplicaState]:
         await self._get_replica(shard_id).refresh_checkpoint()
@@ -175,8 +200,8 @@ class ReplicaHost:
             return
         if record.generation == hosted.state.record.generation:
             hosted.dispatch(hosted.replica.observe_record, record)
-        elif is_override_source(record, self._node_id):
-            hosted.dispatch(hosted.adopt_override, record)
+        elif is_override_source(record, self._node_id) and hosted.state.is_intact and hosted.store.damage is None:
+            hosted.dispatch(hosted.adopt_override, record)  # Any other source is reopened, which verifies its files.
 
     async def _recover_replicas(self, wal_records: list[WalRecord]) -> None:
         records_by_shard = defaultdict(list)
@@ -188,27 +213,33 @@ class ReplicaHost:
                 raise DraftmarkError(
                     ErrorCode.CORRUPT_DATA, f"{self._directory.path} holds shard {shard_id}, unknown to the coordinator"
                 )
-            await self._open_replica(shard_id, records_by_shard[shard_id])
+            self._closed[shard_id] = _ClosedReplica(records_by_shard[shard_id])
+            await self._open_replica(shard_id)
 
-    async def _open_replica(self, shard_id: int, wal_records: list[WalRecord]) -> None:
-        await self._store_records(shard_id, *self._directory.list_shard_ids())
+    async def _open_replica(self, shard_id: int) -> None:
+        """It stays closed if its store is damaged, or if it waits for the source of an override."""
+        closed = self._closed.setdefault(shard_id, _ClosedReplica())
+        await self._store_records(*self._directory.list_shard_ids())
         shard, record = self._topology.shards[shard_id], self._get_record(shard_id)
         directory = self._directory.get_replica_directory(shard_id)
-        storage = await run_disk_io(
-            open_replica_storage,
-            directory,
-            wal_records,
-            shard,
-            record,
-            self._node_id,
-        )
+        try:
+            storage = await run_disk_io(
+                open_replica_storage, directory, closed.wal_records, shard, record, self._node_id
+            )
+        except DamagedStoreError as error:
+            closed.damage = error
+            return
+        if storage is None:
+            closed.damage = None
+            return
+        del self._closed[shard_id]
         self._replicas[shard_id] = hosted = HostedReplica(self._node, storage, record, shard.replicas)
         self.stores[shard_id] = storage.store
         self._show_topology(hosted)
         hosted.dispatch(hosted.handle_timer)
 
     async def _store_records(self, *unopened_shard_ids: int) -> None:
-        await self._record_file.store_records({*self._replicas, *unopened_shard_ids})
+        await self._record_file.store_records({*self._replicas, *self._closed, *unopened_shard_ids})
         for hosted in self._replicas.values():
             if hosted.state.record != self._get_record(hosted.shard_id):
                 self._show_topology(hosted)
@@ -220,15 +251,57 @@ class ReplicaHost:
             for shard_id, hosted in list(self._replicas.items()):
                 await self._store_records()  # The source of an override adopts it here, before the comparison.
                 if hosted.state.record.generation != self._get_record(shard_id).generation:
-                    await self._remove_replica(shard_id, "an operator chose another replica", hosted.directory.delete)
+                    await self._close_replica(shard_id, "an operator has overridden the shard's voters")
                 elif await self._has_left_shard(shard_id):
-                    await self._remove_replica(shard_id, "it moved to another node", hosted.directory.delete)
-                elif hosted.needs_rebuild:
-                    await _hand_over_primaries([hosted])
-                    await self._remove_replica(shard_id, str(hosted.store.damage), hosted.directory.discard_store)
+                    await self._close_replica(shard_id, "it moved to another node")
+                    await run_disk_io(hosted.directory.delete)
+                    del self._closed[shard_id]
+                elif hosted.is_stopped and not self._node.failure.done():
+                    await self._close_replica(shard_id, "a file is damaged")
+                elif hosted.store.damage is not None:
+                    await self._repair_store(hosted)
             for shard_id in list(self._topology.shards):
-                if shard_id not in self._replicas and self._is_assigned(shard_id):
-                    await self._open_replica(shard_id, [])
+                if shard_id in self._closed or (shard_id not in self._replicas and self._is_assigned(shard_id)):
+                    await self._open_replica(shard_id)
+                if (closed := self._closed.get(shard_id)) and closed.damage and await self._can_rebuild(shard_id):
+                    await self._discard_store(shard_id, closed.damage)
+
+    async def _repair_store(self, hosted: HostedReplica) -> None:
+        """Replace a store whose damage persists, once other replicas are known to be able to."""
+        shard_id, store = hosted.shard_id, self.stores[hosted.shard_id]
+        damaged_for_s = time.monotonic() - self._damaged_since_s.setdefault(shard_id, time.monotonic())
+        await store.verify_damage()
+        if (damage := store.damage) is None:
+            logger.warning("shard %d: a file that could not be read is intact", shard_id)
+            return
+        await _hand_over_primaries([hosted])
+        if damaged_for_s < _DAMAGE_CHECK_COUNT * _CLEANUP_INTERVAL_S:
+            return
+        if hosted.is_only_copy:
+            if not (isinstance(damage, DamagedFileError) and damage.is_read_error):
+                await run_disk_io(hosted.directory.mark_damaged)  # A restart does not verify every file.
+            raise damage
+        if await self._can_rebuild(shard_id):
+            await self._close_replica(shard_id, str(damage))
+            await self._discard_store(shard_id, damage)
+
+    async def _discard_store(self, shard_id: int, damage: DraftmarkError) -> None:
+        logger.error("discarding the store of shard %d: %s", shard_id, damage)
+        await run_disk_io(self._directory.get_replica_directory(shard_id).discard_store)
+        await self._open_replica(shard_id)
+
+    async def _can_rebuild(self, shard_id: int) -> bool:
+        """Return whether the good copies include a primary, or a member of every write quorum."""
+        voter_count, copies = len(self._get_record(shard_id).members), await self._fetch_good_copies(shard_id)
+        has_primary = any(each.is_primary and each.epoch == self._get_record(shard_id).epoch for each in copies)
+        return has_primary or len(copies) > voter_count - compute_write_quorum(voter_count)
+
+    async def _fetch_good_copies(self, shard_id: int) -> list[ReplicaStatus]:
+        """Ask the other voters. A replica reports its damage before it asks, so two cannot rely on each other."""
+        voter_ids = set(self._get_record(shard_id).members) - {self._node_id}
+        nodes = [self._topology.nodes[key] for key in voter_ids & self._topology.nodes.keys()]
+        statuses = (await survey_nodes(self._node.context, nodes)).get_replica_statuses().values()
+        return [each for each in statuses if each.shard_id == shard_id and each.is_intact and not each.has_damaged_file]
 
     async def _has_left_shard(self, shard_id: int) -> bool:
         if self._is_assigned(shard_id):
@@ -241,15 +314,22 @@ class ReplicaHost:
             await self._topology.refresh()
         except DraftmarkError:
             return False
-        return not self._is_assigned(shard_id)
+        commit_index, copies = self._replicas[shard_id].state.commit_index, await self._fetch_good_copies(shard_id)
+        copy_count = sum(each.is_trusted and each.durable_index >= commit_index for each in copies)
+        is_replaced = not commit_index or copy_count >= compute_write_quorum(len(self._get_record(shard_id).members))
+        return is_replaced and not self._is_assigned(shard_id)
 
-    async def _remove_replica(self, shard_id: int, reason: str, remove_data: Callable[[], None]) -> None:
-        logger.warning("shard %d: removing the local replica: %s", shard_id, reason)
+    async def _close_replica(self, shard_id: int, reason: str) -> None:
+        logger.warning("shard %d: closing the local replica: %s", shard_id, reason)
         hosted = self._replicas.pop(shard_id)
+        self._closed[shard_id] = closed = _ClosedReplica(hosted.list_log_records())
         del self.stores[shard_id]
         self._unassigned_since_s.pop(shard_id, None)
         await hosted.stop()
-        await run_disk_io(remove_data)
+        if hosted.lost_index is not None:
+            await run_disk_io(hosted.directory.mark_damaged)
+        while closed.wal_records and closed.wal_records[-1].segment is None:  # A reopened log counts as fsynced.
+            await asyncio.sleep(settings.TIMER_INTERVAL_S)
         # A later incarnation must start from an epoch at least as high as any that this one promised.
         while self._get_record(shard_id).epoch < hosted.state.epoch:
             await asyncio.sleep(settings.TIMER_INTERVAL_S)
@@ -260,6 +340,10 @@ class ReplicaHost:
             self._node.wal.disk_monitor.handle_timer(self._node.wal.is_syncing)
             for hosted in self._replicas.values():
                 hosted.dispatch(hosted.handle_timer)
+                if hosted.store.damage is None:
+                    self._damaged_since_s.pop(hosted.shard_id, None)
+                elif hosted.shard_id not in self._damaged_since_s:
+                    self._topology_changed.set()
 
     async def _run_cleanup(self) -> None:
         wal, interval_s = self._node.wal, _CLEANUP_INTERVAL_S
@@ -270,10 +354,12 @@ class ReplicaHost:
             interval_s = _CLEANUP_INTERVAL_S / (10 if is_busy else 1)
             self._snapshots.close_idle_sessions()
             self._node.max_repair_wal_bytes = min(MAX_REPAIR_WAL_BYTES, shutil.disk_usage(self._directory.path).free)
-            if self._unassigned_since_s or any(hosted.needs_rebuild for hosted in self._replicas.values()):
+            has_stopped_replica = any(hosted.is_stopped for hosted in self._replicas.values())
+            if self._unassigned_since_s or self._damaged_since_s or self._closed or has_stopped_replica:
                 self._topology_changed.set()
             states = {shard_id: hosted.state for shard_id, hosted in self._replicas.items()}
-            await wal.delete_segments({shard_id: state.log.base.log_index for shard_id, state in states.items()})
+            base_indices = {shard_id: state.log.base.log_index for shard_id, state in states.items()}
+            await wal.delete_segments(base_indices | dict.fromkeys(self._closed, 0))
             await wal.drop_page_cache(
                 {shard_id: min(state.replicated_index, state.applied_index) for shard_id, state in states.items()}
             )

@@ -26,6 +26,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     durable_index: int
     commit_index: int
     stored_bytes: int
+    has_damaged_file: bool = False
 
 
 class NodeReport(msgspec.Struct, frozen=True):
@@ -39,6 +40,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     exchanged_bytes: dict[str, int]  # By purpose.
     disk_free_bytes: int  # Of the file system, which other nodes may share.
     disk_total_bytes: int
+    storage_problems: list[tuple[str, str]] = []  # The kind and message of each.
 
 
 class SnapshotRequest(msgspec.Struct, frozen=True):

@@ -69,6 +69,7 @@ class Survey:
                 continue
             if report.is_disk_slow:
                 problems.add(describe_slow_disk(node_id))
+            problems.update(Problem(kind, node_id, message) for kind, message in report.storage_problems)
             problems.update(map(describe_slow_disk, report.inspection.slow_members))
             for first, second in report.inspection.cut_links:
                 problems.update(_describe_members(first, [second]), _describe_members(second, [first]))

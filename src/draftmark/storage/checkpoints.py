@@ -1,7 +1,9 @@
 """Checkpoints: immutable durable states of a store, and the blocking steps from one to the next."""
 
+import logging
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 from pathlib import Path
@@ -20,7 +22,7 @@ from draftmark.storage.compaction import (
     select_compaction,
     select_merge,
 )
-from draftmark.storage.data_files import DataFile, FileInfo, create_file_name
+from draftmark.storage.data_files import DamagedFileError, DataFile, FileInfo, create_file_name, is_disk_error
 from draftmark.storage.files import create_directory, sync_directory
 from draftmark.storage.manifest import (
     MANIFEST_NAME,
@@ -35,6 +37,8 @@ from draftmark.storage.row_blocks import decode_block_column, expand_block_ticks
 from draftmark.storage.segment_writer import write_segment
 from draftmark.storage.segments import Segment
 from draftmark.storage.shard_state import MAX_TICK, RowBlock, ShardState
+
+logger = logging.getLogger(__name__)
 
 SNAPSHOT_MANIFEST_SUFFIX = ".manifest"
 MAX_FLUSH_ROW_COUNT = 1 << 21
@@ -53,6 +57,7 @@ class Checkpoint:
     schemas: dict[str, TableSchema] = field(default_factory=dict)
     segments: dict[str, list[Segment]] = field(default_factory=dict)
     archives: list[BatchArchive] = field(default_factory=list)
+    failures: dict[str, str] = field(default_factory=dict)  # Of optional steps, by table id. Not in the manifest.
 
     @cached_property
     def size_bytes(self) -> int:
@@ -93,6 +98,32 @@ def open_checkpoint(directory: Path, shard_id: int, created_tick: int) -> Checkp
     return checkpoint
 
 
+def remove_damaged_files(directory: Path, shard_id: int, quarantine_directory: Path) -> None:
+    """Verify every file, and move the damaged ones out of the checkpoint. A read error is raised instead."""
+    manifest = read_manifest(directory / MANIFEST_NAME, shard_id)
+
+    def verify_or_move(info: FileInfo) -> bool:
+        try:
+            DataFile(directory, info).read_contents()
+        except DamagedFileError as error:
+            if error.is_read_error:
+                raise
+            logger.error("shard %d continues without a file: %s", shard_id, error)
+            create_directory(quarantine_directory)
+            with suppress(FileNotFoundError):
+                error.file.path.rename(quarantine_directory / info.name)
+            return False
+        return True
+
+    tables = [
+        TableInfo(table.schema, segments)
+        for table in manifest.tables
+        if (segments := [segment for segment in table.segments if verify_or_move(segment.file)])
+    ]
+    archives = [archive for archive in manifest.archives if verify_or_move(archive.file)]
+    replace_manifest(directory, msgspec.structs.replace(manifest, tables=tables, archives=archives))
+
+
 def install_checkpoint(directory: Path, staging_directory: Path, shard_id: int) -> Checkpoint:
     """Verify the snapshot in `staging_directory`, move its files into `directory` and make it the durable state."""
     manifest_path = next(staging_directory.glob(f"*{SNAPSHOT_MANIFEST_SUFFIX}"), None)
@@ -118,10 +149,14 @@ def write_checkpoint(
     state: ShardState,
     new_rows: Mapping[str, tuple[TableSchema, Sequence[RowBlock]]],
 ) -> Checkpoint:
-    """Add `new_rows` and the finished records of `state` to `previous`, compact, and replace the manifest."""
+    """Add `new_rows` and the finished records of `state` to `previous`, compact, and replace the manifest.
+
+    A table whose merge, purge or compaction fails keeps its segments, and the next checkpoint tries again.
+    """
     schemas = previous.schemas | {table_id: schema for table_id, (schema, _) in new_rows.items()}
     intermediate_files: list[DataFile] = []
     segments = {}
+    failures: dict[str, str] = {}
     purge_budget_s = MAX_PURGE_DURATION_S
     for table_id, schema in schemas.items():
         dropped_tick = state.dropped_ticks.get(table_id, 0)
@@ -131,18 +166,26 @@ def write_checkpoint(
         for blocks in split_blocks(new_blocks, MAX_FLUSH_ROW_COUNT, MAX_FLUSH_BYTES):
             ticks = expand_block_ticks(blocks)
             retained.append(write_segment(directory, schema, partial(decode_block_column, schema, blocks), ticks))
-        while merged := select_merge(retained, measure_segment, FULL_SEGMENT_BYTES):
-            retained[-len(merged) :] = [merge_segments(directory, schema, merged, dropped_tick)]
-            intermediate_files += [segment.file for segment in merged]
+        with _record_failure("merge", schema, failures):
+            while merged := select_merge(retained, measure_segment, FULL_SEGMENT_BYTES):
+                retained[-len(merged) :] = [merge_segments(directory, schema, merged, dropped_tick)]
+                intermediate_files += [segment.file for segment in merged]
         if tombstones := state.list_purgeable_tombstones(table_id):
             intermediate_files += [segment.file for segment in retained]
             deadline_s = time.monotonic() + purge_budget_s
-            retained = list(purge_segments(directory, schema, retained, tombstones, deadline_s))
-            purge_budget_s = deadline_s - time.monotonic()
+            unpurged, retained = retained, []
+            for segment in unpurged:
+                purged = [segment]
+                with _record_failure("purge", schema, failures):
+                    purged = list(purge_segments(directory, schema, purged, tombstones, deadline_s))
+                retained += purged
+            if table_id not in failures:  # Or its attempts could use up the budget of every checkpoint.
+                purge_budget_s = deadline_s - time.monotonic()
         elif (compacted := select_compaction(retained)) and COMPACTION_LOCK.acquire(blocking=False):
             try:
                 intermediate_files += [segment.file for segment in retained[compacted]]
-                retained[compacted] = [merge_segments(directory, schema, retained[compacted], dropped_tick)]
+                with _record_failure("compaction", schema, failures):
+                    retained[compacted] = [merge_segments(directory, schema, retained[compacted], dropped_tick)]
             finally:
                 COMPACTION_LOCK.release()
         if retained:
@@ -162,12 +205,24 @@ def write_checkpoint(
         schemas={table_id: schemas[table_id] for table_id in segments},
         segments=segments,
         archives=archives,
+        failures=failures,
     )
     checkpoint.state.retain_tombstones(is_needed)
     replace_manifest(directory, checkpoint.to_manifest())
     for file in {*previous.list_files(), *intermediate_files} - set(checkpoint.list_files()):
         file.mark_obsolete()
     return checkpoint
+
+
+@contextmanager
+def _record_failure(step_name: str, schema: TableSchema, failures: dict[str, str]) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        if is_disk_error(error):
+            raise
+        failures[schema.table_id] = f'the {step_name} of table "{schema.name}" failed: {type(error).__name__}: {error}'
+        logger.exception(failures[schema.table_id])
 
 
 def split_blocks(blocks: Sequence[RowBlock], max_row_count: int, max_bytes: int) -> Iterator[Sequence[RowBlock]]:

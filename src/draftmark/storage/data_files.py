@@ -26,6 +26,15 @@ class FileInfo(msgspec.Struct, frozen=True, array_like=True):
     footer_checksum: int
 
 
+class DamagedFileError(DraftmarkError):
+    """With `is_read_error`, the disk returned no bytes, so the file itself may be intact."""
+
+    def __init__(self, message: str, file: "DataFile", is_read_error: bool) -> None:
+        super().__init__(ErrorCode.CORRUPT_DATA, message)
+        self.file = file
+        self.is_read_error = is_read_error
+
+
 class DataFile:
     """A handle that pins a file: an obsolete file is deleted when the last reference to its handle is gone."""
 
@@ -36,8 +45,8 @@ class DataFile:
     def mark_obsolete(self) -> None:
         weakref.finalize(self, delete_file, self.path).atexit = False
 
-    def _create_error(self, cause: object) -> DraftmarkError:
-        return DraftmarkError(ErrorCode.CORRUPT_DATA, f"file {self.path} is damaged: {cause}")
+    def _create_error(self, cause: object, is_read_error: bool = False) -> DamagedFileError:
+        return DamagedFileError(f"file {self.path} is damaged: {cause}", self, is_read_error)
 
     @contextmanager
     def _open_file(self) -> Iterator[int]:
@@ -48,7 +57,7 @@ class DataFile:
                 yield file.fileno()
         except OSError as error:
             if error.errno in (errno.ENOENT, errno.EIO):
-                raise self._create_error(error.strerror) from None
+                raise self._create_error(error.strerror, error.errno == errno.EIO) from None
             raise
 
     def _verify_bytes(self, data: bytes | memoryview, offset: int, checksum: int) -> None:
@@ -100,6 +109,11 @@ class DataFile:
 
     def read_contents(self) -> bytes:
         return self.read_range(0, self.info.size_bytes, self.info.checksum)
+
+
+def is_disk_error(error: BaseException) -> bool:
+    """Any other error comes from the rows or the code, so every replica would have it, at every attempt."""
+    return isinstance(error, OSError) or (isinstance(error, DraftmarkError) and error.code is ErrorCode.CORRUPT_DATA)
 
 
 def create_file_name(suffix: str) -> str:

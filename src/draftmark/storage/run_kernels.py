@@ -217,7 +217,7 @@ def _pack_with_exceptions(
         scratch[0, exception], scratch[1, exception] = index - previous_index, values[index]
         values[index], previous_index = base, index
     position = _pack_values(output, position, values, base, bit_count, flags | int64(count) << 32)
-    for part_index in range(2):
+    for part_index in range(2 if count else 0):  # A range that wraps past 2**63 can hold every value.
         part = scratch[part_index][: int64(count)]
         low, high = find_bounds(part)
         position = _pack_values(output, position, part, low, _count_bits(low, high), int64(0))

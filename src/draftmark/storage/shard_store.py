@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -35,7 +35,7 @@ from draftmark.storage.commands import (
     decode_entry,
     encode_results,
 )
-from draftmark.storage.data_files import create_file_name
+from draftmark.storage.data_files import DamagedFileError, create_file_name
 from draftmark.storage.files import delete_file, run_disk_io
 from draftmark.storage.manifest import encode_manifest
 from draftmark.storage.row_blocks import decode_blocks, expand_block_ticks
@@ -74,7 +74,7 @@ class ShardStore:
     """Implements replication.state_machine.StateMachine. Call every method on the event loop.
 
     `damage` is set once any read finds a damaged file. From then on reads and checkpoints raise it, until a snapshot
-    is installed.
+    is installed or `verify_damage` finds the file intact.
     """
 
     def __init__(self, directory: Path, shard_id: int, created_tick: int) -> None:
@@ -108,7 +108,20 @@ class ShardStore:
 
     @property
     def is_purging(self) -> bool:
-        return any(map(self._state.list_purgeable_tombstones, self._state.tombstones))
+        table_ids = self._state.tombstones.keys() - self._checkpoint.failures.keys()
+        return any(map(self._state.list_purgeable_tombstones, table_ids))
+
+    def list_failures(self) -> list[str]:
+        """Describe the merges, purges and compactions that failed in the last checkpoint."""
+        return list(self._checkpoint.failures.values())
+
+    async def verify_damage(self) -> None:
+        """Read the damaged file again, and clear `damage` if it is intact."""
+        if isinstance(damage := self.damage, DamagedFileError):
+            with suppress(DamagedFileError), self._detect_damage():
+                await run_disk_io(damage.file.read_contents)
+                if self.damage is damage:
+                    self.damage = None
 
     def get_dropped_tick(self, table_id: str) -> int:
         """Return the tick through which the table's rows are dropped; 0 if none are, MAX_TICK if the table is."""
@@ -356,6 +369,9 @@ class ShardStore:
     def _detect_damage(self) -> Iterator[None]:
         try:
             yield
+        except DamagedFileError as error:
+            self.damage = DamagedFileError(error.message, error.file, error.is_read_error)
+            raise
         except DraftmarkError as error:
             if error.code is ErrorCode.CORRUPT_DATA:
                 self.damage = DraftmarkError(error.code, error.message)
