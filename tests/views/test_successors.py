@@ -181,7 +181,8 @@ def test_a_shorter_retention_expires_the_old_rows_of_a_long_window(tmp_path, mon
     async def scenario(cluster):
         schema = await cluster.create_table()
         await cluster.acquire_view(await cluster.insert_rows(schema, 20_000))
-        read_time_ns = time.time_ns
+        read_time_ns, read_monotonic_ns = time.time_ns, time.monotonic_ns
+        monkeypatch.setattr(time, "monotonic_ns", lambda: read_monotonic_ns() + 86_400 * 10**9)
         monkeypatch.setattr(time, "time_ns", lambda: read_time_ns() + 86_400 * 10**9)
         for _ in range(2):
             await cluster.views.acquire_current_view(TIMEOUT_S)

@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import msgspec
 
-from draftmark.controller.cadence import Cadence, GatewayTracker, choose_tick
+from draftmark.controller.cadence import Cadence, GatewayTracker
+from draftmark.controller.clock import CLOCK_KEY, ClockRecord, ClusterClock
 from draftmark.controller.deletions import deliver_tombstones
 from draftmark.controller.deltas import DeltaCollector
 from draftmark.controller.election import Term
@@ -38,7 +39,7 @@ from draftmark.rpc import Empty
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference, compute_digest
 from draftmark.storage.model_transfer import FileDistributor, FileDownload
-from draftmark.tasks import Signal, gather_or_cancel
+from draftmark.tasks import Signal, cancel_tasks, gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -60,7 +61,10 @@ class Publisher:
         self._shard_client = shard_client = ShardClient(context)
         self._cadence = Cadence()
         self._gateways = GatewayTracker()
-        self._updater = TableUpdater(context, shard_client, liveness.suspects, self._is_prefetched, self._expedite_tick)
+        self._clock = ClusterClock(context, liveness.suspects)
+        self._updater = TableUpdater(
+            context, shard_client, liveness.suspects, self._is_prefetched, self._expedite_tick, self._clock
+        )
         self._collector = DeltaCollector(context, self._updater.delta_schedulers, shard_client)
         self._reclaimer = RowReclaimer(context, shard_client)
         self._records = TableRecords(term, context.copies)
@@ -83,12 +87,14 @@ class Publisher:
         """Publish views until cancelled."""
         self._context.rpc_server.register(POLL_CONTROLLER, self._answer_gateway)
         self._context.rpc_server.register(OFFER_MANIFEST, self._accept_manifest)
+        clock_sampling = asyncio.create_task(self._clock.run_samples())
         try:
             while True:
                 with _log_retryable_errors():
                     await self._load_view()
                     break
                 await asyncio.sleep(_RETRY_DELAY_S)
+            await self._clock.wait_for_samples()
             await gather_or_cancel(
                 [
                     self._advance_ticks(),
@@ -103,6 +109,7 @@ class Publisher:
             self._context.rpc_server.register(POLL_CONTROLLER, _refuse_gateway)
             self._context.rpc_server.unregister(OFFER_MANIFEST)
             self._shard_client.close()
+            await cancel_tasks([clock_sampling])
             await self._updater.close()
             await self._collector.close()
 
@@ -179,13 +186,16 @@ class Publisher:
         """Return a new tick and every shard that can hold rows stamped with it."""
         if TICK_KEY not in self._revisions:
             entry = await self._context.coordinator.read_entry(TICK_KEY)
+            if clock_entry := await self._context.coordinator.read_entry(CLOCK_KEY):
+                self._clock.record = decode_record(clock_entry.value, ClockRecord)
             self._issued_tick = decode_record(entry.value, int) if entry else 0
             self._revisions[TICK_KEY] = entry.revision if entry else 0
         now_s = time.monotonic()
-        tick = choose_tick(self._issued_tick, time.time_ns() // 1000, int(1e6 * (now_s - self._issued_at_s)))
+        tick, record = self._clock.plan_tick(self._issued_tick, int(1e6 * (now_s - self._issued_at_s)))
         self._cadence.record_issue(tick, now_s)
-        await self._write_key(TICK_KEY, encode_record(tick))
-        self._issued_tick, self._issued_at_s = tick, now_s
+        clock_writes = {} if record == self._clock.record else {CLOCK_KEY: encode_record(record)}
+        await self._write_key(TICK_KEY, encode_record(tick), clock_writes)
+        self._issued_tick, self._issued_at_s, self._clock.record = tick, now_s, record
         # A shard is created atomically with a read of the issued tick, so none with an earlier tick can appear now.
         await self._context.topology.refresh()
         shards = self._context.topology.shards.values()
@@ -266,12 +276,12 @@ class Publisher:
             self._revisions[VIEW_KEY] = entry.revision if entry else 0
         view = encode_view(ViewRecord(tick, staged[1]))
         await self._records.store_recovery_view(view)
-        await self._write_key(VIEW_KEY, view)
+        await self._write_key(VIEW_KEY, view, {})
         self._published, self._published_tick = staged, tick
 
-    async def _write_key(self, key: str, value: bytes) -> None:
+    async def _write_key(self, key: str, value: bytes, other_writes: Mapping[str, bytes]) -> None:
         """Compare and swap, so that a write whose outcome was unknown cannot overwrite a later one."""
-        revision = await self._term.commit_transaction({key: self._revisions.pop(key)}, {key: value})
+        revision = await self._term.commit_transaction({key: self._revisions.pop(key)}, {key: value, **other_writes})
         if revision is None:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"key {key!r} changed, or this node lost the election")
         self._revisions[key] = revision

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from draftmark.controller.clock import ClockRecord
 from draftmark.controller.deletions import deliver_tombstones
 from draftmark.controller.recovery import count_rows
 from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
@@ -51,6 +52,7 @@ async def plan_row_change(
     schema: TableSchema,
     table: TableView,
     tick: int,
+    clock: ClockRecord,
     expedite_tick: Callable[[], None],
 ) -> RowChange:
     """Return the change that gives `table` the deletions and the retention of `schema`. This needs every shard."""
@@ -62,7 +64,7 @@ async def plan_row_change(
     split_ticks = []
     if schema.retention_us and has_shorter_retention(schema, table):
         step_us = -(-schema.retention_us // WINDOWS_PER_RETENTION)
-        split_ticks = list(range(tick - schema.retention_us, tick, step_us))
+        split_ticks = [clock.compute_expiry_tick(tick, age_us) for age_us in range(schema.retention_us, 0, -step_us)]
     splits = [(model.rows, _split_range(model.rows, split_ticks)) for model in table.models]
     schemas = {schema.table_id: replace(table, deletions=deletions).get_model_schema(schema)}
     ranges = [(schema.table_id, part) for _, parts in splits for part in parts]

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from draftmark.controller.clock import ClusterClock
 from draftmark.controller.delta_jobs import DeltaJob, DeltaScheduler
 from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.key_limit import choose_coarsening, compute_default_key_limit, estimate_key_counts
@@ -37,13 +38,15 @@ class _Pipeline:
 
     deltas: DeltaScheduler
     trainer: Trainer
+    clock: ClusterClock
 
     def advance_view(
         self, schema: TableSchema, table: TableView, job: DeltaJob | None, cut: Cut, max_expiry_tick: int
     ) -> TableView:
         table = self.deltas.apply_results(schema.table_id, table, job)
         if schema.retention_us is not None:
-            table = table.drop_models(min(cut.tick - schema.retention_us, max_expiry_tick), cut)
+            expiry_tick = self.clock.record.compute_expiry_tick(cut.tick, schema.retention_us)
+            table = table.drop_models(min(expiry_tick, max_expiry_tick), cut)
         return self.trainer.apply_results(schema, table, cut)
 
     def cancel_jobs(self, table_id: str) -> None:
@@ -61,7 +64,9 @@ class TableUpdater:
         suspects: SuspectNodes,
         is_prefetched: Callable[[str], bool],
         expedite_tick: Callable[[], None],
+        clock: ClusterClock,
     ) -> None:
+        self._clock = clock
         self._context = context
         self._shard_client = shard_client
         self._expedite_tick = expedite_tick
@@ -69,6 +74,7 @@ class TableUpdater:
             _Pipeline(
                 DeltaScheduler(context, suspects, expedite_tick),
                 Trainer(context, suspects, is_prefetched, expedite_tick),
+                clock,
             )
             for _ in range(2)
         )
@@ -181,7 +187,9 @@ class TableUpdater:
 
     async def _plan_row_change(self, schema: TableSchema, table: TableView, tick: int) -> RowChange | None:
         try:
-            change = await plan_row_change(self._context, self._shard_client, schema, table, tick, self._expedite_tick)
+            change = await plan_row_change(
+                self._context, self._shard_client, schema, table, tick, self._clock.record, self._expedite_tick
+            )
         except DraftmarkError as error:
             logger.warning("changing the rows of table %s will be retried: %s", schema.name, error)
             return None

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass, field
@@ -25,6 +26,7 @@ logger = logging.getLogger(__name__)
 
 # Answers with the node id once the node has registered.
 PING_NODE = Method("ping_node", Empty, str)
+READ_CLOCK = Method("read_clock", Empty, int)  # The wall time, in microseconds since the Unix epoch.
 
 
 @dataclass
@@ -132,11 +134,15 @@ async def register_node(context: ProcessContext) -> None:
     async def answer_ping(_: Empty) -> str:
         return config.node_id
 
+    async def read_clock(_: Empty) -> int:
+        return time.time_ns() // 1000
+
     async def list_awaited_nodes(max_count: int) -> list[str]:
         nodes = map(topology.find_node, context.rpc_client.list_awaited_peers()[:max_count])
         return [node.node_id for node in nodes if node is not None]
 
     context.rpc_server.register(PING_NODE, answer_ping)
+    context.rpc_server.register(READ_CLOCK, read_clock)
     context.rpc_server.register(LIST_AWAITED_NODES, list_awaited_nodes)
     context.rpc_server.register(REPORT_SILENT_NODES, context.silent_nodes.record_report)
 

@@ -2,7 +2,6 @@
 
 import logging
 import sqlite3
-import time
 import uuid
 from contextlib import closing, suppress
 
@@ -83,12 +82,12 @@ def _read_inventory(directory: DataDirectory, cluster_id: str) -> tuple[NodeInve
             logger.error("the copy of the coordinator's records is unreadable: %s", error)
         is_intact &= bool(copy)
     incarnation = copy[INCARNATION_KEY].value if copy else b""
-    max_tick = max(time.time_ns() // 1000, _read_max_tick(directory))
+    max_tick = _read_max_tick(directory)
     return NodeInventory(cluster_id, shard_records, max_tick, incarnation, copy.revision, is_intact), copy
 
 
 def _read_max_tick(directory: DataDirectory) -> int:
-    """The clock is no upper bound, because the controller's may have been ahead. Other replicas cover damaged files."""
+    """Return the last tick that a replica has closed. Other replicas cover damaged files."""
     ticks = [0]
     for shard_id in directory.list_shard_ids():
         with suppress(DraftmarkError, FileNotFoundError):

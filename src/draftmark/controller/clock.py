@@ -1,0 +1,132 @@
+"""The time that ticks follow, and the age of rows, which no single wall clock decides.
+
+Ticks follow the median of several hosts' wall clocks. Where they advance faster than the monotonic clock, the excess
+is recorded as a jump, which does not count toward retention.
+"""
+
+import asyncio
+import itertools
+import logging
+import sys
+import time
+import uuid
+from collections import defaultdict
+from contextlib import suppress
+from pathlib import Path
+from statistics import median_low
+from typing import NamedTuple
+
+import msgspec
+
+from draftmark.controller.cadence import choose_tick
+from draftmark.coordinator.context import READ_CLOCK, ProcessContext
+from draftmark.coordinator.records import NodeRecord
+from draftmark.errors import DraftmarkError
+from draftmark.rpc import Empty
+from draftmark.storage.model_transfer import SuspectNodes
+
+logger = logging.getLogger(__name__)
+
+CLOCK_KEY = "clock"  # ClockRecord. It is written atomically with the tick that changes it.
+_TOLERANCE_US = 2_000_000
+_MAX_JUMP_COUNT = 1000
+_SAMPLE_NODE_COUNT = 6
+_SAMPLE_INTERVAL_S = 1.0
+_FIRST_SAMPLE_TIMEOUT_S = 0.1
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id").read_text().strip() if sys.platform == "linux" else uuid.uuid4().hex
+
+
+class TickJump(NamedTuple):
+    end_tick: int
+    duration_us: int
+
+
+class ClockRecord(msgspec.Struct, frozen=True):
+    boot_id: str = ""  # Identifies the monotonic clock.
+    offset_us: int = 0  # A tick minus the monotonic time of its issue, within _TOLERANCE_US.
+    jumps: tuple[TickJump, ...] = ()  # In tick order.
+
+    def add_jump(self, jump: TickJump) -> "ClockRecord":
+        jumps = (*self.jumps, jump)
+        if len(jumps) > _MAX_JUMP_COUNT:  # Merging a jump into the next one makes no row older.
+            jumps = (TickJump(jumps[1].end_tick, jumps[0].duration_us + jumps[1].duration_us), *jumps[2:])
+        return msgspec.structs.replace(self, jumps=jumps)
+
+    def compute_expiry_tick(self, tick: int, age_us: int) -> int:
+        """Return the last tick that is `age_us` older than `tick`, not counting the jumps."""
+        expiry_tick = tick - age_us
+        for jump in reversed(self.jumps):
+            if jump.end_tick <= expiry_tick:
+                break
+            expiry_tick -= jump.duration_us
+        return expiry_tick
+
+
+def _read_monotonic_us() -> int:
+    return time.monotonic_ns() // 1000
+
+
+class ClusterClock:
+    def __init__(self, context: ProcessContext, suspects: SuspectNodes) -> None:
+        self.record = ClockRecord()  # The value of CLOCK_KEY.
+        self._context = context
+        self._suspects = suspects
+        self._offsets_us: dict[NodeRecord, int] = {}  # Another node's wall time minus this node's monotonic time.
+        self._has_sampled = asyncio.Event()
+
+    async def run_samples(self) -> None:
+        while True:
+            nodes = self._select_nodes()
+            self._offsets_us = {node: self._offsets_us[node] for node in nodes if node in self._offsets_us}
+            await asyncio.gather(*map(self._sample_node, nodes))
+            self._has_sampled.set()
+            await asyncio.sleep(_SAMPLE_INTERVAL_S)
+
+    async def wait_for_samples(self) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_FIRST_SAMPLE_TIMEOUT_S):
+                await self._has_sampled.wait()
+
+    def plan_tick(self, previous_tick: int, elapsed_us: int) -> tuple[int, ClockRecord]:
+        """Return the next tick and its record. At least `elapsed_us` have passed since `previous_tick` was issued."""
+        record, monotonic_us, wall_us = self.record, _read_monotonic_us(), time.time_ns() // 1000
+        has_offset = record.boot_id == _BOOT_ID
+        expected_tick = monotonic_us + record.offset_us if has_offset else previous_tick + elapsed_us
+        expected_tick = expected_tick if previous_tick else wall_us
+        host_times_us = self._list_host_times(monotonic_us, wall_us)
+        time_us = median_low(host_times_us) if host_times_us else expected_tick
+        tick = choose_tick(previous_tick, wall_us if abs(wall_us - time_us) <= _TOLERANCE_US else time_us, elapsed_us)
+        jump_us = tick - expected_tick
+        if abs(jump_us) <= _TOLERANCE_US and (has_offset or not host_times_us):
+            return tick, record
+        # No monotonic clock spans a reboot or a change of host, so two wall clocks must confirm that time.
+        is_confirmed = not has_offset and sum(abs(each - tick) <= _TOLERANCE_US for each in host_times_us) >= 2
+        if jump_us > _TOLERANCE_US and not is_confirmed:
+            logger.warning("ticks jump by %.0f s, which do not count toward retention", jump_us / 1e6)
+            record = record.add_jump(TickJump(tick, jump_us))
+        return tick, ClockRecord(_BOOT_ID, tick - monotonic_us, record.jumps)
+
+    def _list_host_times(self, monotonic_us: int, wall_us: int) -> list[int]:
+        """Return the wall time of each sampled host; none if the cluster has other hosts or nodes, and none answers."""
+        nodes = self._context.topology.nodes
+        times_us = defaultdict(list, {self._context.config.host_id: [wall_us]})
+        for node, offset_us in self._offsets_us.items():
+            times_us[node.host_id].append(monotonic_us + offset_us)
+        if (len(nodes) > 1 and not self._offsets_us) or len(times_us) == 1 < self._context.topology.count_hosts():
+            return []
+        return [median_low(each) for each in times_us.values()]
+
+    def _select_nodes(self) -> list[NodeRecord]:
+        """Prefer reachable nodes, on as many other hosts as possible."""
+        config = self._context.node_config
+        counters = defaultdict(itertools.count, {config.host_id: itertools.count(1)})
+        nodes = [node for node in self._context.topology.nodes.values() if node.node_id != config.node_id]
+        nodes.sort(key=lambda node: sys.maxsize if node.node_id in self._suspects else next(counters[node.host_id]))
+        return nodes[:_SAMPLE_NODE_COUNT]
+
+    async def _sample_node(self, node: NodeRecord) -> None:
+        try:
+            wall_us = await self._context.rpc_client.call(node.address, READ_CLOCK, Empty(), _SAMPLE_INTERVAL_S)
+            self._offsets_us[node] = wall_us - _read_monotonic_us()
+        except DraftmarkError:
+            self._offsets_us.pop(node, None)
