@@ -12,7 +12,7 @@ from tests.differential.tables import generate_joined_table, generate_table
 QUERY_COUNT = 250
 
 
-@pytest.mark.parametrize("seed", range(*map(int, os.environ.get("DIFFERENTIAL_SEEDS", "0:5").split(":"))))
+@pytest.mark.parametrize("seed", range(*map(int, os.environ.get("DIFFERENTIAL_SEEDS", "0:6").split(":"))))
 def test_exact_mode_agrees_with_postgres(databases, seed):
     random, table_name = Random(seed), f"differential_{seed}"
     columns, options = generate_table(random)
@@ -36,5 +36,5 @@ def test_exact_mode_agrees_with_postgres(databases, seed):
                 mismatches.append(f"mismatch: {error}")
     print(f"total: {len(row_counts)} agree, {refusal_count} refused, {len(mismatches)} differ")
     assert not mismatches, "\n".join([definitions, *mismatches])
-    assert len(row_counts) >= 0.8 * (len(row_counts) + refusal_count)
+    assert len(row_counts) >= 0.85 * (len(row_counts) + refusal_count)
     assert sum(map(bool, row_counts)) >= 0.5 * QUERY_COUNT
