@@ -60,7 +60,7 @@ class Slot(msgspec.Struct, frozen=True, gc=False):
 
     index: int
     type: SqlType
-    scale: int | None = None  # Of a subquery's NUMERIC output, if it is fixed.
+    scale: int | None = None  # Of a NUMERIC column, if it is fixed.
 
 
 class Call(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
@@ -182,7 +182,7 @@ def get_scale(expression: Expression) -> int | None:
         return None
     if name in ("*", "unscale"):
         return sum(scales) + (expression.parameter or 0)
-    return max(scales) if name in ("+", "-", "%", "case", "cast", "limit_digits") else None
+    return max(scales) if name in ("+", "-", "%", "case", "cast", "limit_digits", "unless_empty") else None
 
 
 def describe_expression(expression: Expression) -> str:

@@ -26,6 +26,7 @@ from draftmark.sql.evaluation.kernels import (
     find_overflows,
 )
 from draftmark.sql.evaluation.numbers import build_range_error
+from draftmark.sql.evaluation.numeric_floats import convert_to_exact, has_decimals, restore_digits
 from draftmark.sql.evaluation.vectors import (
     Vector,
     approximate_vector,
@@ -151,6 +152,23 @@ def _evaluate_strict_call(call: Call, operands: list[Vector], is_active: np.ndar
     return Vector(values, is_null, low, high, can_be_null, is_always_null)
 
 
+def _evaluate_numeric_call(call: Call, operands: list[Vector], is_active: np.ndarray) -> Vector:
+    """Evaluate a strict call on NUMERIC estimates in floats, or in Decimals if floats would round known values."""
+    needs_all_digits = call.name == "%"
+    if (needs_all_digits or has_decimals(operands, call.arguments)) and (
+        exact := convert_to_exact(operands, call.arguments)
+    ):
+        return _evaluate_strict_call(call, exact, is_active)
+    if needs_all_digits:
+        raise build_needs_exact_error(f"applying {call.name} to these estimates gives no interval")
+    result, is_too_long = _evaluate_strict_call(call, operands, is_active), False
+    if call.type is SqlType.NUMERIC:
+        result, is_too_long = restore_digits(call, operands, result)
+    if is_too_long and (exact := convert_to_exact(operands, call.arguments)):
+        return _evaluate_strict_call(call, exact, is_active)
+    return result
+
+
 def _test_truth(vector: Vector, truth_value: bool = True) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Return where a condition has `truth_value`: by its estimate, certainly and possibly."""
     if truth_value:
@@ -186,6 +204,8 @@ def _evaluate_case(call: Call, frame: Frame, is_active: np.ndarray) -> Vector:
         if _is_null_guard(condition, expression):
             vectors[-1] = vectors[-1]._replace(can_be_null=vectors[-1].is_always_null)
         is_active = is_active & ~can_be_true
+    if has_decimals(vectors, expressions) and (exact := convert_to_exact(tests + vectors, conditions + expressions)):
+        tests, vectors = exact[: len(tests)], exact[len(tests) :]
     is_exact = all(vector.is_exact for vector in tests + vectors)
     result, *branches = vectors if is_exact else map(approximate_vector, vectors, expressions)
     result = result._replace(can_be_null=np.zeros(frame.row_count, dtype=np.bool_))
@@ -239,6 +259,8 @@ def _evaluate_node(expression: Expression, frame: Frame, is_active: np.ndarray) 
             else Vector(values, is_null, low, high, is_null, is_null)
         )
     if expression.name == "unless_empty":
+        if has_decimals(operands, expression.arguments):
+            first, _ = operands = convert_to_exact(operands, expression.arguments) or operands
         is_empty = operands[1].high == 0
         if first.is_exact and operands[1].is_exact:
             return build_exact_vector(first.values, first.is_null | is_empty)
@@ -247,6 +269,10 @@ def _evaluate_node(expression: Expression, frame: Frame, is_active: np.ndarray) 
         return Vector(
             first.values, first.is_null | is_empty, first.low, first.high, can_be_null, first.is_always_null | is_empty
         )
+    if SqlType.NUMERIC in (expression.type, expression.arguments[0].type) and not all(
+        each.is_exact for each in operands
+    ):
+        return _evaluate_numeric_call(expression, operands, is_active)
     return _evaluate_strict_call(expression, operands, is_active)
 
 

@@ -18,11 +18,13 @@ from draftmark.sql.expressions import (
     Expression,
     SqlType,
     build_needs_exact_error,
+    get_scale,
 )
 
 _ZEROS: dict[Any, Any] = {pa.int64(): 0, pa.float64(): 0.0, pa.string(): "", pa.bool_(): False}
-# A Decimal operation takes microseconds, so only this many zero-width estimates of a model are treated as exact.
+# A Decimal operation takes microseconds, so more zero-width estimates than this are floats. See `numeric_floats`.
 _MAX_DECIMAL_ESTIMATE_COUNT = 256
+_ROUNDING_SHARE = 2.0**-49
 
 
 class Vector(NamedTuple):
@@ -42,6 +44,22 @@ class Vector(NamedTuple):
 
 def build_exact_vector(values: np.ndarray, is_null: np.ndarray) -> Vector:
     return Vector(values, is_null, values, values, is_null, is_null)
+
+
+def find_zero_widths(vector: Vector) -> np.ndarray:
+    return (vector.low == vector.high) & ~vector.is_always_null
+
+
+def add_rounding_width(vector: Vector, magnitudes: np.ndarray) -> Vector:
+    """Allow for the rounding of floats that have `magnitudes`."""
+    errors = _ROUNDING_SHARE * magnitudes
+    return vector._replace(low=vector.low - errors, high=vector.high + errors) if errors.any() else vector
+
+
+def _widen_rounded_decimals(vector: Vector, decimals: np.ndarray) -> Vector:
+    """`vector` has `decimals` as floats. A single one stands for all rows."""
+    is_rounded = convert_to_decimals(vector.values[: len(decimals)]) != decimals
+    return add_rounding_width(vector, np.where(is_rounded & find_zero_widths(vector), np.abs(vector.values), 0.0))
 
 
 def widen_for_sum(values: np.ndarray) -> np.ndarray:
@@ -77,7 +95,9 @@ def require_exact(interval: Interval, description: str) -> pa.Array:
 
 def load_interval(interval: Interval, sql_type: SqlType) -> Vector:
     is_null = get_null_mask(interval.estimate)
-    if is_exact_interval(interval) or (len(is_null) <= _MAX_DECIMAL_ESTIMATE_COUNT and has_zero_width(interval)):
+    has_decimals = sql_type is SqlType.NUMERIC and pa.types.is_decimal(interval.estimate.type)
+    can_be_exact = has_decimals or len(is_null) <= _MAX_DECIMAL_ESTIMATE_COUNT
+    if is_exact_interval(interval) or (can_be_exact and has_zero_width(interval)):
         values = _load_array(interval.estimate, sql_type)
         return build_exact_vector(convert_to_decimals(values) if sql_type is SqlType.NUMERIC else values, is_null)
     values, low, high = (
@@ -91,7 +111,8 @@ def load_interval(interval: Interval, sql_type: SqlType) -> Vector:
     if ((lacks_low | lacks_high) & ~is_always_null).any() and low.dtype.kind in "if":
         low, high = np.where(lacks_low, -np.inf, low), np.where(lacks_high, np.inf, high)
     can_be_null = is_null if interval.may_be_null is None else is_null | interval.may_be_null
-    return Vector(values, is_null, low, high, can_be_null, is_always_null)
+    vector = Vector(values, is_null, low, high, can_be_null, is_always_null)
+    return _widen_rounded_decimals(vector, _load_array(interval.estimate, sql_type)) if has_decimals else vector
 
 
 def list_values(values: pa.Array, sql_type: SqlType) -> list[Any]:
@@ -115,8 +136,11 @@ def approximate_vector(vector: Vector, expression: Expression) -> Vector:
     if expression.type is not SqlType.NUMERIC or not vector.is_exact:
         return vector
     if type(expression) is Constant:
-        return build_exact_vector(np.full(len(vector.values), float(expression.value or 0)), vector.is_null)
-    return build_exact_vector(vector.values.astype(np.float64), vector.is_null)
+        decimals, values = vector.values[:1], np.full(len(vector.values), float(expression.value or 0))
+    else:
+        decimals, values = vector.values, vector.values.astype(np.float64)
+    vector = build_exact_vector(values, vector.is_null)
+    return vector if get_scale(expression) is None else _widen_rounded_decimals(vector, decimals)
 
 
 def _store_array(values: np.ndarray, is_null: np.ndarray, sql_type: SqlType) -> pa.Array:

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from decimal import localcontext
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -12,6 +13,7 @@ from draftmark.sql.arrays import encode_groups
 from draftmark.sql.evaluation.evaluator import evaluate_vector
 from draftmark.sql.evaluation.frames import Frame, fill_mask, take_interval
 from draftmark.sql.evaluation.numbers import DECIMAL_CONTEXT
+from draftmark.sql.evaluation.numeric_floats import sum_numbers
 from draftmark.sql.evaluation.vectors import Vector, store_vector, widen_for_sum
 from draftmark.sql.expressions import Slot, build_needs_exact_error
 from draftmark.sql.planning.plan import Regroup
@@ -71,11 +73,13 @@ def regroup_frame(regroup: Regroup, frame: Frame) -> Frame:
     aggregates = zip(regroup.functions, regroup.result_types, strict=True)
     for index, (function, result_type) in enumerate(aggregates, regroup.key_count):
         check_budget()
-        vector = evaluate_vector(Slot(index, regroup.source.outputs[index].type), frame)
+        operand = regroup.source.outputs[index]
+        vector = evaluate_vector(Slot(index, operand.type), frame)
         if function in ("min", "max"):
             columns.append(groups.find_extremes(function, vector, frame.columns[index]))
         else:
-            columns.append(store_vector(groups.sum_vector(vector, function == "count"), result_type))
+            totals = sum_numbers(vector, operand, partial(groups.sum_vector, is_count=function == "count"))
+            columns.append(store_vector(totals, result_type))
     if regroup.key_count == 0:
         return Frame(columns, 1)
     is_likely, is_certain = (groups.count_rows(mask) > 0 for mask in (groups.is_likely, groups.is_certain))

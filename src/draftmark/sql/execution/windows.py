@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from decimal import localcontext
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -13,6 +14,7 @@ from draftmark.sql.binding.window_functions import Window
 from draftmark.sql.evaluation.evaluator import evaluate_expression
 from draftmark.sql.evaluation.frames import Frame, fill_mask, take_interval
 from draftmark.sql.evaluation.numbers import DECIMAL_CONTEXT
+from draftmark.sql.evaluation.numeric_floats import sum_numbers
 from draftmark.sql.evaluation.vectors import (
     Vector,
     build_exact_vector,
@@ -114,8 +116,12 @@ class _SortedRows:
         )
         return starts, ends
 
-    def add_values(self, name: str, vector: Vector) -> tuple[Vector, np.ndarray]:
-        """Return a sum, count or rank, and the mask of the rows in which it has no bounds. Bounds add linearly."""
+    def find_unbounded_sums(self, name: str) -> np.ndarray:
+        """Return the mask of the rows in which the bounds of `add_values` do not hold."""
+        return self._find_undecided_frames() & (any(self._offsets) or name == "dense_rank")
+
+    def add_values(self, name: str, vector: Vector) -> Vector:
+        """Return a sum, count or rank. Bounds add linearly."""
         (start, end), positions = self._offsets, self._positions
         ranges = (self._ranges[0], self._peers[0]) if name in ("rank", "dense_rank") else self._ranges
         is_counted = positions == self._peers[0] if name == "dense_rank" else np.ones(len(positions), np.bool_)
@@ -133,9 +139,8 @@ class _SortedRows:
 
         values = add_rows(vector.values, ~vector.is_null, self._is_likely, ranges)
         is_null = find_nulls(vector.is_null, self._is_likely, ranges)
-        is_unbounded = self._find_undecided_frames() & bool(start or end or name == "dense_rank")
         if vector.is_exact and self._is_certain.all() and self._has_known_position.all():
-            return build_exact_vector(values, is_null), is_unbounded
+            return build_exact_vector(values, is_null)
         certain = self._is_certain, self._bound_ranges(ranges, (self._overlaps[1], self._overlaps[0]))
         possible = is_counted, self._bound_ranges(ranges, self._overlaps)
         low, high = (
@@ -144,7 +149,7 @@ class _SortedRows:
             for bound, widens in ((vector.low, vector.low < 0), (vector.high, vector.high > 0))
         )
         nulls = find_nulls(vector.can_be_null, *certain), find_nulls(vector.is_always_null, *possible)
-        return Vector(values, is_null, np.minimum(low, values), np.maximum(high, values), *nulls), is_unbounded
+        return Vector(values, is_null, np.minimum(low, values), np.maximum(high, values), *nulls)
 
     def select_rows(self, name: str, vector: Vector) -> tuple[pa.Array, np.ndarray]:
         """Return the row of each frame whose value is the result, and the mask of the rows in which that is open."""
@@ -179,8 +184,8 @@ def _evaluate_window(call: Call, frame: Frame) -> Interval:
         indices, is_unbounded = rows.select_rows(name, vector)
         results = take_interval(operands, indices)
     else:
-        totals, is_unbounded = rows.add_values(name, vector)
-        results = store_vector(totals, call.type)
+        totals = sum_numbers(vector, operand, partial(rows.add_values, name))
+        results, is_unbounded = store_vector(totals, call.type), rows.find_unbounded_sums(name)
     if is_unbounded.any():
         results = _remove_bounds(results, is_unbounded, call.type)
     return take_interval(results, pa.array(np.argsort(rows.order)))

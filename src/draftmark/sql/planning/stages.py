@@ -20,6 +20,7 @@ from draftmark.sql.expressions import (
     build_unsupported_error,
     create_call,
     find_calls,
+    get_scale,
     replace_nodes,
     walk_expression,
 )
@@ -47,7 +48,7 @@ def _build_grouped_stage(
     select: BoundSelect, keys: tuple[Expression, ...], expand_aggregate: Callable[[Call], Expression]
 ) -> Stage:
     """Rewrite the clauses that follow GROUP BY in terms of key and aggregate slots. The source is not set."""
-    key_slots = {key: Slot(index, key.type) for index, key in enumerate(keys)}
+    key_slots = {key: Slot(index, key.type, get_scale(key)) for index, key in enumerate(keys)}
 
     def get_replacement(node: Expression) -> Expression | None:
         if node in key_slots:
@@ -102,7 +103,7 @@ def build_regroup_stage(select: BoundSelect, source: Stage | None) -> Stage:
     slots: dict[tuple[str, Expression], Slot] = {}
 
     def add_aggregate(function: str, operand: Expression) -> Slot:
-        slot = Slot(len(keys) + len(slots), get_aggregate_type(function, operand.type))
+        slot = Slot(len(keys) + len(slots), get_aggregate_type(function, operand.type), get_scale(operand))
         return slots.setdefault((function, operand), slot)
 
     def expand_aggregate(call: Call) -> Expression:
@@ -130,7 +131,7 @@ def build_grouping_sets_stage(select: BoundSelect, build_branch: Callable[[Bound
     keys = select.group_by or ()
     slots: dict[Call, Slot] = {}
     stage = _build_grouped_stage(
-        select, keys, lambda call: slots.setdefault(call, Slot(len(keys) + len(slots), call.type))
+        select, keys, lambda call: slots.setdefault(call, Slot(len(keys) + len(slots), call.type, get_scale(call)))
     )
     if any(call.name == "grouping" and not set(call.arguments).issubset(keys) for call in slots):
         raise build_invalid_error("the arguments of grouping() must be GROUP BY expressions")
@@ -151,7 +152,7 @@ def split_window_stage(stage: Stage) -> Stage:
     windows = tuple(dict.fromkeys(call for node in nodes for call in find_calls(node, "window")))
     check_limit("the number of window functions", len(windows), MAX_MEASURE_COUNT)
     columns: tuple[Expression, ...] = (*inputs, *windows)
-    slots = {column: Slot(index, column.type) for index, column in enumerate(columns)}
+    slots = {column: Slot(index, column.type, get_scale(column)) for index, column in enumerate(columns)}
     convert = partial(replace_nodes, get_replacement=slots.get)
     calls = tuple(
         create_call("window", tuple(map(convert, call.arguments)), call.type, call.parameter) for call in windows
