@@ -15,6 +15,8 @@ from draftmark.gateway.api import QueryResult, User
 from draftmark.gateway.users import create_credentials
 from draftmark.protocols.postgres.server import start_postgres_server
 from draftmark.schema import Column, TableSchema
+from draftmark.sql.parsing.parser import parse_uncached_statement
+from draftmark.sql.planning.planner import plan_select
 
 PASSWORD = "correct horse"
 WATERMARK = "2027-01-08T10:00:04.000000Z"
@@ -61,7 +63,9 @@ class FakeGateway:
     async def list_tables(self, user):
         return [SHIPMENTS, TableSchema("Mixed Case", (Column("seen at", ColumnType.TIMESTAMP, True),), "2")]
 
-    async def describe_statement(self, sql, time_zone, user):
+    async def describe_statement(self, sql, time_zone, user, parameters):
+        if parameters:
+            plan_select(parse_uncached_statement(sql, parameters), SHIPMENTS, 0, time_zone)
         return self.answer.table.schema, self.answer.bound_indices
 
     async def execute_statement(self, request, user):

@@ -73,6 +73,8 @@ def test_psycopg_runs_ddl_and_explain(url):
         assert connection.execute("CREATE TABLE wire_empty (x BIGINT)", prepare=True).statusmessage == "CREATE TABLE"
         assert connection.execute("SELECT COUNT(*), SUM(x) FROM wire_empty").fetchone()[:4] == (0, 0, 0, None)
         assert connection.execute("EXPLAIN SELECT COUNT(*) FROM wire_shipments", prepare=True).rowcount != 0
+        connection.commit()
+        connection.autocommit = True
         assert connection.execute("DROP TABLE wire_empty").statusmessage == "DROP TABLE"
         with pytest.raises(psycopg.errors.UndefinedTable):
             connection.execute("SELECT COUNT(*) FROM wire_empty")

@@ -117,9 +117,9 @@ def test_dashboard_connect_commands_succeed(connection):
 
 
 def test_rollback_warns_that_ddl_is_not_undone(fake_gateway, connection):
-    fake_gateway.answer = QueryResult(pa.table({}), WATERMARK, 0.95, command="DROP TABLE")
+    fake_gateway.answer = QueryResult(pa.table({}), WATERMARK, 0.95, command="CREATE TABLE")
     notices = collect_notices(connection)
-    connection.execute("BEGIN; DROP TABLE shipments; ROLLBACK")
+    connection.execute("BEGIN; CREATE TABLE t (x BIGINT); ROLLBACK")
     assert "does not undo" in notices[0][0]
 
 

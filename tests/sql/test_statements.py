@@ -68,7 +68,10 @@ OVERSIZED_STATEMENTS = {
     "parentheses": "SELECT " + "(" * 49 + "1" + ")" * 49,
     "prefix operators": "SELECT " + "NOT " * 5000 + "true",
     "infix operators": "SELECT " + "1 + " * 5000 + "1",
-    "operators in an unsupported function": "SELECT concat(" + "x::int - " * 3000 + "1 AT TIME ZONE 'a')" + "[1]" * 300,
+    "operators in an unsupported function": "SELECT (concat("
+    + "x::int - " * 3000
+    + "1 AT TIME ZONE 'a'))"
+    + "[1]" * 300,
     "parser backtracking": "SELECT " + "ARRAY[" * 40 + "1" + "]" * 40,
     "join backtracking": "SELECT 1 FROM " + "shipments JOIN " * 40 + "shipments",
     "inlined expressions": nest_common_tables("SELECT x + x AS x FROM {}", 30),

@@ -13,6 +13,7 @@ from draftmark.access import Grants, Privilege, Role
 from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
+from draftmark.sql.binding.parameters import Parameters
 
 MAX_TIMEOUT_MS = 7 * 86_400_000
 DEFAULT_MAX_ERROR = 0.02
@@ -96,8 +97,10 @@ class Gateway(Protocol):
         """Return the table if `user` has `privilege` on it, or with None any privilege."""
         ...
 
-    async def describe_statement(self, sql: str, time_zone: str, user: User) -> tuple[pa.Schema, tuple[int, ...]]:
-        """Return the result schema and `bound_indices` of a statement without executing it."""
+    async def describe_statement(
+        self, sql: str, time_zone: str, user: User, parameters: Parameters = None
+    ) -> tuple[pa.Schema, tuple[int, ...]]:
+        """Return the result schema and `bound_indices` of a statement, and set the types of its `parameters`."""
         ...
 
     async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult: ...

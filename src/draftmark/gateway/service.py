@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from draftmark.access import Privilege, Role
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.fair_share import FairExecutor, ResultT
+from draftmark.fair_share import ResultT
 from draftmark.gateway.admission import BacklogEntry, CapacityLimit, QueryAdmission
 from draftmark.gateway.api import QueryRequest, QueryResult, ScramCredentials, User
 from draftmark.gateway.auditor import Auditor
@@ -23,6 +23,7 @@ from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog, describe_command
 from draftmark.gateway.deletion import RowDeleter
 from draftmark.gateway.health import HealthMonitor
+from draftmark.gateway.long_statements import run_sql_work
 from draftmark.gateway.metrics import GatewayMetrics
 from draftmark.gateway.model_executor import ModelExecutor
 from draftmark.gateway.offloading import QueryOffloader
@@ -63,7 +64,8 @@ from draftmark.query_budget import QueryBudget
 from draftmark.replication.client import ShardClient
 from draftmark.replication.survey import Problem, describe_training
 from draftmark.schema import TableSchema
-from draftmark.sql.parsing.parser import parse_statement
+from draftmark.sql.binding.parameters import Parameters
+from draftmark.sql.parsing.parser import parse_statement, parse_uncached_statement
 from draftmark.sql.parsing.statements import (
     CatalogStatement,
     DeleteRows,
@@ -72,7 +74,6 @@ from draftmark.sql.parsing.statements import (
     Select,
     SetTableOptions,
     Show,
-    Statement,
     TruncateTable,
 )
 from draftmark.sql.planning.planner import SelectPlan, plan_select
@@ -83,10 +84,6 @@ MAX_STATEMENT_COUNT = 4096  # In progress, including those that wait for a water
 
 _CATALOG_TIMEOUT_S = 5.0
 _METRICS_AGE_S_PER_NODE = 0.01  # Metrics ask at most 100 nodes a second for their reports.
-_MAX_INLINE_SQL_LENGTH = 4096
-
-# Parsing holds the GIL, so more threads would only delay the event loop.
-_long_statement_executor = FairExecutor(1, 256, "long statements")
 
 
 class GatewayService:
@@ -165,12 +162,22 @@ class GatewayService:
     async def get_table(self, name: str, user: User, privilege: Privilege | None = None) -> TableSchema:
         return (await self._get_tables([name], user, privilege, _CATALOG_TIMEOUT_S))[0]
 
-    async def describe_statement(self, sql: str, time_zone: str, user: User) -> tuple[pa.Schema, tuple[int, ...]]:
-        statement = await _parse_statement(sql)
+    async def describe_statement(
+        self, sql: str, time_zone: str, user: User, parameters: Parameters = None
+    ) -> tuple[pa.Schema, tuple[int, ...]]:
+        async def plan_query(select: Select, request: QueryRequest) -> SelectPlan:
+            run = partial(_plan_select, select, request, datetime.now(UTC))
+            return await self._choose_main_table(select, user, _CATALOG_TIMEOUT_S, run)
+
+        parse = partial(parse_uncached_statement, sql, parameters) if parameters else partial(parse_statement, sql)
+        statement, request = await run_sql_work(parse, len(sql)), QueryRequest(sql, time_zone=time_zone)
         if isinstance(statement, Select):
-            plan_query = partial(_plan_select, statement, QueryRequest(sql, time_zone=time_zone), datetime.now(UTC))
-            plan = await self._choose_main_table(statement, user, _CATALOG_TIMEOUT_S, plan_query)
+            plan = await plan_query(statement, request)
             return plan.result_schema, tuple(plan.bound_indices)
+        if parameters and isinstance(statement, Explain):
+            await plan_query(statement.select, request)
+        if parameters and isinstance(statement, DeleteRows):
+            await plan_query(statement.count_query, replace(request, mode="exact"))
         if isinstance(statement, Show):
             return USERS_SCHEMA if statement.subject == "users" else QUERIES_SCHEMA, ()
         return EXPLAIN_SCHEMA if isinstance(statement, Explain) else pa.schema([]), ()
@@ -187,7 +194,7 @@ class GatewayService:
             self._admission.admit_query(user.name, get_timeout_s(request, 0)) as backlog_entry,
         ):
             self._load.publish_load()
-            statement = await _parse_statement(request.sql)
+            statement = await run_sql_work(partial(parse_statement, request.sql), len(request.sql))
             if not isinstance(statement, Select | Explain):
                 backlog_entry.release()
                 return await self._execute_command(statement, request, user)
@@ -415,13 +422,7 @@ class GatewayService:
             raise
 
 
-async def _parse_statement(sql: str) -> Statement:
-    if len(sql) > _MAX_INLINE_SQL_LENGTH:
-        return await _long_statement_executor.run_function(partial(parse_statement, sql))
-    return parse_statement(sql)
-
-
 async def _plan_select(select: Select, request: QueryRequest, now: datetime, schemas: list[TableSchema]) -> SelectPlan:
     schema, now_us = next(iter(schemas), None), convert_to_microseconds(now)
     plan = partial(plan_select, select, schema, now_us, request.time_zone, schemas[1:], request.mode == "exact")
-    return await _long_statement_executor.run_function(plan) if len(request.sql) > _MAX_INLINE_SQL_LENGTH else plan()
+    return await run_sql_work(plan, len(request.sql))

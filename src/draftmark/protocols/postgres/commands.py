@@ -1,9 +1,10 @@
 """Parsing of the statements that concern only the session: SET, SHOW, transaction control and the like."""
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
+from draftmark.protocols.postgres.settings import READ_ONLY_SETTING
 from draftmark.protocols.postgres.statements import Statement
 from draftmark.schema import MAX_NAME_BYTES
 
@@ -24,6 +25,7 @@ class Show:
 class ControlTransaction:
     tag: str
     is_open: bool
+    modes: dict[str, str | None] = field(default_factory=dict)  # Settings of the transaction.
 
 
 @dataclass(frozen=True)
@@ -53,7 +55,7 @@ _VALUE = re.compile(r"""'((?:[^']++|'')*+)'|"([^"]*+)"|([-+\w.$/]++)""")
 _VALUES = rf"(?:{_VALUE.pattern})(?: ?, ?(?:{_VALUE.pattern}))*"
 _MODES = (
     r"(?:(?:,? |,)(?:isolation level (?P<level>serializable|repeatable read|read (?:un)?committed)"
-    r"|read only|read write|(?:not )?deferrable))*"
+    r"|read (?P<access>only|write)|(?:not )?deferrable))*"
 )
 _ALIASES = {
     "time zone": "timezone",
@@ -79,14 +81,17 @@ def parse_command(sql: str) -> Command:
         return re.fullmatch(pattern, text, re.IGNORECASE)
 
     if match := match_text(rf"(?P<tag>begin|start transaction)(?: work| transaction)?{_MODES}"):
-        return ControlTransaction(match["tag"].upper(), is_open=True)
+        return ControlTransaction(match["tag"].upper(), is_open=True, modes=_collect_modes(match))
     if match := match_text(r"(?:(commit|end)|rollback|abort)(?: work| transaction)?"):
         return ControlTransaction("COMMIT" if match[1] else "ROLLBACK", is_open=False)
     if match := match_text(rf"(savepoint|release|rollback(?: work| transaction)? to)(?: savepoint)? ({_NAME})"):
         return ControlSavepoint(match[1].split()[0].upper(), _fold_name(match[2])[:MAX_NAME_BYTES])
     if match := match_text(rf"set (?P<session>session characteristics as )?transaction{_MODES}"):
-        names = ["transaction_isolation", "default_transaction_isolation"][: 2 if match["session"] else 1]
-        return SetValues("SET", dict.fromkeys(names if match["level"] else [], match["level"]), not match["session"])
+        values = _collect_modes(match)
+        if match["session"]:
+            values |= {f"default_{name}": value for name, value in values.items()}
+            values.pop(READ_ONLY_SETTING, None)
+        return SetValues("SET", values, not match["session"])
     if match := match_text(
         rf"set (?:session |(?P<local>local) )?"
         rf"(?:(?P<name>{_NAME})(?: to | ?= ?)|(?P<alias>time zone|names|schema|role) )(?P<values>{_VALUES})"
@@ -106,6 +111,12 @@ def parse_command(sql: str) -> Command:
     if match := match_text(rf"(close) all|unlisten (?:\*|{_NAME})"):  # There are no cursors or channels.
         return SetValues("CLOSE CURSOR ALL" if match[1] else "UNLISTEN", {})
     raise PostgresError(SqlState.SYNTAX_ERROR, f"invalid or unsupported session command: {sql[:200]}")
+
+
+def _collect_modes(match: re.Match[str]) -> dict[str, str | None]:
+    read_only = match["access"] and ("on" if match["access"].lower() == "only" else "off")
+    values = {"transaction_isolation": match["level"], READ_ONLY_SETTING: read_only}
+    return {name: value for name, value in values.items() if value}
 
 
 def _fold_name(text: str) -> str:

@@ -1,30 +1,35 @@
 """Sends each statement to the gateway, or to the catalog engine if it reads no user table."""
 
-import asyncio
 import sys
 import weakref
-from collections.abc import Sequence
-from contextlib import nullcontext
+from collections.abc import Callable, Sequence
+from contextlib import nullcontext, suppress
+from functools import partial
 from typing import Any
 
 import msgspec
 import pyarrow as pa
 
+from draftmark.errors import DraftmarkError
+from draftmark.fair_share import ResultT
 from draftmark.gateway.api import Gateway
+from draftmark.gateway.long_statements import run_sql_work
 from draftmark.protocols.postgres.backends import Backend, BackendRegistry
 from draftmark.protocols.postgres.catalog.engine import CatalogEngine
 from draftmark.protocols.postgres.catalog.messages import CatalogRequest, CatalogResponse, describe_tables
 from draftmark.protocols.postgres.catalog.routing import is_plain_table_query, reads_only_catalog
 from draftmark.protocols.postgres.connection import Connection
 from draftmark.protocols.postgres.data_rows import describe_field
-from draftmark.protocols.postgres.parameter_types import describe_parameters
-from draftmark.protocols.postgres.parameters import format_placeholder
+from draftmark.protocols.postgres.parameter_types import bind_placeholders, complete_oids, find_explicit_oids
 from draftmark.protocols.postgres.results import Result, convert_answer, describe_answer
 from draftmark.protocols.postgres.settings import Settings
 from draftmark.protocols.postgres.statements import Statement
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, TYPES, ResultColumn
 from draftmark.protocols.result_limit import RESULT_LIMIT, ResultHolder, add_buffer_bytes
+from draftmark.query_budget import QueryBudget
 from draftmark.request_priority import PriorityRequest
+from draftmark.sql.parsing.parser import parse_statement
+from draftmark.sql.parsing.statements import Statement as ParsedStatement
 from draftmark.table_sizes import measure_table
 
 QUERY_KEYWORDS = ("select", "with", "values")
@@ -56,6 +61,17 @@ class Executor:
     async def refresh_user(self) -> None:
         self._backend.user = await self._gateway.refresh_user(self._backend.user)
 
+    async def run_sql_work(self, function: Callable[[], ResultT], sql_length: int) -> ResultT:
+        with QueryBudget(self._backend.user.name):
+            return await run_sql_work(function, sql_length)
+
+    async def parse_statement(self, statement: Statement, literals: Sequence[str]) -> ParsedStatement | None:
+        """Return None for a catalog query."""
+        sql = statement.bind_parameters(literals)
+        if await self._is_catalog_query(statement):
+            return None
+        return await self.run_sql_work(partial(parse_statement, sql), len(sql))
+
     async def execute_statement(self, statement: Statement, literals: Sequence[str], oids: Sequence[int]) -> Result:
         sql = statement.bind_parameters(literals)
         if await self._is_catalog_query(statement):
@@ -73,19 +89,21 @@ class Executor:
 
     async def describe_statement(self, statement: Statement, oids: list[int]) -> tuple[list[int], list[ResultColumn]]:
         """Return the parameter types and the result columns."""
-        placeholders = list(map(format_placeholder, oids))
-        if "NULL" in placeholders:
-            tables = await self._gateway.list_tables(self._backend.user)
-            oids, placeholders = await asyncio.to_thread(describe_parameters, statement, tables, oids)
-        if await self._is_catalog_query(statement):
-            literals = ["NULL"] * len(oids)
-            return oids, (
-                await self._query_catalog(statement.bind_parameters(_add_casts(literals, oids)), True)
-            ).columns
-        sql = statement.bind_parameters(placeholders)
-        schema, bound_indices = await self._gateway.describe_statement(
-            sql, self._settings.request.time_zone, self._backend.user
+        sql, parameters = await self.run_sql_work(partial(bind_placeholders, statement, oids), len(oids))
+        describe = partial(
+            self._gateway.describe_statement, sql, self._settings.request.time_zone, self._backend.user, parameters
         )
+        if await self._is_catalog_query(statement):
+            explicit_oids = {}
+            if parameters:
+                with suppress(DraftmarkError):  # The binder reads only the queries without a catalog table or function.
+                    await describe()
+                explicit_oids = await self.run_sql_work(partial(find_explicit_oids, statement), len(sql))
+            oids = complete_oids(oids, parameters, explicit_oids)
+            sql = statement.bind_parameters(_add_casts(["NULL"] * len(oids), oids))
+            return oids, (await self._query_catalog(sql, True)).columns
+        schema, bound_indices = await describe()
+        oids = complete_oids(oids, parameters, {})
         if statement.keyword in QUERY_KEYWORDS:
             return oids, describe_answer(schema, bound_indices, self._settings.has_answer_columns)
         return oids, [describe_field(field) for field in schema]
@@ -102,7 +120,7 @@ class Executor:
     async def _is_catalog_query(self, statement: Statement) -> bool:
         if statement.keyword not in QUERY_KEYWORDS or is_plain_table_query(statement):
             return False
-        return await asyncio.to_thread(reads_only_catalog, statement)
+        return await self.run_sql_work(partial(reads_only_catalog, statement), sum(map(len, statement.fragments)))
 
     async def _query_catalog(self, sql: str, is_description: bool) -> CatalogResponse:
         backend = self._backend

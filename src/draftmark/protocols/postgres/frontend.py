@@ -67,7 +67,7 @@ class Close:
     name: str
 
 
-SYNC, FLUSH, TERMINATE, QUERY, PASSWORD = b"S", b"H", b"X", b"Q", b"p"
+SYNC, FLUSH, CLOSE, TERMINATE, QUERY, PASSWORD = b"S", b"H", b"C", b"X", b"Q", b"p"
 REQUEST_TYPES = (b"Q", b"P", b"B", b"D", b"E", b"C")
 Request = Query | Parse | Bind | Describe | Execute | Close
 

@@ -13,6 +13,8 @@ from draftmark.protocols.postgres.frontend import FieldReader, decode_text
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, NUMBER_FORMATS, TYPES, Oid
 from draftmark.protocols.postgres.values import POSTGRES_EPOCH
 from draftmark.sql.binding.literals import split_array_literal
+from draftmark.sql.binding.parameters import SAMPLE_TEXTS
+from draftmark.sql.expressions import SqlType
 
 _INTEGER = re.compile(r"[-+]?[0-9]+")
 _NUMBER = re.compile(r"[-+]?([0-9]++\.?[0-9]*|\.[0-9]+)([eE][-+]?[0-9]{1,4})?")
@@ -21,11 +23,12 @@ _NON_FINITE_NUMERICS = {0xC000: "NaN", 0xD000: "Infinity", 0xF000: "-Infinity"}
 _MAX_NUMERIC_WEIGHT = 100  # In base 10,000: beyond the range of DOUBLE PRECISION.
 _NUMBER_OIDS = (Oid.INT2, Oid.INT4, Oid.INT8, Oid.NUMERIC, Oid.FLOAT4, Oid.FLOAT8)
 _CAST_OIDS = (Oid.DATE, Oid.TIME, Oid.TIMESTAMP, Oid.TIMESTAMPTZ, Oid.INTERVAL)
-_SAMPLE_VALUES: dict[int, str] = {
-    **dict.fromkeys((*_NUMBER_OIDS, Oid.BOOL), "1"),
-    **dict.fromkeys((Oid.DATE, Oid.TIMESTAMP, Oid.TIMESTAMPTZ), "2000-01-01"),
-    Oid.INTERVAL: "1 day",
-}
+OIDS_BY_SQL_TYPE = {
+    SqlType.BOOLEAN: Oid.BOOL, SqlType.SMALLINT: Oid.INT2, SqlType.INTEGER: Oid.INT4, SqlType.BIGINT: Oid.INT8,
+    SqlType.NUMERIC: Oid.NUMERIC, SqlType.REAL: Oid.FLOAT4, SqlType.DOUBLE: Oid.FLOAT8, SqlType.DATE: Oid.DATE,
+    SqlType.TIMESTAMP: Oid.TIMESTAMP, SqlType.TIMESTAMPTZ: Oid.TIMESTAMPTZ, SqlType.INTERVAL: Oid.INTERVAL,
+}  # fmt: skip
+_SAMPLE_VALUES: dict[int, str] = {oid: SAMPLE_TEXTS[sql_type] for sql_type, oid in OIDS_BY_SQL_TYPE.items()}
 UNSPECIFIED_OIDS = (0, 705)
 BOOLEAN_SPELLINGS = dict.fromkeys(["t", "true", "on", "y", "yes", "1"], True) | dict.fromkeys(
     ["f", "false", "off", "n", "no", "0"], False

@@ -1,8 +1,12 @@
 """The simple and extended query protocols, for one authenticated connection."""
 
+import asyncio
 import logging
+from collections import deque
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from itertools import zip_longest
 from typing import Any
 
 import pyarrow as pa
@@ -22,6 +26,7 @@ from draftmark.protocols.postgres.settings import Settings
 from draftmark.protocols.postgres.statements import Statement, split_statements
 from draftmark.protocols.postgres.transactions import Transaction
 from draftmark.protocols.postgres.types import Oid, ResultColumn
+from draftmark.sql.parsing.statements import is_irreversible
 from draftmark.sql.time_zones import load_time_zone
 from draftmark.table_sizes import count_slice_rows
 
@@ -32,6 +37,8 @@ MAX_PORTAL_COUNT = 16
 _CHUNK_CELL_COUNT = 32_768  # A few milliseconds of encoding, after which other sessions get a turn.
 _DDL_KEYWORDS = ("create", "drop", "alter", "delete", "truncate", "grant", "revoke")
 _ROW_KEYWORDS = (*QUERY_KEYWORDS, "show", "explain")
+_MAX_LOOKAHEAD_FRAME_COUNT = 4
+_SYNC_TIMEOUT_S = 1.0  # After a Flush, the client may be waiting for the result.
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +58,7 @@ class _Portal:
     result_formats: list[int]
     result: Result | None = None
     row_offset: int = 0
+    is_last: bool | None = None  # Whether a commit follows the statement. None until a later message tells.
 
 
 def _split_rows(result: Result, start: int, end: int) -> Iterator[pa.Table | Sequence[Sequence[Any]]]:
@@ -71,13 +79,15 @@ class Session:
         self._prepared_statements: dict[str, _PreparedStatement] = {}
         self._portals: dict[str, _Portal] = {}
         self._transaction = Transaction(settings)
+        self._lookahead_frames: deque[tuple[bytes, bytes]] = deque()
 
     async def run(self) -> None:
         self._connection.write(messages.encode_backend_key(self._backend.process_id, self._backend.secret_key))
         self._send_ready()
         is_skipping = False  # After an error, the extended protocol discards messages up to the next Sync.
         while True:
-            message_type, body = await self._connection.read_frame(frontend.MAX_MESSAGE_BYTES)
+            message_type, body = await self._peek_frame(0)
+            self._lookahead_frames.popleft()
             if message_type == frontend.TERMINATE:
                 return
             if message_type == frontend.SYNC:
@@ -92,6 +102,21 @@ class Session:
                 self._send_ready()
             elif not is_skipping:
                 is_skipping = not await self._try_request(message_type, body)
+
+    async def _peek_frame(self, index: int) -> tuple[bytes, bytes]:
+        if index == len(self._lookahead_frames):
+            self._lookahead_frames.append(await self._connection.read_frame(frontend.MAX_MESSAGE_BYTES))
+        return self._lookahead_frames[index]
+
+    async def _is_sync_next(self) -> bool:
+        """Return whether a Sync follows the current message before any other that could fail."""
+        with suppress(TimeoutError):
+            for index in range(_MAX_LOOKAHEAD_FRAME_COUNT):
+                async with asyncio.timeout(_SYNC_TIMEOUT_S if index else None):
+                    message_type, _ = await self._peek_frame(index)
+                if message_type not in (frontend.FLUSH, frontend.CLOSE):
+                    return message_type == frontend.SYNC
+        return False
 
     async def _try_request(self, message_type: bytes, body: bytes) -> bool:
         """Handle one message, and return whether it succeeded."""
@@ -115,9 +140,7 @@ class Session:
         match request:
             case frontend.Query(sql):
                 self._prepared_statements.pop("", None)
-                for statement in split_statements(sql) or (None,):
-                    portal = _Portal(_PreparedStatement(statement, []), [], [])
-                    await self._execute_portal(portal, max_row_count=0, is_simple=True)
+                await self._run_query_message(split_statements(sql))
             case frontend.Parse():
                 self._prepare_statement(request)
             case frontend.Bind():
@@ -131,6 +154,22 @@ class Session:
             case frontend.Close(is_portal, name):
                 (self._portals if is_portal else self._prepared_statements).pop(name, None)
                 self._connection.write(messages.CLOSE_COMPLETE)
+
+    async def _run_query_message(self, statements: list[Statement]) -> None:
+        """As in PostgreSQL, no statement runs unless all of them parse."""
+        if not statements:
+            self._connection.write(messages.EMPTY_QUERY_RESPONSE)
+        for statement in statements[1:]:
+            if commands.is_session_command(statement):
+                commands.parse_command(statement.bind_parameters([]))
+            else:
+                query = parse_copy(statement.bind_parameters([])).query if statement.keyword == "copy" else statement
+                await self._executor.parse_statement(query, [])
+            await asyncio.sleep(0)
+        for current, following in zip_longest(statements, statements[1:]):
+            is_last = following.keyword in ("commit", "end") if following else not self._transaction.is_in_block
+            portal = _Portal(_PreparedStatement(current, []), [], [], is_last=is_last)
+            await self._execute_portal(portal, max_row_count=0, is_simple=True)
 
     def _send_ready(self) -> None:
         if not self._transaction.is_in_block:
@@ -282,9 +321,18 @@ class Session:
         keyword = statement.keyword
         if commands.is_session_command(statement):
             return self._run_command(statement.bind_parameters(portal.literals))
+        if keyword in _DDL_KEYWORDS:
+            await self._check_change(statement, portal)
         result = await self._executor.execute_statement(statement, portal.literals, portal.prepared.parameter_oids)
         self._transaction.has_ddl |= self._transaction.is_in_block and keyword in _DDL_KEYWORDS
         return result
+
+    async def _check_change(self, statement: Statement, portal: _Portal) -> None:
+        parsed = await self._executor.parse_statement(statement, portal.literals)
+        needs_commit = parsed is not None and is_irreversible(parsed)
+        if needs_commit and portal.is_last is None:
+            portal.is_last = not self._transaction.is_in_block and await self._is_sync_next()
+        self._transaction.check_change(statement.keyword.upper(), needs_commit, bool(portal.is_last))
 
     def _run_command(self, sql: str) -> Result:
         match commands.parse_command(sql):
@@ -298,12 +346,14 @@ class Session:
             case commands.Show(name):
                 name, value = self._settings.get_value(name)
                 return Result("SHOW", [ResultColumn(name, Oid.TEXT)], [(value,)])
-            case commands.ControlTransaction(tag, is_open):
+            case commands.ControlTransaction(tag, is_open, modes):
                 tag = "ROLLBACK" if self._transaction.is_failed else tag
                 notices = self._transaction.roll_back() if tag == "ROLLBACK" else []
                 if not is_open:
                     self._end_transaction()
                 self._transaction.is_in_block = is_open
+                for name, value in modes.items():
+                    self._settings.set_value(name, value, is_local=True)
                 return Result(tag, notices=notices)
             case commands.ControlSavepoint(tag) as command:
                 return Result(tag, notices=self._transaction.control_savepoint(command))

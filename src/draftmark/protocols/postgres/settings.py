@@ -17,6 +17,7 @@ from draftmark.ticks import parse_watermark
 
 SERVER_VERSION = "15.0"
 MAX_VALUE_LENGTH = 100_000
+READ_ONLY_SETTING = "transaction_read_only"
 
 _DURATION = re.compile(r"(\d{1,9})\s*(ms|s|min|h|d)?")
 _UNIT_MS = {"ms": 1, "s": 1_000, "min": 60_000, "h": 3_600_000, "d": 86_400_000}
@@ -101,6 +102,8 @@ _SETTINGS = {
         _Setting("standard_conforming_strings", "on", _allow_only("on"), is_reported=True),
         _Setting("role", "none", _allow_only("none")),
         _Setting("bytea_output", "hex", _allow_only("hex")),
+        _Setting(READ_ONLY_SETTING, "off", _normalize_boolean),  # Always local: starts from the next one.
+        _Setting(f"default_{READ_ONLY_SETTING}", "off", _normalize_boolean, is_reported=True),
         # These have no effect: there is one schema, there are no locks or transactions, and floats lose no digit.
         _Setting("search_path", '"$user", public'),
         _Setting("extra_float_digits", "1"),
@@ -109,8 +112,6 @@ _SETTINGS = {
         _Setting("jit", "off", _normalize_boolean),
         _Setting("transaction_isolation", "read committed", _allow_only(*_ISOLATION_LEVELS)),
         _Setting("default_transaction_isolation", "read committed", _allow_only(*_ISOLATION_LEVELS)),
-        _Setting("transaction_read_only", "off", _normalize_boolean),
-        _Setting("default_transaction_read_only", "off", _normalize_boolean, is_reported=True),
         _Setting("server_version", SERVER_VERSION, None, is_reported=True),
         _Setting("server_version_num", "150000", None),
         _Setting("server_encoding", "UTF8", None, is_reported=True),
@@ -173,11 +174,13 @@ class Settings:
             message = f'invalid value {(value or "")[:80]!r} for parameter "{setting.name}": {error}'
             raise PostgresError(SqlState.INVALID_PARAMETER_VALUE, message) from None
         self._local_values.pop(setting.name, None)
+        is_local = is_local or setting.name == READ_ONLY_SETTING
         (self._local_values if is_local else self._session_values)[setting.name] = value
         self._apply_values()
 
     def reset_all(self) -> None:
-        self._session_values, self._local_values = dict(self._defaults), {}
+        self._session_values = dict(self._defaults)
+        self._local_values = {READ_ONLY_SETTING: self.values[READ_ONLY_SETTING]}
         self._apply_values()
 
     def take_snapshot(self) -> SettingsSnapshot:
@@ -188,8 +191,9 @@ class Settings:
         self._apply_values()
 
     def end_transaction(self) -> None:
-        if self._local_values:
-            self._local_values = {}
+        initial_values = {READ_ONLY_SETTING: self._session_values[f"default_{READ_ONLY_SETTING}"]}
+        if self._local_values != initial_values:
+            self._local_values = initial_values
             self._apply_values()
 
     def take_changes(self) -> dict[str, str]:

@@ -1,25 +1,16 @@
 """Splitting of SQL text into statements and at parameter placeholders, by PostgreSQL's lexical rules."""
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.frontend import MAX_MESSAGE_BYTES
+from draftmark.sql.parsing.comments import scan_text
 
 MAX_STATEMENT_COUNT = 1_000
 MAX_PLACEHOLDER_COUNT = 65_535
 
-_TOKEN = re.compile(
-    r"""(?=[-/'"$;])(?:
-        (?P<comment>--[^\n\r]*) | (?P<block_comment>/\*) | (?P<end>;)
-      | (?P<quoted>(?<=[eE])(?<![\w$][eE])'(?:[^'\\]++|\\.|'')*+' | '[^']*+' | "[^"]*+")
-      | (?<![\w$])\$(?P<placeholder>[0-9]{1,9})
-      | (?P<dollar_quote>(?<![\w$])\$(?:[^\W\d]\w*+)?\$)
-      | (?P<unterminated>['"]))""",
-    re.VERBOSE | re.DOTALL,
-)
-_COMMENT_DELIMITER = re.compile(r"/\*|\*/")
 _KEYWORD = re.compile(r"[\s(]*+([a-zA-Z]*)")
 
 
@@ -55,15 +46,15 @@ def split_statements(sql: str) -> list[Statement]:
     statements = []
     fragments: list[list[str]] = [[]]
     indices: list[int] = []
-    for kind, text in _scan_tokens(sql):
-        if kind == "text":
-            fragments[-1].append(text)
+    for kind, text in scan_text(sql):
+        if kind in ("text", "comment"):
+            fragments[-1].append(text if kind == "text" else " ")
         elif kind == "placeholder":
-            if not 1 <= int(text) <= MAX_PLACEHOLDER_COUNT or len(indices) == MAX_PLACEHOLDER_COUNT:
+            if not 1 <= int(text[1:]) <= MAX_PLACEHOLDER_COUNT or len(indices) == MAX_PLACEHOLDER_COUNT:
                 raise PostgresError(
-                    SqlState.UNDEFINED_PARAMETER, f"there is no parameter ${text}, or there are too many"
+                    SqlState.UNDEFINED_PARAMETER, f"there is no parameter {text}, or there are too many"
                 )
-            indices.append(int(text) - 1)
+            indices.append(int(text[1:]) - 1)
             fragments.append([])
         else:
             statement = Statement(tuple(map("".join, fragments)), tuple(indices))
@@ -74,32 +65,3 @@ def split_statements(sql: str) -> list[Statement]:
                 raise PostgresError(SqlState.PROGRAM_LIMIT_EXCEEDED, message)
             fragments, indices = [[]], []
     return statements
-
-
-def _scan_tokens(sql: str) -> Iterator[tuple[str, str]]:
-    """Yield ("text", SQL), ("placeholder", number) and ("end", "") in order. A comment becomes a space."""
-    text_start = offset = 0
-    while match := _TOKEN.search(sql, offset):
-        kind, offset = match.lastgroup, match.end()
-        if kind == "dollar_quote":
-            offset = sql.find(match[0], offset) + len(match[0])
-        if kind == "unterminated" or offset < match.end():
-            raise PostgresError(SqlState.SYNTAX_ERROR, f"unterminated quoted string at character {match.start() + 1}")
-        if kind in ("quoted", "dollar_quote"):
-            continue
-        yield "text", sql[text_start : match.start()]
-        if kind == "block_comment":
-            offset = _skip_block_comment(sql, offset)
-        yield (kind, match[kind]) if kind in ("placeholder", "end") else ("text", " ")
-        text_start = offset
-    yield "text", sql[text_start:]
-    yield "end", ""
-
-
-def _skip_block_comment(sql: str, offset: int) -> int:
-    depth = 1
-    for match in _COMMENT_DELIMITER.finditer(sql, offset):
-        depth += 1 if match[0] == "/*" else -1
-        if depth == 0:
-            return match.end()
-    raise PostgresError(SqlState.SYNTAX_ERROR, "unterminated /* comment")

@@ -3,7 +3,7 @@
 from draftmark.protocols.postgres.backend import encode_report
 from draftmark.protocols.postgres.commands import ControlSavepoint
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
-from draftmark.protocols.postgres.settings import Settings, SettingsSnapshot
+from draftmark.protocols.postgres.settings import READ_ONLY_SETTING, Settings, SettingsSnapshot
 from draftmark.protocols.postgres.statements import Statement
 
 MAX_SAVEPOINT_COUNT = 100  # Older ones are dropped: drivers that set one for each statement may never release them.
@@ -33,11 +33,22 @@ class Transaction:
             message = "current transaction is aborted, commands ignored until end of transaction block"
             raise PostgresError(SqlState.IN_FAILED_TRANSACTION, message)
 
+    def check_change(self, command: str, is_irreversible: bool, is_last: bool) -> None:
+        """Refuse a change that PostgreSQL would refuse or might roll back. `is_last` means that a commit follows it."""
+        if self._settings.values[READ_ONLY_SETTING] == "on":
+            raise PostgresError(SqlState.READ_ONLY_TRANSACTION, f"cannot execute {command} in a read-only transaction")
+        if is_irreversible and not is_last:
+            raise PostgresError(
+                SqlState.ACTIVE_TRANSACTION,
+                f"this {command} cannot be rolled back, so it cannot run inside a transaction block, or before another "
+                "statement of the same message or pipeline; send it alone, with autocommit",
+            )
+
     def roll_back(self, snapshot: SettingsSnapshot | None = None) -> list[bytes]:
         """Restore the settings of `snapshot` or of the transaction's start. Return the notices for the client."""
         self._settings.restore_snapshot(snapshot or self._initial_snapshot)
         self.is_failed = False
-        message = "Draftmark has no transactions: ROLLBACK does not undo CREATE, ALTER, DROP, DELETE or TRUNCATE"
+        message = "Draftmark has no transactions: ROLLBACK does not undo CREATE, ALTER, GRANT or REVOKE"
         return [encode_report("WARNING", SqlState.WARNING, message)] if self.has_ddl else []
 
     def control_savepoint(self, command: ControlSavepoint) -> list[bytes]:

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.binding.functions import Clock, build_function
 from draftmark.sql.binding.operators import build_cast, require_type
+from draftmark.sql.binding.parameters import UntypedParameter, find_argument_hint
 from draftmark.sql.binding.window_functions import Window, build_window_aggregate, build_window_function
 from draftmark.sql.expressions import (
     INTEGER_LIMITS,
@@ -36,13 +37,25 @@ _CORRELATION_HINT = "; a subquery cannot read the columns of an outer query"
 _LITERAL_TYPES: dict[Any, SqlType] = {bool: SqlType.BOOLEAN, Decimal: SqlType.NUMERIC}
 
 
-def _bind_literal(value: Any) -> Constant:
+def _bind_literal(value: Any) -> Expression:
+    if type(value) is UntypedParameter:
+        return build_cast(Constant(value, SqlType.UNKNOWN), value.type)
     if type(value) is not int:
         return Constant(value, _LITERAL_TYPES.get(type(value), SqlType.UNKNOWN))
     for sql_type in (SqlType.INTEGER, SqlType.BIGINT):
         if -INTEGER_LIMITS[sql_type] <= value < INTEGER_LIMITS[sql_type]:
             return Constant(value, sql_type)
     return Constant(value, SqlType.WIDE_INTEGER)
+
+
+def _apply_parameter_hints(name: str, arguments: list[Expression]) -> None:
+    for index, argument in enumerate(arguments[:3]):
+        if type(argument) is Constant and type(argument.value) is UntypedParameter:
+            hint = find_argument_hint(name, arguments, index)
+            if isinstance(hint, Constant):
+                arguments[index] = hint
+            elif hint and argument.type is SqlType.UNKNOWN:
+                arguments[index] = build_cast(argument, hint)
 
 
 class ScopeColumn(NamedTuple):
@@ -171,6 +184,7 @@ class Binder:
                     raise build_invalid_error(f"grouping() is not allowed in {clause_without_aggregates}")
                 self.has_grouping_calls = True
             arguments = [self.bind_node(argument, clause_without_aggregates) for argument in node.arguments]
+            _apply_parameter_hints(node.name, arguments)
             return build_function(node.name, arguments, self._clock)
         if type(node) is SubqueryNode:
             return self._bind_subquery(node, clause_without_aggregates)

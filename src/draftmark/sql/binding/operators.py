@@ -14,6 +14,7 @@ from draftmark.sql.binding.literals import (
     parse_number,
     parse_timestamp,
 )
+from draftmark.sql.binding.parameters import UntypedParameter
 from draftmark.sql.evaluation.kernels import apply_to_values, find_overflows
 from draftmark.sql.evaluation.numbers import build_range_error, convert_number
 from draftmark.sql.expressions import (
@@ -98,7 +99,8 @@ def build_cast(operand: Expression, sql_type: SqlType, time_zone: str = "UTC") -
         if operand.value is None:
             return Constant(None, sql_type)
         if isinstance(operand.value, str):
-            return Constant(_parse_constant(operand.value, sql_type, time_zone), sql_type)
+            text = operand.value.resolve_type(sql_type) if type(operand.value) is UntypedParameter else operand.value
+            return Constant(_parse_constant(text, sql_type, time_zone), sql_type)
         if source_type in NUMBER_TYPES and sql_type in NUMBER_TYPES:
             check_range(value := convert_number(operand.value, sql_type, source_type), sql_type)
             return Constant(value, sql_type)

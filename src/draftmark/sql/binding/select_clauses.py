@@ -84,6 +84,7 @@ def bind_select(query: Query, binder: Binder) -> BoundSelect:
             names.append(name)
             outputs.append(finalize_type(expression))
         check_limit("the number of output columns", len(outputs), MAX_OUTPUT_COUNT)
+    where = binder.bind_condition(query.where, "WHERE")  # In PostgreSQL's order, which decides parameter types.
     for name, expression in zip(names, outputs, strict=True):
         binder.aliases.setdefault(name, []).append(expression)
     keys = [_bind_group_key(node, outputs, binder) for node in query.group_by]
@@ -115,7 +116,7 @@ def bind_select(query: Query, binder: Binder) -> BoundSelect:
     return BoundSelect(
         names=tuple(names),
         outputs=tuple(outputs),
-        where=binder.bind_condition(query.where, "WHERE"),
+        where=where,
         group_by=group_by,
         having=having,
         sort_keys=tuple(key for key in sort_keys if type(key.expression) is not Constant),

@@ -8,7 +8,13 @@ from sqlglot import exp
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.sql.binding.literals import parse_number, split_array_literal
-from draftmark.sql.expressions import MAX_EXPRESSION_DEPTH, SqlType, build_invalid_error, build_unsupported_error
+from draftmark.sql.expressions import (
+    MAX_EXPRESSION_DEPTH,
+    MAX_EXPRESSION_SIZE,
+    SqlType,
+    build_invalid_error,
+    build_unsupported_error,
+)
 from draftmark.sql.parsing.ddl import check_schema_name
 from draftmark.sql.parsing.syntax import (
     AggregateCall,
@@ -27,7 +33,9 @@ from draftmark.sql.parsing.tokens import DIALECT, check_limit, fold_identifier
 from draftmark.sql.planning.measures import AGGREGATE_NAMES
 
 QUERY_CONVERTER_KEY = "convert_query"  # In the metadata of a sqlglot query: the function that converts its subqueries.
+PARAMETER_KEY = "parameter"  # In the metadata of a placeholder: its UntypedParameter.
 
+_WINDOW_SIZE_KEY = "window_size"
 _BINARY_OPERATORS = {
     exp.EQ: "=", exp.NEQ: "<>", exp.LT: "<", exp.LTE: "<=", exp.GT: ">", exp.GTE: ">=",
     exp.Add: "+", exp.Sub: "-", exp.Mul: "*", exp.Div: "/", exp.Mod: "%", exp.Pow: "^", exp.DPipe: "||",
@@ -109,6 +117,13 @@ def _convert_value(node: exp.Expr, depth: int) -> Node:
     return Literal(node.this)
 
 
+def _convert_parameter(node: exp.Expr, depth: int, is_array: bool = False) -> Node:
+    if PARAMETER_KEY not in node.meta:
+        raise build_node_error(node)
+    node.meta[PARAMETER_KEY].is_array = is_array
+    return Literal(node.meta[PARAMETER_KEY])
+
+
 def _convert_wrapper(node: exp.Expr, depth: int) -> Node:
     check_arguments(node, "this")
     return convert_expression(node.this, depth)
@@ -142,6 +157,8 @@ def _convert_array(array: Any, depth: int) -> list[Node]:
         return [_build_cast(element, array.to.expressions[0]) for element in _convert_array(array.this, depth + 1)]
     if type(array) is exp.Array:
         return [convert_expression(element, depth) for element in array.expressions]
+    if type(array) is exp.Parameter:
+        return [_convert_parameter(array, depth, is_array=True)]
     if type(array) is exp.Null:
         return [Literal(None)]
     if type(array) is not exp.Literal:
@@ -352,11 +369,19 @@ def _collect_window_clauses(node: exp.Expr, definitions: list[exp.Expr]) -> dict
     return _collect_window_clauses(definitions[names.index(name)], definitions[: names.index(name)]) | clauses
 
 
+def _count_window_nodes(call: exp.Expr, clauses: list[exp.Expr]) -> None:
+    """Each call converts its named window again, so the length of the statement does not bound that work."""
+    counts = call.root().meta
+    counts[_WINDOW_SIZE_KEY] = counts.get(_WINDOW_SIZE_KEY, 0) + sum(1 for clause in clauses for _ in clause.walk())
+    check_limit("the total size of the windows", counts[_WINDOW_SIZE_KEY], MAX_EXPRESSION_SIZE)
+
+
 def _convert_window(node: exp.Expr, depth: int) -> Node:
     function, select = convert_expression(node.this, depth), node.parent_select
     if not isinstance(function, Operation | AggregateCall):
         raise build_node_error(node)
     clauses = _collect_window_clauses(node, (select.args.get("windows") if select else None) or [])
+    _count_window_nodes(node, [*clauses.get("partition_by", ()), clauses.get("order", exp.Null())])
     partition_by = tuple(convert_expression(key, depth) for key in clauses.get("partition_by", ()))
     order_by = convert_order_by(clauses.get("order"), depth)
     return WindowCall(function, partition_by, order_by, _convert_frame(clauses.get("spec")))
@@ -372,6 +397,7 @@ _CONVERTERS: dict[type, Callable[[exp.Expr, int], Node]] = {
     **dict.fromkeys((exp.Like, exp.ILike, exp.Escape), _convert_like),
     exp.Column: _convert_column,
     exp.Star: _convert_star,
+    exp.Parameter: _convert_parameter,
     exp.Literal: _convert_number_or_string,
     exp.Between: _convert_between,
     exp.In: _convert_in,

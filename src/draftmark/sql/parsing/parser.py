@@ -5,18 +5,35 @@ from contextlib import suppress
 from functools import lru_cache
 
 from msgspec.structs import replace
-from sqlglot.errors import ParseError
+from sqlglot import exp
 from sqlglot.tokens import Token, TokenType
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.sql.binding.parameters import Parameters
 from draftmark.sql.expressions import build_unsupported_error
 from draftmark.sql.parsing.ddl import parse_definition, parse_grant, parse_show, parse_truncate
+from draftmark.sql.parsing.expression_syntax import PARAMETER_KEY
 from draftmark.sql.parsing.query_syntax import QueryConverter
 from draftmark.sql.parsing.simple_filters import find_simple_filter
-from draftmark.sql.parsing.statements import MAX_TEMPLATE_COUNT, DeleteRows, Explain, QueryTemplate, Select, Statement
+from draftmark.sql.parsing.statements import (
+    MAX_TEMPLATE_COUNT,
+    DeleteRows,
+    Explain,
+    QueryTemplate,
+    Select,
+    Statement,
+    is_irreversible,
+)
 from draftmark.sql.parsing.syntax import Name
 from draftmark.sql.parsing.token_rewrites import rewrite_tokens
-from draftmark.sql.parsing.tokens import DIALECT, MAX_SQL_LENGTH, MAX_TOKEN_COUNT, tokenize_statement
+from draftmark.sql.parsing.tokens import (
+    MAX_SQL_LENGTH,
+    MAX_TOKEN_COUNT,
+    build_nesting_error,
+    check_postgres_syntax,
+    parse_tokens,
+    tokenize_statement,
+)
 
 __all__ = ["MAX_SQL_LENGTH", "parse_statement", "parse_uncached_statement"]
 
@@ -30,40 +47,33 @@ _CLAUSE_TYPES = frozenset({
     TokenType.USING, TokenType.RETURNING, TokenType.GROUP_BY, TokenType.HAVING, TokenType.ORDER_BY, TokenType.LIMIT,
     TokenType.OFFSET, TokenType.FETCH, TokenType.UNION, TokenType.EXCEPT, TokenType.INTERSECT,
 })  # fmt: skip
-# sqlglot backtracks exponentially on input such as date(date(date(...))). Discarded nodes count toward its limit.
-_MAX_NODES_PER_TOKEN = 8
+# PostgreSQL parses these, and then finds that they do not exist.
+_FOREIGN_OPERATORS = frozenset({(TokenType.EQ, "=="), (TokenType.NOT, "!"), (TokenType.NULLSAFE_EQ, "<=>")})
 _MAX_TEMPLATE_SQL_LENGTH = 2048
 _MAX_COLLECTED_TOKEN_COUNT = 1000  # A larger tree would reach the oldest generation and lengthen its collections.
 _SELECT_PATTERN = re.compile(r"\s*(SELECT|WITH)\s", re.ASCII | re.IGNORECASE)
 _FILTER_MARKER = "\1"  # As a quoted identifier, it replaces the filter in the text of a template.
 
 
-def _parse_select(tokens: list[Token], text: str) -> Select:
+def _parse_select(tokens: list[Token], text: str, parameters: Parameters = None) -> Select:
     tokens = rewrite_tokens(tokens)
-    parser = DIALECT.parser(max_nodes=_MAX_NODES_PER_TOKEN * len(tokens) + 64)
-    try:
-        tree = parser.parse(tokens, text)[0]
-    except ParseError as error:
-        details = error.errors[0] if error.errors else {}
-        if not details.get("highlight") or "Maximum" in str(details.get("description")):
-            raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, "the statement is nested too deeply") from None
-        message = f'syntax error at or near "{details["highlight"][:80]}" (line {details["line"]})'
-        raise DraftmarkError(ErrorCode.SYNTAX_ERROR, message) from None
-    except (ValueError, TypeError, AttributeError, IndexError, KeyError, AssertionError):
-        # sqlglot's builders raise these on some malformed calls.
-        raise DraftmarkError(ErrorCode.SYNTAX_ERROR, "syntax error: an expression is malformed") from None
+    tree = parse_tokens(tokens, text)
+    if parameters:
+        for placeholder in tree.find_all(exp.Parameter):
+            if placeholder.name in parameters:
+                placeholder.meta[PARAMETER_KEY] = parameters[placeholder.name]
     converter = QueryConverter()
     try:
         query = converter.convert_query(tree, {})
     except RecursionError:  # Raised by sqlglot when it prints a deep expression for a refusal.
-        raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, "the statement is nested too deeply") from None
-    if len(tokens) > _MAX_COLLECTED_TOKEN_COUNT and tree:
+        raise build_nesting_error() from None
+    if len(tokens) > _MAX_COLLECTED_TOKEN_COUNT:
         for node in tree.walk():
             node.parent = None
     return Select(converter.table_name, query)
 
 
-def _parse_delete(tokens: list[Token], text: str) -> DeleteRows:
+def _parse_delete(tokens: list[Token], text: str, parameters: Parameters) -> DeleteRows:
     if len(tokens) < 2 or tokens[1].token_type is not TokenType.FROM:
         raise DraftmarkError(ErrorCode.SYNTAX_ERROR, 'syntax error: expected "FROM" after DELETE')
     depth = 0
@@ -71,8 +81,10 @@ def _parse_delete(tokens: list[Token], text: str) -> DeleteRows:
         depth += (token.token_type is TokenType.L_PAREN) - (token.token_type is TokenType.R_PAREN)
         if depth == 0 and token.token_type in _CLAUSE_TYPES:
             raise build_unsupported_error(f"{token.text.upper()} in DELETE")
+        if (token.token_type, token.text) in _FOREIGN_OPERATORS:
+            raise build_unsupported_error(f"the operator {token.text}")
     text = f"SELECT COUNT(*) {text[tokens[1].start :]}"
-    select = _parse_select(tokenize_statement(text), text)
+    select = _parse_select(tokenize_statement(text), text, parameters)
     if select.query.source is None or select.query.source.table_name is None or select.query.joins:
         raise build_unsupported_error("DELETE from anything but one table")
     return DeleteRows(select.query.source.table_name, select)
@@ -113,23 +125,30 @@ def parse_statement(text: str) -> Statement:
     return parse_uncached_statement(text)
 
 
-def parse_uncached_statement(text: str) -> Statement:
+def parse_uncached_statement(text: str, parameters: Parameters = None) -> Statement:
+    statement = _parse_text(text, parameters)
+    if is_irreversible(statement):
+        check_postgres_syntax(text)
+    return statement
+
+
+def _parse_text(text: str, parameters: Parameters) -> Statement:
     tokens = tokenize_statement(text)
     if tokens[0].token_type in _QUERY_START_TYPES:
-        return _parse_select(tokens, text)
+        return _parse_select(tokens, text, parameters)
     keyword = tokens[0].text.lower()
     if keyword == "explain":
         tokens, text = _unpack_command(tokens)
         words = [token.text.upper() for token in tokens[:2] if token.token_type is not TokenType.L_PAREN]
         if words and words[0] not in ("SELECT", "WITH"):
             raise build_unsupported_error(f"EXPLAIN {words[0][:80]}")
-        return Explain(_parse_select(tokens, text))
+        return Explain(_parse_select(tokens, text, parameters))
     if keyword == "optimize":
         return parse_definition([tokens[0], *_unpack_command(tokens)[0]])
     if keyword in ("create", "alter", "drop"):
         return parse_definition(tokens)
     if keyword == "delete":
-        return _parse_delete(tokens, text)
+        return _parse_delete(tokens, text, parameters)
     if keyword == "truncate":
         return parse_truncate(tokens)
     if keyword in ("grant", "revoke"):

@@ -1,5 +1,7 @@
 """Conversion of sqlglot's SELECT clauses to the syntax tree."""
 
+from collections.abc import Iterator
+from itertools import chain, repeat
 from typing import Any
 
 from msgspec.structs import replace
@@ -34,7 +36,10 @@ from draftmark.sql.parsing.syntax import (
 from draftmark.sql.parsing.tokens import check_limit
 
 MAX_GROUPING_SET_COUNT = 32
+MAX_QUERY_COUNT = 32
 
+_MAX_WINDOW_COUNT = 100
+_MAX_GROUPING_KEY_COUNT = 512  # Before binding, which finds the equal ones.
 _UNNAMED = "?column?"
 _NAMED_OPERATIONS = FUNCTION_NAMES | {"extract", "current_timestamp", "current_date", "localtimestamp"}
 _TYPE_NAMES = {column_type.value: item.postgres_name for column_type, item in TYPE_DESCRIPTIONS.items()}
@@ -118,6 +123,7 @@ def _multiply_grouping_sets(factors: list[_GroupingSets]) -> _GroupingSets:
     for factor in factors:
         _check_set_count(len(sets) * len(factor))
         sets = [left + right for left in sets for right in factor]
+        check_limit("the number of group keys", max(map(len, sets)), _MAX_GROUPING_KEY_COUNT)
     return sets
 
 
@@ -162,10 +168,16 @@ class QueryConverter:
 
     def __init__(self) -> None:
         self._table_names: list[str] = []
+        self._query_count = 0  # With each common table expression inlined, as hashing or comparing the tree visits it.
+        self._common_query_counts: dict[int, Iterator[int]] = {}  # By id(): what each reference adds to that.
 
     @property
     def table_name(self) -> str | None:
         return next(iter(self._table_names), None)
+
+    def _add_query_count(self, query_count: int) -> None:
+        self._query_count += query_count
+        check_limit("the number of subqueries", self._query_count, MAX_QUERY_COUNT)
 
     def convert_query(self, node: Any, common_tables: dict[str, Query]) -> Query:
         if type(node) is exp.Subquery:
@@ -173,7 +185,9 @@ class QueryConverter:
             return self.convert_query(node.this, common_tables)
         if type(node) not in (exp.Select, exp.Union):
             raise build_node_error(node)
+        self._add_query_count(1)
         clauses = node.args
+        check_limit("the number of named windows", len(clauses.get("windows") or ()), _MAX_WINDOW_COUNT)
         if clauses.get("with_"):
             common_tables = self._convert_common_tables(clauses["with_"], common_tables)
         node.meta[QUERY_CONVERTER_KEY] = lambda subquery: self.convert_query(subquery, common_tables)
@@ -217,7 +231,9 @@ class QueryConverter:
             name = _convert_alias(node, "")
             if name in common_tables:
                 raise build_invalid_error(f'WITH query name "{name}" is specified more than once')
-            common_tables[name] = self.convert_query(node.this, outer_tables | common_tables)
+            initial_count = self._query_count
+            query = common_tables[name] = self.convert_query(node.this, outer_tables | common_tables)
+            self._common_query_counts[id(query)] = chain([0], repeat(self._query_count - initial_count))
         return outer_tables | common_tables
 
     def _convert_source(self, node: Any, common_tables: dict[str, Query]) -> Source:
@@ -231,6 +247,7 @@ class QueryConverter:
         if node.args.get("db"):
             check_schema_name(convert_identifier(node.args["db"]))
         elif name in common_tables:
+            self._add_query_count(next(self._common_query_counts[id(common_tables[name])]))
             return Source(_convert_alias(node, name), (common_tables[name],))
         if name not in self._table_names:
             self._table_names.append(name)

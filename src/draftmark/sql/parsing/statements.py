@@ -116,3 +116,10 @@ class Show(msgspec.Struct, frozen=True):
 AlterTable = AddColumn | DropColumn | RenameColumn | RenameTable | SetTableOptions
 CatalogStatement = CreateTable | DropTable | AlterTable | CreateUser | AlterUser | DropUser | ChangeGrants
 Statement = Select | Explain | Show | CatalogStatement | DeleteRows | TruncateTable | OptimizeTable
+
+
+def is_irreversible(statement: Statement) -> bool:
+    """Return whether `statement` discards something that no later statement can bring back."""
+    if isinstance(statement, SetTableOptions):
+        return statement.options.get("retention") is not None
+    return isinstance(statement, DeleteRows | TruncateTable | DropTable | DropColumn | DropUser)

@@ -29,6 +29,7 @@ from draftmark.sql.expressions import (
     create_call,
     get_scale,
 )
+from draftmark.sql.parsing.query_syntax import MAX_QUERY_COUNT
 from draftmark.sql.parsing.statements import MAX_TEMPLATE_COUNT, QueryTemplate, Select
 from draftmark.sql.parsing.syntax import Join, Literal, Query, Source
 from draftmark.sql.parsing.tokens import check_limit
@@ -56,7 +57,6 @@ from draftmark.sql.time_zones import normalize_time_zone
 
 __all__ = ["SelectPlan", "plan_select"]
 
-MAX_QUERY_COUNT = 32
 MAX_PREVIEW_ROW_COUNT = 100_000
 
 _MAX_TEMPLATE_PLAN_SIZE = 128  # Expression nodes. A short statement can expand to thousands.

@@ -2,11 +2,12 @@
 
 import re
 
-import sqlglot
 from sqlglot import exp
 
-from draftmark.protocols.postgres.errors import PostgresError, SqlState
+from draftmark.errors import DraftmarkError
+from draftmark.protocols.postgres.errors import PostgresError, SqlState, convert_error
 from draftmark.protocols.postgres.statements import Statement
+from draftmark.sql.parsing.tokens import fold_identifier, parse_tokens, tokenize_statement
 
 CATALOG_SCHEMAS = ("pg_catalog", "information_schema")
 MAX_CATALOG_SQL_LENGTH = 100_000
@@ -34,9 +35,9 @@ def _remove_strings(statement: Statement) -> str:
 def parse_query(sql: str) -> exp.Expr:
     sql = _OID_ARRAY.sub(lambda match: match[1] or "ARRAY<oid>", sql)  # sqlglot cannot parse oid[].
     try:
-        return sqlglot.parse_one(sql, dialect="postgres")
-    except sqlglot.errors.SqlglotError as error:
-        raise PostgresError(SqlState.SYNTAX_ERROR, f"syntax error: {str(error).splitlines()[0]}") from None
+        return parse_tokens(tokenize_statement(sql), sql)
+    except DraftmarkError as error:
+        raise convert_error(error) from None
 
 
 def parse_template(statement: Statement) -> exp.Expr:
@@ -56,6 +57,10 @@ def list_relations(tree: exp.Expr) -> list[exp.Table]:
     ]
 
 
+def _fold_name(identifier: exp.Expr | None) -> str | None:
+    return fold_identifier(identifier.name, bool(identifier.args.get("quoted"))) if identifier else None
+
+
 def _is_cte(table: exp.Table) -> bool:
     """A common table expression is visible in its query, in later ones of its WITH, and in itself if recursive."""
     node: exp.Expr = table
@@ -64,7 +69,7 @@ def _is_cte(table: exp.Table) -> bool:
             visible = parent.expressions if parent.recursive else parent.expressions[: node.index]
         else:
             visible = parent.ctes if isinstance(parent, exp.Query) and not isinstance(node, exp.With) else []
-        if any(cte.alias.lower() == table.name.lower() for cte in visible):
+        if any(_fold_name(cte.args["alias"].this) == _fold_name(table.this) for cte in visible):
             return True
         node = parent
     return False

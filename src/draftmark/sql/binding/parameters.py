@@ -1,0 +1,55 @@
+"""Parameters whose types the client leaves to the server. Each takes the type that a string literal would."""
+
+from collections.abc import Mapping, Sequence
+
+from draftmark.sql.expressions import NUMBER_TYPES, TIME_TYPES, Constant, Expression, SqlType
+
+SAMPLE_TEXTS = {
+    **dict.fromkeys((*NUMBER_TYPES, SqlType.BOOLEAN, SqlType.TEXT), "1"),
+    **dict.fromkeys(TIME_TYPES, "2000-01-01"),
+    SqlType.INTERVAL: "1 day",
+}
+# By function, a valid value of each argument that is a text of a fixed form.
+_ARGUMENT_TEXTS: dict[str, tuple[str | None, ...]] = {
+    "date_trunc": ("day", None, "UTC"),
+    "date_part": ("day",),
+    "timezone": ("UTC",),
+    "to_date": ("2000", "YYYY"),
+    "to_timestamp": ("2000", "YYYY"),
+}
+# By operator and the type of its other operand, where the type of a string literal would be ambiguous.
+_OPERAND_TYPES = {
+    **{(name, sql_type): SqlType.INTERVAL for name in "+-" for sql_type in TIME_TYPES},
+    **{(name, SqlType.DATE): SqlType.INTEGER for name in "+-"},
+    **{(name, SqlType.INTERVAL): SqlType.TIMESTAMPTZ for name in "+-"},
+    **{(name, SqlType.INTERVAL): SqlType.DOUBLE for name in "*/"},
+    **{("round", sql_type): SqlType.INTEGER for sql_type in NUMBER_TYPES},
+    ("negate", SqlType.UNKNOWN): SqlType.NUMERIC,
+}
+
+
+class UntypedParameter(str):
+    """Stands for a parameter, or for the elements of an array parameter, while its statement is described."""
+
+    type = SqlType.UNKNOWN
+    is_array = False
+
+    def resolve_type(self, sql_type: SqlType) -> str:
+        """Return the text of a value to plan with. As in PostgreSQL, the first cast decides the type."""
+        if self.type is SqlType.UNKNOWN:
+            self.type = SqlType.NUMERIC if sql_type is SqlType.WIDE_INTEGER else sql_type
+        return self if sql_type is SqlType.TEXT else SAMPLE_TEXTS[sql_type]
+
+
+Parameters = Mapping[str, UntypedParameter] | None  # By the digits of their placeholders.
+
+
+def find_argument_hint(name: str, arguments: Sequence[Expression], index: int) -> Constant | SqlType | None:
+    """Return the value or the type of a parameter at `arguments[index]`, if function `name` needs a particular one."""
+    texts = _ARGUMENT_TEXTS.get(name, ())
+    if len(arguments) > 1 and index < len(texts) and texts[index]:
+        return Constant(texts[index], SqlType.TEXT)
+    other_type = arguments[index - 1].type
+    if index == 0 and name == "-" and other_type in TIME_TYPES:
+        return other_type
+    return None if (name, index) == ("round", 0) else _OPERAND_TYPES.get((name, other_type))

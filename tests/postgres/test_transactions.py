@@ -1,0 +1,82 @@
+"""A change that PostgreSQL would refuse or roll back does not reach the gateway."""
+
+import psycopg
+import pyarrow as pa
+import pytest
+from psycopg import errors
+
+from draftmark.gateway.api import QueryResult
+from tests.postgres.fake_gateway import WATERMARK
+
+IRREVERSIBLE_STATEMENTS = [
+    *("DELETE FROM t WHERE x = 1", "TRUNCATE t", "DROP TABLE t", "DROP USER ann"),
+    *("ALTER TABLE t DROP COLUMN x", "ALTER TABLE t SET (retention = '1 hour')"),
+]
+CREATE_TABLE = "CREATE TABLE t (x BIGINT)"
+
+
+@pytest.fixture
+def requests(fake_gateway):
+    fake_gateway.answer = QueryResult(pa.table({}), WATERMARK, 0.95, command="DELETE 1")
+    return fake_gateway.requests
+
+
+@pytest.mark.parametrize("first", ["DELETE FROM t", CREATE_TABLE, "TRUNCATE t; COMMIT"])
+@pytest.mark.parametrize("second", ["WHERE x = 1", "SELECT count(*) FROM t WHERE", "SET x", "DROP TABLE", "SELECT ("])
+def test_syntax_error_in_a_later_statement_prevents_all(connection, requests, first, second):
+    with pytest.raises(errors.SyntaxError):
+        connection.execute(f"{first}; {second}")
+    assert requests == []
+
+
+@pytest.mark.parametrize("sql", IRREVERSIBLE_STATEMENTS)
+def test_irreversible_statement_is_refused_where_a_rollback_could_follow(connection, requests, sql):
+    for is_prepared in (False, True):
+        with pytest.raises(errors.ActiveSqlTransaction), connection.transaction():
+            connection.execute(sql, prepare=is_prepared)
+    for following in ("SELECT 1 / 0", "ROLLBACK"):
+        with pytest.raises(errors.ActiveSqlTransaction):
+            connection.execute(f"{sql}; {following}")
+    with pytest.raises(errors.ActiveSqlTransaction), connection.pipeline():
+        connection.execute(sql)
+        connection.execute("SELECT 1 / 0")
+    assert requests == []
+
+
+@pytest.mark.parametrize("sql", IRREVERSIBLE_STATEMENTS)
+def test_irreversible_statement_runs_if_a_commit_follows(connection, requests, sql):
+    connection.execute(sql, prepare=True)
+    for message in (sql, f"SET TIME ZONE 'UTC'; {sql};", f"BEGIN; {sql}; COMMIT; SHOW TIME ZONE"):
+        connection.execute(message)
+    assert [request.sql for request in requests] == [sql] * 4
+
+
+@pytest.mark.parametrize("sql", ["TRUNCATE t", CREATE_TABLE, "GRANT SELECT ON t TO ann"])
+@pytest.mark.parametrize(
+    ("preparation", "prefix"),
+    [
+        ("BEGIN READ ONLY", ""),
+        ("START TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY; RESET ALL", ""),
+        ("BEGIN; SET TRANSACTION READ ONLY", ""),
+        ("BEGIN; SELECT set_config('transaction_read_only', 'on', true)", ""),
+        ("SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY", ""),
+        ("SET default_transaction_read_only = on", "SET default_transaction_read_only = off;"),
+    ],
+)
+def test_read_only_transaction_refuses_changes(connection, requests, preparation, prefix, sql):
+    connection.execute(preparation)
+    with pytest.raises(errors.ReadOnlySqlTransaction):
+        connection.execute(prefix + sql)
+    assert requests == []
+
+
+def test_read_only_mode_lasts_for_one_transaction(fake_gateway, connection, requests):
+    connection.execute("BEGIN; SET transaction_read_only = on; COMMIT")
+    connection.execute(CREATE_TABLE)
+    with psycopg.connect(
+        fake_gateway.get_url(), autocommit=True, options="-c default_transaction_read_only=on"
+    ) as other:
+        other.execute(f"BEGIN READ WRITE; {CREATE_TABLE}; COMMIT")
+        with pytest.raises(errors.ReadOnlySqlTransaction):
+            other.execute(CREATE_TABLE)
+    assert len(requests) == 2
