@@ -41,7 +41,7 @@ _BINARY_OPERATORS = {
     exp.Add: "+", exp.Sub: "-", exp.Mul: "*", exp.Div: "/", exp.Mod: "%", exp.Pow: "^", exp.DPipe: "||",
     exp.NullSafeEQ: "is not distinct from", exp.NullSafeNEQ: "is distinct from",
 }  # fmt: skip
-_UNARY_OPERATORS = {exp.Not: "not", exp.Neg: "negate"}
+_UNARY_OPERATORS = {exp.Not: "not", exp.Neg: "negate", exp.Pos: "plus"}
 _CLOCK_FUNCTIONS = {
     exp.CurrentTimestamp: "current_timestamp",
     exp.CurrentDate: "current_date",
@@ -392,9 +392,9 @@ _CONVERTERS: dict[type, Callable[[exp.Expr, int], Node]] = {
     **dict.fromkeys(_UNARY_OPERATORS, _convert_unary),
     **dict.fromkeys(_CLOCK_FUNCTIONS, _convert_clock_function),
     **dict.fromkeys((exp.Null, exp.Boolean, exp.ByteString, exp.RawString), _convert_value),
-    **dict.fromkeys((exp.Paren, exp.Pos), _convert_wrapper),
     **dict.fromkeys((exp.And, exp.Or), _convert_connector),
     **dict.fromkeys((exp.Like, exp.ILike, exp.Escape), _convert_like),
+    exp.Paren: _convert_wrapper,
     exp.Column: _convert_column,
     exp.Star: _convert_star,
     exp.Parameter: _convert_parameter,
