@@ -1,7 +1,7 @@
 """Cases that Draftmark must answer, and answer as PostgreSQL does."""
 
 from contextlib import suppress
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
 import psycopg
@@ -65,6 +65,9 @@ def table(databases):
         "SELECT date_trunc('minute', ts), count(*) FROM cases GROUP BY 1",
         "SELECT n FROM cases WHERE extract(hour FROM ts) > 20 OR extract(minute FROM ts) = 30 GROUP BY 1",
         "SELECT n FROM cases WHERE extract(dow FROM day) IN (1, 5) GROUP BY 1",
+        "SELECT to_date('202411', 'YYYYMMDD'), to_timestamp('2024-1-5 1', 'YYYY-MM-DD HH24:MI')",
+        "SELECT to_timestamp('2024110112', 'YYYYMMDDHH24MI'), to_timestamp('5 mar 2024 1 pm', 'DD Mon YYYY HH12 AM')",
+        "SELECT TIMESTAMPTZ '2026-08-06 00:30' + INTERVAL '1 month 1 day'",
         "SELECT -2 ^ 2, 2 * 3 ^ 2, 7 - 2 - 1, 2 * 7 %% 4, 1 + 7 %% 4, 'a' || 1 + 2, NOT 1 = 2, 1 = NULL IS NULL",
         "SELECT 1 / 3.0, floor(1 / 3.0 * 3), -2147483648, round(sqrt(6.25)), round(2.5::real), 5 %% -1.5",
     ],
@@ -80,6 +83,7 @@ def test_answer_agrees_with_postgres(databases, sql):
     [
         "extract(year FROM DATE '2027-01-01 BC')",
         "DATE '2027-01-01' + INTERVAL '1:30.5'",
+        "to_timestamp('12:30', 'HH24:MI') < '1800-01-01'",
         "DATE '2027-01-01' + INTERVAL '1 day 2 hours' DAY",
     ],
 )
@@ -92,6 +96,22 @@ def test_literal_is_refused_rather_than_read_in_part(databases, expression, sour
 def test_overflow_is_refused(databases, output):
     with pytest.raises(psycopg.DataError, match="out of range"):
         databases.actual.execute(f"SELECT {output} FROM cases")
+
+
+@pytest.mark.parametrize(
+    ("zone", "start"),
+    [
+        ("America/St_Johns", datetime(2006, 10, 29, 2, tzinfo=UTC)),
+        ("America/Havana", datetime(2020, 11, 1, 3, tzinfo=UTC)),
+    ],
+)
+def test_day_filter_where_the_clock_goes_back_at_midnight(databases, zone, start):
+    times = [start + timedelta(minutes=15 * index) for index in range(16)]
+    with databases.create_table("midnights", "ts TIMESTAMPTZ", [times]):
+        for time in (start - timedelta(hours=12), *times[::2]):
+            assert databases.compare_results(
+                Query(f"SELECT count(*) FROM midnights WHERE date_trunc('day', ts, '{zone}') >= '{time}'")
+            )
 
 
 def test_constants_and_values_use_the_same_zone_data(databases):

@@ -42,6 +42,7 @@ def replace_groups(estimates: GroupEstimates, key_index: int, keys: pa.Array, ex
         tuple(_append_exact_values(*pair) for pair in zip(kept.measures, exact.measures, strict=True)),
         kept.group_count + exact.group_count,
         concatenate_masks([kept.may_be_empty, None], [kept.group_count, exact.group_count], False),
+        selection_error=estimates.selection_error,
     )
 
 

@@ -160,7 +160,7 @@ class TopGroups(msgspec.Struct, frozen=True):
     """A hint that only the `group_count` groups with the largest estimate of one measure will be used.
 
     A source that prunes must keep every contender: a group whose upper bound reaches the smallest lower bound of those
-    groups and, if `are_nulls_first`, a group whose value is or may be NULL.
+    groups and, if `are_nulls_first`, a group whose value is or may be NULL. If it cannot, it sets `selection_error`.
     """
 
     measure_index: int
@@ -206,3 +206,4 @@ class GroupEstimates:
     group_count: int
     may_be_empty: np.ndarray | None = None
     is_scan_preferred: bool = False  # Unless they meet max_error, a scan is worth as much time as after a refusal.
+    selection_error: float = 0.0  # The relative margin by which an omitted group could beat one of the TopGroups.

@@ -10,7 +10,11 @@ import pyarrow as pa
 
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.query.evaluation import Evaluation, Settings
+from draftmark.model.query.filter_plans import FilterPlan
+from draftmark.model.query.point_measures import compute_noise_scale
 from draftmark.model.query.table_index import TableIndex
+from draftmark.model.query.window_samples import describe_bins
+from draftmark.model.weights import COUNT_WEIGHT, POSITIVE, ZERO_WEIGHT
 from draftmark.query_budget import check_budget
 from draftmark.sql.aggregation import Aggregation, And, ColumnKey, GroupEstimates, Measure, RangeCondition
 from draftmark.sql.evaluation.frames import concatenate_intervals
@@ -35,12 +39,30 @@ def _select_value(name: str, value: float) -> RangeCondition:
     return RangeCondition(name, () if value == NULL_VALUE else ((int(value), int(value) + 1),), value == NULL_VALUE)
 
 
+def _bound_unsampled_total(index: TableIndex, plan: FilterPlan, measure: Measure, point_count: float) -> float:
+    """Return the largest total of any rows of which the samples are expected to hold only `point_count`."""
+    name, parts = measure.column if measure.function == "sum" else None, [np.zeros((2, 0))]
+    for window in plan.windows:
+        rate, values, counts = window.model.mixture.sample.rate, np.ones(1), np.array([window.model.row_count])
+        if name and (column := window.model.mixture.structure.encoding.column_indices.get(name)) is not None:
+            values, counts = describe_bins(window.model, name).highs, window.model.mixture.fine_bins[column].counts
+            values = values.clip(0, max(plan.find_value_range(name)[1], 0))
+        parts.append(np.array([values / rate, counts * rate]))
+    for delta in (each for each in plan.deltas if not each.run.is_exact):
+        (weight,) = delta.run.weights.find_indices([(index.column_indices[name], POSITIVE) if name else COUNT_WEIGHT])
+        if weight != ZERO_WEIGHT:
+            parts.append(np.array([[delta.max_contributions[weight]], [point_count]]))
+    contributions, point_counts = np.concatenate(parts, 1)
+    order = (-contributions).argsort()
+    return float(contributions[order] @ np.diff(point_counts[order].cumsum().clip(0, point_count), prepend=0))
+
+
 def estimate_frequent_values(
     index: TableIndex, aggregation: Aggregation, settings: Settings, estimate: Callable[[Aggregation], GroupEstimates]
 ) -> GroupEstimates | None:
     """Return the contenders for `aggregation.top_groups`, or None unless they all are frequent values."""
     top, keys, predicate = aggregation.top_groups, aggregation.group_keys, aggregation.predicate
-    if not top or keys != (ColumnKey(name := keys[0].column),) or has_expressions(predicate):
+    if not (top and keys) or keys != (ColumnKey(name := keys[0].column),) or has_expressions(predicate):
         return None
     ranked, summary = aggregation.measures[top.measure_index], index.summaries[name]
     is_plain = not (ranked.expression or has_expressions(ranked.filter) or summary.is_rounded)
@@ -58,8 +80,8 @@ def estimate_frequent_values(
     points, terms = points.take(counted), terms.take(counted)
     _, lows, highs, _ = points.columns[name]
     addends = np.array([points.row_counts * terms, points.variances * terms**2, points.certain_counts])
-    values, sums = _sum_overlaps(lows, highs, np.concatenate([addends[:1], addends * (lows == highs)]))
-    totals, own_totals, variances, point_counts = sums
+    values, sums = _sum_overlaps(lows, highs, np.concatenate([addends[:2], addends * (lows == highs)]))
+    totals, total_variances, own_totals, variances, point_counts = sums
     is_resolved = (2 * own_totals > totals) & (point_counts > 0)
     if np.count_nonzero(is_resolved) < top.group_count:
         return None
@@ -80,7 +102,15 @@ def estimate_frequent_values(
         max_other_total = max(max_other_total, plan.find_value_range(ranked.column or "", includes_exact_rows=False)[1])
     if max_other_total >= estimates[leaders[0]] or point_counts[candidates[leaders]].min() < _MIN_POINT_COUNT:
         return None
+    # Any other group has what its points show, and may have a few large rows that no sample holds.
+    other_highs = np.delete(totals + compute_noise_scale(settings) * np.sqrt(np.abs(total_variances)), candidates)
+    missed_point_count = -settings.widening * np.log((1 - settings.confidence) / 2)
+    other_high = other_highs.max(initial=0) + _bound_unsampled_total(index, plan, ranked, missed_point_count)
+    excesses = other_high - np.nan_to_num(convert_to_floats(intervals[top.measure_index].low))[leaders]
+    selection_error = float((excesses / estimates[leaders]).max(initial=0))
     is_null = values[candidates] == NULL_VALUE
     labels = pa.array(np.where(is_null, 0, values[candidates]).astype(np.int64), mask=is_null)
     may_be_empty = np.zeros(len(candidates), np.bool_)
-    return GroupEstimates((labels,), intervals, len(candidates), may_be_empty, is_scan_preferred=True)
+    return GroupEstimates(
+        (labels,), intervals, len(candidates), may_be_empty, is_scan_preferred=True, selection_error=selection_error
+    )

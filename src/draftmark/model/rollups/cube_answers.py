@@ -51,6 +51,8 @@ def _read_windows(index: TableIndex, aggregation: Aggregation) -> _WindowStates:
     """Return the windows that determine the same measures as the largest one that determines any, and COUNT(*)."""
     windows: _WindowStates = {}
     measures = list(dict.fromkeys((_COUNT_ROWS, *aggregation.measures)))
+    # The parts are combined as floats, which would round an extreme of the other models.
+    measures = [each for each in measures if not (each.column and index.summaries[each.column].is_rounded)]
     for window in index.windows:
         model = window.model
         if not model.rollups.cubes:

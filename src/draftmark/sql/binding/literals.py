@@ -2,6 +2,7 @@
 
 import math
 import re
+from contextlib import suppress
 from datetime import UTC, datetime
 from decimal import Decimal
 from fractions import Fraction
@@ -19,6 +20,7 @@ from draftmark.sql.expressions import (
     build_invalid_error,
     build_unsupported_error,
 )
+from draftmark.sql.parsing.tokens import check_limit
 from draftmark.sql.time_zones import (
     DAY_US,
     HOUR_US,
@@ -57,6 +59,10 @@ _FORMAT_CODES = {
     "YYYY": "%Y", "MM": "%m", "DD": "%d", "HH24": "%H", "HH12": "%I", "HH": "%I", "MI": "%M", "SS": "%S", "US": "%f",
     "MS": "%f", "AM": "%p", "PM": "%p", "MON": "%b",
 }  # fmt: skip
+_FORMAT_FIELDS = {
+    "YYYY": "[0-9]{4}", "US": "[0-9]{1,6}+", "MS": "[0-9]{1,3}+", "AM": "[AP]M", "PM": "[AP]M", "MON": "[A-Z]{3}",
+}  # fmt: skip
+_MAX_FORMAT_LENGTH = 256
 _BOOLEANS = {
     **dict.fromkeys(("true", "tru", "tr", "t", "on", "yes", "ye", "y", "1"), True),
     **dict.fromkeys(("false", "fals", "fal", "fa", "f", "off", "of", "no", "n", "0"), False),
@@ -195,22 +201,32 @@ def parse_timestamp(text: str, sql_type: SqlType, session_zone: str) -> int:
 
 
 def parse_formatted_timestamp(text: str, template: str) -> int:
-    """Return the wall-clock microseconds of to_timestamp(text, template)."""
+    """Return the wall-clock microseconds of to_timestamp(text, template).
 
-    def convert_code(match: re.Match[str]) -> str:
-        if match[1] is not None:
-            return match[1].replace("%", "%%")
-        if match[0].upper() not in _FORMAT_CODES:
+    As in PostgreSQL, a number takes all the digits that it can hold, and the last fields may be missing. strptime alone
+    would backtrack, and read "202411" as the first day of January.
+    """
+    codes: list[str] = []
+
+    def convert_token(match: re.Match[str]) -> str:
+        if code := _FORMAT_CODES.get(name := match[0].upper()):
+            codes.append(code)
+            return f"({_FORMAT_FIELDS.get(name, '[0-9]{1,2}+')}|$)"
+        if match[0].isascii() and match[0].isalpha():
             raise build_unsupported_error(f'the pattern "{template[match.start() :][:20]}" in a date format')
-        return _FORMAT_CODES[match[0].upper()]
+        return r"(?:\s++|$)" if match[0].isspace() else f"(?>{re.escape(match[0] if match[1] is None else match[1])}|$)"
 
-    pattern = re.sub(rf'"([^"]*)"|{"|".join(_FORMAT_CODES)}|[a-z%]', convert_code, template, flags=re.IGNORECASE)
-    if "%p" in pattern and "%I" not in pattern:  # strptime would ignore AM or PM.
+    check_limit("the length of a date format", len(template), _MAX_FORMAT_LENGTH)
+    pattern = re.sub(rf'"([^"]*)"|{"|".join(_FORMAT_CODES)}|\s+|.', convert_token, template, flags=re.IGNORECASE)
+    if "%p" in codes and "%I" not in codes:  # strptime would ignore AM or PM.
         raise build_invalid_error(f'AM or PM needs HH12 in the format "{template[:80]}"')
-    try:
-        return _count_microseconds(datetime.strptime(text.strip(), pattern))
-    except (ValueError, re.error):
-        raise build_invalid_error(f'the text "{text[:80]}" does not match the format "{template[:80]}"') from None
+    with suppress(ValueError, re.error):
+        if match := re.fullmatch(pattern, text.strip(), re.IGNORECASE):
+            codes = [code for code, value in zip(codes, match.groups(), strict=True) if value]
+            if "%Y" not in codes:
+                raise build_invalid_error(f'the text "{text[:80]}" has no year; the default, 1 BC, is out of range')
+            return _count_microseconds(datetime.strptime(" ".join(filter(None, match.groups())), " ".join(codes)))
+    raise build_invalid_error(f'the text "{text[:80]}" does not match the format "{template[:80]}"')
 
 
 def check_range(value: Any, sql_type: SqlType) -> None:

@@ -165,6 +165,9 @@ def _shift_time(operand: Expression, microseconds: int) -> Expression:
 
 def _add_duration(operand: Expression, duration: Duration, time_zone: str) -> Expression:
     if operand.type is SqlType.TIMESTAMPTZ and (duration.months or duration.days) and time_zone != "UTC":
+        if duration.months and duration.days:  # A skipped wall-clock time is resolved after each step.
+            operand = _add_duration(operand, Duration(duration.months, 0, 0), time_zone)
+            duration = duration._replace(months=0)
         wall_clock = build_zone_conversion(operand, time_zone, SqlType.TIMESTAMP)
         wall_clock = _add_duration(wall_clock, duration._replace(microseconds=0), time_zone)
         return _shift_time(build_zone_conversion(wall_clock, time_zone, SqlType.TIMESTAMPTZ), duration.microseconds)

@@ -20,6 +20,7 @@ class Frame:
     A model lists every group that may hold a row. `is_likely` marks the rows that exist according to the estimates,
     and `is_certain` those that exist according to the lower bounds. None stands for all rows. Both account for
     conditions such as HAVING. `has_rows` does not: it marks the groups that certainly hold a matching row.
+    `is_selected` accounts only for them: it marks the rows that a result would list, whether or not they may be empty.
     """
 
     columns: list[Interval]
@@ -27,11 +28,12 @@ class Frame:
     is_likely: np.ndarray | None = None
     is_certain: np.ndarray | None = None
     has_rows: np.ndarray | None = None
+    is_selected: np.ndarray | None = None
     group_ids: np.ndarray | None = None  # Only if the request asks for them.
 
     @property
     def masks(self) -> tuple[np.ndarray | None, ...]:
-        return self.is_likely, self.is_certain, self.has_rows
+        return self.is_likely, self.is_certain, self.has_rows, self.is_selected
 
     @property
     def is_exact(self) -> bool:
@@ -118,10 +120,10 @@ def concatenate_frames(frames: list[Frame]) -> Frame:
     columns = list(map(concatenate_intervals, zip(*(frame.columns for frame in frames), strict=True)))
     row_counts = [frame.row_count for frame in frames]
     masks = zip(*(frame.masks for frame in frames), strict=True)
-    is_likely, is_certain, has_rows = (concatenate_masks(parts, row_counts, True) for parts in masks)
+    is_likely, is_certain, has_rows, is_selected = (concatenate_masks(parts, row_counts, True) for parts in masks)
     id_arrays = [frame.group_ids for frame in frames if frame.group_ids is not None]
     group_ids = np.concatenate(id_arrays) if len(id_arrays) == len(frames) else None
-    return Frame(columns, sum(row_counts), is_likely, is_certain, has_rows, group_ids)
+    return Frame(columns, sum(row_counts), is_likely, is_certain, has_rows, is_selected, group_ids)
 
 
 def concatenate_masks(masks: Sequence[np.ndarray | None], row_counts: list[int], default: bool) -> np.ndarray | None:

@@ -36,6 +36,7 @@ from draftmark.sql.execution.cell_limit import check_cell_count
 from draftmark.sql.execution.group_ids import prefix_group_ids
 from draftmark.sql.execution.projection import GroupSelector, Projection, project_rows
 from draftmark.sql.execution.regroup import regroup_frame
+from draftmark.sql.execution.result_cells import convert_interval
 from draftmark.sql.execution.windows import append_windows
 from draftmark.sql.expressions import (
     Call,
@@ -209,10 +210,10 @@ class _Executor:
         if keeps_possible_rows:
             return frame
         # Rows that may pass a condition were needed for the bounds, but the estimates decide which are listed.
-        is_likely, is_certain, has_rows = (fill_mask(mask, frame.row_count) for mask in frame.masks)
-        if (has_rows & ~is_certain).any():
+        _, is_certain, has_rows, is_selected = (fill_mask(mask, frame.row_count) for mask in frame.masks)
+        if ((has_rows | ~is_selected) & ~is_certain).any():
             self.max_selection_error = np.inf
-        return frame.take_rows(np.flatnonzero(is_likely | ~has_rows))
+        return frame.take_rows(np.flatnonzero(is_selected))
 
     def _get_source(self, rows: TableRows) -> RowSource:
         return self._source if rows.table_name is None else self._source.get_table_source(rows.table_name)
@@ -222,7 +223,11 @@ class _Executor:
     ) -> GroupEstimates:
         if is_empty or aggregation.predicate == NO_ROWS:
             return _build_empty_estimates(aggregation)
-        return await self._get_source(rows).aggregate(aggregation, select_groups)
+        estimates = await self._get_source(rows).aggregate(aggregation, select_groups)
+        if estimates.selection_error and select_groups.keeps_possible_rows:
+            raise build_needs_exact_error("the estimates do not decide which rows a subquery's LIMIT selects")
+        self.max_selection_error = max(self.max_selection_error, estimates.selection_error)
+        return estimates
 
     async def _find_occupied_days(self, rows: TableRows, column: str, prerequisites: Prerequisites) -> np.ndarray:
         condition = prerequisites.resolve_expression(rows.condition)
@@ -291,9 +296,12 @@ async def execute_select(plan: SelectPlan, source: RowSource) -> SelectResult:
     projection = await executor.run_stage(plan.stage, keeps_possible_rows=False)
     frame = projection.frame
     arrays: list[pa.Array] = []
-    for column, output, has_bounds in zip(frame.columns, plan.stage.outputs, plan.has_bounds, strict=True):
-        parts = [column.estimate, column.low, column.high] if has_bounds else [column.estimate]
-        arrays += convert_to_result(parts, output.type, plan.result_schema.field(len(arrays)).type)
+    for index, (column, output) in enumerate(zip(frame.columns, plan.stage.outputs, strict=True)):
+        result_type = plan.result_schema.field(len(arrays)).type
+        if plan.has_bounds[index]:
+            arrays += convert_interval(column, output.type, result_type, plan.stage.is_sum(index))
+        else:
+            arrays += convert_to_result([column.estimate], output.type, result_type)
     if plan.stage.is_grouped:
         bits = np.packbits(~fill_mask(frame.has_rows, frame.row_count), bitorder="little")
         arrays.append(pa.Array.from_buffers(pa.bool_(), frame.row_count, [None, pa.py_buffer(bits)]))

@@ -57,7 +57,8 @@ class Projection:
             raise build_needs_exact_error("the estimates do not decide which rows a subquery's LIMIT or OFFSET selects")
         indices = np.concatenate([self.indices, np.setdiff1d(np.flatnonzero(errors), self.indices)])
         frame = source.take_rows(indices, stage.output_slot_indices)
-        frame = replace(frame, is_likely=np.arange(len(indices)) < len(self.indices), is_certain=errors[indices] == 0)
+        is_selected = np.arange(len(indices)) < len(self.indices)
+        frame = replace(frame, is_likely=is_selected, is_certain=errors[indices] == 0, is_selected=is_selected)
         return _evaluate_outputs(stage, frame)
 
 
@@ -86,18 +87,18 @@ class GroupSelector:
     def __init__(self, stage: Stage, build_frame: Callable[[GroupEstimates], Frame], keeps_possible_rows: bool) -> None:
         self._stage = stage
         self._build_frame = build_frame
-        self._keeps_possible_rows = keeps_possible_rows
+        self.keeps_possible_rows = keeps_possible_rows
         self._last: tuple[GroupEstimates, Projection] | None = None
 
     def __call__(self, estimates: GroupEstimates) -> np.ndarray:
         """Return the indices of the groups that the query lists."""
-        indices = select_rows(self._stage, self._build_frame(estimates), self._keeps_possible_rows).indices
+        indices = select_rows(self._stage, self._build_frame(estimates), self.keeps_possible_rows).indices
         return np.arange(estimates.group_count) if indices is None else indices
 
     def project_groups(self, estimates: GroupEstimates) -> Projection:
         """The last result is kept, since the executor usually gets the estimates that the source has just checked."""
         if self._last is None or self._last[0] is not estimates:
-            self._last = estimates, project_rows(self._stage, self._build_frame(estimates), self._keeps_possible_rows)
+            self._last = estimates, project_rows(self._stage, self._build_frame(estimates), self.keeps_possible_rows)
         return self._last[1]
 
     def find_imprecise_groups(self, estimates: GroupEstimates, max_error: float) -> tuple[np.ndarray, np.ndarray]:

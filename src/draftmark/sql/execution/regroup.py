@@ -83,4 +83,5 @@ def regroup_frame(regroup: Regroup, frame: Frame) -> Frame:
     if regroup.key_count == 0:
         return Frame(columns, 1)
     is_likely, is_certain = (groups.count_rows(mask) > 0 for mask in (groups.is_likely, groups.is_certain))
-    return Frame(columns, groups.group_count, is_likely, is_certain, is_certain)
+    is_selected = None if frame.is_selected is None else groups.count_rows(frame.is_selected) > 0
+    return Frame(columns, groups.group_count, is_likely, is_certain, is_certain, is_selected)

@@ -98,8 +98,13 @@ def select_rows(stage: Stage, frame: Frame, keeps_possible_rows: bool) -> Select
         indices, can_pass = _choose_rows(stage, frame), None
     else:
         is_true, is_always_true, can_pass = evaluate_condition(stage.condition, frame)
-        is_likely, is_certain = (fill_mask(mask, frame.row_count) for mask in (frame.is_likely, frame.is_certain))
-        frame = replace(frame, is_likely=is_likely & is_true, is_certain=is_certain & is_always_true)
+        is_likely, is_certain, _, is_selected = (fill_mask(mask, frame.row_count) for mask in frame.masks)
+        frame = replace(
+            frame,
+            is_likely=is_likely & is_true,
+            is_certain=is_certain & is_always_true,
+            is_selected=is_selected & is_true,
+        )
         indices = np.flatnonzero(can_pass if keeps_possible_rows else is_true)
         if is_ordered:
             slot_indices = collect_slot_indices(key.expression for key in stage.sort_keys)

@@ -195,6 +195,16 @@ class Stage:
     assigns_group_ids: bool = False
     group_ids: tuple[str, ...] | None = None  # With `assigns_group_ids`, the only groups of the source to keep.
     subqueries: tuple[Subquery, ...] = ()  # These run first, in order.
+    sum_indices: frozenset[int] = frozenset()  # The outputs that are the SUM of this SELECT.
+
+    def is_sum(self, index: int) -> bool:
+        """Return whether an output is a SUM, also if it only selects that of a subquery."""
+        output, source = self.outputs[index], self.source
+        if type(output) is Slot and isinstance(source, Stage | Concatenation):
+            return all(
+                each.is_sum(output.index) for each in ((source,) if isinstance(source, Stage) else source.branches)
+            )
+        return index in self.sum_indices
 
     @cached_property
     def output_slot_indices(self) -> frozenset[int]:

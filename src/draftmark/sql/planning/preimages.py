@@ -78,14 +78,16 @@ def _invert_zone_conversion(call: Call, values: ValueSet) -> ValueSet:
 
 
 def _invert_bucket(key: TimeBucketKey, values: ValueSet) -> ValueSet:
-    """A label is at most one bucket earlier than its values, so the labels reach a cut within one bucket of it."""
+    """The labels cross a cut within one bucket of it, and several times if the wall clock goes back across an edge."""
     max_width_us = key.width_us or (_MAX_DAY_COUNTS[key.unit] + 2) * DAY_US
-    cuts = []
+    cuts: list[Cut] = []
     for cut in values.cuts:
         target = min(max(_get_first_integer(cut), MIN_TIMESTAMP_US - DAY_US), MAX_TIMESTAMP_US + DAY_US)
-        edges, labels = compute_time_edges(key, np.array([target]), np.array([target + max_width_us + 1]))
-        cuts.append(Cut(int(edges[np.argmax(labels >= target)])))
-    return ValueSet(values.starts_inside, cuts)
+        edges, labels = compute_time_edges(
+            key, np.array([target - max_width_us]), np.array([target + max_width_us + 1])
+        )
+        cuts += map(Cut, edges[:-1][np.diff(labels >= target, prepend=False)].tolist())
+    return ValueSet(values.starts_inside, sorted(cuts))
 
 
 def _get_monotonic_operand(call: Call) -> tuple[Expression, bool] | None:

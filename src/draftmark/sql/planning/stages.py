@@ -44,6 +44,16 @@ def _drop_dependent_keys(keys: tuple[Expression, ...]) -> tuple[Expression, ...]
     )
 
 
+def _is_sum(output: Expression) -> bool:
+    if type(output) is Call and output.name == "cast":
+        output = output.arguments[0]
+    return type(output) is Call and output.name in ("aggregate", "window") and output.parameter.name == "sum"
+
+
+def _find_sums(select: BoundSelect) -> frozenset[int]:
+    return frozenset([index for index, output in enumerate(select.outputs) if _is_sum(output)])
+
+
 def _build_grouped_stage(
     select: BoundSelect, keys: tuple[Expression, ...], expand_aggregate: Callable[[Call], Expression]
 ) -> Stage:
@@ -66,7 +76,17 @@ def _build_grouped_stage(
     )
     having = TRUE if select.having is TRUE else replace_nodes(select.having, get_replacement)
     is_grouped = bool(keys) or select.is_distinct
-    return Stage(None, outputs, select.names, having, sort_keys, select.limit, select.offset, is_grouped)
+    return Stage(
+        None,
+        outputs,
+        select.names,
+        having,
+        sort_keys,
+        select.limit,
+        select.offset,
+        is_grouped,
+        sum_indices=_find_sums(select),
+    )
 
 
 def _choose_top_groups(stage: Stage, key_count: int, planner: MeasurePlanner) -> TopGroups | None:
@@ -164,7 +184,15 @@ def split_window_stage(stage: Stage) -> Stage:
 def build_plain_stage(select: BoundSelect, source: Stage | None) -> Stage:
     is_grouped = source is not None and source.is_grouped
     return Stage(
-        source, select.outputs, select.names, select.where, select.sort_keys, select.limit, select.offset, is_grouped
+        source,
+        select.outputs,
+        select.names,
+        select.where,
+        select.sort_keys,
+        select.limit,
+        select.offset,
+        is_grouped,
+        sum_indices=_find_sums(select),
     )
 
 

@@ -1,0 +1,118 @@
+"""A value without width, a certain NULL and a selection that meets max_error must be right."""
+
+from functools import cache
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from draftmark.bench.accuracy import SmallTable
+from draftmark.errors import DraftmarkError, ErrorCode
+from tests.model.local_table import LocalTable, create_rows
+from tests.model.model_helpers import STATE_NAMES, draw_zipf, encode_text, infer_table
+
+ROW_COUNT = 200_000
+IS_LOSS = "status = '1' AND cost > 500"
+TOP_LANES = "SELECT lane, AVG(cost) AS a FROM events WHERE weight > 300 GROUP BY 1 ORDER BY {} LIMIT 3"
+RATES = SmallTable(*create_rows("CREATE TABLE rates (status TEXT, rate BIGINT)", ["0", "1"], [2, 3]))
+
+
+@cache
+def build_table(state="settled"):
+    random = np.random.default_rng(1)
+    lanes = draw_zipf(random, 3000, ROW_COUNT, 1.3)
+    columns = {
+        "lane": encode_text(lanes),
+        "status": encode_text((random.random(ROW_COUNT) < 0.001).astype(int)),
+        "cost": random.lognormal(6, 0.5, ROW_COUNT) * np.where(lanes < 3, 3, 1),
+        "weight": random.lognormal(5, 1, ROW_COUNT),
+    }
+    return LocalTable.build_in_state(state, *infer_table(columns, "lane"), RATES)
+
+
+def assert_needs_exact(table, sql):
+    with pytest.raises(DraftmarkError) as error:
+        table.answer_from_models(sql)
+    assert error.value.code is ErrorCode.NEEDS_EXACT
+
+
+@pytest.mark.parametrize("large_values", [[18 * 10**17 + 3, -(18 * 10**17) - 1], [2**63 - 1]])
+def test_extremes_beyond_a_float_keep_every_digit(large_values):
+    amounts = np.random.default_rng(1).integers(0, 1000, 50_000)
+    amounts[: len(large_values)] = large_values
+    table = LocalTable.build_in_state("settled", *infer_table({"kind": np.arange(50_000) % 5, "n": amounts}, "kind"))
+    table.assert_exact_answer("SELECT MAX(n), MIN(n) FROM events")
+
+
+@pytest.mark.parametrize(
+    "output",
+    [
+        f"MAX(CASE WHEN {IS_LOSS} THEN 1 END)",
+        f"MIN(CASE WHEN {IS_LOSS} THEN 'lost' END)",
+        f"AVG(CASE WHEN {IS_LOSS} THEN 0 END)",
+        f"BOOL_AND(weight > 0) FILTER (WHERE {IS_LOSS})",
+        f"CASE WHEN COUNT(*) FILTER (WHERE {IS_LOSS}) = 0 THEN 2.5 END",
+        f"lag(COUNT(*)) OVER (ORDER BY AVG(weight) FILTER (WHERE {IS_LOSS}))",
+        f"lead(round(COUNT(*), 2)) OVER (ORDER BY AVG(weight) FILTER (WHERE {IS_LOSS}) NULLS FIRST)",
+    ],
+)
+def test_value_that_may_be_null_does_not_look_certain(output):
+    sql = f"SELECT lane, {output} AS v FROM events GROUP BY 1 ORDER BY 1"
+    expected_values = build_table().answer_from_rows(sql).table["v"].to_pylist()
+    for row, expected in zip(build_table().answer_from_models(sql).table.to_pylist(), expected_values, strict=True):
+        assert row["v"] == expected or not row["v_low"] == row["v"] == row["v_high"]
+
+
+@pytest.mark.parametrize(
+    "subquery",
+    [
+        TOP_LANES.format("2 DESC NULLS LAST"),
+        "SELECT lane, COUNT(*) AS a FROM events WHERE weight > 300 GROUP BY 1 HAVING AVG(cost) > 1000",
+    ],
+)
+def test_window_lists_the_rows_that_its_subquery_lists(subquery):
+    result = build_table().answer_from_models(f"SELECT lane, a, SUM(a) OVER () FROM ({subquery}) q")
+    expected_lanes = build_table().answer_from_models(subquery).table["lane"].to_pylist()
+    assert sorted(result.table["lane"].to_pylist()) == sorted(expected_lanes) and result.max_relative_error == np.inf
+
+
+@pytest.mark.parametrize("state", STATE_NAMES)
+@pytest.mark.parametrize("output", ["SUM(rate)", "AVG(rate)", "COUNT(DISTINCT lane) FILTER (WHERE cost > weight)"])
+def test_points_of_a_whole_text_column(state, output):
+    sql = f"SELECT {output} AS v FROM events LEFT JOIN rates USING (status)"
+    (row,) = build_table(state).answer_from_models(sql).table.to_pylist()
+    expected = build_table(state).answer_from_rows(sql).table["v"][0].as_py()
+    assert row["v_low"] - 1e-9 <= expected <= row["v_high"] + 1e-9
+
+
+def test_refused_top_groups_of_a_case_need_a_scan():
+    sql = "SELECT cost > 500, COUNT(*), MAX(weight - cost) FROM events GROUP BY 1 ORDER BY 2 DESC LIMIT 9"
+    assert_needs_exact(build_table(), sql)
+
+
+def build_invoices(seed, large_row_count):
+    """One more customer has `large_row_count` invoices, which make it the second largest."""
+    random = np.random.default_rng(seed)
+    customers, amounts = 10 * draw_zipf(random, 20_000, 400_000), random.lognormal(5.5, 0.7, 400_000)
+    customers = random.permutation(200_000)[customers]
+    large_rows = random.choice(400_000, large_row_count)
+    customers[large_rows], amounts[large_rows] = 100_001, 160_000
+    return LocalTable.build_in_state("settled", *infer_table({"customer": customers, "amount": pa.array(amounts)}))
+
+
+def test_top_identifiers_allow_for_a_leader_that_the_sample_missed():
+    sql, omission_count = "SELECT customer, SUM(amount) AS v FROM events GROUP BY 1 ORDER BY 2 DESC LIMIT 5", 0
+    for seed in range(8):
+        table = build_invoices(seed, 18)
+        assert 100_001 in table.answer_from_rows(sql).table["customer"].to_pylist()
+        try:
+            result = table.answer_from_models(sql)
+        except DraftmarkError as error:
+            assert error.code is ErrorCode.NEEDS_EXACT
+            continue
+        if 100_001 not in result.table["customer"].to_pylist():
+            assert result.max_relative_error > 0.2
+            assert_needs_exact(table, f"SELECT SUM(v) FROM ({sql}) q")
+            omission_count += 1
+    assert omission_count
+    assert build_invoices(0, 0).answer_from_models(sql).max_relative_error < 0.05
