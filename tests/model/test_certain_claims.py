@@ -9,7 +9,7 @@ import pytest
 from draftmark.bench.accuracy import SmallTable
 from draftmark.errors import DraftmarkError, ErrorCode
 from tests.model.local_table import LocalTable, create_rows
-from tests.model.model_helpers import STATE_NAMES, draw_zipf, encode_text, infer_table
+from tests.model.model_helpers import draw_zipf, encode_text, infer_table
 
 ROW_COUNT = 200_000
 IS_LOSS = "status = '1' AND cost > 500"
@@ -76,7 +76,7 @@ def test_window_lists_the_rows_that_its_subquery_lists(subquery):
     assert sorted(result.table["lane"].to_pylist()) == sorted(expected_lanes) and result.max_relative_error == np.inf
 
 
-@pytest.mark.parametrize("state", STATE_NAMES)
+@pytest.mark.parametrize("state", ["settled", "streaming"])
 @pytest.mark.parametrize("output", ["SUM(rate)", "AVG(rate)", "COUNT(DISTINCT lane) FILTER (WHERE cost > weight)"])
 def test_points_of_a_whole_text_column(state, output):
     sql = f"SELECT {output} AS v FROM events LEFT JOIN rates USING (status)"
