@@ -4,6 +4,7 @@ import asyncio
 import ssl
 
 import httpx
+import pytest
 
 from draftmark.cluster.certificates import issue_certificate
 from draftmark.protocols.http import handlers, server
@@ -72,3 +73,72 @@ def test_tls_serves_clients_that_trust_the_ca(cluster, open_gateway, tmp_path):
 
     client_context = ssl.create_default_context(cafile=tls.ca_file)
     run_with_server(open_gateway, cluster.token, check, create_server_context(tls), client_context)
+
+
+async def exchange_bytes(client, data):
+    """Return all that the server sends before it closes the connection."""
+    reader, writer = await asyncio.open_connection(client.base_url.host, client.base_url.port)
+    writer.write(data)
+    response = await asyncio.wait_for(reader.read(), 20)
+    writer.close()
+    return response
+
+
+@pytest.mark.parametrize("header", ["Authorization: Bearer {}\r", "Authorization Bearer {}", "Authorization: \0{}"])
+def test_malformed_header_is_not_logged(cluster, open_gateway, caplog, header):
+    async def check(client):
+        request = f"GET /v1/status HTTP/1.1\r\nHost: x\r\n{header.format(cluster.token)}\r\n\r\n"
+        assert b" 400 " in await exchange_bytes(client, request.encode())
+
+    run_with_server(open_gateway, cluster.token, check)
+    assert cluster.token not in caplog.text
+
+
+def test_unfinished_headers_are_bounded(cluster, open_gateway):
+    start, headers = b"GET /ready HTTP/1.1\r\nHost: x\r\n", b"X: %s\r\n" % (b"x" * 8000) * 3
+
+    async def check(client):
+        assert b'"limit_exceeded"' in await exchange_bytes(client, start + headers)
+        assert b'"limit_exceeded"' in await exchange_bytes(client, start + b"\r\n" + start + headers)
+        chunked = start + b"Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n"
+        assert b'"limit_exceeded"' in await exchange_bytes(client, chunked + headers)
+        for _ in range(5):
+            assert (await client.get("/ready", headers={"A": "x" * 7000, "B": "x" * 7000})).status_code == 200
+        response = await client.post("/v1/query", content=bytes(30 << 20), headers={"Authorization": "Bearer x"})
+        assert_error(response, 401, "unauthenticated")
+
+    run_with_server(open_gateway, cluster.token, check)
+
+
+def test_user_dropped_during_its_upload_cannot_move_a_stream(cluster, session, open_gateway):
+    path = f"/v1/tables/{session.create_table('x BIGINT')}/streams/topic"
+    session.run_query("CREATE USER slow_consumer PASSWORD 'secret' ROLE writer")
+
+    async def stream_body():
+        yield b'{"expected": {}, '
+        await asyncio.sleep(1)
+        await asyncio.to_thread(session.run_query, "DROP USER slow_consumer")
+        yield b'"position": {"end_offset": 42}}'
+
+    async def check(client):
+        assert_error(await client.post(path, content=stream_body()), 401, "unauthenticated")
+
+    run_with_server(open_gateway, "slow_consumer:secret", check)
+
+
+def test_stalled_uploads_of_one_user_do_not_exclude_another(cluster, session, open_gateway):
+    path = f"/v1/tables/{session.create_table('x BIGINT')}/rows"
+    session.run_query("CREATE USER second_producer PASSWORD 'secret' ROLE writer")
+    head = f"POST {path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {cluster.token}\r\nContent-Length: %d\r\n\r\n"
+
+    async def check(client):
+        for size_bytes in (512 << 20, 64 << 20):
+            streams = [await asyncio.open_connection(client.base_url.host, client.base_url.port) for _ in range(8)]
+            for _, writer in streams:
+                writer.write(head.encode() % size_bytes)
+            await asyncio.sleep(1)
+            assert (await client.post(path, content="x\n1\n", headers={"Content-Type": "text/csv"})).status_code == 200
+            for _, writer in streams:
+                writer.close()
+
+    run_with_server(open_gateway, "second_producer:secret", check)

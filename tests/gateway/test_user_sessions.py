@@ -1,10 +1,14 @@
 """Open PostgreSQL sessions and tokens, after their user is dropped or changed."""
 
+import asyncio
 import uuid
+from urllib.parse import urlsplit
 
 import psycopg
 import pytest
 
+from draftmark.protocols.postgres.backend import encode_message
+from draftmark.protocols.postgres.server import start_postgres_server
 from tests.gateway.session import Session, assert_error
 
 
@@ -54,3 +58,22 @@ def test_session_follows_its_role_but_gains_no_rights_after_a_password_change(cl
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             connection.execute("DROP TABLE IF EXISTS absent")
         assert_error(token_session.post_query("SELECT 1"), 401, "unauthenticated")
+
+
+def test_unknown_user_has_the_same_salt_on_every_gateway(cluster, open_gateway):
+    async def read_salt(port):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        first = b"n,,n=,r=nonce"
+        writer.write(encode_message(b"", b"\0\3\0\0user\0absent\0\0"))
+        writer.write(encode_message(b"p", b"SCRAM-SHA-256\0" + len(first).to_bytes(4) + first))
+        challenge = await reader.readuntil(b",i=")
+        writer.close()
+        return challenge.rpartition(b",s=")[2]
+
+    async def run():
+        async with open_gateway() as gateway:
+            server = await start_postgres_server(gateway, "127.0.0.1", 0, None)
+            assert await read_salt(server.port) == await read_salt(urlsplit(cluster.gateways[0].postgres_url).port)
+            await server.close()
+
+    asyncio.run(run())

@@ -10,9 +10,8 @@ import pyarrow as pa
 import uvloop
 
 from draftmark.column_types import ColumnType
-from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryResult, User
-from draftmark.gateway.users import create_credentials
+from draftmark.gateway.users import create_credentials, create_decoy_credentials
 from draftmark.protocols.postgres.server import start_postgres_server
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.parsing.parser import parse_uncached_statement
@@ -55,7 +54,7 @@ class FakeGateway:
         for user in USERS:
             if user.name == user_name:
                 return user, self.credentials
-        raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "unknown user")
+        return None, create_decoy_credentials(user_name, b"secret")
 
     async def refresh_user(self, user):
         return user

@@ -91,6 +91,7 @@ def test_settings_become_request_fields(fake_gateway, connection):
         ("SET draftmark.as_of = 'yesterday'", errors.InvalidParameterValue),
         ("SET draftmark.mod = 'exact'", errors.UndefinedObject),
         ("SET TIME ZONE 'Mars/Olympus'", errors.InvalidParameterValue),
+        pytest.param(f"SET TIME ZONE '<{'x' * 1000}>+1'", errors.InvalidParameterValue, id="long time zone"),
         ("SET client_encoding = 'LATIN1'", errors.InvalidParameterValue),
         ("SET standard_conforming_strings = off", errors.InvalidParameterValue),
         ("SET server_version = 1", errors.CantChangeRuntimeParam),

@@ -15,6 +15,7 @@ from draftmark.protocols.postgres.backend import encode_message
 from draftmark.protocols.postgres.data_rows import RowEncoder, describe_field
 from draftmark.protocols.postgres.errors import PostgresError
 from draftmark.protocols.postgres.parameters import format_parameters
+from draftmark.protocols.postgres.session import SESSION_LIMIT
 from draftmark.protocols.postgres.statements import split_statements
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, TYPES
 
@@ -80,6 +81,20 @@ def test_rows_are_never_sent_under_an_outdated_description(exchange):
 def test_oversized_message_is_refused_from_its_header(exchange):
     [(message_type, body)] = exchange(b"Q" + (frontend.MAX_MESSAGE_BYTES + 1).to_bytes(4))
     assert message_type == b"E" and b"FATAL" in body and b"08P01" in body
+
+
+def test_parameters_and_prepared_statements_count_against_the_gateway(exchange, monkeypatch):
+    monkeypatch.setattr(SESSION_LIMIT, "capacity", SESSION_LIMIT.used + 3_000_000)
+    text = b"x" * 900_000
+    for name in (b"a", b"b"):
+        assert join_types(exchange(encode_parse(b"SELECT $1, '%s'" % text, name) + SYNC)) == b"1Z"
+    assert b"53000" in exchange(encode_bind(text * 2, name=b"a") + SYNC)[0][1]
+    assert join_types(exchange(encode_message(b"C", b"Sb\0") + encode_bind(text, name=b"a") + SYNC)) == b"32Z"
+
+
+def test_array_parameter_is_refused_once_its_literal_is_too_long():
+    with pytest.raises(PostgresError, match="the parameters exceed"):
+        format_parameters([b"{" + b"1," * 100_000 + b"1}"], [1185], [0])
 
 
 def mutate_bytes(generator, data):

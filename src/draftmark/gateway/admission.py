@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections import deque
+from collections import Counter, deque
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.shared_read import SharedRead
@@ -20,6 +20,7 @@ IO_ITERATION_COUNT = 6
 MAX_IN_FLIGHT_REQUEST_BYTES = 128 << 20
 MAX_UNCOUNTED_REQUEST_BYTES = 16 << 10  # The limit on connections bounds the total of smaller requests.
 
+_MAX_USER_SHARE = 7 / 8  # Of a CapacityLimit.
 _SAMPLE_INTERVAL_S = 0.25
 _UTILIZATION_WINDOW_S = 1.0
 _BUSY_CORE_COUNT, _BUSY_WINDOW_S = 0.75, 8.0  # Above this CPU time per second, a query mostly waits for others.
@@ -40,15 +41,16 @@ _HOST_OVERLAP_S = 0.02
 
 
 class CapacityLimit:
-    """Bounds a quantity in flight, and raises OVERLOADED past the bound. A sole holder may exceed it."""
+    """Bounds a quantity in flight, and each user's share of it, by raising OVERLOADED. A sole holder is exempt."""
 
     def __init__(self, capacity: int, description: str) -> None:
         self.capacity = capacity
         self.used = 0
+        self._user_amounts: Counter[str] = Counter()
         self._description = description
 
-    def reserve(self, amount: int = 1) -> "Reservation":
-        reservation = Reservation(self)
+    def reserve(self, amount: int = 1, user_name: str = "") -> "Reservation":
+        reservation = Reservation(self, user_name)
         reservation.grow_to(amount)
         return reservation
 
@@ -56,8 +58,9 @@ class CapacityLimit:
 class Reservation:
     """A share of a CapacityLimit, released when its `with` block ends."""
 
-    def __init__(self, limit: CapacityLimit) -> None:
+    def __init__(self, limit: CapacityLimit, user_name: str) -> None:
         self._limit = limit
+        self._user_name = user_name
         self._amount = 0
 
     def grow_to(self, amount: int) -> None:
@@ -68,11 +71,22 @@ class Reservation:
         if used_by_others and used_by_others + amount > limit.capacity:
             message = f"the gateway is at its limit of {limit.capacity} {limit._description}; retry later"
             raise DraftmarkError(ErrorCode.OVERLOADED, message)
-        limit.used, self._amount = used_by_others + amount, amount
+        used_by_user = limit._user_amounts[self._user_name] - self._amount
+        user_capacity = _MAX_USER_SHARE * limit.capacity
+        if self._user_name and used_by_user and used_by_user + amount > user_capacity:
+            message = f"the user is at its limit of {user_capacity:.0f} {limit._description}; retry later"
+            raise DraftmarkError(ErrorCode.OVERLOADED, message)
+        self._set_amount(amount)
 
     def release(self) -> None:
-        self._limit.used -= self._amount
-        self._amount = 0
+        self._set_amount(0)
+
+    def _set_amount(self, amount: int) -> None:
+        change, self._amount, user_amounts = amount - self._amount, amount, self._limit._user_amounts
+        self._limit.used += change
+        user_amounts[self._user_name] += change
+        if not user_amounts[self._user_name]:
+            del user_amounts[self._user_name]
 
     def __enter__(self) -> "Reservation":
         return self

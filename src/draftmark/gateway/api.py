@@ -81,8 +81,11 @@ class Gateway(Protocol):
         """Return the user of the cluster token, or of a token of the form NAME:PASSWORD."""
         ...
 
-    async def get_scram_credentials(self, user_name: str) -> tuple[User, ScramCredentials]:
-        """Return the user and its SCRAM-SHA-256 (salt, stored key, server key, iteration count)."""
+    async def get_scram_credentials(self, user_name: str) -> tuple[User | None, ScramCredentials]:
+        """Return the user and its SCRAM-SHA-256 (salt, stored key, server key, iteration count).
+
+        An unknown user gets credentials too, so that it goes through the same exchange as a wrong password.
+        """
         ...
 
     async def refresh_user(self, user: User) -> User:

@@ -48,6 +48,7 @@ from draftmark.gateway.stream_positions import StreamPositions
 from draftmark.gateway.users import (
     USERS_SCHEMA,
     can_see_table,
+    create_decoy_credentials,
     describe_users,
     require_privilege,
     require_role,
@@ -145,10 +146,10 @@ class GatewayService:
             raise DraftmarkError(ErrorCode.UNAUTHENTICATED, "the token is not valid")
         return record.to_user()
 
-    async def get_scram_credentials(self, user_name: str) -> tuple[User, ScramCredentials]:
+    async def get_scram_credentials(self, user_name: str) -> tuple[User | None, ScramCredentials]:
         record = await self._catalog.find_user_by_name(user_name, MIN_COORDINATOR_TIMEOUT_S)
         if record is None:
-            raise DraftmarkError(ErrorCode.UNAUTHENTICATED, f'password authentication failed for user "{user_name}"')
+            return None, create_decoy_credentials(user_name, self._context.config.secret.encode())
         return record.to_user(), record.credentials
 
     async def refresh_user(self, user: User) -> User:
@@ -190,7 +191,7 @@ class GatewayService:
         with (
             self._count_errors(),
             QueryBudget(user.name),
-            self._statement_limit.reserve(),
+            self._statement_limit.reserve(1, user.name),
             self._admission.admit_query(user.name, get_timeout_s(request, 0)) as backlog_entry,
         ):
             self._load.publish_load()

@@ -1,6 +1,8 @@
 """Users, their roles and their credentials. Only SCRAM-SHA-256 verifiers are stored, never passwords."""
 
 import hmac
+import secrets
+import unicodedata
 from collections.abc import Iterable
 from dataclasses import replace
 
@@ -15,6 +17,7 @@ from draftmark.schema import TableSchema
 
 ADMIN_USER_NAME = "draftmark"
 SCRAM_ITERATION_COUNT = 4096
+MAX_PASSWORD_LENGTH = 1024
 USERS_SCHEMA = pa.schema(dict.fromkeys(("user_name", "role", "grants"), pa.string()))
 
 _MECHANISM = ScramMechanism("SCRAM-SHA-256")
@@ -38,13 +41,28 @@ class UserRecord(msgspec.Struct, frozen=True):
     def verify_password(self, password: str) -> bool:
         """Compare `password` with the verifier. This takes about a millisecond, so callers cache successes."""
         salt, stored_key, _, iteration_count = self.credentials
+        if is_too_long(password):
+            return False
         try:
             return hmac.compare_digest(_MECHANISM.make_auth_info(password, iteration_count, salt)[1], stored_key)
         except (ScramException, UnicodeError):
             return False
 
 
+def is_too_long(text: str) -> bool:
+    """SASLprep takes microseconds for each character of the normalized text, which can be 18 times as long."""
+    return len(text) > MAX_PASSWORD_LENGTH or len(unicodedata.normalize("NFKC", text)) > MAX_PASSWORD_LENGTH
+
+
+def create_decoy_credentials(user_name: str, secret: bytes) -> ScramCredentials:
+    """Return credentials that no password matches. Like a real user's, their salt is the same on every gateway."""
+    salt = hmac.digest(secret, f"decoy salt of {user_name}".encode(errors="surrogatepass"), "sha256")
+    return salt, secrets.token_bytes(32), secrets.token_bytes(32), SCRAM_ITERATION_COUNT
+
+
 def create_credentials(password: str) -> ScramCredentials:
+    if is_too_long(password):
+        raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, f"a password has at most {MAX_PASSWORD_LENGTH} characters")
     try:
         return _MECHANISM.make_auth_info(password, SCRAM_ITERATION_COUNT)
     except (ScramException, UnicodeError):

@@ -5,6 +5,7 @@ journal/ingest-throughput.md has the measurements.
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
@@ -19,12 +20,13 @@ _MAX_CHARGE_BYTES = 64 << 20  # So that one large and slow upload does not block
 class UploadQueue:
     def __init__(self) -> None:
         self._active_bytes = 0
+        self._active_counts: Counter[str] = Counter()  # By user. One who has no upload does not wait.
         self._waiting_count = 0
         self._head_lock = asyncio.Lock()  # Its waiters are served in order.
         self._released = asyncio.Event()
 
     @asynccontextmanager
-    async def admit_upload(self, size_bytes: int) -> AsyncIterator[Callable[[int], None]]:
+    async def admit_upload(self, size_bytes: int, user_name: str = "") -> AsyncIterator[Callable[[int], None]]:
         """Wait in order of arrival or raise OVERLOADED. Yields a function that raises the upload's `size_bytes`."""
         charged_bytes = 0
 
@@ -34,13 +36,15 @@ class UploadQueue:
             charged_bytes += added_bytes
             self._active_bytes += added_bytes
 
-        if self._waiting_count or self._active_bytes >= MAX_ACTIVE_BYTES:
+        if self._active_counts[user_name] and (self._waiting_count or self._active_bytes >= MAX_ACTIVE_BYTES):
             await self._wait_for_capacity()
         grow_charge(size_bytes)
+        self._active_counts[user_name] += 1
         try:
             yield grow_charge
         finally:
             self._active_bytes -= charged_bytes
+            self._active_counts -= Counter([user_name])
             self._released.set()
 
     async def _wait_for_capacity(self) -> None:

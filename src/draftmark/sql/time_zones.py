@@ -23,7 +23,7 @@ _ABBREVIATION_OFFSETS = {
     "mdt": -6, "mst": -7, "pdt": -7, "pst": -8, "hst": -10,
 }  # fmt: skip
 # A bare hour count is excluded: PostgreSQL reads its sign one way in SET TIME ZONE and the other in AT TIME ZONE.
-_POSIX_OFFSET = re.compile(r"(?:utc|gmt|<[^>]*>|(?=.*:))([+-]?)(1[0-5]|0?\d)(?::([0-5]\d))?")
+_POSIX_OFFSET = re.compile(r"(?:utc|gmt|<[^>]{0,64}>|(?=.*:))([+-]?)(1[0-5]|0?\d)(?::([0-5]\d))?")
 # zoneinfo does not expose transitions, so they are found by probing the offset, in cached blocks of about a year.
 _PROBE_INTERVAL_S = 4 * 86_400
 _BLOCK_S = 92 * _PROBE_INTERVAL_S
@@ -44,7 +44,7 @@ def normalize_time_zone(name: str) -> str:
     if _POSIX_OFFSET.fullmatch(lowercase_name):
         return lowercase_name
     if lowercase_name not in _get_names_by_lowercase():
-        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f'time zone "{name}" is not recognized')
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f'time zone "{name[:80]}" is not recognized')
     return _get_names_by_lowercase()[lowercase_name]
 
 

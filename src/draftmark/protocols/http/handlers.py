@@ -51,7 +51,7 @@ class Handlers:
         self._result_sender.close()
 
     async def execute_query(self, request: web.Request) -> web.StreamResponse:
-        with self._query_bytes.reserve(0) as reservation, PriorityRequest():
+        with self._query_bytes.reserve(0, request[USER_KEY].name) as reservation, PriorityRequest():
             query = await _read_query(request, reservation)
             result = await self._gateway.execute_statement(query, request[USER_KEY])
         return await self._result_sender.send_result(request, result, request[USER_KEY].name)
@@ -75,8 +75,8 @@ class Handlers:
         if is_local := request.query.get("local") == "true":
             _require_local_peer(request)
         size_bytes = max(request.content_length or 0, _MIN_BATCH_CHARGE_BYTES)
-        async with self._upload_queue.admit_upload(size_bytes) as grow_charge:
-            with self._ingest_bytes.reserve(size_bytes) as reservation:
+        async with self._upload_queue.admit_upload(size_bytes, request[USER_KEY].name) as grow_charge:
+            with self._ingest_bytes.reserve(size_bytes, request[USER_KEY].name) as reservation:
 
                 def record_size(new_size_bytes: int) -> None:
                     grow_charge(new_size_bytes)
@@ -102,8 +102,9 @@ class Handlers:
         return create_json_response((await self._get_schema(request, None)).to_public())
 
     async def exchange_position(self, request: web.Request) -> web.Response:
-        schema = await self._get_schema(request, "INSERT")
-        change = _decode_body(_change_decoder, await _read_body(request, MAX_UNCOUNTED_REQUEST_BYTES))
+        chunks = await _read_body(request, MAX_UNCOUNTED_REQUEST_BYTES)
+        schema = await self._get_schema(request, "INSERT")  # The user's rights may have changed during the upload.
+        change = _decode_body(_change_decoder, chunks)
         return create_json_response(await self._gateway.exchange_position(schema, request.match_info["name"], change))
 
     async def _get_schema(self, request: web.Request, privilege: Privilege | None) -> TableSchema:

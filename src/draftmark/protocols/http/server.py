@@ -5,6 +5,8 @@ import logging
 import ssl
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from http import HTTPStatus
+from typing import cast
 
 import msgspec
 from aiohttp import web
@@ -12,6 +14,7 @@ from prometheus_client import CollectorRegistry
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import Gateway, User
+from draftmark.protocols.http.connection import MAX_HEAD_BYTES, HttpConnection, refuse_connection
 from draftmark.protocols.http.console import create_console_routes
 from draftmark.protocols.http.handlers import USER_KEY, Handlers, create_json_response
 from draftmark.protocols.http.json_rows import compile_json_kernel
@@ -59,15 +62,9 @@ class HttpServer:
                 *console_routes,
             ]
         )
-        self._runner = web.AppRunner(
-            application,
-            access_log=None,
-            auto_decompress=False,  # decode_rows decompresses in a thread, under a size limit.
-            handler_cancellation=True,
-            keepalive_timeout=600,
-            read_bufsize=128 << 10,  # A waiting upload buffers twice this, and one more read.
-            shutdown_timeout=5,
-        )
+        self._runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=5)
+        message = f"the request line and headers exceed the limit of {MAX_HEAD_BYTES} bytes"
+        self._head_refusal = _encode_refusal(DraftmarkError(ErrorCode.LIMIT_EXCEEDED, message))
 
     async def start(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> int:
         """Listen on `host` and `port` (0 for any free port), and return the bound port."""
@@ -84,7 +81,9 @@ class HttpServer:
     def _create_protocol(self) -> asyncio.Protocol:
         server = self._runner.server
         assert server is not None
-        return server() if len(server.connections) < MAX_CONNECTION_COUNT else _RefusingProtocol()
+        if len(server.connections) >= MAX_CONNECTION_COUNT:
+            return _RefusingProtocol()
+        return HttpConnection(server, self._head_refusal)
 
     @web.middleware
     async def _discard_unread_body(
@@ -92,14 +91,18 @@ class HttpServer:
     ) -> web.StreamResponse:
         """Read refused bodies at one chunk per loop iteration in all. Unpaced, hundreds stall the loop for seconds."""
         response = await handler(request)
-        if not request.content.is_eof():
+        if not request.content.is_eof() and (transport := request.transport):
+            if USER_KEY not in request:
+                response.force_close()
             with suppress(TimeoutError, ConnectionError, web.RequestPayloadError):
                 await response.prepare(request)
                 await response.write_eof()
                 async with asyncio.timeout(_DISCARD_TIMEOUT_S):
                     while await request.content.readany():
+                        transport.pause_reading()  # A waiting connection then buffers nothing.
                         async with self._discard_lock:
                             await asyncio.sleep(0)
+                        transport.resume_reading()
         return response
 
     @web.middleware
@@ -109,6 +112,7 @@ class HttpServer:
         try:
             if request.path not in self._public_paths:
                 request[USER_KEY] = await self._authenticate_request(request)
+                cast(HttpConnection, request.protocol).authenticated_body = request.content
             return await handler(request)
         except DraftmarkError as error:
             return _create_error_response(error, _STATUS_BY_CODE.get(error.code, 400))
@@ -133,13 +137,14 @@ class _RefusingProtocol(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         message = f"the gateway has reached its limit of {MAX_CONNECTION_COUNT} HTTP connections"
-        body = msgspec.json.encode(_describe_error(DraftmarkError(ErrorCode.OVERLOADED, message)))
-        transport.write(  # type: ignore[attr-defined]
-            b"HTTP/1.1 429 Too Many Requests\r\nRetry-After: 1\r\nConnection: close\r\n"
-            b"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body)
-        )
-        # Closing with the request unread resets the connection, and the client may then lose the response.
-        asyncio.get_running_loop().call_later(0.1, transport.close)
+        response = _encode_refusal(DraftmarkError(ErrorCode.OVERLOADED, message))
+        refuse_connection(cast(asyncio.Transport, transport), response)
+
+
+def _encode_refusal(error: DraftmarkError) -> bytes:
+    status, body = HTTPStatus(_STATUS_BY_CODE[error.code]), msgspec.json.encode(_describe_error(error))
+    head = f"HTTP/1.1 {status} {status.phrase}\r\nConnection: close\r\n" + "Retry-After: 1\r\n" * error.retryable
+    return f"{head}Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
 
 
 def _describe_error(error: DraftmarkError) -> dict[str, object]:

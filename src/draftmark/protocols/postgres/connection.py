@@ -39,11 +39,16 @@ class Connection:
 
     def __init__(self, reader: ClientReader, writer: asyncio.StreamWriter, limit: CapacityLimit) -> None:
         self._reservation = limit.reserve(0)  # For a large frame, until the next one is read.
+        self._limit = limit
         self._reader = reader
         self._writer = writer
         self._decoder = FrameDecoder()
         self._output = bytearray()
         self.on_flush: Callable[[], None] = lambda: None
+
+    def set_user(self, user_name: str) -> None:
+        self._reservation.release()
+        self._reservation = self._limit.reserve(0, user_name)
 
     async def read_frame(self, max_bytes: int, has_type: bool = True) -> tuple[bytes, bytes]:
         self._reservation.release()

@@ -3,13 +3,14 @@
 import re
 import struct
 import uuid
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from decimal import Decimal
 
 from draftmark.errors import DraftmarkError
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.frontend import FieldReader, decode_text
+from draftmark.protocols.postgres.statements import check_parameter_length
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, NUMBER_FORMATS, TYPES, Oid
 from draftmark.protocols.postgres.values import POSTGRES_EPOCH
 from draftmark.sql.binding.literals import split_array_literal
@@ -36,7 +37,17 @@ BOOLEAN_SPELLINGS = dict.fromkeys(["t", "true", "on", "y", "yes", "1"], True) | 
 
 
 def format_parameters(parameters: Sequence[bytes | None], oids: Sequence[int], formats: Sequence[int]) -> list[str]:
-    return [_format_parameter(data, oid, code == 1) for data, oid, code in zip(parameters, oids, formats, strict=True)]
+    return _collect_literals(map(_format_parameter, parameters, oids, [code == 1 for code in formats]))
+
+
+def _collect_literals(literals: Iterable[str]) -> list[str]:
+    """Stop as soon as no statement could hold `literals`. They can be many times as long as their values."""
+    collected, length = [], 0
+    for literal in literals:
+        collected.append(literal)
+        length += len(literal)
+        check_parameter_length(length)
+    return collected
 
 
 def format_placeholder(oid: int) -> str:
@@ -51,7 +62,8 @@ def _format_parameter(data: bytes | None, oid: int, is_binary: bool) -> str:
         return f"NULL::{Oid(oid).name}" if oid in _NUMBER_OIDS else "NULL"
     if oid in ELEMENT_OIDS:
         elements = _split_binary_array(data) if is_binary else split_text_array(decode_text(data))
-        return f"ARRAY[{', '.join(_format_parameter(item, ELEMENT_OIDS[oid], is_binary) for item in elements)}]"
+        literals = _collect_literals(_format_parameter(item, ELEMENT_OIDS[oid], is_binary) for item in elements)
+        return f"ARRAY[{', '.join(literals)}]"
     if oid not in TYPES and oid not in UNSPECIFIED_OIDS:
         raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, f"parameters of the type with OID {oid} are not supported")
     try:

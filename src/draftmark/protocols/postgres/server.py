@@ -70,6 +70,7 @@ class PostgresServer:
                 if is_refused:  # libpq would not show an error that came in reply to its SSL request.
                     raise _build_connection_limit_error()
                 user = await authenticate_user(connection, startup, self._gateway)
+            connection.set_user(user.name)
             settings = Settings(collect_settings(startup, user))
             with self._registry.register_backend(user, startup.parameters.get("database") or user.name) as backend:
                 executor = Executor(self._gateway, self._catalog_engine, self._registry, backend, settings, connection)

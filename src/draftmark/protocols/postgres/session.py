@@ -2,16 +2,20 @@
 
 import asyncio
 import logging
+import sys
+import weakref
 from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import zip_longest
 from typing import Any
 
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError
+from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit
 from draftmark.protocols.postgres import backend as messages
 from draftmark.protocols.postgres import commands, frontend
 from draftmark.protocols.postgres.backends import Backend
@@ -33,6 +37,7 @@ from draftmark.table_sizes import count_slice_rows
 MAX_PREPARED_STATEMENT_COUNT = 2_000
 MAX_PREPARED_BYTES = 16 << 20
 MAX_PORTAL_COUNT = 16
+SESSION_LIMIT = CapacityLimit(512 << 20, "bytes of prepared statements and parameters")  # Of this process.
 
 _CHUNK_CELL_COUNT = 32_768  # A few milliseconds of encoding, after which other sessions get a turn.
 _DDL_KEYWORDS = ("create", "drop", "alter", "delete", "truncate", "grant", "revoke")
@@ -140,11 +145,11 @@ class Session:
         match request:
             case frontend.Query(sql):
                 self._prepared_statements.pop("", None)
-                await self._run_query_message(split_statements(sql))
+                await self._run_query_message(await self._split_statements(sql))
             case frontend.Parse():
-                self._prepare_statement(request)
+                await self._prepare_statement(request)
             case frontend.Bind():
-                self._bind_portal(request)
+                await self._bind_portal(request)
             case frontend.Describe(is_portal, name):
                 async with self._backend.run_cancelable(self._settings.statement_timeout_s):
                     await self._executor.refresh_user()
@@ -194,12 +199,21 @@ class Session:
             raise PostgresError(SqlState.INVALID_CURSOR_NAME, f'portal "{name}" does not exist')
         return self._portals[name]
 
-    def _prepare_statement(self, request: frontend.Parse) -> None:
+    async def _split_statements(self, sql: str) -> list[Statement]:
+        return await self._executor.run_sql_work(partial(split_statements, sql), len(sql))
+
+    def _reserve_memory(self, holder: _PreparedStatement | _Portal, name: str, parts: Sequence[object]) -> None:
+        """Count `parts` until `holder` is freed. A session has only one unnamed holder of each kind."""
+        size_bytes = sum(map(sys.getsizeof, (name, *parts)))
+        if name or size_bytes > MAX_UNCOUNTED_REQUEST_BYTES:
+            weakref.finalize(holder, SESSION_LIMIT.reserve(size_bytes, self._backend.user.name).release)
+
+    async def _prepare_statement(self, request: frontend.Parse) -> None:
         name = request.statement_name
         if name and name in self._prepared_statements:
             raise PostgresError(SqlState.DUPLICATE_PREPARED_STATEMENT, f'prepared statement "{name}" already exists')
         self._prepared_statements.pop(name, None)
-        statement, *others = split_statements(request.sql) or (None,)
+        statement, *others = await self._split_statements(request.sql) or (None,)
         if others:
             raise PostgresError(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement")
         missing_count = statement.parameter_count - len(request.parameter_oids) if statement else 0
@@ -213,10 +227,12 @@ class Session:
                 SqlState.PROGRAM_LIMIT_EXCEEDED,
                 f"a session may prepare {MAX_PREPARED_STATEMENT_COUNT} statements of {MAX_PREPARED_BYTES} bytes in all",
             )
-        self._prepared_statements[name] = _PreparedStatement(statement, oids, size_bytes)
+        prepared = _PreparedStatement(statement, oids, size_bytes)
+        self._reserve_memory(prepared, name, [*oids, *(statement.fragments if statement else ())])
+        self._prepared_statements[name] = prepared
         self._connection.write(messages.PARSE_COMPLETE)
 
-    def _bind_portal(self, request: frontend.Bind) -> None:
+    async def _bind_portal(self, request: frontend.Bind) -> None:
         name, prepared = request.portal_name, self._get_prepared_statement(request.statement_name)
         if name and name in self._portals:
             raise PostgresError(SqlState.DUPLICATE_CURSOR, f'portal "{name}" already exists')
@@ -229,8 +245,11 @@ class Session:
                 f"but the statement requires {len(prepared.parameter_oids)}",
             )
         formats = frontend.expand_formats(request.parameter_formats, len(request.parameters))
-        literals = format_parameters(request.parameters, prepared.parameter_oids, formats)
-        self._portals[name] = _Portal(prepared, literals, request.result_formats)
+        convert = partial(format_parameters, request.parameters, prepared.parameter_oids, formats)
+        literals = await self._executor.run_sql_work(convert, sum(len(data or b"") + 1 for data in request.parameters))
+        portal = _Portal(prepared, literals, request.result_formats)
+        self._reserve_memory(portal, name, [*literals, request.result_formats])
+        self._portals[name] = portal
         self._connection.write(messages.BIND_COMPLETE)
 
     async def _describe_statement(self, name: str) -> None:

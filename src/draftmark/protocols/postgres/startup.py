@@ -1,15 +1,12 @@
 """The start of a connection: TLS negotiation, startup parameters and SCRAM-SHA-256 authentication."""
 
-import hmac
 import re
-import secrets
 import ssl
 
 from scramp import ScramException, ScramMechanism
 
-from draftmark.errors import DraftmarkError
-from draftmark.gateway.api import Gateway, ScramCredentials, User
-from draftmark.gateway.users import SCRAM_ITERATION_COUNT
+from draftmark.gateway.api import Gateway, User
+from draftmark.gateway.users import is_too_long
 from draftmark.protocols.postgres import backend
 from draftmark.protocols.postgres.connection import Connection
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
@@ -26,7 +23,6 @@ from draftmark.protocols.postgres.frontend import (
 
 _MECHANISM = "SCRAM-SHA-256"
 _OPTION = re.compile(r"\s*(?:-c\s*|--)([\w.-]+)=((?:[^\s\\]|\\.)*+)\s*")
-_decoy_key = secrets.token_bytes()
 
 
 async def read_startup(connection: Connection, ssl_context: ssl.SSLContext | None) -> Startup | CancelRequest:
@@ -53,7 +49,7 @@ async def authenticate_user(connection: Connection, startup: Startup, gateway: G
     if startup.minor_version or extensions:
         connection.write(backend.encode_protocol_negotiation(extensions))
     user_name = startup.parameters.get("user", "")
-    _, credentials = await _find_credentials(gateway, user_name)
+    _, credentials = await gateway.get_scram_credentials(user_name)
     failure = PostgresError(SqlState.INVALID_PASSWORD, f'password authentication failed for user "{user_name}"')
     server = ScramMechanism(_MECHANISM).make_server(lambda _: credentials)
     connection.write(backend.encode_authentication(backend.AUTHENTICATION_SASL, _MECHANISM.encode() + b"\0\0"))
@@ -61,6 +57,8 @@ async def authenticate_user(connection: Connection, startup: Startup, gateway: G
     if reader.read_string() != _MECHANISM:
         raise PostgresError(SqlState.PROTOCOL_VIOLATION, f"the SASL mechanism must be {_MECHANISM}")
     client_first = decode_text(reader.read_value() or b"")
+    if is_too_long(client_first):
+        raise failure
     try:
         # libpq leaves the SCRAM user name empty, which scramp refuses. The proof covers the message as it was sent.
         server.set_client_first(client_first.replace(",n=,", ",n=*,", 1))
@@ -72,23 +70,12 @@ async def authenticate_user(connection: Connection, startup: Startup, gateway: G
     except ScramException:
         raise failure from None
     # The client decides how long the exchange takes, so the user or its password may have changed meanwhile.
-    user, current_credentials = await _find_credentials(gateway, user_name)
+    user, current_credentials = await gateway.get_scram_credentials(user_name)
     if user is None or current_credentials != credentials:
         raise failure
     connection.write(backend.encode_authentication(backend.AUTHENTICATION_SASL_FINAL, signature))
     connection.write(backend.encode_authentication(backend.AUTHENTICATION_OK))
     return user
-
-
-async def _find_credentials(gateway: Gateway, user_name: str) -> tuple[User | None, ScramCredentials]:
-    try:
-        return await gateway.get_scram_credentials(user_name)
-    except DraftmarkError as error:
-        if error.retryable:
-            raise
-        # An unknown user goes through the same exchange as a wrong password.
-        salt = hmac.digest(_decoy_key, user_name.encode(), "sha256")
-        return None, (salt, secrets.token_bytes(32), secrets.token_bytes(32), SCRAM_ITERATION_COUNT)
 
 
 async def _read_password_message(connection: Connection) -> bytes:

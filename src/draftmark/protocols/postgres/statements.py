@@ -34,11 +34,15 @@ class Statement:
         """Return the text with each placeholder replaced by its SQL literal."""
         if self.parameter_count > len(literals):
             raise PostgresError(SqlState.UNDEFINED_PARAMETER, f"there is no parameter ${self.parameter_count}")
-        if sum(len(literals[index]) for index in self.parameter_indices) > MAX_MESSAGE_BYTES:
-            raise PostgresError(SqlState.PROGRAM_LIMIT_EXCEEDED, f"the parameters exceed {MAX_MESSAGE_BYTES} bytes")
+        check_parameter_length(sum(len(literals[index]) for index in self.parameter_indices))
         # The spaces keep a literal from joining the token before it, such as the E of an escape string.
         pairs = zip(self.parameter_indices, self.fragments[1:], strict=True)
         return (self.fragments[0] + "".join(f" {literals[index]} {fragment}" for index, fragment in pairs)).strip()
+
+
+def check_parameter_length(length: int) -> None:
+    if length > MAX_MESSAGE_BYTES:
+        raise PostgresError(SqlState.PROGRAM_LIMIT_EXCEEDED, f"the parameters exceed {MAX_MESSAGE_BYTES} bytes")
 
 
 def split_statements(sql: str) -> list[Statement]:

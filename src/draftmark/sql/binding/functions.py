@@ -166,6 +166,7 @@ _OPERATORS: dict[str, _Builder] = {
     **{name: partial(_build_arithmetic, name) for name in "+-*/%"},
     "^": _build_power,
     "negate": _build_negation,
+    "plus": lambda zone, operand: _require_number(operand, "+"),
     "||": _build_concatenation,
     "and": lambda zone, *operands: operators.build_and(*operands),
     "or": lambda zone, *operands: operators.build_or(*operands),
