@@ -50,3 +50,25 @@ def test_distinct_count_of_whole_rows_is_refused(databases):
 )
 def test_window_reads_joined_columns_and_subqueries(databases, window):
     assert databases.compare_results(Query(f"SELECT id, {window} {LEFT_JOIN} GROUP BY id, amount"))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id, parcel_id, count(*) FROM parcels JOIN claims ON parcel_id = id GROUP BY ROLLUP (id, parcel_id)",
+        "SELECT *, grouping(a, b), count(a) FROM (SELECT lane AS a, lane AS b FROM parcels) q GROUP BY CUBE (1, q.b)",
+        "SELECT a + 1, b, sum(b) FROM (SELECT pieces AS a, pieces + 1 AS b FROM parcels) q GROUP BY CUBE (a, b)",
+        "SELECT v, v + 1, lane, count(*) FROM (SELECT 1 AS v, lane FROM parcels) q GROUP BY ROLLUP (v, lane) "
+        "HAVING grouping(lane) = 1",
+        "SELECT 'a' AS v, lane = 'a', count(*) FROM parcels GROUP BY CUBE (v, lane)",
+        "SELECT pieces / 2, round(pieces / 2.0, 1), count(*) FROM parcels GROUP BY ROLLUP (pieces / 2, pieces / 2.0)",
+        "SELECT pieces, pieces % 2 + 1, count(*) FROM parcels GROUP BY CUBE (parcels.pieces, pieces % 2)",
+        "SELECT p.id, count(*) FROM parcels p JOIN parcels q USING (id) GROUP BY ROLLUP (id)",
+        "SELECT id IN (SELECT amount FROM claims), rank() OVER (ORDER BY id) FROM parcels GROUP BY ROLLUP (id)",
+        "SELECT id IN (SELECT amount FROM claims), id, count(*) FROM parcels GROUP BY ROLLUP (1, 2)",
+        "SELECT lane, pieces, count(*) FROM parcels GROUP BY DISTINCT ROLLUP (lane), ROLLUP (2, parcels.lane)",
+        "SELECT lane, pieces, count(*) FROM parcels GROUP BY ROLLUP (lane), ROLLUP (lane, pieces)",
+    ],
+)
+def test_grouping_sets_tell_keys_apart_by_their_spelling(databases, sql):
+    assert databases.compare_results(Query(sql))

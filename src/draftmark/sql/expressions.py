@@ -160,6 +160,11 @@ def replace_nodes(expression: Expression, get_replacement: Callable[[Expression]
     return create_call(expression.name, arguments, expression.type, expression.parameter)
 
 
+def unwrap_grouping_key(expression: Expression) -> Expression:
+    """A "grouping_key" call keeps a key of grouping sets apart from other expressions that have the same values."""
+    return expression.arguments[0] if type(expression) is Call and expression.name == "grouping_key" else expression
+
+
 def get_scale(expression: Expression) -> int | None:
     """Return the number of fractional digits of an integer or NUMERIC, or None if it depends on the values."""
     if expression.type is not SqlType.NUMERIC:
@@ -170,6 +175,8 @@ def get_scale(expression: Expression) -> int | None:
         return expression.scale
     assert type(expression) is Call
     name = expression.name
+    if name == "grouping_key":
+        return get_scale(expression.arguments[0])
     if name == "lookup":
         return expression.parameter.scale
     if name in ("aggregate", "window"):

@@ -1,6 +1,6 @@
 """Name resolution: syntax nodes to typed expressions."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from decimal import Decimal
 from typing import Any, NamedTuple
 
@@ -18,6 +18,7 @@ from draftmark.sql.expressions import (
     SqlType,
     build_invalid_error,
     build_unsupported_error,
+    create_call,
     find_calls,
 )
 from draftmark.sql.parsing.syntax import (
@@ -77,10 +78,19 @@ class ScopeColumn(NamedTuple):
         return qualifier == self.qualifier if qualifier else not self.needs_qualifier
 
 
+def _has_name(node: Node) -> bool:
+    return any(map(_has_name, node.arguments)) if type(node) is Operation else type(node) is Name
+
+
 def finalize_type(expression: Expression) -> Expression:
     if expression.type is SqlType.INTERVAL:
         raise build_unsupported_error("an interval as an output column, group key or sort key")
     return build_cast(expression, SqlType.TEXT) if expression.type is SqlType.UNKNOWN else expression
+
+
+def wrap_grouping_key(key: Expression, key_id: Hashable) -> Expression:
+    key = finalize_type(key)
+    return create_call("grouping_key", (key,), key.type, key_id)
 
 
 class Binder:
@@ -95,6 +105,16 @@ class Binder:
         self._plan_subquery = plan_subquery
         self.aliases: dict[str, list[Expression]] = {}  # Names to try if no input column matches.
         self.has_aggregates = self.has_windows = self.has_grouping_calls = False
+        self.grouping_key_ids: set[Hashable] = set()  # The keys of grouping sets, as `identify_node` gives them.
+
+    def identify_node(self, node: Node) -> Hashable:
+        """Return an id that is equal for nodes that differ only in how they name their columns."""
+        if type(node) is Name and (columns := self.find_columns(node)):
+            return id(columns[0])
+        return (node.name, *map(self.identify_node, node.arguments)) if type(node) is Operation else repr(node)
+
+    def identify_outputs(self, node: Node) -> list[Hashable]:
+        return list(map(id, self._find_star_columns(node))) if type(node) is Star else [self.identify_node(node)]
 
     def find_columns(self, name: Name) -> list[ScopeColumn]:
         return [item for item in self._scope if item.name == name.name and item.is_visible(name.qualifier)]
@@ -172,6 +192,9 @@ class Binder:
             raise DraftmarkError(error.code, error.message + _CORRELATION_HINT) from None
 
     def bind_node(self, node: Node, clause_without_aggregates: str = "") -> Expression:
+        can_be_key = self.grouping_key_ids and not clause_without_aggregates
+        if can_be_key and _has_name(node) and (key_id := self.identify_node(node)) in self.grouping_key_ids:
+            return wrap_grouping_key(self.bind_node(node, "GROUP BY"), key_id)
         if type(node) is Name:
             return self._bind_name(node)
         if type(node) is Literal:

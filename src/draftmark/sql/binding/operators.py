@@ -32,6 +32,7 @@ from draftmark.sql.expressions import (
     build_invalid_error,
     build_unsupported_error,
     create_call,
+    unwrap_grouping_key,
 )
 from draftmark.sql.time_zones import DAY_US
 
@@ -114,7 +115,7 @@ def build_cast(operand: Expression, sql_type: SqlType, time_zone: str = "UTC") -
         return build_case(branches, Constant(None, sql_type))
     is_numeric = source_type in NUMBER_TYPES and sql_type in NUMBER_TYPES
     has_exact_text = source_type in (*INTEGER_TYPES, SqlType.DATE) or (
-        type(operand) is Call and operand.name == "unscale"
+        type(value := unwrap_grouping_key(operand)) is Call and value.name == "unscale"
     )
     if is_numeric or (has_exact_text and sql_type is SqlType.TEXT):
         return build_call("cast", (operand,), sql_type)

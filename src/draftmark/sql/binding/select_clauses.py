@@ -1,8 +1,10 @@
 """Binding of the clauses of one SELECT, with PostgreSQL's rules for ordinals and aliases."""
 
+from collections.abc import Hashable
 from dataclasses import dataclass
+from functools import partial
 
-from draftmark.sql.binding.binder import Binder, finalize_type
+from draftmark.sql.binding.binder import Binder, finalize_type, wrap_grouping_key
 from draftmark.sql.binding.operators import require_constant, require_type
 from draftmark.sql.expressions import (
     MAX_EXPRESSION_SIZE,
@@ -15,6 +17,8 @@ from draftmark.sql.expressions import (
     build_invalid_error,
     build_unsupported_error,
     find_calls,
+    replace_nodes,
+    unwrap_grouping_key,
     walk_expression,
 )
 from draftmark.sql.parsing.syntax import Literal, Name, Node, Query, Star
@@ -74,7 +78,33 @@ def _bind_row_count(node: Node | None, clause: str, binder: Binder) -> int | Non
     return row_count
 
 
+def _identify_keys(query: Query, binder: Binder) -> tuple[dict[str, Hashable], list[Hashable]]:
+    """Return the id of each key of grouping sets, by the repr of its node, and the id of each output."""
+    items = [(item.name, each) for item in query.items for each in binder.identify_outputs(item.node)]
+    key_ids = {}
+    for node in query.group_by:
+        key_ids[repr(node)] = key_id = binder.identify_node(node)
+        if type(node) is Literal and type(node.value) is int and 1 <= node.value <= len(items):
+            key_ids[repr(node)] = items[node.value - 1][1]
+        elif type(node) is Name and not binder.find_columns(node):
+            key_ids[repr(node)] = dict(items).get(node.name, key_id)
+    return key_ids, [output_id for _, output_id in items]
+
+
+def _remove_wrappers(expression: Expression) -> Expression:
+    return replace_nodes(expression, lambda node: None if (value := unwrap_grouping_key(node)) is node else value)
+
+
+def _find_equal_key(keys: list[Expression], node: Expression) -> Expression | None:
+    """Replace another spelling of a key, such as a qualified column of JOIN ... USING."""
+    if type(node) is Constant or (type(node) is Call and node.name in ("aggregate", "grouping_key")):
+        return node
+    return next((key for key in keys if unwrap_grouping_key(key) == node), None)
+
+
 def bind_select(query: Query, binder: Binder) -> BoundSelect:
+    key_ids, output_ids = _identify_keys(query, binder) if query.grouping_sets else ({}, [])
+    binder.grouping_key_ids = set(key_ids.values())
     names, outputs = [], []
     for item in query.items:
         columns = (
@@ -84,6 +114,9 @@ def bind_select(query: Query, binder: Binder) -> BoundSelect:
             names.append(name)
             outputs.append(finalize_type(expression))
         check_limit("the number of output columns", len(outputs), MAX_OUTPUT_COUNT)
+    for index, output_id in enumerate(output_ids):
+        if output_id in binder.grouping_key_ids:
+            outputs[index] = wrap_grouping_key(_remove_wrappers(outputs[index]), output_id)
     where = binder.bind_condition(query.where, "WHERE")  # In PostgreSQL's order, which decides parameter types.
     for name, expression in zip(names, outputs, strict=True):
         binder.aliases.setdefault(name, []).append(expression)
@@ -93,6 +126,11 @@ def bind_select(query: Query, binder: Binder) -> BoundSelect:
         SortKey(_bind_sort_key(item.node, outputs, binder), item.is_descending, item.is_nulls_first)
         for item in query.order_by
     ]
+    if key_ids:
+        keys = list(map(wrap_grouping_key, map(_remove_wrappers, keys), key_ids.values()))
+        convert = partial(replace_nodes, get_replacement=partial(_find_equal_key, keys))
+        outputs, having = list(map(convert, outputs)), convert(having)
+        sort_keys = [key._replace(expression=convert(key.expression)) for key in sort_keys]
     expressions = (*outputs, *keys, having, *(key.expression for key in sort_keys))
     size = sum([expression.size for expression in expressions if type(expression) is Call])
     check_limit("the total size of the expressions", size, MAX_EXPRESSION_SIZE)
@@ -103,10 +141,11 @@ def bind_select(query: Query, binder: Binder) -> BoundSelect:
         raise build_invalid_error("window functions are not allowed in HAVING")
     if binder.has_grouping_calls and not keys:
         raise build_invalid_error("grouping() needs GROUP BY")
-    grouping_sets = [
-        tuple(dict.fromkeys(keys[query.group_by.index(node)] for node in nodes))
-        for nodes in query.grouping_sets or [query.group_by] * binder.has_grouping_calls
-    ]
+    keys_by_node = dict(zip(key_ids, keys, strict=False))
+    key_lists = [[keys_by_node[repr(node)] for node in nodes] for nodes in query.grouping_sets]
+    if query.has_distinct_sets:
+        key_lists = list({frozenset(each): each for each in key_lists}.values())
+    grouping_sets = [tuple(dict.fromkeys(each)) for each in key_lists or [keys] * binder.has_grouping_calls]
     if query.is_distinct and (binder.has_windows or grouping_sets):
         raise build_unsupported_error("DISTINCT with a window function or grouping sets")
     if query.is_distinct and not set(keys).issubset(outputs):

@@ -135,7 +135,10 @@ def _convert_group_by(clause: exp.Expr | None) -> tuple[tuple[Node, ...], _Group
     if not clause.expressions:
         raise build_node_error(None)
     sets = _multiply_grouping_sets(list(map(_expand_grouping_sets, clause.expressions)))
-    return (sets[0], []) if len(sets) == 1 and sets[0] else (tuple(dict.fromkeys(sum(sets, ()))), sets)
+    if len(sets) == 1 and sets[0]:
+        return sets[0], []
+    keys = {repr(node): node for node in sum(sets, ())}  # The literals 2 and 2.0 are equal.
+    return tuple(keys.values()), sets
 
 
 def _convert_row_count(clause: exp.Expr | None) -> Node | None:
@@ -206,6 +209,7 @@ class QueryConverter:
             where=_convert_condition(clauses.get("where")),
             group_by=group_by,
             grouping_sets=tuple(grouping_sets),
+            has_distinct_sets=bool(grouping_sets) and clauses["group"].args.get("all") is False,
             having=_convert_condition(clauses.get("having")),
             order_by=convert_order_by(clauses.get("order")),
             limit=_convert_row_count(clauses.get("limit")),

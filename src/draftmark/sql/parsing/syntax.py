@@ -105,4 +105,5 @@ class Query(msgspec.Struct, frozen=True, gc=False):
     limit: Node | None = None
     offset: Node | None = None
     is_distinct: bool = False
+    has_distinct_sets: bool = False  # GROUP BY DISTINCT
     table_names: tuple[str, ...] = ()  # In the outermost query, those of the whole statement.

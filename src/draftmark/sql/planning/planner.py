@@ -164,9 +164,10 @@ class _Planner:
             select = replace(select, group_by=outputs) if source.kind == "in" else replace(select, limit=row_count)
         stage = self.build_stage(select, relation, True, MAX_JOINED_ROW_COUNT + 1)
         is_series_limit = isinstance(relation.source, Stage) and relation.source.limit is not None
+        is_series_limit &= not reader.grouping_sets
         if is_series_limit:
             group_values = {value for key in reader.group_by or () for _, value in [(TRUE, key), *split_branches(key)]}
-            is_series_limit = not reader.grouping_sets and group_values.issuperset(source.outer_keys)
+            is_series_limit = group_values.issuperset(source.outer_keys)
         is_keyed = source.outer_keys is not SINGLE_ROW_KEYS
         return Subquery(source.index, source.kind, stage, len(source.outer_keys), is_series_limit and is_keyed)
 

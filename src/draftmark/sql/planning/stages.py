@@ -22,6 +22,7 @@ from draftmark.sql.expressions import (
     find_calls,
     get_scale,
     replace_nodes,
+    unwrap_grouping_key,
     walk_expression,
 )
 from draftmark.sql.parsing.tokens import check_limit
@@ -157,11 +158,12 @@ def build_grouping_sets_stage(select: BoundSelect, build_branch: Callable[[Bound
         raise build_invalid_error("the arguments of grouping() must be GROUP BY expressions")
     branches = []
     for grouping_set in select.grouping_sets:
-        outputs = [key if key in grouping_set else Constant(None, key.type) for key in keys]
+        outputs = [unwrap_grouping_key(key) if key in grouping_set else Constant(None, key.type) for key in keys]
         for call in slots:
             bits = "".join("0" if key in grouping_set else "1" for key in call.arguments)
             outputs.append(Constant(int(bits, 2), call.type) if call.name == "grouping" else call)
-        branches.append(build_branch(BoundSelect((), tuple(outputs), select.where, grouping_set)))
+        group_by = tuple(dict.fromkeys(map(unwrap_grouping_key, grouping_set)))
+        branches.append(build_branch(BoundSelect((), tuple(outputs), select.where, group_by)))
     return replace(stage, source=Concatenation(tuple(branches)))
 
 
