@@ -70,6 +70,7 @@ class TableSchema(msgspec.Struct, frozen=True):
     retention_us: int | None = None
     fixed_placement_column: str | None = None  # Set when `group_columns` first changes; "" if there is none.
     truncated_tick: int = 0  # The idempotency keys of batches up to this tick no longer count.
+    truncation_number: int = 0  # The `deletion_count` of the last TRUNCATE.
     # In the catalog, the number of committed DELETE and TRUNCATE statements. In a read of rows, those that it applies;
     # a replica has their tombstones once it has closed `tombstone_tick`.
     deletion_count: int = 0
@@ -120,6 +121,12 @@ class TableSchema(msgspec.Struct, frozen=True):
             group_columns=tuple(names[name] for name in self.group_columns),
             fixed_placement_column=self.fixed_placement_column and names.get(self.fixed_placement_column, ""),
         )
+
+    def restore_dropped_columns(self) -> "TableSchema":
+        """Return this schema with the newest column of each public name, whether or not it was dropped."""
+        newest = {column.public_name: column for column in sorted(self.columns, key=lambda each: not each.is_dropped)}
+        columns = (replace(column, is_dropped=newest[column.public_name] is not column) for column in self.columns)
+        return replace(self, columns=tuple(columns))
 
     def convert_public_rows(self, rows: pa.Table) -> pa.Table:
         """Return `rows`, which have the columns of `to_public()`, with the columns of this schema."""

@@ -1,7 +1,9 @@
 """The size of Arrow tables in bytes, and slices of a bounded size."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -27,6 +29,29 @@ def measure_decoded_array(values: pa.Array) -> int:
 
 def measure_decoded_table(table: pa.Table) -> int:
     return sum(measure_decoded_array(values) for column in table.columns for values in column.chunks)
+
+
+def measure_row_texts(arrays: Sequence[pa.Array], row_count: int) -> np.ndarray:
+    """Return the bytes that each row has in the dictionary-encoded ones of `arrays`."""
+    row_bytes = np.zeros(row_count, np.int64)
+    for values in arrays:
+        if pa.types.is_dictionary(values.type):
+            row_bytes += pc.binary_length(values.dictionary).take(values.indices).fill_null(0).to_numpy()
+    return row_bytes
+
+
+def split_by_bytes(row_bytes: np.ndarray, max_bytes: int) -> list[tuple[int, int]]:
+    """Return (start, stop) ranges of rows, each of at most `max_bytes` without its first row."""
+    starts = np.flatnonzero(np.diff(np.cumsum(row_bytes) // max_bytes, prepend=-1))
+    return list(pairwise([*starts.tolist(), len(row_bytes)]))
+
+
+def compact_dictionary(values: pa.Array) -> pa.Array:
+    """Drop the dictionary entries that no row uses, and order the others by first use."""
+    if not pa.types.is_dictionary(values.type):
+        return values
+    codes = values.indices.dictionary_encode()
+    return pa.DictionaryArray.from_arrays(codes.indices, values.dictionary.take(codes.dictionary), safe=False)
 
 
 def count_slice_rows(table: pa.Table, start: int, max_size_bytes: int = MAX_SLICE_BYTES) -> int:

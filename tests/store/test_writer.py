@@ -2,20 +2,28 @@ import asyncio
 import random
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pytest
 
+from draftmark.column_types import ColumnType
+from draftmark.coordinator.records import TICK_KEY, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest import admission, dispatcher, outbox, pacing
+from draftmark.ingest import admission, chunk_sizes, dispatcher, outbox, pacing, routing_maps
 from draftmark.ingest import writer as writer_module
 from draftmark.ingest.admission import IngestAdmission
 from draftmark.ingest.pacing import RoundPacer
+from draftmark.ingest.routing import RoutingMap
+from draftmark.ingest.routing_history import RoutingHistory
+from draftmark.replication.settings import MAX_PAYLOAD_BYTES
+from draftmark.schema import Column, TableSchema
 from draftmark.storage import shard_state
-from draftmark.storage.commands import AppendRows, decode_entry
-from draftmark.storage.shard_state import LEASE_US
-from tests.store.helpers import SCHEMA, generate_rows, normalize_rows, open_cluster, wait_until
+from draftmark.storage.commands import AppendRows, CloseTick, FinishBatch, decode_entry
+from draftmark.storage.shard_state import HOUR_US, LEASE_US
+from tests.store.helpers import SCHEMA, apply_command, generate_rows, normalize_rows, open_cluster, wait_until
 
 ARRIVAL_SCHEMA = msgspec.structs.replace(SCHEMA, placement="arrival")
+NOTE_SCHEMA = TableSchema("notes", (Column("row_id", ColumnType.BIGINT), Column("note", ColumnType.TEXT)), "notes-1")
 
 
 @pytest.fixture(autouse=True)
@@ -162,6 +170,7 @@ def test_permanent_batch_is_finished_before_it_is_acknowledged(run_with_cluster,
 
 
 def test_permanent_batch_that_expired_unfinished_is_not_stored_again(run_with_cluster, monkeypatch):
+    monkeypatch.setattr(shard_state, "MAX_OPEN_BATCH_COUNT", 1)  # It expires only on a shard with too many.
     monkeypatch.setattr(shard_state, "BATCH_RETENTION_US", 1)
 
     async def scenario(cluster, writer):
@@ -332,3 +341,221 @@ def test_rounds_wait_only_for_batches_that_can_arrive():
 
     pacer.record_round(start_s=1.25, chunk_count=1, size_bytes=100, message_count=1000)
     assert pacer.is_round_full(1, 100)
+
+
+def create_notes(texts, codes=None):
+    codes = np.arange(len(texts)) if codes is None else codes
+    notes = pa.DictionaryArray.from_arrays(codes.astype(np.int32), texts)
+    return pa.table({"row_id": np.arange(len(codes)), "note": notes})
+
+
+def list_appends(request):
+    return [command for command in decode_entry(request.entry) if isinstance(command, AppendRows) and command.columns]
+
+
+def enforce_entry_limit(cluster):
+    async def deliver_request(request):
+        if sum(len(column) for command in list_appends(request) for column in command.columns) > MAX_PAYLOAD_BYTES:
+            raise DraftmarkError(ErrorCode.LIMIT_EXCEEDED, "the log entry is too large")
+        return cluster.deliver_request(request)
+
+    cluster.intercept_call = deliver_request
+
+
+async def store_partly(cluster, writer, rows, key):
+    async def refuse_rows_of_shard_zero(request):
+        if request.shard_id == 0 and list_appends(request):
+            raise DraftmarkError(ErrorCode.INTERNAL, "injected")
+        return cluster.deliver_request(request)
+
+    cluster.intercept_call = refuse_rows_of_shard_zero
+    with pytest.raises(DraftmarkError, match="injected"):
+        await writer.write_batch(SCHEMA, rows, key)
+    await wait_until(lambda: all(cluster.count_shard_rows()[1:]))
+    cluster.intercept_call = None
+
+
+@pytest.mark.parametrize("round_bytes", [pacing.MAX_ROUND_BYTES, 1 << 30])
+def test_batch_with_uneven_rows_is_stored_beside_small_ones(run_with_cluster, monkeypatch, round_bytes):
+    monkeypatch.setattr(pacing, "MAX_ROUND_BYTES", round_bytes)
+    generator = random.Random(1)
+    uneven = create_notes([*map(str, range(288_000)), *(generator.randbytes(4000).hex() for _ in range(12_000))])
+
+    async def scenario(cluster, writer):
+        enforce_entry_limit(cluster)
+        large, small_count = asyncio.create_task(writer.write_batch(NOTE_SCHEMA, uneven, "uneven")), 0
+        while not large.done():
+            await writer.write_batch(NOTE_SCHEMA, create_notes(["small"]), None)
+            small_count += 1
+        assert await large == await writer.write_batch(NOTE_SCHEMA, uneven, "uneven")
+        assert cluster.count_shard_rows() == [300_000 + small_count]
+
+    run_with_cluster(scenario, 1)
+
+
+def test_batch_that_cannot_be_encoded_fails_no_other(run_with_cluster, monkeypatch):
+    def split_or_fail(schema, chunks, split_chunks=dispatcher.split_chunks):
+        assert all(chunk.rows.num_rows != 3 for chunk in chunks)
+        return split_chunks(schema, chunks)
+
+    async def scenario(cluster, writer):
+        writes = (writer.write_batch(SCHEMA, generate_rows(0, row_count), None) for row_count in range(1, 9))
+        results = await asyncio.gather(*writes, return_exceptions=True)
+        assert [index for index, result in enumerate(results, 1) if isinstance(result, Exception)] == [3]
+
+    monkeypatch.setattr(dispatcher, "split_chunks", split_or_fail)
+    run_with_cluster(scenario)
+
+
+def test_batch_whose_repeated_texts_are_too_large_is_refused_before_any_row(run_with_cluster, monkeypatch):
+    monkeypatch.setattr(writer_module, "CHUNK_BYTES", 50_000)
+    monkeypatch.setattr(chunk_sizes, "MAX_ENCODED_BATCH_BYTES", 8 << 20)
+    texts, codes = [f"{index:>1000}" for index in range(1000)], np.arange(100_000) % 1000
+
+    async def scenario(cluster, writer):
+        with pytest.raises(DraftmarkError, match="no row was stored"):
+            await writer.write_batch(NOTE_SCHEMA, create_notes(texts, codes), "key")
+        await writer.write_batch(NOTE_SCHEMA, create_notes(texts, np.sort(codes)), "key")
+        assert sum(cluster.count_shard_rows()) == 100_000
+
+    run_with_cluster(scenario)
+
+
+def test_batch_that_outlasts_its_first_lease_sends_each_row_once(run_with_cluster, monkeypatch):
+    monkeypatch.setattr(writer_module, "CHUNK_BYTES", 50_000)
+    monkeypatch.setattr(writer_module, "LEASE_RENEWAL_S", 0)
+    monkeypatch.setattr(outbox, "MAX_ENTRY_BYTES", 1)
+    monkeypatch.setattr(pacing, "MAX_ROUND_BYTES", 1)
+    row_counts = []
+
+    async def scenario(cluster, writer):
+        async def write_slowly(request):
+            for command in list_appends(request):
+                row_counts.extend(piece.row_count for piece in command.pieces)
+                cluster.close_tick(LEASE_US // 6)
+            await asyncio.sleep(0.005)
+            return cluster.deliver_request(request)
+
+        cluster.intercept_call = write_slowly
+        await writer.write_batch(ARRIVAL_SCHEMA, generate_rows(0, 50_000), "key")
+        assert sum(row_counts) == sum(cluster.count_shard_rows()) == 50_000
+
+    run_with_cluster(scenario, 1)
+
+
+def test_retry_of_a_large_batch_sends_only_the_missing_chunks(run_with_cluster):
+    rows, row_counts = generate_rows(0, 1_500_000), []
+
+    async def scenario(cluster, writer):
+        async def refuse_second_entry(request):
+            if commands := list_appends(request):
+                row_counts.append(sum(piece.row_count for command in commands for piece in command.pieces))
+                if len(row_counts) == 2:
+                    raise DraftmarkError(ErrorCode.INTERNAL, "injected")
+            return cluster.deliver_request(request)
+
+        cluster.intercept_call = refuse_second_entry
+        with pytest.raises(DraftmarkError, match="injected"):
+            await writer.write_batch(SCHEMA, rows, "key")
+        await wait_until(lambda: sum(row_counts) == rows.num_rows)
+        await writer.write_batch(SCHEMA, rows, "key")
+        assert [sum(row_counts) - row_counts[1]] == cluster.count_shard_rows() == [rows.num_rows]
+
+    run_with_cluster(scenario, 1)
+
+
+def test_new_batch_is_refused_while_rows_wait_too_long_for_a_shard(run_with_cluster, monkeypatch):
+    monkeypatch.setattr(writer_module, "MAX_BACKLOG_S", 0.05)
+    monkeypatch.setattr(outbox, "UNWRITABLE_AFTER_S", 3600)
+
+    async def scenario(cluster, writer):
+        async def delay_rows(request):
+            if list_appends(request):
+                await is_released.wait()
+            return cluster.deliver_request(request)
+
+        cluster.intercept_call, is_released = delay_rows, asyncio.Event()
+        large = asyncio.create_task(writer.write_batch(SCHEMA, generate_rows(0, 1_500_000), None))
+        await wait_until(lambda: writer._dispatcher.measure_backlog_s() > 0.05)
+        with pytest.raises(DraftmarkError, match="have waited") as caught:
+            await writer.write_batch(SCHEMA, generate_rows(0, 1), None)
+        is_released.set()
+        await large
+        assert (caught.value.code, cluster.count_shard_rows()) == (ErrorCode.OVERLOADED, [1_500_000])
+
+    run_with_cluster(scenario, 1)
+
+
+@pytest.mark.parametrize("is_home_down", [True, False])
+def test_unfinished_permanent_batch_is_completed_once_after_any_time(run_with_cluster, monkeypatch, is_home_down):
+    monkeypatch.setattr(shard_state, "BATCH_RETENTION_US", 2 * LEASE_US)
+    monkeypatch.setattr(shard_state, "PIECE_RETENTION_US", 3 * LEASE_US)
+
+    async def scenario(cluster, writer):
+        await store_partly(cluster, writer, rows := generate_rows(0, 5000), "permanent:key")
+        for _ in range(10):
+            cluster.tick += LEASE_US
+            for store in cluster.stores.values():
+                if not (is_home_down and store._state.open_records):
+                    apply_command(store, CloseTick(cluster.tick))
+        cluster.close_tick()
+        await cluster.restart_stores()
+        await writer.write_batch(SCHEMA, rows, "permanent:key")
+        assert cluster.read_rows() == normalize_rows([rows])
+        await wait_until(lambda: not any(store._state.permanent_pieces for store in cluster.stores.values()))
+
+    run_with_cluster(scenario)
+
+
+def test_unfinished_batch_keeps_its_routing_map_after_a_clock_step(run_with_cluster, monkeypatch):
+    async def scenario(cluster, writer):
+        await store_partly(cluster, writer, rows := generate_rows(0, 500), "key")
+        coordinator = cluster.context.coordinator
+        history = RoutingHistory(coordinator, SCHEMA.table_id)
+        await history.load_maps()
+        for slot in range(20):
+            await history.add_map(RoutingMap((0, 1, 2, 3), (), {slot: (0, 1)}), cluster.tick)
+        await coordinator.commit_transaction({}, {TICK_KEY: encode_record(cluster.tick + 48 * HOUR_US)})
+        monkeypatch.setattr(routing_maps, "RESELECTION_INTERVAL_S", 0)
+        await (await cluster.start_writer()).write_batch(SCHEMA, rows.slice(0, 0), None)
+        assert await coordinator.read_entry(f"routing/{SCHEMA.table_id}/1") is None
+        await (await cluster.start_writer()).write_batch(SCHEMA, rows, "key")
+        assert cluster.read_rows() == normalize_rows([rows])
+
+    run_with_cluster(scenario)
+
+
+def test_finish_that_is_delayed_past_a_truncation_releases_no_piece(run_with_cluster):
+    async def scenario(cluster, writer):
+        async def delay_finish(request):
+            if any(isinstance(command, FinishBatch) for command in decode_entry(request.entry)):
+                gates.append(gate := asyncio.Event())
+                await gate.wait()
+            return cluster.deliver_request(request)
+
+        cluster.intercept_call, gates, rows = delay_finish, [], generate_rows(0, 100)
+        await writer.write_batch(SCHEMA, rows, "key")
+        await wait_until(lambda: gates)
+        cluster.close_tick()
+        truncated = msgspec.structs.replace(SCHEMA, truncated_tick=cluster.tick)
+        ticks = await (await cluster.start_writer()).write_batch(truncated, rows, "key")
+        await wait_until(lambda: len(gates) == 2)
+        gates[0].set()
+        for _ in range(2):  # The second follows any release.
+            await writer._dispatcher.submit_command(0, CloseTick(0))
+        cluster.close_tick(2 * LEASE_US)
+        assert await (await cluster.start_writer()).write_batch(truncated, rows, "key") == ticks
+        assert cluster.count_shard_rows() == [200]
+
+    run_with_cluster(scenario, 1)
+
+
+@pytest.mark.parametrize("later_lagging_shards", [{}, {2: None}])
+def test_find_shards_covers_the_maps_of_rows_that_a_lagging_shard_stamps_later(run_with_cluster, later_lagging_shards):
+    async def scenario(cluster, writer):
+        reader, tick = await cluster.start_writer(), cluster.tick + 1
+        assert not await reader.find_shards(SCHEMA, ["lane-0"], tick, {1: None, 2: None})
+        await writer.write_batch(SCHEMA, generate_rows(0, 5000, lane_count=1), None)
+        assert await reader.find_shards(SCHEMA, ["lane-0"], tick, later_lagging_shards) == {0, 1, 2, 3}
+
+    run_with_cluster(scenario)

@@ -72,8 +72,10 @@ class RowDeleter:
         def create_writes() -> dict[str, bytes]:
             nonlocal schema
             current = self._catalog.get_current_schema(schema)
-            truncated_tick = max(current.truncated_tick, scope.tick if predicate is None else 0)
-            schema = replace(current, deletion_count=current.deletion_count + 1, truncated_tick=truncated_tick)
+            schema = replace(current, deletion_count=current.deletion_count + 1)
+            if predicate is None:
+                truncated_tick = max(current.truncated_tick, scope.tick)
+                schema = replace(schema, truncated_tick=truncated_tick, truncation_number=schema.deletion_count)
             applied_count = self._view_cache.latest_view.get_deletions(schema).count
             if schema.deletion_count - applied_count > MAX_DELETION_RECORD_COUNT:
                 message = f'table "{schema.name}" has {MAX_DELETION_RECORD_COUNT} deletions in progress'

@@ -138,7 +138,9 @@ class ScanPlanner:
             return scope.shard_ids
         try:
             async with asyncio.timeout(deadline - time.monotonic()):
-                shard_ids = await self._writer.find_shards(scope.schema, placement_keys, scope.tick)
+                shard_ids = await self._writer.find_shards(
+                    scope.schema, placement_keys, scope.tick, scope.lagging_shards
+                )
         except TimeoutError:
             raise DraftmarkError(ErrorCode.TIMEOUT, "timeout_ms expired while reading the routing maps") from None
         return shard_ids.intersection(scope.shard_ids)

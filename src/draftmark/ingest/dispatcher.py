@@ -10,13 +10,15 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
+from msgspec.structs import replace
+
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.outbox import ShardOutbox
+from draftmark.ingest.outbox import MAX_SHARED_COMMAND_BYTES, ShardOutbox
 from draftmark.ingest.pacing import MAX_DELAY_S, RoundPacer
 from draftmark.ingest.splitting import Chunk, split_chunks
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
-from draftmark.storage.commands import Command, Result, RowsAppended
+from draftmark.storage.commands import AppendRows, Command, Result, RowsAppended
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +34,7 @@ PieceTicks = dict[int, int | None]  # By shard id; None where the chunk's lease 
 class _PendingChunk:
     schema: TableSchema
     chunk: Chunk
+    get_lease_tick: Callable[[], int]
     future: asyncio.Future[PieceTicks]
     piece_count: int = 0
     ticks: PieceTicks = field(default_factory=dict)
@@ -77,6 +80,12 @@ class Dispatcher:
     def list_unwritable_shards(self) -> set[int]:
         return {shard_id for shard_id, outbox in self._outboxes.items() if not outbox.is_writable}
 
+    def measure_backlog_s(self) -> float:
+        """Return the longest wait of rows for a shard that answers. New batches avoid the other shards."""
+        return max(
+            (age_s for each in self._outboxes.values() if (age_s := each.backlog_s) and each.is_writable), default=0.0
+        )
+
     def submit_command(self, shard_id: int, command: Command) -> asyncio.Future[Result]:
         """Send a small `command` without waiting for a round."""
         outbox = self.get_outbox(shard_id)
@@ -84,9 +93,11 @@ class Dispatcher:
         self._has_commands.set()
         return outbox.submit_command(command)
 
-    def submit_chunk(self, schema: TableSchema, chunk: Chunk) -> asyncio.Future[PieceTicks]:
+    def submit_chunk(
+        self, schema: TableSchema, chunk: Chunk, get_lease_tick: Callable[[], int]
+    ) -> asyncio.Future[PieceTicks]:
         """Send the pieces of `chunk` in the next round."""
-        pending = _PendingChunk(schema, chunk, asyncio.get_running_loop().create_future())
+        pending = _PendingChunk(schema, chunk, get_lease_tick, asyncio.get_running_loop().create_future())
         self._pending.append(pending)
         self._pending_bytes += chunk.size_bytes
         self._has_chunks.set()
@@ -134,7 +145,7 @@ class Dispatcher:
         return groups
 
     async def _queue_pieces(self, schema: TableSchema, group: list[_PendingChunk]) -> list[int]:
-        """Queue the pieces of `group` and return their shards."""
+        """Queue the pieces of `group` and return their shards. A group that fails or is too large is halved."""
         chunks = [pending.chunk for pending in group]
         try:
             if sum(chunk.size_bytes for chunk in chunks) <= MAX_INLINE_ROUND_BYTES:
@@ -143,23 +154,37 @@ class Dispatcher:
                 loop = asyncio.get_running_loop()
                 commands = await loop.run_in_executor(self._executor, split_chunks, schema, chunks)
         except Exception as error:
+            if len(group) > 1:
+                return await self._queue_halves(schema, group)
             logger.exception("cannot encode rows of table %s", schema.name)
-            for pending in group:
-                pending.set_error(DraftmarkError(ErrorCode.INTERNAL, f"cannot encode the batch: {error}"))
+            group[0].set_error(DraftmarkError(ErrorCode.INTERNAL, f"cannot encode the batch: {error}"))
             return []
+        if len(group) > 1 and any(each.measure_columns() > MAX_SHARED_COMMAND_BYTES for each, _ in commands.values()):
+            return await self._queue_halves(schema, group)
         for shard_id, (command, chunk_indices) in commands.items():
             members = [group[index] for index in chunk_indices]
             for pending in members:
                 pending.piece_count += 1
-            future = self.get_outbox(shard_id).submit_command(command)
+            future = self.get_outbox(shard_id).submit_rows(command, partial(_renew_leases, command, members))
             future.add_done_callback(partial(_record_ticks, shard_id, members))
         return list(commands)
+
+    async def _queue_halves(self, schema: TableSchema, group: list[_PendingChunk]) -> list[int]:
+        middle = len(group) // 2
+        return await self._queue_pieces(schema, group[:middle]) + await self._queue_pieces(schema, group[middle:])
 
     async def _flush_in_background(self) -> None:
         while True:
             await asyncio.sleep(BACKGROUND_FLUSH_S / 2)
             for outbox in self._outboxes.values():
                 outbox.flush_commands(min_age_s=BACKGROUND_FLUSH_S / 2 + self._pacer.delay_s)
+
+
+def _renew_leases(command: AppendRows, members: list[_PendingChunk]) -> AppendRows:
+    for index, (piece, pending) in enumerate(zip(command.pieces, members, strict=True)):
+        if (lease_tick := pending.get_lease_tick()) > piece.lease_tick:
+            command.pieces[index] = replace(piece, lease_tick=lease_tick)
+    return command
 
 
 def _record_ticks(shard_id: int, members: list[_PendingChunk], future: asyncio.Future[Result]) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -14,7 +15,9 @@ COMMAND_TIMEOUT_S = 20.0
 CALL_TIMEOUT_S = 10.0
 UNWRITABLE_AFTER_S = 6.0  # Longer than a failover, which is no reason to move keys.
 RETRY_DELAY_S = 0.05
-MAX_ENTRY_BYTES = 8 << 20  # A larger command is sent alone.
+MAX_ENTRY_BYTES = 8 << 20  # Of uncompressed rows. A larger command shares its entry with no other rows.
+MAX_SHARED_COMMAND_BYTES = 32 << 20  # The shard might refuse a larger command, so it has an entry to itself.
+_MAX_SMALL_COMMAND_COUNT = 16_384  # Per entry.
 _COMMAND_OVERHEAD_BYTES = 128
 
 
@@ -22,18 +25,27 @@ class _QueuedCommand(NamedTuple):
     command: Command
     future: asyncio.Future[Result] | None
     deadline_s: float
+    size_bytes: int = 0  # Positive if it has rows.
+    renew_leases: Callable[[], Command] | None = None
+
+    @property
+    def age_s(self) -> float:
+        return time.monotonic() - self.deadline_s + COMMAND_TIMEOUT_S
 
 
 class ShardOutbox:
-    """Sends its commands in order, one log entry at a time, and retries each until COMMAND_TIMEOUT_S.
+    """Sends its commands one log entry at a time, and retries each until COMMAND_TIMEOUT_S.
 
-    The queue is bounded by that timeout and by the writer's admission of batches.
+    Commands without rows overtake those with rows, so that a backlog cannot delay the renewal of a lease.
+    The queues are bounded by that timeout and by the writer's admission of batches.
     """
 
     def __init__(self, shard_id: int, shard_client: ShardClient) -> None:
         self.shard_id = shard_id
         self._shard_client = shard_client
-        self._queue: deque[_QueuedCommand] = deque()
+        self._small_queue: deque[_QueuedCommand] = deque()
+        self._row_queue: deque[_QueuedCommand] = deque()
+        self._queues = (self._small_queue, self._row_queue)
         self._sender: asyncio.Task[None] | None = None
         self._is_flush_requested = False
         self._unanswered_since_s: float | None = None
@@ -42,20 +54,35 @@ class ShardOutbox:
     def is_writable(self) -> bool:
         return self._unanswered_since_s is None or time.monotonic() - self._unanswered_since_s < UNWRITABLE_AFTER_S
 
+    @property
+    def backlog_s(self) -> float:
+        """For how long the oldest unsent rows have waited."""
+        return self._row_queue[0].age_s if self._row_queue else 0.0
+
+    def submit_rows(self, command: AppendRows, renew_leases: Callable[[], Command]) -> asyncio.Future[Result]:
+        """Like `submit_command`. `renew_leases` returns `command` with its newest leases when it is sent."""
+        future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        deadline_s, size_bytes = (
+            time.monotonic() + COMMAND_TIMEOUT_S,
+            command.measure_columns() + _COMMAND_OVERHEAD_BYTES,
+        )
+        self._row_queue.append(_QueuedCommand(command, future, deadline_s, size_bytes, renew_leases))
+        return future
+
     def submit_command(self, command: Command) -> asyncio.Future[Result]:
         """Queue `command` for the next flush and return its result."""
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
-        self._queue.append(_QueuedCommand(command, future, time.monotonic() + COMMAND_TIMEOUT_S))
+        self._small_queue.append(_QueuedCommand(command, future, time.monotonic() + COMMAND_TIMEOUT_S))
         return future
 
     def post_command(self, command: Command) -> None:
         """Queue `command` for the next flush, best effort."""
-        self._queue.append(_QueuedCommand(command, None, time.monotonic() + COMMAND_TIMEOUT_S))
+        self._small_queue.append(_QueuedCommand(command, None, time.monotonic() + COMMAND_TIMEOUT_S))
 
     def flush_commands(self, min_age_s: float = 0.0) -> None:
         """Start sending if a command has been queued for `min_age_s`. An unanswered shard is probed regardless."""
         is_sending = self._sender is not None and not self._sender.done()
-        has_due_command = self._queue and self._queue[0].deadline_s - COMMAND_TIMEOUT_S + min_age_s <= time.monotonic()
+        has_due_command = any(queue and queue[0].age_s >= min_age_s for queue in self._queues)
         if has_due_command or (self._unanswered_since_s is not None and not is_sending):
             self._is_flush_requested = True
             if not is_sending:
@@ -68,16 +95,22 @@ class ShardOutbox:
 
     async def _send_entries(self) -> None:
         while self._is_flush_requested:
+            self._fail_expired_commands(f"the command waited for {COMMAND_TIMEOUT_S:.0f} s")
             items = self._take_commands()
-            self._is_flush_requested = bool(self._queue)
+            self._is_flush_requested = any(self._queues)
             self._unanswered_since_s = self._unanswered_since_s or time.monotonic()
-            request = WriteRequest(self.shard_id, memoryview(encode_entry([item.command for item in items])))
+            commands = [item.renew_leases() if item.renew_leases else item.command for item in items]
+            request = WriteRequest(self.shard_id, memoryview(encode_entry(commands)))
             try:
                 response = await self._shard_client.call_primary(self.shard_id, WRITE, request, CALL_TIMEOUT_S)
             except DraftmarkError as error:
-                self._queue.extendleft(reversed(items))
-                self._fail_commands(error, 0 if error.retryable else len(items))
-                self._is_flush_requested = bool(self._queue)
+                for item in reversed(items):
+                    if error.retryable:
+                        (self._row_queue if item.size_bytes else self._small_queue).appendleft(item)
+                    else:
+                        self._fail_command(item, error.code, error.message)
+                self._fail_expired_commands(error.message)
+                self._is_flush_requested = any(self._queues)
                 await asyncio.sleep(RETRY_DELAY_S)
                 continue
             self._unanswered_since_s = None
@@ -88,21 +121,18 @@ class ShardOutbox:
     def _take_commands(self) -> list[_QueuedCommand]:
         items: list[_QueuedCommand] = []
         size_bytes = 0
-        while self._queue:
-            command = self._queue[0].command
-            size_bytes += _COMMAND_OVERHEAD_BYTES
-            size_bytes += sum(map(len, command.columns)) if isinstance(command, AppendRows) else 0
-            if items and size_bytes > MAX_ENTRY_BYTES:
-                break
-            items.append(self._queue.popleft())
-        return items
+        while self._row_queue and (not items or size_bytes + self._row_queue[0].size_bytes <= MAX_ENTRY_BYTES):
+            items.append(self._row_queue.popleft())
+            size_bytes += items[-1].size_bytes
+        small_count = min(len(self._small_queue), _MAX_SMALL_COMMAND_COUNT) * (size_bytes <= MAX_SHARED_COMMAND_BYTES)
+        return [self._small_queue.popleft() for _ in range(small_count)] + items
 
-    def _fail_commands(self, cause: DraftmarkError, min_count: int) -> None:
-        """Fail the first `min_count` commands and those past their deadline."""
-        # OVERLOADED tells a client that nothing was stored, which other shards may already contradict.
-        code = ErrorCode.UNAVAILABLE if cause.retryable else cause.code
-        while self._queue and (min_count > 0 or self._queue[0].deadline_s <= time.monotonic()):
-            min_count -= 1
-            future = self._queue.popleft().future
-            if future is not None and not future.done():
-                future.set_exception(DraftmarkError(code, f"cannot write to shard-{self.shard_id}: {cause.message}"))
+    def _fail_expired_commands(self, cause: str) -> None:
+        # OVERLOADED would tell a client that nothing was stored, which other shards may already contradict.
+        for queue in self._queues:
+            while queue and queue[0].deadline_s <= time.monotonic():
+                self._fail_command(queue.popleft(), ErrorCode.UNAVAILABLE, cause)
+
+    def _fail_command(self, item: _QueuedCommand, code: ErrorCode, cause: str) -> None:
+        if item.future is not None and not item.future.done():
+            item.future.set_exception(DraftmarkError(code, f"cannot write to shard-{self.shard_id}: {cause}"))

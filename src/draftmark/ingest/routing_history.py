@@ -1,11 +1,13 @@
 """A table's immutable, consecutively numbered routing maps in the coordinator, as one gateway caches them.
 
 A retry needs the exact map of its batch, but only for as long as the batch's record lasts. A scan needs only a superset
-of the shards that a key was ever routed to. So old maps are retired into one summary of bounded size.
+of the shards that a key was ever routed to. So old maps are retired into one summary of bounded size. A retired map's
+own key is deleted only if no unfinished batch uses it: ticks follow a clock, and say nothing about those records.
 """
 
 import asyncio
-from collections.abc import Sequence
+import time
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -22,6 +24,10 @@ RESELECTION_INTERVAL_S = 3600.0  # and at least this often.
 RETIREMENT_AGE_US = BATCH_RETENTION_US + 2 * HOUR_US
 _MAX_SHARD_LIST_COUNT = 16
 _ALL_SLOTS = np.arange(SLOT_COUNT, dtype=np.uint16)
+
+
+LaggingShards = Mapping[int, int | None] | None
+FetchUsedVersions = Callable[[], Awaitable[set[int]]]
 
 
 class _StoredMap(RoutingMap, frozen=True):
@@ -70,8 +76,10 @@ class RoutingHistory:
         self._retired = RetiredMaps()
         self._retired_revision = 0
         self._created_ticks: dict[int, int] = {}
+        self._loaded_at_s: dict[int, float] = {}
         self._lock = asyncio.Lock()
         self._loaded_through_tick = -1
+        self._loaded_partial_view: tuple[int, LaggingShards] = (-1, None)
 
     @property
     def home_shard_ids(self) -> tuple[int, ...]:
@@ -91,15 +99,27 @@ class RoutingHistory:
             return set().union(*(routing_map.shard_ids for routing_map in maps))
         return set().union(*(routing_map.find_shards(slots) for routing_map in maps))
 
-    async def load_maps(self, through_tick: int | None = None) -> None:
-        """Load the maps that can have routed rows stamped up to the closed tick `through_tick`, or up to now."""
-        # A map is committed before any row is routed by it, so one read after a tick has closed covers that tick.
-        if through_tick is not None and through_tick <= self._loaded_through_tick:
+    async def load_maps(self, through_tick: int | None = None, lagging_shards: LaggingShards = None) -> None:
+        """Load the maps that can have routed rows stamped up to `through_tick`, or up to now.
+
+        A map is committed before any row is routed by it, so one read after a tick has closed covers that tick. But
+        `lagging_shards` have not closed it, so that read serves only queries that omit the same rows of them.
+        """
+
+        def is_loaded() -> bool:
+            partial_tick, omitted_shards = self._loaded_partial_view
+            loaded_tick = max(self._loaded_through_tick, partial_tick if lagging_shards == omitted_shards else -1)
+            return through_tick is not None and through_tick <= loaded_tick
+
+        if is_loaded():
             return
         async with self._lock:
-            if through_tick is None or through_tick > self._loaded_through_tick:
+            if not is_loaded():
                 await self._read_new_records()
-                self._loaded_through_tick = max(self._loaded_through_tick, through_tick or 0)
+                if lagging_shards:
+                    self._loaded_partial_view = (through_tick or 0, lagging_shards)
+                else:
+                    self._loaded_through_tick = max(self._loaded_through_tick, through_tick or 0)
 
     async def add_map(self, routing_map: RoutingMap, tick: int) -> int | None:
         """Return the version of `routing_map`, or None if another gateway has changed the history since the load."""
@@ -116,16 +136,30 @@ class RoutingHistory:
             self._append_map(stored)
             return self.version_count - 1
 
-    async def retire_maps(self, tick: int) -> None:
-        """Retire versions that no gateway could select for RETIREMENT_AGE_US, as many as fit in one transaction."""
-        old_versions = [key for key, created in self._created_ticks.items() if 0 < created <= tick - RETIREMENT_AGE_US]
+    async def read_retired_map(self, version: int) -> RoutingMap | None:
+        entry = await self._coordinator.read_entry(f"{self._prefix}{version}")
+        return decode_record(entry.value, RoutingMap) if entry else None
+
+    async def retire_maps(
+        self, tick: int, min_loaded_s: float = 0.0, fetch_used_versions: FetchUsedVersions | None = None
+    ) -> None:
+        """Retire versions that no gateway could select for RETIREMENT_AGE_US, as many as fit in one transaction.
+
+        This process must also have known that for `min_loaded_s` of its monotonic clock.
+        """
+        old_versions = [
+            key
+            for key, created in self._created_ticks.items()
+            if 0 < created <= tick - RETIREMENT_AGE_US and self._loaded_at_s[key] <= time.monotonic() - min_loaded_s
+        ]
         max_version = max(old_versions, default=0) - REUSABLE_VERSION_COUNT
         versions = [version for version in self.maps if version <= max_version][: MAX_TRANSACTION_KEY_COUNT - 1]
         if not versions:
             return
         expected = {self._retired_key: self._retired_revision}
         retired = await asyncio.to_thread(self._retired.add_maps, [self.maps[key] for key in versions], self.newest_map)
-        writes = dict.fromkeys(f"{self._prefix}{version}" for version in versions)
+        used_versions = await fetch_used_versions() if fetch_used_versions else set()
+        writes = dict.fromkeys(f"{self._prefix}{version}" for version in versions if version not in used_versions)
         await self._coordinator.commit_transaction(expected, {**writes, self._retired_key: encode_record(retired)})
 
     async def _read_new_records(self) -> None:
@@ -140,9 +174,10 @@ class RoutingHistory:
             self.version_count = max(self.version_count, self._retired.version_count)
         # Only now are the later versions loaded on which the summary relies.
         for version in [version for version in self.maps if version < self._retired.version_count]:
-            del self.maps[version], self._created_ticks[version]
+            del self.maps[version], self._created_ticks[version], self._loaded_at_s[version]
 
     def _append_map(self, stored: _StoredMap) -> None:
         self.maps[self.version_count] = RoutingMap(stored.shard_ids, stored.excluded_shard_ids, stored.spread_slots)
         self._created_ticks[self.version_count] = stored.created_tick
+        self._loaded_at_s[self.version_count] = time.monotonic()
         self.version_count += 1

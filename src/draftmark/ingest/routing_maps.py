@@ -12,7 +12,7 @@ from draftmark.coordinator.records import TICK_KEY, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.hashing import SLOT_COUNT
 from draftmark.ingest.routing import Router, RoutingMap, add_slot_counts, balance_map
-from draftmark.ingest.routing_history import RESELECTION_INTERVAL_S, RoutingHistory
+from draftmark.ingest.routing_history import RESELECTION_INTERVAL_S, FetchUsedVersions, LaggingShards, RoutingHistory
 
 logger = logging.getLogger(__name__)
 
@@ -29,7 +29,11 @@ ShardSets = tuple[tuple[int, ...], tuple[int, ...]]  # All shard ids, and the ex
 
 
 class RoutingMaps:
-    def __init__(self, coordinator: Coordinator, table_id: str) -> None:
+    def __init__(
+        self, coordinator: Coordinator, table_id: str, fetch_used_versions: FetchUsedVersions | None = None
+    ) -> None:
+        """Without `fetch_used_versions`, it retires no map."""
+        self._fetch_used_versions = fetch_used_versions
         self._coordinator = coordinator
         self._table_id = table_id
         self._history = history = RoutingHistory(coordinator, table_id)
@@ -74,13 +78,17 @@ class RoutingMaps:
         if version >= self._history.version_count:
             raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f"routing map {version} is absent: the table was dropped")
         if version not in self._history.maps:
+            if retired_map := await self._history.read_retired_map(version):
+                return Router(retired_map)
             message = f"the batch cannot be completed: its first attempt used routing map {version}, which has expired"
             raise DraftmarkError(ErrorCode.IDEMPOTENCY_CONFLICT, message)
         return self._get_router(version)
 
-    async def find_shards(self, slots: np.ndarray, through_tick: int | None) -> set[int]:
-        """Return the shards that can hold rows of `slots` stamped up to the closed tick `through_tick`, or now."""
-        await self._history.load_maps(through_tick)
+    async def find_shards(
+        self, slots: np.ndarray, through_tick: int | None, lagging_shards: LaggingShards = None
+    ) -> set[int]:
+        """Return the shards that can hold rows of `slots` stamped up to `through_tick`, or now."""
+        await self._history.load_maps(through_tick, lagging_shards)
         return self._history.find_shards(slots)
 
     def _needs_update(self, shard_sets: ShardSets) -> bool:
@@ -118,5 +126,6 @@ class RoutingMaps:
         if (version := await history.add_map(routing_map, tick)) is None:
             return False
         self._current_version, self._selected_at_s = version, time.monotonic()
-        await history.retire_maps(tick)
+        if self._fetch_used_versions is not None:
+            await history.retire_maps(tick, 2 * RESELECTION_INTERVAL_S, self._fetch_used_versions)
         return True

@@ -11,7 +11,9 @@ from draftmark.schema import TableSchema
 from draftmark.sorting import sort_by_key
 from draftmark.storage.commands import AppendRows, Piece
 from draftmark.storage.row_blocks import encode_blocks
+from draftmark.table_sizes import combine_column, compact_dictionary
 
+_MAX_UNCOMPACTED_BYTES = 1 << 20
 _MIN_COMPRESSED_COLUMN_BYTES = 2048  # Below this, the fixed cost of a zstd frame dominates.
 
 
@@ -24,6 +26,7 @@ class Chunk:
     rows: pa.Table
     size_bytes: int
     route_rows: Callable[[], np.ndarray]  # Returns the int32 shard id of each row.
+    is_permanent: bool = False
 
 
 def split_chunks(schema: TableSchema, chunks: Sequence[Chunk]) -> dict[int, tuple[AppendRows, list[int]]]:
@@ -35,10 +38,12 @@ def split_chunks(schema: TableSchema, chunks: Sequence[Chunk]) -> dict[int, tupl
         row_counts = np.bincount(route)
         shard_ids = np.flatnonzero(row_counts)
         for shard_id, row_count in zip(shard_ids.tolist(), row_counts[shard_ids].tolist(), strict=True):
-            pieces.setdefault(shard_id, []).append(Piece(chunk.piece_id, chunk.lease_tick, row_count))
+            pieces.setdefault(shard_id, []).append(
+                Piece(chunk.piece_id, chunk.lease_tick, row_count, chunk.is_permanent)
+            )
             chunk_indices.setdefault(shard_id, []).append(index)
     row_order, bounds = sort_by_key(np.concatenate(routes), max(pieces) + 1)
-    rows = pa.concat_tables(chunk.rows for chunk in chunks)
+    rows = pa.concat_tables(map(_compact_rows, chunks)) if len(chunks) > 1 else chunks[0].rows
     blocks = encode_blocks(rows, row_order.view(np.uint32), np.unique(bounds))
     text_indices = [index for index, field in enumerate(rows.schema) if pa.types.is_dictionary(field.type)]
     compressor, commands = zstandard.ZstdCompressor(level=1), {}
@@ -48,3 +53,13 @@ def split_chunks(schema: TableSchema, chunks: Sequence[Chunk]) -> dict[int, tupl
             columns[index] = memoryview(compressor.compress(columns[index]))
         commands[shard_id] = (AppendRows(schema, pieces[shard_id], columns, indices), chunk_indices[shard_id])
     return commands
+
+
+def _compact_rows(chunk: Chunk) -> pa.Table:
+    """A chunk has the dictionaries of its whole batch, which would be hashed again for each chunk of a round."""
+    rows = chunk.rows
+    if rows.get_total_buffer_size() > _MAX_UNCOMPACTED_BYTES:
+        for index, values in enumerate(map(combine_column, rows.columns)):
+            if isinstance(values, pa.DictionaryArray) and values.dictionary.nbytes > _MAX_UNCOMPACTED_BYTES:
+                rows = rows.set_column(index, rows.field(index), compact_dictionary(values))
+    return rows

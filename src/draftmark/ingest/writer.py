@@ -5,7 +5,9 @@ import hashlib
 import random
 import secrets
 import time
-from collections.abc import Callable, Iterable
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -17,10 +19,12 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TOPOLOGY_PREFIX, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.admission import IngestAdmission
+from draftmark.ingest.chunk_sizes import list_chunks, measure_chunk, plan_chunks
 from draftmark.ingest.dispatcher import Dispatcher, PieceTicks
 from draftmark.ingest.hashing import compute_digest, compute_slots
 from draftmark.ingest.keys import PERMANENT_KEY_PREFIX, STREAM_KEY_PREFIX, split_fingerprint
 from draftmark.ingest.outbox import COMMAND_TIMEOUT_S
+from draftmark.ingest.routing_history import LaggingShards
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.ingest.shard_directory import ShardDirectory
 from draftmark.ingest.splitting import Chunk
@@ -30,22 +34,29 @@ from draftmark.storage.column_buffers import combine_column
 from draftmark.storage.commands import (
     BATCH_KEY_BYTES,
     DIGEST_BYTES,
+    AppendRows,
     Applied,
     BatchFinished,
     BatchOpened,
     FinishBatch,
+    ListMapVersions,
+    MapVersions,
     OpenBatch,
+    Piece,
     ReleasePieces,
     Result,
     Routing,
+    RowsAppended,
     TooManyBatches,
 )
-from draftmark.storage.shard_state import ABANDONED_TICK
+from draftmark.storage.shard_state import ABANDONED_TICK, MAX_TICK
 from draftmark.storage_types import ARROW_TYPES
 
 CHUNK_BYTES = 8 << 20
 MAX_INLINE_BYTES = 2 << 20  # A smaller batch is hashed on the event loop, which is cheaper than a thread switch.
 LEASE_RETRY_S = 0.1
+LEASE_RENEWAL_S = 2.0
+MAX_BACKLOG_S = 8.0  # While rows have waited longer for a shard, a new batch would probably time out.
 MAX_LOCAL_WAIT_S = 15.0
 # A backup sets it to a tick. Batches with permanent keys wait until it is deleted, or that tick is published.
 BARRIER_KEY = TOPOLOGY_PREFIX + "backup_barrier"
@@ -53,6 +64,7 @@ MAX_BARRIER_DURATION_S = 25.0
 _MAX_BARRIER_WAIT_S = 8.0
 _CAPACITY_POLL_S = 0.1
 _BATCH_ID_BYTES = 12
+_MAP_VERSIONS_TIMEOUT_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -63,6 +75,9 @@ class _Batch:
     idempotency_key: str | None
     digest: bytes
     slots: np.ndarray | None  # None if no row is routed by key.
+    shard_count: int  # That a chunk can have pieces on.
+    chunk_row_count: int
+    chunk_sizes: dict[range, int]
 
 
 class BatchWriter:
@@ -98,31 +113,47 @@ class BatchWriter:
             await asyncio.sleep(_CAPACITY_POLL_S)
         self._shards.require_local_shard()
 
-    async def write_batch(self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None) -> tuple[int, int]:
+    async def write_batch(
+        self,
+        schema: TableSchema,
+        rows: pa.Table,
+        idempotency_key: str | None,
+        is_retry_only: bool = False,
+        wait_for_truncation: Callable[[], Awaitable[None]] | None = None,
+    ) -> tuple[int, int]:
         """Store validated `rows` durably and return the first and last of their ticks.
 
-        After OVERLOADED or IDEMPOTENCY_CONFLICT this call has stored nothing. After another error the batch may be
-        partly stored, and a call with the same `idempotency_key` completes it. Cancellation does not stop the write.
+        After OVERLOADED, LIMIT_EXCEEDED or IDEMPOTENCY_CONFLICT this call has stored nothing. After another error the
+        batch may be partly stored, and a call with the same `idempotency_key` completes it. Cancellation does not stop
+        the write. With `is_retry_only`, a new key is an IDEMPOTENCY_CONFLICT. Pass `wait_for_truncation` while answers
+        may still have the rows up to `schema.truncated_tick`.
         """
         if idempotency_key and idempotency_key.startswith(PERMANENT_KEY_PREFIX):
             await self._wait_for_barrier()
+        if (backlog_s := self._dispatcher.measure_backlog_s()) > MAX_BACKLOG_S:
+            message = f"earlier rows have waited {backlog_s:.0f} s for their shard; the limit is {MAX_BACKLOG_S:.0f} s"
+            raise DraftmarkError(ErrorCode.OVERLOADED, message)
         size_bytes = rows.get_total_buffer_size()
         self._admission.admit_batch(size_bytes, self._get_published_tick(), time.monotonic())
-        task = asyncio.create_task(self._write_admitted_batch(schema, rows, size_bytes, idempotency_key))
+        prepare = partial(_prepare_batch, schema, rows, size_bytes, idempotency_key, len(self._context.topology.shards))
+        task = asyncio.create_task(self._write_admitted_batch(prepare, size_bytes, is_retry_only, wait_for_truncation))
         self._tasks.add(task)
         task.add_done_callback(self._discard_task)
         return await asyncio.shield(task)
 
     async def find_shards(
-        self, schema: TableSchema, key_values: Iterable[str | int | None], through_tick: int | None = None
+        self,
+        schema: TableSchema,
+        key_values: Iterable[str | int | None],
+        through_tick: int | None = None,
+        lagging_shards: LaggingShards = None,
     ) -> set[int]:
         """Return every shard that can hold rows with these placement keys, up to the watermark `through_tick`."""
         if schema.placement != "key" or schema.placement_column is None:
             return set(self._context.topology.shards)
         keys = pa.array(list(key_values), ARROW_TYPES[schema.get_column(schema.placement_column).storage_type])
-        return (
-            await self._get_routing_maps(schema).find_shards(compute_slots(keys), through_tick) if len(keys) else set()
-        )
+        maps = self._get_routing_maps(schema)
+        return await maps.find_shards(compute_slots(keys), through_tick, lagging_shards) if len(keys) else set()
 
     async def _wait_for_barrier(self) -> None:
         deadline_s = time.monotonic() + _MAX_BARRIER_WAIT_S
@@ -139,13 +170,16 @@ class BatchWriter:
             task.exception()  # Marks it as retrieved, in case the caller was cancelled.
 
     async def _write_admitted_batch(
-        self, schema: TableSchema, rows: pa.Table, size_bytes: int, idempotency_key: str | None
+        self,
+        prepare: Callable[[], _Batch],
+        size_bytes: int,
+        is_retry_only: bool,
+        wait_for_truncation: Callable[[], Awaitable[None]] | None,
     ) -> tuple[int, int]:
         try:
             async with asyncio.timeout(COMMAND_TIMEOUT_S):
-                prepare = partial(_prepare_batch, schema, rows, size_bytes, idempotency_key)
                 batch = prepare() if size_bytes <= MAX_INLINE_BYTES else await asyncio.to_thread(prepare)
-                first_tick, last_tick = await self._store_batch(batch)
+                first_tick, last_tick = await self._store_batch(batch, is_retry_only, wait_for_truncation)
         except TimeoutError:
             message = f"the batch was not stored on all of its shards within {COMMAND_TIMEOUT_S:.0f} s"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; retry with the same Idempotency-Key") from None
@@ -154,26 +188,38 @@ class BatchWriter:
         self._admission.record_acknowledgement(last_tick, time.monotonic())
         return first_tick, last_tick
 
-    async def _store_batch(self, batch: _Batch) -> tuple[int, int]:
+    async def _store_batch(
+        self, batch: _Batch, is_retry_only: bool, wait_for_truncation: Callable[[], Awaitable[None]] | None
+    ) -> tuple[int, int]:
         maps = self._get_routing_maps(batch.schema)
         routing = await self._propose_routing(batch, maps)
         batch_key, home_shard_id = self._locate_home(batch, maps)
         if not self._dispatcher.get_outbox(home_shard_id).is_writable:
             message = f"shard-{home_shard_id}, which holds the batch's deduplication record, is not answering"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
-        is_permanent = (batch.idempotency_key or "").startswith(PERMANENT_KEY_PREFIX)
-        open_command = OpenBatch(batch_key, batch.digest, routing, is_permanent, batch.schema.truncated_tick)
+        schema, is_permanent = batch.schema, routing.has_permanent_pieces
+        open_command = OpenBatch(
+            batch_key, batch.digest, routing, is_permanent, schema.truncated_tick, schema.table_id, not is_retry_only
+        )
+        if wait_for_truncation and await self._may_reuse_key(batch, home_shard_id, open_command):
+            await wait_for_truncation()
         is_retry = False
         while True:
             result = await self._dispatcher.submit_command(home_shard_id, open_command)
             if isinstance(result, TooManyBatches):
                 code = ErrorCode.UNAVAILABLE if is_retry else ErrorCode.OVERLOADED
                 raise DraftmarkError(code, f"shard-{home_shard_id} has too many unfinished batches")
+            if isinstance(result, Applied):
+                raise DraftmarkError(
+                    ErrorCode.IDEMPOTENCY_CONFLICT, f"Idempotency-Key {batch.idempotency_key!r} is new"
+                )
             assert isinstance(result, BatchOpened | BatchFinished)
             if result.digest != batch.digest:
                 message = (
                     f'Idempotency-Key {batch.idempotency_key!r} was used on table "{batch.schema.name}" with other rows'
                 )
+                if any(column.is_dropped for column in schema.columns):
+                    message += "; a retry must include the columns that were dropped since its first attempt"
                 raise DraftmarkError(ErrorCode.IDEMPOTENCY_CONFLICT, message)
             if isinstance(result, BatchFinished):
                 if result.last_tick == ABANDONED_TICK:
@@ -189,7 +235,8 @@ class BatchWriter:
                         f"{batch.idempotency_key!r}, so a retry would store rows twice; TRUNCATE the table again first",
                     )
                 return result.first_tick, result.last_tick
-            piece_ticks = await self._append_chunks(batch, maps, result)
+            renew = partial(self._dispatcher.submit_command, home_shard_id, replace(open_command, creates_record=False))
+            piece_ticks = await self._append_chunks(batch, maps, result, renew, is_retry or result.routing != routing)
             ticks = [tick for shard_ticks in piece_ticks.values() for tick in shard_ticks.values()]
             if None not in ticks:
                 break
@@ -217,10 +264,21 @@ class BatchWriter:
         shard_ids, excluded_shard_ids = self._shards.get_shard_sets()
         return Routing(
             batch_id=secrets.token_bytes(_BATCH_ID_BYTES),
-            chunk_row_count=max(1, CHUNK_BYTES * batch.rows.num_rows // max(1, batch.size_bytes)),
+            chunk_row_count=batch.chunk_row_count,
             map_version=await maps.select_version((shard_ids, excluded_shard_ids if is_keyed else ())),
             shard_id=None if is_keyed else self._shards.select_local_shard(batch.size_bytes),
+            extra_chunk_starts=tuple(chunk.start for chunk in batch.chunk_sizes if chunk.start % batch.chunk_row_count),
+            has_permanent_pieces=(batch.idempotency_key or "").startswith(PERMANENT_KEY_PREFIX),
         )
+
+    async def _may_reuse_key(self, batch: _Batch, home_shard_id: int, command: OpenBatch) -> bool:
+        """Return whether rows up to `command.truncated_tick` may have been stored under the batch's key."""
+        if batch.idempotency_key is None or not command.truncated_tick:
+            return False
+        result = await self._dispatcher.submit_command(home_shard_id, replace(command, truncated_tick=0))
+        if isinstance(result, BatchFinished):
+            return result.first_tick <= command.truncated_tick
+        return isinstance(result, BatchOpened) and result.routing != command.routing
 
     def _locate_home(self, batch: _Batch, maps: RoutingMaps) -> tuple[bytes, int]:
         """Return the batch's key and home shard."""
@@ -232,27 +290,86 @@ class BatchWriter:
         shard_id = maps.home_shard_ids[int.from_bytes(batch_key[8:], "little") % len(maps.home_shard_ids)]
         return batch_key, shard_id
 
-    async def _append_chunks(self, batch: _Batch, maps: RoutingMaps, record: BatchOpened) -> dict[bytes, PieceTicks]:
-        routing = record.routing
+    async def _append_chunks(
+        self,
+        batch: _Batch,
+        maps: RoutingMaps,
+        record: BatchOpened,
+        renew: Callable[[], Awaitable[Result]],
+        is_retry: bool,
+    ) -> dict[bytes, PieceTicks]:
+        """Renew the lease while pieces wait for their shards. A large retry sends only the chunks that are missing."""
+        lease_tick = record.lease_tick
+
+        async def renew_lease() -> None:
+            nonlocal lease_tick
+            while True:
+                await asyncio.sleep(LEASE_RENEWAL_S)
+                with suppress(DraftmarkError):
+                    if isinstance(result := await renew(), BatchOpened) and result.routing == record.routing:
+                        lease_tick = result.lease_tick
+
+        renewal = asyncio.create_task(renew_lease())
+        try:
+            chunks, stored = await self._cut_chunks(batch, maps, record), {}
+            if is_retry and sum(chunk.size_bytes for chunk in chunks) > MAX_INLINE_BYTES:
+                stored = await self._find_stored_chunks(batch.schema, chunks)
+            futures = {
+                chunk.piece_id: self._dispatcher.submit_chunk(batch.schema, chunk, lambda: lease_tick)
+                for chunk in chunks
+                if chunk.piece_id not in stored
+            }
+            return stored | dict(zip(futures, await asyncio.gather(*futures.values()), strict=True))
+        finally:
+            renewal.cancel()
+
+    async def _cut_chunks(self, batch: _Batch, maps: RoutingMaps, record: BatchOpened) -> list[Chunk]:
+        routing, chunks = record.routing, []
         router = None if batch.slots is None else await maps.load_router(routing.map_version)
-        futures = {}
-        for index, start in enumerate(range(0, batch.rows.num_rows, routing.chunk_row_count)):
-            rows = batch.rows.slice(start, routing.chunk_row_count)
+        for index, row_range in enumerate(list_chunks(routing, batch.rows.num_rows)):
+            rows = batch.rows.slice(row_range.start, len(row_range))
             piece_id = routing.batch_id + index.to_bytes(4, "little")
             if router is not None and batch.slots is not None:
-                route_rows = partial(router.route_rows, batch.slots[start : start + rows.num_rows], piece_id)
+                route_rows = partial(router.route_rows, batch.slots[row_range.start : row_range.stop], piece_id)
             else:
                 route_rows = partial(np.full, rows.num_rows, routing.shard_id, np.int32)
-            size_bytes = batch.size_bytes * rows.num_rows // batch.rows.num_rows
-            chunk = Chunk(piece_id, record.lease_tick, rows, size_bytes, route_rows)
-            futures[chunk.piece_id] = self._dispatcher.submit_chunk(batch.schema, chunk)
-        return dict(zip(futures, await asyncio.gather(*futures.values()), strict=True))
+            size_bytes = batch.chunk_sizes.get(row_range) or measure_chunk(rows, batch.shard_count)
+            chunks.append(
+                Chunk(piece_id, record.lease_tick, rows, size_bytes, route_rows, routing.has_permanent_pieces)
+            )
+        return chunks
+
+    async def _find_stored_chunks(self, schema: TableSchema, chunks: list[Chunk]) -> dict[bytes, PieceTicks]:
+        """A piece without rows and with an expired lease stores nothing, and gets the tick of its stored copy."""
+        pieces: dict[int, list[Piece]] = defaultdict(list)
+        shard_ids = await asyncio.to_thread(lambda: [np.flatnonzero(np.bincount(each.route_rows())) for each in chunks])
+        for chunk, chunk_shard_ids in zip(chunks, shard_ids, strict=True):
+            for shard_id in chunk_shard_ids.tolist():
+                pieces[shard_id].append(Piece(chunk.piece_id, -MAX_TICK, 0))
+        futures = [self._dispatcher.submit_command(key, AppendRows(schema, each, [])) for key, each in pieces.items()]
+        piece_ticks: dict[bytes, PieceTicks] = defaultdict(dict)
+        for shard_id, result in zip(pieces, await asyncio.gather(*futures), strict=True):
+            assert isinstance(result, RowsAppended)
+            for piece, tick in zip(pieces[shard_id], result.ticks, strict=True):
+                piece_ticks[piece.piece_id][shard_id] = tick
+        return {piece_id: ticks for piece_id, ticks in piece_ticks.items() if None not in ticks.values()}
+
+    async def _fetch_used_versions(self, table_id: str) -> set[int]:
+        command = ListMapVersions(table_id)
+        futures = [self._dispatcher.submit_command(shard_id, command) for shard_id in self._context.topology.shards]
+        try:
+            results = await asyncio.wait_for(asyncio.gather(*futures), _MAP_VERSIONS_TIMEOUT_S)
+        except TimeoutError:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "a shard did not list its unfinished batches") from None
+        return {version for result in results if isinstance(result, MapVersions) for version in result.versions}
 
     def _release_pieces(self, piece_ticks: dict[bytes, PieceTicks], finished: asyncio.Future[Result]) -> None:
-        if finished.cancelled() or finished.exception() is not None:
+        if (
+            finished.cancelled()
+            or finished.exception() is not None
+            or not isinstance(result := finished.result(), Applied)
+        ):
             return
-        result = finished.result()
-        assert isinstance(result, Applied)
         for piece_id, shard_ticks in piece_ticks.items():
             command = ReleasePieces([piece_id], result.open_tick)
             for shard_id in shard_ticks:
@@ -262,11 +379,15 @@ class BatchWriter:
         if schema.table_id not in self._routing_maps:
             table_ids = {table.table_id for table in self._context.topology.tables.values()}
             self._routing_maps = {key: maps for key, maps in self._routing_maps.items() if key in table_ids}
-            self._routing_maps[schema.table_id] = RoutingMaps(self._context.coordinator, schema.table_id)
+            self._routing_maps[schema.table_id] = RoutingMaps(
+                self._context.coordinator, schema.table_id, partial(self._fetch_used_versions, schema.table_id)
+            )
         return self._routing_maps[schema.table_id]
 
 
-def _prepare_batch(schema: TableSchema, rows: pa.Table, size_bytes: int, idempotency_key: str | None) -> _Batch:
+def _prepare_batch(
+    schema: TableSchema, rows: pa.Table, size_bytes: int, idempotency_key: str | None, shard_count: int
+) -> _Batch:
     rows = rows.combine_chunks()
     digest = bytes(DIGEST_BYTES)
     if idempotency_key is not None:
@@ -278,4 +399,7 @@ def _prepare_batch(schema: TableSchema, rows: pa.Table, size_bytes: int, idempot
             digest = hashlib.blake2b(digest + fingerprint.encode(), digest_size=DIGEST_BYTES).digest()
     is_routed = schema.placement == "key" and rows.num_rows > 0
     slots = compute_slots(combine_column(rows[schema.placement_column])) if is_routed else None
-    return _Batch(schema, rows, size_bytes, idempotency_key, digest, slots)
+    shard_count = max(shard_count, 1) if is_routed else 1
+    chunk_row_count = max(1, CHUNK_BYTES * rows.num_rows // max(1, size_bytes))
+    chunk_sizes = plan_chunks(rows, chunk_row_count, 2 * CHUNK_BYTES, shard_count)
+    return _Batch(schema, rows, size_bytes, idempotency_key, digest, slots, shard_count, chunk_row_count, chunk_sizes)

@@ -25,6 +25,7 @@ from draftmark.schema import TableSchema
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
 BATCH_VALUE_COUNT = 10_000_000
+BATCH_TEXT_BYTES = 128 << 20
 READ_BLOCK_ROWS = 1024
 
 _FORMAT, _VALUES_ADDRESS, _VALIDITY_ADDRESS, _OFFSET, _LOOKUP_START, _LOOKUP_SIZE = range(6)
@@ -124,17 +125,19 @@ def get_max_batch_size(schema: TableSchema) -> int:
 
 
 def iterate_batches(schema: TableSchema, chunks: Iterable[pa.Table]) -> Iterator[Batch]:
-    """Regroup `chunks` into batches of about BATCH_VALUE_COUNT values."""
+    """Regroup `chunks` into batches of about BATCH_VALUE_COUNT values, or BATCH_TEXT_BYTES of dictionaries."""
     pending: list[pa.Table] = []
-    value_count = 0
+    value_count = text_bytes = 0
     for chunk in chunks:
         step = BATCH_VALUE_COUNT // chunk.num_columns
+        arrays = [values for column in chunk.columns if pa.types.is_dictionary(column.type) for values in column.chunks]
+        text_bytes += sum(values.dictionary.get_total_buffer_size() for values in arrays)
         for start in range(0, chunk.num_rows, step):
             pending.append(chunk.slice(start, step))
             value_count += pending[-1].num_rows * chunk.num_columns
-            if value_count > BATCH_VALUE_COUNT * 0.75:
+            if value_count > BATCH_VALUE_COUNT * 0.75 or text_bytes > BATCH_TEXT_BYTES:
                 yield Batch(schema, pa.concat_tables(pending))
-                pending, value_count = [], 0
+                pending, value_count, text_bytes = [], 0, 0
     if pending:
         yield Batch(schema, pa.concat_tables(pending))
 

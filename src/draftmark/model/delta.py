@@ -29,6 +29,7 @@ from draftmark.model.weights import POSITIVE, WeightSet, evaluate_weight
 from draftmark.model.wire.wire_format import compress_message, decompress_message
 from draftmark.schema import TableSchema
 from draftmark.storage_types import StorageType
+from draftmark.table_sizes import compact_dictionary
 
 BASE_SAMPLE_RATE = 0.02
 MAX_FULL_HOST_COUNT = 32  # With more hosts, traffic limits a delta's points and keys.
@@ -102,7 +103,8 @@ def _raise_sizes(columns: Columns, weights: np.ndarray, max_contributions: np.nd
 
 def _list_point_texts(summary: ColumnSummary, texts: pa.DictionaryArray, codes: np.ndarray) -> ColumnSummary:
     """Return `summary` with the values of the points' `texts`, and write their `codes`."""
-    encoded = texts.dictionary_decode().dictionary_encode()
+    texts = compact_dictionary(texts)  # Decoding would copy a long text for each of its rows.
+    encoded = texts.dictionary.dictionary_encode().take(texts.indices)
     if len(encoded.dictionary) >= max(_IDENTIFIER_SHARE * len(texts), _MIN_IDENTIFIER_ROW_COUNT):
         return summary
     values = encoded.dictionary.to_pylist()

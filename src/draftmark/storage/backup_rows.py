@@ -1,16 +1,14 @@
 """The Parquet files in which a backup holds rows: with public column names and types, and a checksum on each page."""
 
 from collections.abc import Iterable, Iterator
-from itertools import pairwise
 
-import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from draftmark.column_types import ColumnType
 from draftmark.column_values import decode_values, encode_values
 from draftmark.schema import TableSchema
+from draftmark.table_sizes import combine_column, measure_row_texts, split_by_bytes
 
 ROW_GROUP_BYTES = 16 << 20  # Of decoded values. A restore inserts each row group as one batch.
 
@@ -33,13 +31,8 @@ def encode_parquet(schema: TableSchema, chunks: Iterable[pa.Table]) -> tuple[pa.
 
 
 def _split_rows(rows: pa.Table) -> Iterator[pa.Table]:
-    row_bytes = np.full(rows.num_rows, 8 * rows.num_columns)
-    for column in rows.columns:
-        if pa.types.is_dictionary(column.type):
-            values = column.combine_chunks()
-            row_bytes += pc.binary_length(values.dictionary).take(values.indices).fill_null(0).to_numpy()
-    starts = np.flatnonzero(np.diff(np.cumsum(row_bytes) // ROW_GROUP_BYTES, prepend=-1))
-    for start, stop in pairwise([*starts, rows.num_rows]):
+    texts = [combine_column(column) for column in rows.columns if pa.types.is_dictionary(column.type)]
+    for start, stop in split_by_bytes(8 * rows.num_columns + measure_row_texts(texts, rows.num_rows), ROW_GROUP_BYTES):
         yield rows.slice(start, stop - start)
 
 

@@ -9,7 +9,8 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Predicate
 
-ENTRY_FORMAT_VERSION = 2  # Format 1 is a subset: it has no bit-packed runs and no compressed columns.
+# Earlier formats are subsets. 2 lacks ListMapVersions and some trailing fields; 1 also bit-packed runs and compression.
+ENTRY_FORMAT_VERSION = 3
 BATCH_KEY_BYTES = 16
 DIGEST_BYTES = 16
 
@@ -21,6 +22,8 @@ class Routing(msgspec.Struct, frozen=True, array_like=True, gc=False):
     chunk_row_count: int
     map_version: int
     shard_id: int | None = None  # The shard of every row, for placement 'arrival'.
+    extra_chunk_starts: tuple[int, ...] = ()  # Row indices that divide the chunks that would be too large.
+    has_permanent_pieces: bool = False
 
 
 class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -29,6 +32,7 @@ class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
     piece_id: bytes
     lease_tick: int  # A tick of the home shard at which the batch was unfinished.
     row_count: int
+    is_permanent: bool = False  # Its record lasts until it is released or its table is dropped.
 
 
 class _TaggedStruct(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -43,6 +47,8 @@ class OpenBatch(_TaggedStruct, frozen=True, tag=1):
     routing: Routing
     is_permanent: bool = False  # If the record expires unfinished, it is kept with ABANDONED_TICK.
     truncated_tick: int = 0
+    table_id: str = ""
+    creates_record: bool = True  # Otherwise the result for a key without a record is Applied.
 
 
 class AppendRows(_TaggedStruct, frozen=True, tag=2):
@@ -52,6 +58,11 @@ class AppendRows(_TaggedStruct, frozen=True, tag=2):
     pieces: list[Piece]
     columns: list[memoryview]
     compressed_indices: list[int] = []  # The columns that are zstd frames. `decode_entry` decompresses them.
+
+    def measure_columns(self) -> int:
+        """Return their size in a node's memory, where they are not compressed."""
+        frames = [self.columns[index] for index in self.compressed_indices]
+        return sum(map(len, self.columns)) + sum(zstandard.frame_content_size(frame) - len(frame) for frame in frames)
 
 
 class FinishBatch(_TaggedStruct, frozen=True, tag=3):
@@ -107,6 +118,12 @@ class ImportRecords(_TaggedStruct, frozen=True, tag=9):
     records: bytes
 
 
+class ListMapVersions(_TaggedStruct, frozen=True, tag=10):
+    """On a home shard: return the routing map versions that the table's unfinished batches may use."""
+
+    table_id: str
+
+
 class BatchOpened(_TaggedStruct, frozen=True, tag=1):
     digest: bytes
     routing: Routing
@@ -131,6 +148,10 @@ class Applied(_TaggedStruct, frozen=True, tag=5):
     open_tick: int
 
 
+class MapVersions(_TaggedStruct, frozen=True, tag=6):
+    versions: set[int]
+
+
 Command = (
     OpenBatch
     | AppendRows
@@ -141,8 +162,9 @@ Command = (
     | AddTombstone
     | PurgeRows
     | ImportRecords
+    | ListMapVersions
 )
-Result = BatchOpened | BatchFinished | TooManyBatches | RowsAppended | Applied
+Result = BatchOpened | BatchFinished | TooManyBatches | RowsAppended | Applied | MapVersions
 
 _ENTRY_DECODER = msgspec.msgpack.Decoder(list[Command])
 _RESULTS_DECODER = msgspec.msgpack.Decoder(list[Result])

@@ -13,6 +13,7 @@ from draftmark.storage.commands import AddTombstone
 from draftmark.storage.segment_writer import write_segment
 from draftmark.storage.segments import Segment
 from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
+from draftmark.table_sizes import compact_dictionary
 
 
 def purge_segments(
@@ -45,11 +46,7 @@ def _rewrite_segment(
     is_live = find_live_rows(tombstones, rows, ticks)
 
     def read_column(name: str) -> pa.Array:
-        array = segment.read_column(schema, name).filter(is_live)
-        if not pa.types.is_dictionary(array.type):
-            return array
-        codes = array.indices.dictionary_encode()  # The old dictionary has the deleted texts.
-        return pa.DictionaryArray.from_arrays(codes.indices, array.dictionary.take(codes.dictionary))
+        return compact_dictionary(segment.read_column(schema, name).filter(is_live))  # Without the deleted texts.
 
     stored_schema = replace(schema, columns=schema.columns[: segment.info.column_count])
     return write_segment(directory, stored_schema, read_column, ticks[is_live])

@@ -24,6 +24,7 @@ from draftmark.storage.segment_format import (
     StoredColumn,
 )
 from draftmark.storage.segments import Segment, SegmentInfo
+from draftmark.table_sizes import compact_dictionary
 
 ROW_GROUP_ROW_COUNT = 4096  # A decoded column of a row group fits in the first-level cache.
 # A larger dictionary is ordered by first use, so that a few row groups need only a few of its slices.
@@ -78,8 +79,7 @@ def _find_bounds(array: pa.Array) -> tuple[int, int]:
 def _append_column(body: bytearray, array: pa.Array, row_order: np.ndarray, is_sorted: bool = False) -> StoredColumn:
     is_text = pa.types.is_dictionary(array.type)
     if is_text and not is_sorted and len(array.dictionary) > _MAX_UNORDERED_ENTRY_COUNT:
-        codes = array.indices.take(row_order).dictionary_encode()
-        array = pa.DictionaryArray.from_arrays(codes.indices, array.dictionary.take(codes.dictionary), safe=False)
+        array = compact_dictionary(array.take(row_order))
         row_order = np.arange(len(array), dtype=np.uint32)
     values, is_valid, _, _ = view_column(array)
     starts = np.append(np.arange(0, len(array), ROW_GROUP_ROW_COUNT), len(array))

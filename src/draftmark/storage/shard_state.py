@@ -6,7 +6,8 @@ tick. A record is deleted only when its finish tick is over LEASE_US old, and a 
 refused. The argument uses only the order of ticks.
 
 Records expire by `age_us`, which follows the ticks but advances by at most MAX_AGE_STEP_US per tick. A controller
-whose clock jumps forward therefore cannot shorten the deduplication window.
+whose clock jumps forward therefore cannot shorten the deduplication window. Shards age independently, so the
+records of an unfinished permanent batch do not expire: its home shard could not know which pieces are forgotten.
 """
 
 import copy
@@ -28,6 +29,8 @@ from draftmark.storage.commands import (
     DropRows,
     FinishBatch,
     ImportRecords,
+    ListMapVersions,
+    MapVersions,
     OpenBatch,
     PurgeRows,
     ReleasePieces,
@@ -55,6 +58,7 @@ class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_permanent: bool = False
     opened_tick: int = 1
     truncated_tick: int = 0  # A retry stores the pieces up to this tick again.
+    table_id: str = ""  # Empty in format 2 and earlier.
 
     def to_abandoned(self) -> "FinishedRecord":
         return FinishedRecord(self.digest, self.opened_tick, ABANDONED_TICK, MAX_TICK)
@@ -104,6 +108,7 @@ class ShardState(msgspec.Struct):
     released_pieces: dict[bytes, tuple[int, int]] = {}  # (tick, finish_tick).
     tombstones: dict[str, tuple[AddTombstone, ...]] = {}  # By table_id, by number. The store drops those it has purged.
     purged_counts: dict[str, int] = {}  # By table_id.
+    permanent_pieces: dict[bytes, tuple[int, str]] = {}  # (tick, table_id).
 
     @property
     def open_tick(self) -> int:
@@ -122,12 +127,14 @@ class ShardState(msgspec.Struct):
             case ReleasePieces():
                 self._release_pieces(command)
             case FinishBatch():
-                self._finish_batch(command)
+                return self._finish_batch(command), None
+            case ListMapVersions(table_id):
+                records = [each for each in self.open_records.values() if each.table_id in (table_id, "")]
+                return MapVersions({each.routing.map_version for each in records}), None
             case CloseTick():
                 self._close_tick(command.tick)
             case DropRows():
-                tick = MAX_TICK if command.through_tick is None else min(command.through_tick, self.closed_tick)
-                self.dropped_ticks[command.table_id] = max(tick, self.dropped_ticks.get(command.table_id, 0))
+                self._drop_rows(command)
             case AddTombstone():
                 self._add_tombstone(command)
             case PurgeRows(table_id, deletion_count):
@@ -135,6 +142,14 @@ class ShardState(msgspec.Struct):
             case ImportRecords():
                 self._import_records(command)
         return Applied(self.open_tick), None
+
+    def _drop_rows(self, command: DropRows) -> None:
+        table_id = command.table_id
+        tick = MAX_TICK if command.through_tick is None else min(command.through_tick, self.closed_tick)
+        self.dropped_ticks[table_id] = max(tick, self.dropped_ticks.get(table_id, 0))
+        if command.through_tick is None:
+            self.open_records = {key: each for key, each in self.open_records.items() if each.table_id != table_id}
+            self.permanent_pieces = {key: each for key, each in self.permanent_pieces.items() if each[1] != table_id}
 
     def _import_records(self, command: ImportRecords) -> None:
         """A key has several records if it was used again after TRUNCATE; the latest one counts."""
@@ -169,10 +184,19 @@ class ShardState(msgspec.Struct):
                 finished = find_archived_record(command.batch_key, self.age_us)
             if finished is not None and not _is_truncated(finished, command):
                 return BatchFinished(finished.digest, finished.first_tick, finished.last_tick)
+            if not command.creates_record:
+                return Applied(self.open_tick)
             if len(self.open_records) >= MAX_OPEN_BATCH_COUNT:
                 return TooManyBatches()
             expiry_age_us = self.age_us + BATCH_RETENTION_US
-            record = OpenRecord(command.digest, command.routing, expiry_age_us, command.is_permanent, self.open_tick)
+            record = OpenRecord(
+                command.digest,
+                command.routing,
+                expiry_age_us,
+                command.is_permanent,
+                self.open_tick,
+                table_id=command.table_id,
+            )
             self.open_records[command.batch_key] = record
         return BatchOpened(record.digest, record.routing, self.open_tick)
 
@@ -185,35 +209,36 @@ class ShardState(msgspec.Struct):
         self.open_records[command.batch_key] = record
         return record
 
-    def _finish_batch(self, command: FinishBatch) -> None:
+    def _finish_batch(self, command: FinishBatch) -> Result:
+        """Return BatchOpened if the batch stays open, because a retry after a TRUNCATE is storing it again."""
         record = self.open_records.get(command.batch_key)
-        if (
-            record is None
-            or record.routing.batch_id != command.batch_id
-            or 0 < command.first_tick <= record.truncated_tick
-        ):
-            return
+        if record is None or record.routing.batch_id != command.batch_id:
+            return Applied(self.open_tick)
+        if 0 < command.first_tick <= record.truncated_tick:
+            return BatchOpened(record.digest, record.routing, self.open_tick)
         del self.open_records[command.batch_key]
         if command.is_retained:
             expiry_age_us = MAX_TICK if command.is_permanent else self.age_us + BATCH_RETENTION_US
             self.finished_records[command.batch_key] = FinishedRecord(
                 record.digest, command.first_tick, command.last_tick, expiry_age_us
             )
+        return Applied(self.open_tick)
 
     def _append_rows(self, command: AppendRows) -> tuple[Result, RowBlock | None]:
-        new_record = (self.open_tick, self.age_us + PIECE_RETENTION_US)
         min_lease_tick = self.closed_tick - LEASE_US
         ticks: list[int | None] = []
         new_pieces = []
         for piece in command.pieces:
-            record = self.stored_pieces.get(piece.piece_id) or self.released_pieces.get(piece.piece_id)
-            if record is not None and record[0] <= command.schema.truncated_tick:
-                record = None
-            is_new = record is None and piece.lease_tick >= min_lease_tick
-            if is_new:
-                self.stored_pieces.pop(piece.piece_id, None)  # Keeps the order of expiry.
-                record = self.stored_pieces[piece.piece_id] = new_record
-            ticks.append(None if record is None else record[0])
+            key = piece.piece_id
+            record = self.stored_pieces.get(key) or self.permanent_pieces.get(key) or self.released_pieces.get(key)
+            tick = record[0] if record is not None and record[0] > command.schema.truncated_tick else None
+            is_new = tick is None and piece.lease_tick >= min_lease_tick
+            if is_new and piece.is_permanent:
+                self.permanent_pieces[key] = (self.open_tick, command.schema.table_id)
+            elif is_new:
+                self.stored_pieces.pop(key, None)  # Keeps the order of expiry.
+                self.stored_pieces[key] = (self.open_tick, self.age_us + PIECE_RETENTION_US)
+            ticks.append(self.open_tick if is_new else tick)
             new_pieces.append((piece.row_count, is_new))
         row_count = sum(row_count for row_count, is_new in new_pieces if is_new)
         if row_count == 0 or self.dropped_ticks.get(command.schema.table_id) == MAX_TICK:
@@ -224,7 +249,7 @@ class ShardState(msgspec.Struct):
 
     def _release_pieces(self, command: ReleasePieces) -> None:
         for piece_id in command.piece_ids:
-            if record := self.stored_pieces.pop(piece_id, None):
+            if record := self.stored_pieces.pop(piece_id, None) or self.permanent_pieces.pop(piece_id, None):
                 self.released_pieces[piece_id] = (record[0], command.finish_tick)
 
     def _close_tick(self, tick: int) -> None:
@@ -236,7 +261,12 @@ class ShardState(msgspec.Struct):
             piece_id: record for piece_id, record in self.released_pieces.items() if record[1] >= tick - LEASE_US
         }
         for key, _ in list(takewhile(lambda item: item[1].expiry_age_us <= self.age_us, self.open_records.items())):
-            if (expired := self.open_records.pop(key)).is_permanent:
+            expired = self.open_records.pop(key)
+            if expired.routing.has_permanent_pieces and len(self.open_records) < MAX_OPEN_BATCH_COUNT // 2:
+                self.open_records[key] = msgspec.structs.replace(
+                    expired, expiry_age_us=self.age_us + BATCH_RETENTION_US
+                )
+            elif expired.is_permanent:
                 self.finished_records[key] = expired.to_abandoned()
         for key, _ in list(takewhile(lambda item: item[1][1] <= self.age_us, self.stored_pieces.items())):
             del self.stored_pieces[key]

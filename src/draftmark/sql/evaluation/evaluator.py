@@ -24,6 +24,7 @@ from draftmark.sql.evaluation.kernels import (
     charge_texts,
     convert_to_decimals,
     find_overflows,
+    measure_concatenations,
 )
 from draftmark.sql.evaluation.numbers import build_range_error
 from draftmark.sql.evaluation.numeric_floats import convert_to_exact, has_decimals, restore_digits
@@ -127,7 +128,25 @@ def _bound_strict_call(call: Call, operands: list[Vector], values: np.ndarray) -
     return values, values
 
 
+def _omit_long_concatenations(operands: list[Vector], is_active: np.ndarray) -> list[Vector]:
+    """Make the operands NULL where their concatenation is too long but not needed, so that it raises no error."""
+    left, right = operands
+    is_omitted = left.is_null | right.is_null | ~is_active
+    lengths = measure_concatenations(left.values[is_omitted], right.values[is_omitted])
+    is_omitted[np.flatnonzero(is_omitted)] = lengths > MAX_CONCATENATION_LENGTH
+
+    def omit_texts(vector: Vector) -> Vector:
+        values, is_null = np.where(is_omitted, "", vector.values), vector.is_null | is_omitted
+        if vector.is_exact:
+            return build_exact_vector(values, is_null)
+        return vector._replace(values=values, is_null=is_null)
+
+    return list(map(omit_texts, operands)) if is_omitted.any() else operands
+
+
 def _evaluate_strict_call(call: Call, operands: list[Vector], is_active: np.ndarray) -> Vector:
+    if call.name == "||":
+        operands = _omit_long_concatenations(operands, is_active)
     is_exact = all(operand.is_exact for operand in operands)
     if not is_exact:
         operands = list(map(approximate_vector, operands, call.arguments))
@@ -140,11 +159,13 @@ def _evaluate_strict_call(call: Call, operands: list[Vector], is_active: np.ndar
         # An undefined estimate becomes NULL. It is an error only if the true value is undefined too.
         causes = operands[1:] if is_division_by_zero[is_undefined].all() else operands
         if (is_undefined & is_active & reduce(np.logical_and, [item.low == item.high for item in causes])).any():
-            is_zero = (is_division_by_zero & is_undefined).any()
+            is_zero = (is_division_by_zero & is_undefined & is_active).any()
             raise build_invalid_error("division by zero") if is_zero else build_range_error(call.type)
         is_null = is_null | is_undefined
     if is_exact:
         values = np.where(is_overflow, 0.0, values) if values.dtype.kind == "f" else values
+        if values.dtype.kind == "O" and call.type in INTEGER_TYPES and call.type is not SqlType.WIDE_INTEGER:
+            values = np.where(is_overflow, 0, values).astype(np.int64)  # Or one row would change how all others round.
         return build_exact_vector(convert_to_decimals(values) if call.type is SqlType.NUMERIC else values, is_null)
     can_be_null = reduce(np.logical_or, [operand.can_be_null for operand in operands], is_null)
     is_always_null = reduce(np.logical_or, [operand.is_always_null for operand in operands])

@@ -117,8 +117,12 @@ def charge_texts(values: np.ndarray) -> None:
     charge_bytes(sum(map(len, values)) + _TEXT_OVERHEAD_BYTES * len(values), "the texts")
 
 
+def measure_concatenations(left: np.ndarray, right: np.ndarray) -> np.ndarray:
+    return np.fromiter(map(len, left), np.int64, len(left)) + np.fromiter(map(len, right), np.int64, len(right))
+
+
 def _concatenate_texts(call: Call, left: np.ndarray, right: np.ndarray) -> np.ndarray:
-    length = max(map(len, left), default=0) + max(map(len, right), default=0)
+    length = int(measure_concatenations(left, right).max(initial=0))
     check_limit("the length of a concatenated text", length, MAX_CONCATENATION_LENGTH)
     charge_texts(left)
     charge_texts(right)

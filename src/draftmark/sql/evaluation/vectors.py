@@ -20,6 +20,7 @@ from draftmark.sql.expressions import (
     build_needs_exact_error,
     get_scale,
 )
+from draftmark.table_sizes import compact_dictionary
 
 _ZEROS: dict[Any, Any] = {pa.int64(): 0, pa.float64(): 0.0, pa.string(): "", pa.bool_(): False}
 # A Decimal operation takes microseconds, so more zero-width estimates than this are floats. See `numeric_floats`.
@@ -70,8 +71,10 @@ def widen_for_sum(values: np.ndarray) -> np.ndarray:
 
 def _load_array(values: pa.Array, sql_type: SqlType) -> np.ndarray:
     if pa.types.is_dictionary(values.type):
+        values = compact_dictionary(values) if len(values) < len(values.dictionary) else values
         texts = np.append(_load_array(values.dictionary, sql_type), "")
-        return texts.take(convert_to_numpy(values.indices), mode="clip")
+        # The index under a NULL is arbitrary, and would make the row's cost depend on another row's text.
+        return texts.take(np.where(get_null_mask(values), -1, convert_to_numpy(values.indices)))
     if pa.types.is_decimal(values.type):
         convert = Decimal if sql_type is SqlType.NUMERIC else int
         return np.fromiter((convert(value or 0) for value in values.to_pylist()), object, len(values))
