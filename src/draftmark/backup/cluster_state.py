@@ -16,7 +16,7 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record
 from draftmark.coordinator.table_records import STREAMS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.gateway.catalog import USERS_PREFIX
+from draftmark.gateway.catalog import USERS_PREFIX, decode_users
 from draftmark.gateway.users import UserRecord
 from draftmark.ingest.streams import StreamPosition
 from draftmark.ingest.writer import BARRIER_KEY, MAX_BARRIER_DURATION_S
@@ -88,7 +88,7 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
     for schema in schemas:
         if table := manifest.tables.get(schema.table_id):
             await _check_no_pending_truncation(context, schema, table)
-    users = [decode_record(entry.value, UserRecord) for entry in (await coordinator.read_prefix(USERS_PREFIX)).values()]
+    users = decode_users(await coordinator.read_prefix(USERS_PREFIX))
     streams: dict[str, dict[str, StreamPosition]] = {}
     for key, entry in stream_entries.items():
         _, table_id, name = key.split("/")

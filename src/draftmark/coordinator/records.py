@@ -21,6 +21,12 @@ EPOCHS_PREFIX = TOPOLOGY_PREFIX + "epochs/"
 TABLES_PREFIX = TOPOLOGY_PREFIX + "tables/"  # TableSchema, by table name.
 CONTROLLER_KEY = TOPOLOGY_PREFIX + "controller"
 SETTINGS_KEY = TOPOLOGY_PREFIX + "settings"
+# The reason why a process has refused this coordinator, whose data is older than the nodes'. No process uses it then.
+REFUSAL_KEY = TOPOLOGY_PREFIX + "refusal"
+USERS_PREFIX = "users/"  # UserRecord, by user name.
+# Not a user: a gateway of format version 1 cannot decode its value, so it gets no lease on the catalog.
+VERSION_FENCE_KEY = USERS_PREFIX + ":format_version"
+CATALOG_VERSION_KEY = "catalog_version"  # See gateway/catalog.py.
 TICK_KEY = "tick"  # The last issued tick, an int; absent before the first.
 VIEW_KEY = "view"  # See controller/view.py.
 AUDIT_BUDGET_KEY = "audit_budget"  # See gateway/audit_budget.py.
@@ -102,3 +108,9 @@ def decode_record(value: bytes, record_type: type[RecordT]) -> RecordT:
         return msgspec.json.decode(value, type=record_type)
     except msgspec.DecodeError as error:
         raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"coordinator holds an invalid {record_type}: {error}") from None
+
+
+def decode_settings(value: bytes) -> ClusterSettings:
+    """Format version 1 stored a setting that was not finite as null. That one takes its default."""
+    fields = {name: field for name, field in decode_record(value, dict[str, object]).items() if field is not None}
+    return decode_record(encode_record(fields), ClusterSettings)

@@ -18,7 +18,8 @@ import uuid
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 
-from draftmark.coordinator.base import Coordinator
+from draftmark.coordinator import records
+from draftmark.coordinator.base import Coordinator, Entry
 from draftmark.coordinator.records import TABLES_PREFIX, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.served_view import ServedView
@@ -26,8 +27,8 @@ from draftmark.gateway.shared_read import ReadResult, SharedRead
 from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
 from draftmark.schema import TableSchema
 
-USERS_PREFIX = "users/"
-VERSION_KEY = "catalog_version"
+USERS_PREFIX = records.USERS_PREFIX
+VERSION_KEY = records.CATALOG_VERSION_KEY
 LEASE_S = 1.0
 
 _RENEWAL_INTERVAL_S = 0.2
@@ -197,7 +198,7 @@ class Catalog:
         if revision <= self._revision:
             return
         tables = [decode_record(entry.value, TableSchema) for entry in table_entries.values()]
-        users = [decode_record(entry.value, UserRecord) for entry in user_entries.values()]
+        users = decode_users(user_entries)
         self._revision, self._read_revision = revision, max(table_entries.revision, user_entries.revision)
         self.tables = {schema.name: schema for schema in tables}
         self.tables_revision = max((entry.revision for entry in table_entries.values()), default=0)
@@ -205,6 +206,12 @@ class Catalog:
         self._verified_tokens = {
             digest: user for digest, user in self._verified_tokens.items() if self.users.get(user.name) == user
         }
+
+
+def decode_users(entries: Mapping[str, Entry]) -> list[UserRecord]:
+    return [
+        decode_record(entry.value, UserRecord) for key, entry in entries.items() if key != records.VERSION_FENCE_KEY
+    ]
 
 
 def _hash_token(token: str) -> bytes:
