@@ -3,6 +3,7 @@
 import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import replace
 from datetime import UTC, date, datetime
 from decimal import Decimal
@@ -242,3 +243,20 @@ def test_connection_past_the_limit_is_refused(fake_gateway, connection, monkeypa
     with pytest.raises(psycopg.OperationalError, match="limit of 1 PostgreSQL connections"):
         psycopg.connect(fake_gateway.get_url(), sslmode="prefer")
     assert connection.execute(QUERY).rowcount == 2
+
+
+def test_large_messages_of_one_user_leave_room_for_another(monkeypatch):
+    monkeypatch.setattr("draftmark.gateway.admission.MAX_IN_FLIGHT_REQUEST_BYTES", 1_600_000)
+    sql = "SHOW TIME ZONE" + " " * 150_000
+    with serve_fake_gateway() as gateway, ThreadPoolExecutor() as executor, ExitStack() as stack:
+        first, second, other = (
+            stack.enter_context(psycopg.connect(gateway.get_url(name), autocommit=True))
+            for name in ("analyst", "analyst", "draftmark")
+        )
+        gateway.is_blocking = True
+        executor.submit(first.execute, QUERY + " " * 1_400_000)
+        assert gateway.has_started.wait(30)
+        stack.callback(first.cancel_safe)
+        with pytest.raises(errors.InsufficientResources, match="the user is at its limit"):
+            second.execute(sql)
+        assert other.execute(sql).fetchone() == second.execute(sql.strip()).fetchone() == ("UTC",)

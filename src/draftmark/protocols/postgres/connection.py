@@ -5,6 +5,7 @@ import ssl
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
+from draftmark.errors import DraftmarkError
 from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLimit
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 from draftmark.protocols.postgres.frontend import FrameDecoder
@@ -12,6 +13,14 @@ from draftmark.protocols.postgres.frontend import FrameDecoder
 _READ_BYTES = 1 << 16
 _MAX_BUFFERED_BYTES = 1 << 16
 _CLOSE_TIMEOUT_S = 5.0
+
+
+class SkippedFrameError(PostgresError):
+    """The gateway had no memory for a message. The next one can be read."""
+
+    def __init__(self, message_type: bytes, message: str) -> None:
+        super().__init__(SqlState.INSUFFICIENT_RESOURCES, message)
+        self.message_type = message_type
 
 
 class ClientReader(asyncio.StreamReader):
@@ -55,7 +64,10 @@ class Connection:
         await self.apply_backpressure()
         while (frame := self._decoder.take_frame(has_type, max_bytes)) is None:
             if self._decoder.size_bytes > MAX_UNCOUNTED_REQUEST_BYTES:
-                self._reservation.grow_to(self._decoder.size_bytes)
+                try:
+                    self._reservation.grow_to(self._decoder.size_bytes)
+                except DraftmarkError as error:
+                    raise SkippedFrameError(self._decoder.skip_frame(), error.message) from None
             await self.flush()
             data = await self._reader.read(_READ_BYTES)
             if not data:

@@ -128,13 +128,21 @@ class FrameDecoder:
 
     def __init__(self) -> None:
         self._buffer = bytearray()
+        self._skipped_bytes = 0  # The rest of a frame that is not kept.
 
     @property
     def size_bytes(self) -> int:
         return len(self._buffer)
 
     def add_bytes(self, data: bytes) -> None:
-        self._buffer += data
+        self._buffer += data[self._skipped_bytes :]
+        self._skipped_bytes = max(self._skipped_bytes - len(data), 0)
+
+    def skip_frame(self) -> bytes:
+        """Discard the incomplete frame whose header has arrived, and return its type byte."""
+        message_type, length = struct.unpack_from(">cI", self._buffer)
+        self._buffer, self._skipped_bytes = bytearray(), 1 + length - len(self._buffer)
+        return message_type
 
     def take_frame(self, has_type: bool, max_bytes: int) -> tuple[bytes, bytes] | None:
         """Return the type byte and the body of the next complete frame. Startup frames have no type byte."""

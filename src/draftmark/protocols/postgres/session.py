@@ -19,7 +19,7 @@ from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLim
 from draftmark.protocols.postgres import backend as messages
 from draftmark.protocols.postgres import commands, frontend
 from draftmark.protocols.postgres.backends import Backend
-from draftmark.protocols.postgres.connection import Connection
+from draftmark.protocols.postgres.connection import Connection, SkippedFrameError
 from draftmark.protocols.postgres.copy import Copy, encode_copy, parse_copy
 from draftmark.protocols.postgres.data_rows import RowEncoder
 from draftmark.protocols.postgres.errors import PostgresError, SqlState, convert_error
@@ -84,7 +84,7 @@ class Session:
         self._prepared_statements: dict[str, _PreparedStatement] = {}
         self._portals: dict[str, _Portal] = {}
         self._transaction = Transaction(settings)
-        self._lookahead_frames: deque[tuple[bytes, bytes]] = deque()
+        self._lookahead_frames: deque[tuple[bytes, bytes | SkippedFrameError]] = deque()
 
     async def run(self) -> None:
         self._connection.write(messages.encode_backend_key(self._backend.process_id, self._backend.secret_key))
@@ -108,9 +108,12 @@ class Session:
             elif not is_skipping:
                 is_skipping = not await self._try_request(message_type, body)
 
-    async def _peek_frame(self, index: int) -> tuple[bytes, bytes]:
+    async def _peek_frame(self, index: int) -> tuple[bytes, bytes | SkippedFrameError]:
         if index == len(self._lookahead_frames):
-            self._lookahead_frames.append(await self._connection.read_frame(frontend.MAX_MESSAGE_BYTES))
+            try:
+                self._lookahead_frames.append(await self._connection.read_frame(frontend.MAX_MESSAGE_BYTES))
+            except SkippedFrameError as error:
+                self._lookahead_frames.append((error.message_type, error))
         return self._lookahead_frames[index]
 
     async def _is_sync_next(self) -> bool:
@@ -123,9 +126,11 @@ class Session:
                     return message_type == frontend.SYNC
         return False
 
-    async def _try_request(self, message_type: bytes, body: bytes) -> bool:
+    async def _try_request(self, message_type: bytes, body: bytes | SkippedFrameError) -> bool:
         """Handle one message, and return whether it succeeded."""
         try:
+            if isinstance(body, SkippedFrameError):
+                raise body
             await self._handle_request(frontend.decode_request(message_type, body))
             return True
         except PostgresError as error:

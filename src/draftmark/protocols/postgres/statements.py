@@ -42,7 +42,8 @@ class Statement:
 
 def check_parameter_length(length: int) -> None:
     if length > MAX_MESSAGE_BYTES:
-        raise PostgresError(SqlState.PROGRAM_LIMIT_EXCEEDED, f"the parameters exceed {MAX_MESSAGE_BYTES} bytes")
+        message = f"the parameters exceed {MAX_MESSAGE_BYTES} bytes once they are written as SQL literals"
+        raise PostgresError(SqlState.PROGRAM_LIMIT_EXCEEDED, message)
 
 
 def split_statements(sql: str) -> list[Statement]:
