@@ -169,13 +169,6 @@ def cause_anomaly(table):
     return [format_query("value", f"account = {key}", format_hours(key + 1.05, 0.2)) for key in range(8)]
 
 
-@register_scenario("evidence")
-def cause_lag(table):
-    table.other_columns["done"] = convert_hours(table.hours + 2 * table.noise + 0.8 * table.accounts / 100)
-    ranges = [format_hours(0, count).replace("ts", "done") for count in (3, 4, 5, 6)]
-    return [format_query("value", time_range, key="account") for time_range in ranges]
-
-
 @register_scenario(*SAMPLE_TERMS)
 def cause_fine_bin(table):
     table.other_columns["code"] = codes = (20_000 * table.noise).astype(np.int64) ** 2

@@ -12,7 +12,7 @@ from draftmark.model.cells.filters import compute_range_shares, create_condition
 from draftmark.model.cells.groups import GROUP, ScaledMeasure
 from draftmark.model.cells.integration import integrate_splits
 from draftmark.model.cells.parts import Part, add_cells
-from draftmark.model.cells.row_masks import clear_rows, mark_rows
+from draftmark.model.cells.row_masks import PASSING, mark_rows
 from draftmark.model.cells.time_groups import select_all_time
 from draftmark.model.format.model import CORRELATION_SCALE, COUNT, HISTOGRAM_SCALE, MOMENT_COUNT, SQUARE
 from draftmark.model.format.packed_mixture import pack_mixture
@@ -177,7 +177,8 @@ def test_sampled_rows_add_their_weighted_moments(names):
 def test_masks_list_the_rows_and_weights_of_any_runs_of_bins(run_length, ranges):
     model, random, pass_shares = build_mixture(), np.random.default_rng(2), {}
     values = random.choice([-np.inf, 0.0, 0.25, 0.5, 0.75], len(model.sample.times))
-    expected = np.sum([(low <= values) & (values < high) for low, high in ranges], 0, np.float32)
+    is_in_range = np.sum([(low <= values) & (values < high) for low, high in ranges], 0, np.float32)
+    expected = is_in_range.copy()
     for name in ("x", "z"):
         column = model.structure.encoding.column_indices[name]
         size = len(model.fine_bins[column].counts)
@@ -185,7 +186,8 @@ def test_masks_list_the_rows_and_weights_of_any_runs_of_bins(run_length, ranges)
         expected *= pass_shares[column][model.sample.columns[name]]
     packed, conditions = pack_mixture(model), create_conditions(pass_shares)
     mask, bounds = mark_rows(packed, conditions), np.array([[0, 70], [70, 128], [128, len(values)]])
-    clear_rows(np.frombuffer(values.tobytes()), np.array(ranges), mask)
+    flags = np.pad(is_in_range > 0, (0, 64 * len(mask) - len(values)))
+    mask[:, PASSING] &= np.packbits(flags, bitorder="little").view(np.uint64)
     rows, weights, _ = list_sampled_rows(packed, RowSelection(mask, conditions, bounds, np.arange(3)))
     assert rows.tolist() == expected.nonzero()[0].tolist()
     assert weights.tolist() == expected[rows].tolist()

@@ -7,7 +7,6 @@ from draftmark.column_types import ColumnType
 from draftmark.model.cells.auxiliary import add_blended_cells, move_to_front
 from draftmark.model.cells.filters import create_conditions
 from draftmark.model.cells.groups import GROUP
-from draftmark.model.cells.row_masks import clear_rows
 from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
 from draftmark.model.query.group_ids import add_digits
@@ -66,7 +65,6 @@ def compile_kernels() -> None:
     add_blended_cells(cells, cells, False, np.zeros(0, np.int32), cells)  # Only large cells need it and the next.
     move_to_front(create_conditions(dict.fromkeys((0, 1), np.ones(1, np.float32))), 1)
     subtract_from_strata(np.zeros((0, 0)), np.zeros((0, 0)))  # Only large deltas need it.
-    clear_rows(np.frombuffer(b""), np.zeros((0, 2)), np.zeros((0, 2), np.uint64))  # For a lagged column.
     # The parallel compilation skips kernels, and so fails at this query, which needs their results.
     model_set.estimate_groups(Aggregation(filters[0], (), (Measure("percentile", "x"), Measure("max", "x"))), 0.95)
 

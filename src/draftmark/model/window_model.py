@@ -30,7 +30,11 @@ def _thin_sample(sample: Sample) -> Sample:
     )
     for values in (times, bin_starts, *columns.values()):
         values.flags.writeable = False  # Kernels are compiled for the arrays of model files.
-    return Sample(sample.rate * len(times) / len(sample.times), times, bin_starts, columns)
+    exact_values = {
+        name: each._replace(offsets=each.offsets[::_THINNING_STRIDE].copy())
+        for name, each in sample.exact_values.items()
+    }
+    return Sample(sample.rate * len(times) / len(sample.times), times, bin_starts, columns, exact_values)
 
 
 class WindowHeader(ModelHeader, tag="mixture"):

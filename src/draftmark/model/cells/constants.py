@@ -25,7 +25,6 @@ class ErrorConstants(NamedTuple):
     trend: float = 0.5
     anomaly: float = 0.45
     spike: float = 0.6
-    lag: float = 0.5
     # Cut bins
     fine_bin: float = 0.8
     fine_dependence: float = 0.9

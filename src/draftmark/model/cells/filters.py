@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from draftmark.model.cells.grid_access import find_position
-from draftmark.model.format.bins import BIN_LEVEL_COUNT, FineBins, Levels
+from draftmark.model.format.bins import BIN_LEVEL_COUNT, RANGE_CUT_COUNT, FineBins, Levels
 from draftmark.model.format.model import (
     COUNT,
     DRIFT_BUCKET_COUNTS,
@@ -42,6 +42,7 @@ PASS_SHARE, FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PROFILE_EDGE, PROFILE_SLOPE, _CU
 
 _MIN_CUT_SHARE = 0.02
 _MIN_CUT_RISK = 0.09  # A fine bin may have only a few distinct values.
+_WORST_CASE_DEVIATION = 0.65  # Of the largest possible error, so that an interval at 0.95 includes that.
 
 
 class Conditions(NamedTuple):
@@ -103,14 +104,35 @@ def count_passing_rows(model: PackedMixture, column: int, shares: np.ndarray) ->
     return row_count
 
 
-def compute_range_shares(bins: FineBins, ranges: np.ndarray) -> np.ndarray:
-    """Return the share of each fine bin in the half-open `ranges`. A range from minus infinity includes NULL."""
-    step = float(bins.minima.dtype.kind == "i")
-    return _compute_range_shares(np.asarray(bins.minima, float), np.asarray(bins.maxima, float), step, ranges)
+def compute_range_shares(bins: FineBins, ranges: np.ndarray, unit: float = 0.0) -> np.ndarray:
+    """Return the share of each fine bin in the half-open `ranges`. A range from minus infinity includes NULL.
+
+    `unit` is that of the bins' sums, or 0 if they have none.
+    """
+    step, minima, maxima = float(bins.minima.dtype.kind == "i"), *(np.asarray(each, float) for each in bins[1:3])
+    return _compute_range_shares(bins.counts, minima, maxima, bins.sums, float(unit), step, ranges)
+
+
+@compile_inline
+def _correct_end_share(share: float, mean: float, row_count: float) -> float:
+    """Return the share of a bin's rows within `share` of its length from one end. Their `mean` is measured likewise.
+
+    A mean that is far from the center refutes uniform values, and leaves only Markov's inequality.
+    """
+    skew = min(max(4 * abs(mean - 0.5) - 4 / np.sqrt(row_count), 0), 1)
+    return min(max(share + skew * (0.5 - share), 1 - mean / (share + TINY)), (1 - mean) / (1 - share + TINY))
 
 
 @compile_kernel
-def _compute_range_shares(minima: np.ndarray, maxima: np.ndarray, step: float, ranges: np.ndarray) -> np.ndarray:
+def _compute_range_shares(
+    counts: np.ndarray,
+    minima: np.ndarray,
+    maxima: np.ndarray,
+    sums: np.ndarray,
+    unit: float,
+    step: float,
+    ranges: np.ndarray,
+) -> np.ndarray:
     shares = np.zeros(len(minima), np.float32)
     for low, high in ranges:
         shares[0] += low == -np.inf
@@ -122,8 +144,15 @@ def _compute_range_shares(minima: np.ndarray, maxima: np.ndarray, step: float, r
                 shares[index] = 1
             else:  # Halving prevents overflow.
                 length = min(high, maximum + step) / 2 - max(low, minimum) / 2
-                share = shares[index] + length / max((maximum + step) / 2 - minimum / 2, 1e-320)
-                shares[index] = min(max(share, _MIN_CUT_SHARE), 1 - _MIN_CUT_SHARE)
+                width = max((maximum + step) / 2 - minimum / 2, 1e-320)
+                share = length / width
+                if low < minimum or high > np.nextafter(maximum + step, np.inf):
+                    if unit:
+                        mean = min(max((sums[index] / counts[index] * unit / 2 - minimum / 2) / width, 0), 1)
+                        share = _correct_end_share(share, mean if low < minimum else 1 - mean, counts[index])
+                    elif index in (1, len(shares) - 1):  # One stray value can stretch an outermost bin.
+                        share = 0.5
+                shares[index] = min(max(shares[index] + share, _MIN_CUT_SHARE), 1 - _MIN_CUT_SHARE)
     return shares
 
 
@@ -222,6 +251,7 @@ def _sum_bins(
     sums, parents, variance = np.zeros((len(edges), 2, MOMENT_COUNT)), starts[:-1].copy(), 0.0
     profile_level, slot_sums, scales = tier.bin_levels[PROFILE], table.slot_sums, table.scales[0]
     first_offset = tier.offsets[PROFILE] + table.slot_starts[profile_level, column] - starts[profile_level]
+    cut_count, max_error = 0, 0.0
     for top_bin in range(starts[-2], starts[-1] - 1):
         for level in range(BIN_LEVEL_COUNT):
             parents[level] += edges[np.uint64(parents[level] + 1)] <= edges[top_bin]
@@ -234,6 +264,7 @@ def _sum_bins(
             overall, passing = _add_moments(overall, moments, 1.0), _add_moments(passing, moments, share)
             if 0 < share < 1:
                 variance += counts[fine] ** 2 * max(share * (1 - share), _MIN_CUT_RISK)
+                cut_count, max_error = cut_count + 1, max_error + counts[fine] * max(share, 1 - share)
             fine += np.uint64(1)
         if not is_measure:
             offset, stride = first_offset + parents[profile_level], tier.slot_counts[PROFILE]
@@ -249,7 +280,7 @@ def _sum_bins(
             )
         for level in range(BIN_LEVEL_COUNT):
             add_tuple(sums, parents[level] * 2 * MOMENT_COUNT, overall + passing)
-    return sums, variance
+    return sums, (_WORST_CASE_DEVIATION * max_error) ** 2 if cut_count > RANGE_CUT_COUNT else variance
 
 
 @compile_inline

@@ -118,10 +118,9 @@ def add_cells(
         calibrate_keys(request, np.zeros(1, np.int64), np.full(1, 1e6), integrals, np.zeros(1, np.int32), whole)
         errors = check_mixture(model, part.conditions, part.mask, measure, whole[0, 0], constants)
         count_variance, mean_variance = count_variance + errors[0], mean_variance + errors[1]
-    lags, fine_bin_variance = time_groups.lag_dependence, 0.0
-    dependence = min(np.sqrt(_sum_squares(lags, columns) + _sum_squares(lags, family.key_columns)), 1.0)
+    fine_bin_variance = 0.0
     for time_group in range(len(count_variances)):
-        time_variance = compute_time_variance(time_groups, time_group, dependence, model.sample_rate, constants)
+        time_variance = compute_time_variance(time_groups, time_group, constants)
         count_variances[time_group] = count_variance + time_variance
     for index in range(len(cuts)):
         fine_bin_variance += cuts[index, FINE_BIN_DEVIATION] ** 2

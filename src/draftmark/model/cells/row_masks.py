@@ -6,7 +6,6 @@ A mask is uint64 [word, plane]. Bit b of a word stands for the sampled row 64 * 
 import numpy as np
 
 from draftmark.model.cells.filters import Conditions, get_shares
-from draftmark.model.cells.grid_access import find_position
 from draftmark.model.format.packed_mixture import PackedColumn, PackedMixture
 from draftmark.model.simd.bits import WORD_BITS, count_bits, count_trailing_zeros, match_range
 from draftmark.model.simd.lanes import CACHE_LINE_BYTES, compile_inline, compile_kernel, prefetch, prefetch_range
@@ -53,22 +52,6 @@ def restrict_mask(model: PackedMixture, mask: np.ndarray, conditions: Conditions
     for index, column in enumerate(conditions.columns):
         _apply_condition(model.columns[column], get_shares(conditions, index), result)
     return result
-
-
-@compile_kernel
-def clear_rows(values: np.ndarray, ranges: np.ndarray, mask: np.ndarray) -> None:
-    """Remove from `mask` the rows whose `values` are in none of the sorted half-open `ranges`."""
-    edges = ranges.ravel()
-    for word in range(len(mask)):
-        own_values, bits = values[word * WORD_BITS : (word + 1) * WORD_BITS], np.uint64(0)
-        if len(ranges) == 1:
-            for bit in range(len(own_values)):
-                bits |= np.uint64((edges[0] <= own_values[bit]) & (own_values[bit] < edges[1])) << np.uint64(bit)
-        else:
-            for bit in range(len(own_values)):
-                index = find_position(edges, np.int64(0), len(edges), np.nextafter(own_values[bit], np.inf))
-                bits |= np.uint64(index & 1) << np.uint64(bit)
-        mask[word, PASSING] &= bits
 
 
 @compile_inline

@@ -1,4 +1,4 @@
-"""The errors that all cells of a request share: those of cut fine bins, of lags, and of the mixture as a whole."""
+"""The errors that all cells of a request share: those of cut fine bins and of the mixture as a whole."""
 
 import numpy as np
 
@@ -7,7 +7,7 @@ from draftmark.model.cells.filters import FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PA
 from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, ScaledMeasure, Triple
 from draftmark.model.cells.residuals import estimate_squared_error
 from draftmark.model.cells.row_masks import ROW_PADDING, list_rows, read_bins
-from draftmark.model.cells.time_groups import CUT_VARIANCE, LAG_RISK, LAG_VARIANCE, ROWS, TimeGroups
+from draftmark.model.cells.time_groups import CUT_VARIANCE, ROWS, TimeGroups
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
 from draftmark.model.format.packed_mixture import PackedColumn, PackedMixture
 from draftmark.model.simd.lanes import TINY, Record, compile_inline, compile_kernel
@@ -21,16 +21,10 @@ _MAX_CHECKED_ROW_COUNT = 25_000  # Of passing rows.
 
 
 @compile_inline
-def compute_time_variance(
-    time_groups: TimeGroups, group: int, dependence: float, rate: float, constants: ErrorConstants
-) -> float:
-    """Return the relative variance of a time group's rows. `dependence` is that of the lags on the query's columns."""
+def compute_time_variance(time_groups: TimeGroups, group: int, constants: ErrorConstants) -> float:
+    """Return the relative variance of a time group's rows."""
     sums = time_groups.sums[group]
-    variance = constants.time_bin**2 * sums[CUT_VARIANCE]
-    if len(time_groups.lag_dependence):
-        variance += (constants.lag * dependence * sums[LAG_RISK]) ** 2
-        variance += constants.noise**2 * (sums[LAG_VARIANCE] + 1 / rate) / rate
-    return variance / (sums[ROWS] + 1e-9) ** 2
+    return constants.time_bin**2 * sums[CUT_VARIANCE] / (sums[ROWS] + 1e-9) ** 2
 
 
 @compile_inline

@@ -7,18 +7,18 @@ import numpy as np
 
 from draftmark.model.cells.grid_access import find_position
 from draftmark.model.cells.residuals import estimate_squared_error
-from draftmark.model.cells.row_masks import count_rows
-from draftmark.model.format.bins import FineBins
+from draftmark.model.format.bins import RANGE_CUT_COUNT, FineBins
 from draftmark.model.format.model import COUNTS, SERIES, TOTALS
 from draftmark.model.format.packed_mixture import PackedMixture
 from draftmark.model.simd.lanes import TINY, compile_inline, compile_kernel
 
 # The columns of TimeGroups.sums.
-ROWS, CUT_VARIANCE, LAG_RISK, LAG_VARIANCE = range(4)
+ROWS, CUT_VARIANCE = range(2)
 
 WHOLE_SHARE = 1 - 1e-6  # A bucket with a smaller selected share is cut.
 
 _MAX_DISTINCT_SHARE = 0.8
+_MAX_RATE_RATIO = 4  # A fine bin whose neighbor has a larger multiple of its rate may be stretched by stray times.
 
 
 class TimeGroups(NamedTuple):
@@ -28,10 +28,9 @@ class TimeGroups(NamedTuple):
     buckets: np.ndarray
     shares: np.ndarray  # Of the table's rows in the bucket.
     spans: np.ndarray  # [level, (first, last + 1)]: of all groups.
-    sums: np.ndarray  # [group, 4]
+    sums: np.ndarray  # [group, (ROWS, CUT_VARIANCE)]
     is_periodic: bool  # Whether a group has many separate segments, as the hour of the day has.
     is_whole: bool  # Whether one group has all the model's rows. It then has no entries.
-    lag_dependence: np.ndarray  # As in Model, over the filtered lagged columns; empty without one.
 
 
 @dataclass
@@ -54,9 +53,9 @@ def cut_segments(ranges: np.ndarray, edges: np.ndarray, bucket_groups: np.ndarra
 
 @compile_kernel
 def select_all_time(model: PackedMixture) -> TimeGroups:
-    starts, sums = np.zeros((1, 2), np.int64), np.zeros((1, 4))
+    starts, sums = np.zeros((1, 2), np.int64), np.zeros((1, 2))
     sums[0, ROWS] = model.time_grid.row_counts[0]
-    return TimeGroups(starts, np.empty(0, np.uint16), np.empty(0), starts, sums, False, True, np.empty(0))
+    return TimeGroups(starts, np.empty(0, np.uint16), np.empty(0), starts, sums, False, True)
 
 
 @compile_inline
@@ -68,15 +67,6 @@ def _find_used_levels(model: PackedMixture, family: int) -> int:
         for grid in range(SERIES + 1):
             levels |= 1 << max(tiers[index].time_levels[grid], 0)
     return levels
-
-
-@compile_inline
-def _compute_lag_share(model: PackedMixture, lag_mask: np.ndarray, index: int) -> float:
-    """Return the share of the fine time bin `index` in `lag_mask`. Without a sampled row, the next one decides."""
-    first, stop = model.sample_starts[index], model.sample_starts[index + 1]
-    nearest = min(first, len(model.sample_times) - 1)
-    count = count_rows(lag_mask, first, stop) + 1e-3 * count_rows(lag_mask, nearest, nearest + 1)
-    return min(max(count / (stop - first + 1e-3), 1e-7), 1 - 1e-7)
 
 
 @compile_inline
@@ -97,11 +87,15 @@ def _correct_share(
     """Return the share of a cut fine bin in `time_range`, and its variance. `times` are the bin's sampled rows'."""
     rate = bins.counts[index] / (bins.maxima[index] - bins.minima[index])
     excess_share = 1.0 * (len(bins.counts) > 1)  # Of the rows beyond both neighbors' rates, which may be one burst.
+    hidden_share = 0.0  # Of the rows that the shorter side of the cut can hold beyond its `share` of the length.
     for neighbor in (index - 1, index + 1):
         if 0 <= neighbor < len(bins.counts):
             other = bins.counts[neighbor] / (bins.maxima[neighbor] - bins.minima[neighbor] + 1)
             roughness = max(roughness, ((rate - other) / (rate + other)) ** 2 / 2)
             excess_share = min(excess_share, max(1 - other / rate, 0))
+            short_share = min(share, 1 - share)
+            if other > _MAX_RATE_RATIO * rate:
+                hidden_share = max(hidden_share, min(short_share * other / rate, 1) - short_share)
     size, distinct_count = len(times) + TINY, 1
     for row in range(1, len(times)):
         distinct_count += times[row] != times[row - 1]
@@ -110,7 +104,7 @@ def _correct_share(
         roughness = max(roughness, 1 / distinct_count)
     risk = share * (1 - share)
     variance = risk * (roughness + 1 / bins.counts[index]) + 1 / bins.counts[index] ** 2
-    variance += (excess_share * (1 - share)) ** 2 / 8
+    variance += (excess_share * (1 - share)) ** 2 / 8 + hidden_share**2 / 4
     first = find_position(times, np.int64(0), len(times), time_range[0])
     sampled_share = (find_position(times, first, len(times), time_range[1]) - first + share) / (size + 1)
     sample_variance = (sampled_share * (1 - sampled_share) + 1 / (size + 1)) / size
@@ -121,15 +115,9 @@ def _correct_share(
 
 @compile_kernel
 def locate_time_groups(
-    model: PackedMixture,
-    family: int,
-    ranges: np.ndarray,
-    groups: np.ndarray,
-    group_count: int,
-    lag_mask: np.ndarray,
-    lag_dependence: np.ndarray,
+    model: PackedMixture, family: int, ranges: np.ndarray, groups: np.ndarray, group_count: int
 ) -> TimeGroups:
-    """Translate the fields of TimeSegments. With a `lag_dependence`, the rows in `lag_mask` weight each fine bin.
+    """Translate the fields of TimeSegments.
 
     Only the levels that the cells of `family` read get entries.
     """
@@ -146,31 +134,30 @@ def locate_time_groups(
             max(max_bin, last),
         )
     starts, spans = np.zeros((level_count, group_count + 1), np.int64), np.zeros((level_count, 2), np.int64)
-    buckets, rows, sums = np.empty(capacity, np.uint16), np.empty(capacity), np.zeros((group_count, 4))
+    buckets, rows, sums = np.empty(capacity, np.uint16), np.empty(capacity), np.zeros((group_count, 2))
+    cut_counts, deviations = np.zeros(group_count, np.int64), np.zeros(group_count)
     for segment, group in enumerate(groups):
         for index in range(first_bins[segment], last_bins[segment] + 1):
-            count, lag_share = (
-                bins.counts[index],
-                _compute_lag_share(model, lag_mask, index) if len(lag_dependence) else 1.0,
-            )
+            count = bins.counts[index]
             share = _compute_share(bins.minima[index], bins.maxima[index], ranges[segment, 0], ranges[segment, 1])
             if 0 < share < 1:
                 times = sample_times[sample_starts[index] : sample_starts[index + 1]]
                 share, variance = _correct_share(bins, index, share, roughness, times, ranges[segment])
-                sums[group, CUT_VARIANCE] += variance * (count * lag_share) ** 2
+                cut_counts[group] += 1
+                deviations[group] += np.sqrt(variance) * count
+                sums[group, CUT_VARIANCE] += variance * count**2
             if share * count > 0:
                 if sums[group, ROWS] and buckets[entry_count - 1] == index:
-                    rows[entry_count - 1] = min(rows[entry_count - 1] + share * count * lag_share, 0.999 * count)
+                    rows[entry_count - 1] = min(rows[entry_count - 1] + share * count, 0.999 * count)
                 else:
-                    buckets[entry_count], rows[entry_count] = index, share * count * lag_share
+                    buckets[entry_count], rows[entry_count] = index, share * count
                     entry_count += 1
-                sums[group, ROWS] += share * count * lag_share
-                if lag_share < 1:
-                    sums[group, LAG_RISK] += share * count * np.sqrt(max(lag_share * (1 - lag_share) - 1e-5, 0))
-                    sums[group, LAG_VARIANCE] += share * count * lag_share * (1 - lag_share)
+                sums[group, ROWS] += share * count
         starts[-1, group + 1] = entry_count
     for group in range(group_count):
         starts[-1, group + 1] = max(starts[-1, group + 1], starts[-1, group])
+        if cut_counts[group] > RANGE_CUT_COUNT:  # The interpolation errs alike in every period of a cycle.
+            sums[group, CUT_VARIANCE] = deviations[group] ** 2
     source, used_levels = level_count - 1, _find_used_levels(model, family)
     for level in range(level_count - 2, -1, -1):
         if not used_levels >> level & 1:
@@ -197,6 +184,4 @@ def locate_time_groups(
         for entry in range(np.uint64(starts[level, 0]), np.uint64(starts[level, -1])):
             rows[entry] = 1 if rows[entry] >= row_counts[buckets[entry]] else rows[entry] / row_counts[buckets[entry]]
     is_periodic = len(groups) > 2 * group_count
-    return TimeGroups(
-        starts, buckets[:entry_count], rows[:entry_count], spans, sums, is_periodic, False, lag_dependence
-    )
+    return TimeGroups(starts, buckets[:entry_count], rows[:entry_count], spans, sums, is_periodic, False)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 BIN_LEVEL_COUNT = 6
+RANGE_CUT_COUNT = 2  # The fine bins that one range can cut. The errors in more cut bins may all have one sign.
 
 
 class Levels(NamedTuple):

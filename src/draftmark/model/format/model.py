@@ -107,14 +107,27 @@ class Family:
         return codes if key_column == name else mapping.take(codes)
 
 
+class ExactValues(NamedTuple):
+    """A sampled row's value is `bases[its fine bin] + step * offsets[row]`."""
+
+    bases: np.ndarray
+    step: int
+    offsets: np.ndarray
+
+
 @dataclass(frozen=True)
 class Sample:
-    """A uniform sample in time order. It has the fine bins of the encoded columns, and the lagged columns' values."""
+    """A uniform sample in time order. It has the fine bins of the encoded columns, and the values of some of them."""
 
     rate: float
     times: np.ndarray
     bin_starts: np.ndarray  # [fine time bin + 1]
     columns: dict[str, np.ndarray]
+    exact_values: dict[str, ExactValues]
+
+    def read_exact_values(self, name: str, rows: np.ndarray) -> np.ndarray:
+        bases, step, offsets = self.exact_values[name]
+        return bases.take(self.columns[name].take(rows)) + step * offsets.take(rows).astype(np.int64)
 
 
 @dataclass(frozen=True)
@@ -127,7 +140,6 @@ class Model:
     families: tuple[Family, ...]  # The first is the whole table.
     sample: Sample
     time_roughness: float  # The variance of interpolating a fine time bin at the share s, divided by s * (1 - s).
-    lag_dependence: dict[str, np.ndarray]  # [column]: the root of the share of a lag's variance that it explains.
     # [column, (explained, total), other column]: the share of the other's variance that lies within the
     # column's histogram bins, and the part of that share which the fine bins explain.
     fine_dependence: np.ndarray

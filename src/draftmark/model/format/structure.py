@@ -25,7 +25,7 @@ class ColumnEncoding:
 class Encoding:
     """A row's weights are 1, each measure divided by its unit, and whether each nullable measure has a value."""
 
-    columns: tuple[ColumnEncoding, ...]  # Without the time column and the lagged columns.
+    columns: tuple[ColumnEncoding, ...]  # Without the time column.
     time_column: str | None
     time_bounds: np.ndarray  # The lower bounds of the fine time bins from 1 on.
     time_levels: Levels

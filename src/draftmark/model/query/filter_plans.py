@@ -132,6 +132,8 @@ class FilterPlan:
 
     def collect_points(self, table: IdTable, names: Sequence[str]) -> tuple[Points, float]:
         """Return the matching points, and the most rows that a point can stand for, or 0 if all rows are points."""
+        for name in (name for plan in self.windows for name in plan.unresolved_columns):
+            raise build_exact_error(f'models do not tell apart the values that the query selects of column "{name}"')
         parts = []
         window_parts = (plan.collect_points(table, names) for plan in self.windows)
         for part in chain(window_parts, (plan.collect_points(table, names) for plan in self.deltas)):
@@ -169,7 +171,7 @@ class FilterPlan:
                 check_group_count(key_count * plan.part_count, 16 * 2**20)
                 self.windows.append(plan)
                 is_affordable = plan.part_count == 1 or self._part_count + plan.part_count <= _MAX_PART_COUNT
-                if is_affordable and len(plan.filtered_columns) <= _MAX_FILTER_COUNT:
+                if is_affordable and len(plan.filtered_columns) <= _MAX_FILTER_COUNT and not plan.needs_sample:
                     mixtures.append(plan)
                     self._part_count += plan.part_count
                 else:

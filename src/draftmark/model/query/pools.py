@@ -169,7 +169,7 @@ class DeltaPool(SamplePool):
 
 
 class WindowPool(SamplePool):
-    """A window's sample, for a conjunction with too many filters or parts for its mixture."""
+    """A window's sample, for a conjunction that its mixture does not resolve or cannot afford."""
 
     def __init__(self, plan: WindowPlan) -> None:
         super().__init__(plan.restriction, plan.restriction.segments, plan.key_ids, plan.key_table.attributes, False)
@@ -177,7 +177,7 @@ class WindowPool(SamplePool):
 
     def add_estimates(self, table: IdTable, operand: Operand, groups: np.ndarray) -> None:
         super().add_estimates(table, operand, groups)
-        self._plan.sample.add_bin_biases(table, operand, groups)
+        self._plan.sample.add_bin_biases(table, operand, groups, bool(self._plan.unresolved_columns))
 
     def _compute_sums(self, operands: Sequence[Operand], needs_points: bool) -> _Sums:
         plan, operand, slots = self._plan, operands[0], count()

@@ -29,11 +29,10 @@ def _estimate_shares(plan: WindowPlan) -> tuple[float, float]:
 
 
 def _choose_sample(plan: WindowPlan, pass_share: float, min_rate: float) -> WindowPlan:
-    if plan.filtered_columns.isdisjoint(plan.model.mixture.structure.encoding.lagged_columns):  # Those have no bins.
-        for model in reversed(plan.model.thinned_models):
-            pass_count = pass_share * len(model.mixture.sample.times) / plan.part_count
-            if model.mixture.sample.rate >= min_rate and pass_count >= _MIN_CHECKED_ROW_COUNT:
-                return plan.replace_model(model)
+    for model in reversed(plan.model.thinned_models):
+        pass_count = pass_share * len(model.mixture.sample.times) / plan.part_count
+        if model.mixture.sample.rate >= min_rate and pass_count >= _MIN_CHECKED_ROW_COUNT:
+            return plan.replace_model(model)
     return plan
 
 

@@ -3,9 +3,12 @@
 import numpy as np
 
 from draftmark.model.cells.filters import Conditions, compute_range_shares, count_passing_rows, create_conditions
-from draftmark.model.cells.row_masks import clear_rows, mark_rows, restrict_mask
+from draftmark.model.cells.row_masks import CUT, PASSING, mark_rows, restrict_mask
+from draftmark.model.format.bins import RANGE_CUT_COUNT
+from draftmark.model.integer_values import convert_to_floats
 from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.regions import RangeSet
+from draftmark.model.simd.bits import WORD_BITS
 from draftmark.model.window_model import WindowModel
 
 _NO_CONDITIONS = create_conditions({})
@@ -20,21 +23,19 @@ class WindowFilters:
     ) -> None:
         self.model, self._parent = model, parent
         self._own_shares: dict[int, np.ndarray] = {}
-        self.own_lag_ranges: dict[str, np.ndarray] = {}
+        self._ranges: dict[str, np.ndarray] = dict(parent._ranges) if parent else {}
+        encoding = model.mixture.structure.encoding
         for name, accepted in values.items():
-            column = model.mixture.structure.encoding.column_indices.get(name, -1)
+            column = encoding.column_indices[name]
             if isinstance(accepted, np.ndarray):
                 self._own_shares[column] = np.zeros(len(model.dictionaries[name]), np.float32)
                 self._own_shares[column][accepted] = 1
-            elif column >= 0:
-                self._own_shares[column] = compute_range_shares(
-                    model.number_bins[name], np.array(accepted.ranges, float)
-                )
             else:
-                self.own_lag_ranges[name] = np.array(accepted.ranges, float)
-        # The passing share of each fine bin by column index, and the accepted ranges of the lagged columns.
+                ranges = self._ranges[name] = np.array(accepted.ranges, float)
+                unit = encoding.measure_units.get(name, 0.0)
+                self._own_shares[column] = compute_range_shares(model.number_bins[name], ranges, unit)
+        # The passing share of each fine bin, by column index.
         self.pass_shares: dict[int, np.ndarray] = (parent.pass_shares if parent else {}) | self._own_shares
-        self.lag_ranges: dict[str, np.ndarray] = (parent.lag_ranges if parent else {}) | self.own_lag_ranges
 
     @LazyProperty
     def conditions(self) -> Conditions:
@@ -64,12 +65,32 @@ class WindowFilters:
             return self._parent.mask
         return restrict_mask(self.model.packed_mixture, self._parent.mask, create_conditions(self._own_shares), bounds)
 
-    @LazyProperty
-    def lag_mask(self) -> np.ndarray:
-        """The sampled rows within `lag_ranges`."""
-        if self._parent and not self.own_lag_ranges:
-            return self._parent.lag_mask
-        mask = self._parent.lag_mask.copy() if self._parent else mark_rows(self.model.packed_mixture, _NO_CONDITIONS)
-        for name, ranges in self.own_lag_ranges.items():
-            clear_rows(self.model.mixture.sample.columns[name], ranges, mask)
-        return mask
+    def list_scattered_columns(self) -> list[str]:
+        """Return the columns whose ranges cut many fine bins, with more rows than the sample's error would have."""
+        mixture, names = self.model.mixture, []
+        for name in (name for name, ranges in self._ranges.items() if len(ranges) > 1):
+            column = mixture.structure.encoding.column_indices[name]
+            shares = self.pass_shares[column]
+            counts = mixture.fine_bins[column].counts[(shares > 0) & (shares < 1)]
+            sampling_error = 2 * np.sqrt(self.pass_counts[column] / mixture.sample.rate)
+            if len(counts) > RANGE_CUT_COUNT and counts.sum() > sampling_error:
+                names.append(name)
+        return names
+
+    def resolve_rows(self, bounds: np.ndarray) -> tuple[np.ndarray, Conditions]:
+        """As `mark_rows`, without the rows whose exact values fail. Also return the other columns' conditions."""
+        mask, sample = self.mark_rows(bounds), self.model.mixture.sample
+        if not (names := [name for name in self._ranges if name in sample.exact_values]):
+            return mask, self.conditions
+        mask, remaining_shares = mask.copy(), dict(self.pass_shares)
+        words = (cut_bits := mask[:, PASSING] & mask[:, CUT]).nonzero()[0]
+        flags = np.unpackbits(cut_bits.take(words).view(np.uint8), bitorder="little").view(np.bool_)
+        indices = flags.nonzero()[0]
+        rows, flags[:] = words.take(indices // WORD_BITS) * WORD_BITS + indices % WORD_BITS, False
+        for name in names:
+            shares = remaining_shares.pop(self.model.mixture.structure.encoding.column_indices[name])
+            values = convert_to_floats(sample.read_exact_values(name, rows))
+            is_outside = self._ranges[name].ravel().searchsorted(values, "right") % 2 == 0
+            flags[indices] |= is_outside & (shares.take(sample.columns[name].take(rows)) < 1)
+        mask[words, PASSING] &= ~np.packbits(flags, bitorder="little").view(np.uint64)
+        return mask, create_conditions(remaining_shares)

@@ -12,23 +12,27 @@ from draftmark.model.cells.constants import ErrorConstants, pack_constants
 from draftmark.model.cells.filters import create_conditions
 from draftmark.model.cells.groups import ScaledMeasure
 from draftmark.model.cells.parts import Part, add_exact_cells
-from draftmark.model.cells.time_groups import ROWS, TimeGroups, locate_time_groups, select_all_time
+from draftmark.model.cells.time_groups import CUT_VARIANCE, ROWS, TimeGroups, locate_time_groups, select_all_time
 from draftmark.model.columns import LOWEST_NUMBER
+from draftmark.model.format.bins import RANGE_CUT_COUNT
+from draftmark.model.format.model import TOTALS
 from draftmark.model.query.conjunctions import ALL_TIME, Restriction
 from draftmark.model.query.group_ids import IdTable
 from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.point_kernel import add_exact_count
 from draftmark.model.query.points import Points
-from draftmark.model.query.regions import RangeSet
+from draftmark.model.query.regions import ALL_NUMBERS, RangeSet
 from draftmark.model.query.selection import select_family
 from draftmark.model.query.shared_attributes import weigh_shared_families
+from draftmark.model.query.table_index import build_exact_error
 from draftmark.model.query.window_filters import WindowFilters
-from draftmark.model.query.window_samples import WindowSample, read_bins
+from draftmark.model.query.window_samples import WindowSample, describe_bins, read_bins
 from draftmark.model.window_model import WindowModel
 from draftmark.query_budget import check_budget
 
 _MIN_UNSAMPLED_TIME_SHARE = 0.1
+_PERIODIC_EDGE_ERROR = 0.25  # Of the sum of n * s * (1 - s) over the buckets that periodic times cut at the share s.
 _NO_MASK = np.empty((0, 2), np.uint64)
 
 
@@ -53,6 +57,54 @@ class WindowPlan:
         if not restriction.codes.keys().isdisjoint(self.key_table.attributes):
             filters = self._create_filters(self.key_table.attributes, filters)
         return WindowSample(restriction, filters, restriction.conjunction.segments, restriction.positions)
+
+    @property
+    def needs_sample(self) -> bool:
+        """Whether the grids' bins are too coarse: for scattered values, or for ranges of two times that are close."""
+        lagged_count = sum(map(self._divides_values, self._encoding.lagged_columns))
+        has_two_times = lagged_count + (not self.restriction.covers_time) > 1
+        return has_two_times or bool(self._scattered_columns) or self._has_scattered_times()
+
+    def _has_scattered_times(self) -> bool:
+        """Return whether periodic times cut so many buckets of even the largest key that the sample is more precise."""
+        restriction, mixture = self.restriction, self.model.mixture
+        groups = restriction.conjunction.sorted_groups[restriction.segments]
+        if len(groups) <= RANGE_CUT_COUNT or np.bincount(groups).max() <= RANGE_CUT_COUNT:
+            return False
+        tiers, times, grid = self.family.marginals.tiers, self._time_groups, mixture.time_grid
+        level = max(tiers["time_levels"][tiers["first_key"].searchsorted(self.keys[0], "right") - 1, TOTALS], 0)
+        entries = slice(times.starts[level, 0], times.starts[level, -1])
+        shares, row_counts = times.shares[entries], grid.row_counts[grid.starts[level] :].take(times.buckets[entries])
+        variances = times.sums[:, ROWS] * np.abs(1 - times.sums[:, ROWS] / grid.row_counts[0]) / mixture.sample.rate
+        error = _PERIODIC_EDGE_ERROR * row_counts @ (shares * (1 - shares)) + np.sqrt(times.sums[:, CUT_VARIANCE]).sum()
+        return error > np.sqrt(variances).sum()
+
+    @property
+    def unresolved_columns(self) -> list[str]:
+        """The columns with scattered conditions that the sample has no exact values of."""
+        return [name for name in self._scattered_columns if name not in self.model.mixture.sample.exact_values]
+
+    @LazyProperty
+    def _scattered_columns(self) -> list[str]:
+        """Those whose filter or periodic grouping cuts many fine bins, as a list of keys or a weekday does."""
+        names = self.filters.list_scattered_columns()
+        for name, axis in self.restriction.conjunction.grouping.axes.items():
+            if name in self.restriction.positions and len(axis.positions) > RANGE_CUT_COUNT * axis.size:
+                bins = describe_bins(self.model, name)
+                first, last = axis.edges.searchsorted([bins.lows, bins.highs], "right")
+                if np.count_nonzero(first != last) > RANGE_CUT_COUNT:
+                    if name not in self.model.mixture.sample.exact_values:
+                        raise build_exact_error(f'the bins of column "{name}" are too wide for this grouping')
+                    names.append(name)
+        return names
+
+    def _divides_values(self, name: str) -> bool:
+        """Return whether the conjunction selects or groups by the values of a column, and not only by its NULLs."""
+        if name not in self.filtered_columns:
+            return False
+        values = self.restriction.get_values(name) & ALL_NUMBERS
+        is_partial = values.any() and values != RangeSet(self.model.value_ranges[name]) & ALL_NUMBERS
+        return is_partial or name in self.restriction.positions
 
     def replace_model(self, model: WindowModel) -> "WindowPlan":
         """Return this plan on one of its window's `thinned_models`. No sampled row may have been read yet."""
@@ -107,7 +159,7 @@ class WindowPlan:
             return False
         row_counts = {}
         for offset, filters in self._iterate_parts():
-            if filters.lag_ranges or _has_cut_bins(filters):
+            if _has_cut_bins(filters):
                 return False
             (row_counts[self.restriction.base_id + offset],) = filters.pass_counts.values()
         indices = table.find_indices(np.array(list(row_counts))) * groups.shape[1] + self.restriction.first_time_group
@@ -132,9 +184,7 @@ class WindowPlan:
         )
         if not (len(keys) and all(pass_counts.values())):
             return True
-        time_groups = (
-            self._locate_times(filters) if filters.own_lag_ranges and filters is not self.filters else self._time_groups
-        )
+        time_groups = self._time_groups
         if time_groups.is_whole and groups.shape[1] > 1:
             indices, groups = indices * groups.shape[1] + self.restriction.first_time_group, groups.reshape(-1, 1)
         # Without a filter, only the buckets at the ends of a time group are uncertain.
@@ -198,19 +248,10 @@ class WindowPlan:
 
     @LazyProperty
     def _time_groups(self) -> TimeGroups:
-        return self._locate_times(self.filters)
-
-    def _locate_times(self, filters: WindowFilters) -> TimeGroups:
         model, segments = self._unthinned_mixture, self.restriction.conjunction.segments
-        lag_mask, dependence = _NO_MASK, np.empty(0)
-        if filters.lag_ranges:
-            squares = [self.model.mixture.lag_dependence[name] ** 2 for name in filters.lag_ranges]
-            lag_mask, dependence = filters.lag_mask, np.sqrt(sum(squares), dtype=np.float64)
-        elif self.restriction.covers_time:
+        if self.restriction.covers_time:
             return select_all_time(model)
-        return locate_time_groups(
-            model, self.family_index, segments.ranges, segments.groups, segments.group_count, lag_mask, dependence
-        )
+        return locate_time_groups(model, self.family_index, segments.ranges, segments.groups, segments.group_count)
 
     def _iterate_parts(self) -> Iterator[tuple[int, WindowFilters]]:
         """Yield each part's digits and filters."""

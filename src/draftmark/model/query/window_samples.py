@@ -1,13 +1,13 @@
 """The rows of a window's sample that may match a conjunction, and their groups."""
 
 from collections.abc import Collection, Sequence
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
 
 from draftmark.model.cells.filters import concatenate_columns
-from draftmark.model.cells.groups import COUNT_AGGREGATE, SUM_AGGREGATE, ScaledMeasure
-from draftmark.model.cells.row_masks import PASSING
+from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, SUM_AGGREGATE, ScaledMeasure
 from draftmark.model.cells.time_groups import TimeSegments
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.dictionaries import NULL_CODE
@@ -31,6 +31,7 @@ from draftmark.model.query.window_filters import WindowFilters
 from draftmark.model.window_model import WindowModel
 
 _CUT_BIN_BIAS = 0.3  # The standard deviation, per row in a cut bin.
+_UNRESOLVED_BIN_BIAS = 0.55  # The same if all those rows may pass, or all may fail.
 _ALMOST_CERTAIN = np.float32(0.999)
 _NO_DIGITS = concatenate_columns({}, np.int64)
 
@@ -47,7 +48,8 @@ def describe_bins(model: WindowModel, name: str) -> PointValues:
     is_null[0] = True
     lows, highs = np.where(is_null, NULL_VALUE, bins.minima), np.where(is_null, NULL_VALUE, bins.maxima)
     deviations = unit * np.sqrt(np.abs(bins.squares / counts - (bins.sums / counts) ** 2))
-    means = np.fmin(np.fmax(unit * (bins.sums / counts), lows), highs)
+    has_sums = name in model.mixture.structure.encoding.measure_units
+    means = np.fmin(np.fmax(unit * (bins.sums / counts), lows), highs) if has_sums else lows / 2 + highs / 2
     return PointValues(means, lows, highs, np.where(is_null, 0, np.fmin(deviations, highs / 2 - lows / 2)))
 
 
@@ -71,11 +73,7 @@ class WindowSample:
         self._time_group_count, self._code_maps = segments.group_count, restriction.code_maps
         self._restriction, self._grouped_columns = restriction, grouped_columns
         bounds = self._sample.times.searchsorted(segments.ranges)
-        mask = filters.mark_rows(bounds)
-        if filters.lag_ranges:
-            mask = mask.copy()
-            mask[:, PASSING] &= filters.lag_mask[:, PASSING]
-        self._selection = RowSelection(mask, filters.conditions, bounds, segments.groups)
+        self._selection = RowSelection(*filters.resolve_rows(bounds), bounds, segments.groups)
         axes = restriction.conjunction.grouping.axes
         self._bin_digits = {name: self._map_bins(name) for name in grouped_columns if name in axes}
         # Listing the ids of a numeric axis that cuts a bin changes the weights of `selected`.
@@ -139,10 +137,11 @@ class WindowSample:
 
     def read_values(self, name: str | None) -> PointValues:
         encoding, rows = self._model.mixture.structure.encoding, self.selected.rows
+        if name in self._sample.exact_values:
+            values = convert_to_floats(self._sample.read_exact_values(name, rows))
+            return wrap_exact_values(np.where(self._sample.columns[name].take(rows), values, NULL_VALUE))
         if name in encoding.column_indices:
             return read_bins(self._restriction, name, self._sample.columns[name].take(rows))
-        if name in encoding.lagged_columns:
-            return wrap_exact_values(self._sample.columns[name].take(rows))
         if name and name == encoding.time_column:
             return wrap_exact_values(convert_to_floats(self._sample.times.take(rows)))
         return wrap_exact_values(np.full(len(rows), NULL_VALUE))
@@ -152,23 +151,33 @@ class WindowSample:
         values, sums = self.read_values(operand.column).means / operand.unit, sums.reshape(-1, *sums.shape[2:])
         sum_values(self._find_groups(table), values, 1 / self._sample.rate, self.selected.weights, kinds, sums)
 
-    def add_bin_biases(self, table: IdTable, operand: Operand, groups: np.ndarray) -> None:
-        """Add the error of dividing the bins that a filter or a group's edge cuts, which no sample size reduces."""
-        is_cut, biases = self.selected.weights < 1, groups.reshape(-1)["biases"]
-        indices, values = self._find_groups(table)[is_cut], self.read_values(operand.column).means[is_cut]
-        row_bias = _CUT_BIN_BIAS / self._sample.rate
-        np.add.at(biases[:, COUNT_AGGREGATE], indices, row_bias)
-        np.add.at(
-            biases[:, SUM_AGGREGATE],
-            indices,
-            np.where(values == NULL_VALUE, 0, np.abs(values)) * (row_bias / operand.unit),
-        )
+    def add_bin_biases(self, table: IdTable, operand: Operand, groups: np.ndarray, is_unresolved: bool) -> None:
+        """Add the error of dividing the bins that a filter or a group's edge cuts, which no sample size reduces.
+
+        If the conjunction `is_unresolved`, any subset of the rows in those bins may be the one that matches.
+        """
+        weights, biases = self.selected.weights, groups.reshape(-1)["biases"]
+        if not (is_cut := weights < 1).any():
+            return
+        sum_by_group = partial(np.bincount, indices := self._find_groups(table), minlength=len(biases))
+        values = self.read_values(operand.column).means
+        is_valid = values != NULL_VALUE
+        values = np.where(is_valid, values / operand.unit, 0) * (not operand.counts_values)
+        row_biases = is_cut * ((_UNRESOLVED_BIN_BIAS if is_unresolved else _CUT_BIN_BIAS) / self._sample.rate)
+        biases[:, COUNT_AGGREGATE] += sum_by_group(row_biases)
+        biases[:, SUM_AGGREGATE] += sum_by_group(row_biases * np.abs(values))
+        if is_unresolved:
+            # The average moves by at most the cut rows' residuals, divided by the rows that certainly match.
+            counts = sum_by_group(weights * is_valid)
+            means = sum_by_group(weights * values) / np.maximum(counts, 1e-9)
+            residuals = sum_by_group(row_biases * is_valid * np.abs(values - means.take(indices)))
+            biases[:, AVG_AGGREGATE] += residuals * np.maximum(counts / sum_by_group(is_valid & ~is_cut).clip(1), 1)
 
     def collect_points(self, table: IdTable, names: Sequence[str]) -> Points:
         groups, weights, multiplicity = self._find_groups(table), self.selected.weights, 1 / self._sample.rate
         row_counts = weights * np.float64(multiplicity)
         counts = row_counts, row_counts * (multiplicity - weights), (weights == 1).astype(np.float64)
-        if len(names) == 1 and names[0] in self._model.number_bins:
+        if len(names) == 1 and names[0] in self._model.number_bins and names[0] not in self._sample.exact_values:
             values = describe_bins(self._model, names[0])
             if len(table.ids) * self._time_group_count * len(values.means) < len(groups):
                 items = groups * len(values.means) + self._sample.columns[names[0]].take(self.selected.rows)

@@ -21,7 +21,6 @@ from draftmark.model.format.model import (
 )
 from draftmark.model.format.structure import Encoding, Structure
 from draftmark.model.simd.lanes import TINY
-from draftmark.model.training.binning import compute_correlation_ratio, compute_ranks
 from draftmark.model.training.blocks import DENSITY_FAMILY, Block, BlockId
 from draftmark.model.training.budget import count_grid_values
 from draftmark.model.training.cluster_sizes import measure_cluster_sizes
@@ -78,7 +77,6 @@ def assemble_mixture(
         tuple(families),
         retained,
         measure_time_roughness(time_bins, retained.times, retained.bin_starts),
-        {name: _measure_lag_dependence(sample, *values) for name, values in sample.lagged_values.items()},
         measure_fine_dependence(structure, sample.rows),
         measure_bin_drifts(structure.encoding, time_bins.counts, sample.rows),
         plan.rounding_ratio,
@@ -91,16 +89,10 @@ def _retain_sample(encoding: Encoding, sample: TrainingSample, row_count: float)
         column.name: bins[order].astype(np.min_scalar_type(column.levels.edges[-1]))
         for column, bins in zip(encoding.columns, sample.rows.fine_bins, strict=True)
     }
-    for name, (values, is_valid) in sample.lagged_values.items():
-        columns[name] = np.where(is_valid, values, -np.inf)[order]
+    exact_values = {name: each._replace(offsets=each.offsets[order]) for name, each in sample.exact_values.items()}
     times = sample.times[order]
     bin_starts = np.concatenate([[0], np.searchsorted(times, encoding.time_bounds), [len(times)]])
-    return Sample(len(times) / row_count, times, bin_starts, columns)
-
-
-def _measure_lag_dependence(sample: TrainingSample, values: np.ndarray, is_valid: np.ndarray) -> np.ndarray:
-    lags = compute_ranks(np.where(is_valid, values - sample.times, np.inf)[:DEPENDENCE_SAMPLE_SIZE])
-    return np.array([compute_correlation_ratio(bins[: len(lags)], lags) for bins in sample.rows.fine_bins])
+    return Sample(len(times) / row_count, times, bin_starts, columns, exact_values)
 
 
 class _FamilyAssembler:

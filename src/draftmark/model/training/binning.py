@@ -18,6 +18,7 @@ _RESOLUTION_EXPONENTS = np.array([0.5, 0.6, 0.75, 1, 1, 1])  # The grids with ti
 _FINE_BIN_COUNT = 2048
 _ANOMALY_SHARE, _MAX_ANOMALY_WEIGHT = 0.6, 40  # Of the other rows' weight; of one row.
 _MAX_TIME_LEVEL = 13
+_FIRST_LAGGED_LEVEL = 3  # The time level that gives a lagged column's coarsest bins.
 _BUDGET_BYTES_PER_FINE_BIN, _BUDGET_BYTES_PER_TIME_BIN = 500, 1500
 _MIN_TIME_BIN_SAMPLE_SIZE = 16
 _MAX_SAMPLE_SIZE = 1_000_000
@@ -32,8 +33,17 @@ _BUCKET_WIDTHS_US = 1000 * np.array(
 )
 
 
-def learn_encoding(schema: TableSchema, summary: Summary, contexts: list[np.ndarray], budget_bytes: float) -> Encoding:
-    """`contexts` labels the sampled rows by time and by key. A column that is narrow within them gets more bins."""
+def learn_encoding(
+    schema: TableSchema,
+    summary: Summary,
+    contexts: list[np.ndarray],
+    budget_bytes: float,
+    known_lagged_columns: tuple[str, ...] = (),
+) -> Encoding:
+    """`contexts` labels the sampled rows by time and by key. A column that is narrow within them gets more bins.
+
+    An extrapolated sample does not show which columns are lagged, and needs `known_lagged_columns`.
+    """
     sample = summary.sample[:_MAX_SAMPLE_SIZE]
     times = read_times(sample, schema.time_column)
     columns, lagged_columns, measure_units, all_ranks, rarities = [], [], {}, [], []
@@ -47,8 +57,11 @@ def learn_encoding(schema: TableSchema, summary: Summary, contexts: list[np.ndar
             values, is_valid = read_numbers(sample[name])
             if column.storage_type is not StorageType.TIMESTAMP:
                 measure_units[name] = 2.0 ** min(int(np.frexp(np.abs(values / (len(values) + 1)).sum())[1]), 1023)
-            elif is_valid.any() and _compute_spread((values - times)[is_valid]) < _compute_spread(times) / 4:
+            elif name in known_lagged_columns or (
+                is_valid.any() and _compute_spread((values - times)[is_valid]) < _compute_spread(times) / 4
+            ):
                 lagged_columns.append(name)
+                columns.append(_learn_lagged_bins(name, values[is_valid], name in summary.nullable_columns, fine_count))
                 continue
             all_ranks.append(compute_ranks(values[: len(contexts[0])]))
             resolution = _choose_resolution(all_ranks[-1], contexts)
@@ -159,6 +172,16 @@ def _learn_number_bins(
         cuts = _cut_masses(masses, counts, size)
         edges = np.union1d(edges, occupied[cuts[(cuts > 0) & (cuts < len(occupied))]])
         level_edges.append(edges)
+    return ColumnEncoding(name, create_levels(level_edges), bounds=bounds)
+
+
+def _learn_lagged_bins(name: str, sample: np.ndarray, is_nullable: bool, fine_count: int) -> ColumnEncoding:
+    """Bins are calendar buckets, as those of the time column are, so that ranges of days or hours cut few of them."""
+    bounds, levels = _learn_time_bins(np.sort(sample), np.empty(0), int(np.ceil(np.log2(fine_count))))
+    level_edges = [
+        np.union1d([0, int(is_nullable)], 1 + levels.get_edges(min(level, len(levels.sizes) - 1))[1:])
+        for level in range(_FIRST_LAGGED_LEVEL, _FIRST_LAGGED_LEVEL + BIN_LEVEL_COUNT)
+    ]
     return ColumnEncoding(name, create_levels(level_edges), bounds=bounds)
 
 

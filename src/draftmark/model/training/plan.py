@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from draftmark.model.format.model import TOTALS
+from draftmark.model.format.model import TOTALS, ExactValues
 from draftmark.model.format.structure import Encoding, Structure
 from draftmark.model.lookup import find_indices
 from draftmark.model.training.budget import FamilySizes
@@ -94,7 +94,7 @@ class TrainingSample:
 
     rows: EncodedRows
     times: np.ndarray
-    lagged_values: dict[str, tuple[np.ndarray, np.ndarray]]  # The values, and whether each is valid.
+    exact_values: dict[str, ExactValues]  # Of at least the retained rows.
     retained_size: int  # The model stores this prefix.
 
 

@@ -14,6 +14,7 @@ from draftmark.model.training.binning import compute_ranks, learn_encoding
 from draftmark.model.training.budget import FamilySizes, count_grid_bytes, plan_tiers
 from draftmark.model.training.categories import UNLISTED_TEXT
 from draftmark.model.training.drift import EXTRAPOLATED_GROWTH, Trends, extrapolate_sample, find_trends
+from draftmark.model.training.exact_values import encode_exact_values
 from draftmark.model.training.plan import (
     MAX_FLOAT32_COUNT,
     FamilyKeys,
@@ -24,7 +25,7 @@ from draftmark.model.training.plan import (
 )
 from draftmark.model.training.predictions import SlotPredictions, estimate_key_moments, fit_predictions
 from draftmark.model.training.rollups import plan_rollups
-from draftmark.model.training.row_encoding import PLACEHOLDER_COLUMN, encode_rows, read_numbers, read_times
+from draftmark.model.training.row_encoding import PLACEHOLDER_COLUMN, encode_rows, read_times
 from draftmark.model.training.sizing import KEY_BYTES, MIN_PAIR_LIMIT, WindowLimits
 from draftmark.model.training.summaries import MAX_OTHER_FAMILY_SIZE, Summary
 from draftmark.model.training.time_extension import fit_time_levels
@@ -65,7 +66,8 @@ def create_plan(
         periods = np.arange(len(times), dtype=np.int32) % EXTRAPOLATED_GROWTH
         expected = extrapolate_sample(summary, trends, periods)
         contexts[0] = (contexts[0] + _TIME_CONTEXT_COUNT * periods[: len(contexts[0])]) // EXTRAPOLATED_GROWTH
-        learned = _complete_encoding(learn_encoding(schema, expected, contexts, limits.bin_budget_bytes), summary)
+        learned = learn_encoding(schema, expected, contexts, limits.bin_budget_bytes, encoding.lagged_columns)
+        learned = _complete_encoding(learned, summary)
         encoding = replace(learned, time_bounds=encoding.time_bounds, time_levels=encoding.time_levels)
         sample, sample_bytes = encode_sample(encoding, summary.sample, limits.retained_sample_bytes)
         structure_rows = encode_rows(encoding, expected.sample[:_STRUCTURE_SAMPLE_SIZE])
@@ -107,13 +109,18 @@ def _complete_encoding(encoding: Encoding, summary: Summary) -> Encoding:
 
 def encode_sample(encoding: Encoding, rows: pa.RecordBatch, max_bytes: float) -> tuple[TrainingSample, int]:
     """Return the sample, and the bytes of the part that the model retains."""
-    point_bytes = 8 * (1 + len(encoding.lagged_columns))
-    point_bytes += sum(np.min_scalar_type(column.levels.edges[-1]).itemsize for column in encoding.columns)
-    size = int(max_bytes / point_bytes) + 1
-    size = min(max(size, min(2 * size, _MIN_RETAINED_SAMPLE_SIZE)), len(rows), _MAX_RETAINED_SAMPLE_SIZE)
-    lagged_values = {name: read_numbers(rows[name]) for name in encoding.lagged_columns}
-    sample = TrainingSample(encode_rows(encoding, rows), read_times(rows, encoding.time_column), lagged_values, size)
-    return sample, size * point_bytes
+
+    def count_retained_rows(point_bytes: int) -> int:
+        size = int(max_bytes / point_bytes) + 1
+        return min(max(size, min(2 * size, _MIN_RETAINED_SAMPLE_SIZE)), len(rows), _MAX_RETAINED_SAMPLE_SIZE)
+
+    encoded_rows = encode_rows(encoding, rows)
+    point_bytes = 8 + sum(np.min_scalar_type(column.levels.edges[-1]).itemsize for column in encoding.columns)
+    exact_values = encode_exact_values(encoding, rows[: count_retained_rows(point_bytes)], encoded_rows.fine_bins)
+    point_bytes += sum(each.offsets.itemsize for each in exact_values.values())
+    size = count_retained_rows(point_bytes)
+    sample = TrainingSample(encoded_rows, read_times(rows, encoding.time_column), exact_values, size)
+    return sample, size * point_bytes + sum(each.bases.nbytes for each in exact_values.values())
 
 
 def _count_structure_bytes(structure: Structure) -> float:

@@ -1,0 +1,207 @@
+"""Filters whose rows are not like the rest of their bins: second timestamps, lists of keys and periodic times."""
+
+from functools import lru_cache
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from draftmark.errors import DraftmarkError
+from draftmark.model.cells.constants import ErrorConstants
+from draftmark.model.cells.row_masks import PASSING
+from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.query.regions import RangeSet
+from draftmark.model.query.window_filters import WindowFilters
+from draftmark.model.training.window_training import train_window
+from tests.model.error_scenarios import ScenarioTable, convert_hours, format_hours
+from tests.model.joined_tables import JoinedTable, assert_cells_cover
+from tests.model.model_helpers import HOUR_US, draw_zipf, encode_text
+from tests.model.test_misleading_inputs import convert_times
+
+ROW_COUNT = 600_000
+DAY_US = 24 * HOUR_US
+FIRST_DAY = 20_736  # 2026-10-10
+AGGREGATES = ("COUNT(*)", "SUM(cost)", "AVG(cost)")
+in_windows = pytest.mark.parametrize("state", ["settled", "streaming"])
+
+
+@lru_cache(2)
+def build_deliveries(state, seed=1):
+    """Statuses 2 and 3 and carrier 30 have no delivery time. Status 1, with the claims, and carrier 20 are slow."""
+    random = np.random.default_rng(seed)
+    carriers = draw_zipf(random, 60, ROW_COUNT, 1.6)
+    statuses = random.choice(4, ROW_COUNT, p=[0.99, 0.003, 0.005, 0.002])
+    times = FIRST_DAY * DAY_US + np.sort(random.integers(0, 60 * DAY_US, ROW_COUNT))
+    lags = random.gamma(6, 4 * HOUR_US, ROW_COUNT) * np.where((statuses == 1) | (carriers == 20), 15, 1)
+    is_undelivered = (statuses > 1) | (carriers == 30)
+    columns = {
+        "ts": convert_times(times),
+        "carrier": carriers,
+        "status": encode_text(statuses),
+        "delivered": pa.array(times + lags.astype(np.int64), pa.timestamp("us"), mask=is_undelivered),
+        "claim": (statuses % 2) * random.lognormal(6.5, 0.7, ROW_COUNT),
+        "cost": random.lognormal(6, 0.5, ROW_COUNT),
+    }
+    return JoinedTable(state, columns, ["carrier"])
+
+
+@in_windows
+def test_nulls_of_a_second_timestamp_follow_rare_values(state):
+    table = build_deliveries(state)
+    table.assert_coverage("SELECT SUM(claim) FROM events WHERE delivered IS NOT NULL")
+    for key in ("status", "carrier"):
+        table.assert_coverage(
+            f"SELECT COUNT(delivered), {key} FROM events GROUP BY 2",
+            f"SELECT COUNT(delivered), {key} FROM events WHERE ts < '2026-11-03' GROUP BY 2",
+            f"SELECT SUM(cost), {key} FROM events WHERE delivered IS NULL GROUP BY 2",
+        )
+
+
+@in_windows
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "delivered < '2026-11-01'",
+        "delivered >= '2026-11-01' AND delivered < '2026-12-01'",
+        "delivered >= '2026-11-10 07:13' AND ts < '2026-11-12'",
+        "extract(dow from delivered) = 2",
+    ],
+)
+def test_ranges_of_a_second_timestamp_follow_rare_values(state, condition):
+    table = build_deliveries(state)
+    table.assert_coverage(
+        f"SELECT SUM(claim) FROM events WHERE {condition}",
+        f"SELECT SUM(claim), date_trunc('week', delivered) FROM events WHERE {condition} GROUP BY 2",
+        *(
+            f"SELECT {aggregate}, {key} FROM events WHERE {condition} GROUP BY 2"
+            for aggregate in AGGREGATES
+            for key in ("status", "carrier")
+        ),
+    )
+
+
+def test_lags_that_grow_with_the_key_cover_without_the_sample():
+    scenario = ScenarioTable(np.random.default_rng(1))
+    scenario.other_columns["done"] = convert_hours(scenario.hours + 2 * scenario.noise + 0.8 * scenario.accounts / 100)
+    table = JoinedTable("deltas", scenario.columns, ["account"])
+    window = open_model(train_window(table.schema, [[table.rows]], scenario.budget_bytes))
+    table.model_set = ModelSet(table.schema, [window], ErrorConstants(evidence=0.0))
+    ranges = [format_hours(0, count).replace("ts", "done") for count in (3, 4, 5, 6)]
+    for aggregate in ("COUNT(*)", "SUM(value)", "AVG(value)"):
+        table.assert_coverage(*(f"SELECT {aggregate}, account FROM events WHERE {each} GROUP BY 2" for each in ranges))
+
+
+def test_days_of_a_second_timestamp_are_precise():
+    table = build_deliveries("settled")
+    condition = "delivered >= '2026-11-01' AND delivered < '2026-12-01'"
+    cells = table.list_cells(f"SELECT COUNT(*), delivered::date FROM events WHERE {condition} GROUP BY 2")
+    cells += table.list_cells(f"SELECT SUM(cost), carrier FROM events WHERE {condition} AND carrier < 3 GROUP BY 2")
+    assert max(cell.relative_half_width for cell in cells) < 0.02
+
+
+@lru_cache(2)
+def build_customers(state, key_name, exponent, key_limit, seed=1):
+    """Not every integer below `key_limit` is a key. Costs and carriers depend on the key's segment."""
+    random = np.random.default_rng(seed)
+    keys, segments = random.choice(key_limit, 16_000, replace=False), random.choice(3, 16_000, p=[0.75, 0.2, 0.05])
+    customers = draw_zipf(random, len(keys), ROW_COUNT, exponent)
+    columns = {
+        "ts": convert_times(FIRST_DAY * DAY_US + np.arange(ROW_COUNT) * 10**6),
+        "carrier": random.integers(0, 8, ROW_COUNT) + 4 * segments[customers],
+        key_name: keys[customers],
+        "cost": random.lognormal(6 - segments[customers] / 2, 0.5),
+    }
+    return JoinedTable(state, columns, ["carrier"], {key_name: keys, "segment": encode_text(segments)})
+
+
+def list_join_statements(key_name):
+    join = f"events JOIN lookup USING ({key_name})"
+    for aggregate in AGGREGATES:
+        yield f"SELECT {aggregate} FROM {join}"
+        yield f"SELECT {aggregate}, segment FROM {join} GROUP BY 2"
+        yield f"SELECT {aggregate}, carrier FROM {join} WHERE segment = '1' AND ts < '2026-10-15' GROUP BY 2"
+        yield f"SELECT {aggregate}, carrier FROM {join} WHERE segment <> '2' GROUP BY 2"
+
+
+@in_windows
+@pytest.mark.parametrize(
+    ("key_name", "exponent", "key_limit"),
+    [("customer", 0, 20_000), ("customer", 0.8, 16_000), ("customer_id", 0, 10**9)],
+)
+def test_join_on_integer_keys_with_gaps_or_skew(state, key_name, exponent, key_limit):
+    table = build_customers(state, key_name, exponent, key_limit)
+    table.assert_coverage(*list_join_statements(key_name))
+    (cell,) = table.list_cells(f"SELECT SUM(cost) FROM events JOIN lookup USING ({key_name})")
+    assert cell.relative_half_width < 0.02
+
+
+def test_join_on_keys_that_the_sample_omits_allows_any_subset_of_the_bins():
+    table = build_customers("settled", "customer", 0, 10**15)
+    assert not any(cell.miss_distance for sql in list_join_statements("customer") for cell in table.list_cells(sql))
+    with pytest.raises(DraftmarkError, match='values that the query selects of column "customer"'):
+        table.list_cells("SELECT STDDEV(cost) FROM events JOIN lookup USING (customer) WHERE segment = '2'")
+
+
+@pytest.mark.parametrize("name", ["customer_id", "delivered"])
+def test_sampled_rows_match_by_their_exact_values(name):
+    table = build_deliveries("settled") if name == "delivered" else build_customers("settled", name, 0, 10**9)
+    (model,) = table.model_set.models
+    sample, all_values = model.mixture.sample, table.rows[name].cast(pa.int64()).cast(pa.float64())
+    values = all_values.fill_null(-np.inf).to_numpy()[
+        table.rows["ts"].cast(pa.int64()).to_numpy().searchsorted(sample.times)
+    ]
+    for stride in (1, 7, 4000):
+        edges = np.unique(values)[::stride]
+        ranges = edges[: len(edges) // 2 * 2].reshape(-1, 2)
+        filters = WindowFilters(model, {name: RangeSet(list(map(tuple, ranges)))})
+        mask, conditions = filters.resolve_rows(np.array([[0, len(values)]]))
+        rows = np.unpackbits(mask[:, PASSING].copy().view(np.uint8), bitorder="little").nonzero()[0]
+        assert rows.tolist() == np.flatnonzero(ranges.ravel().searchsorted(values, "right") % 2).tolist()
+        assert not len(conditions.columns)
+
+
+def build_contracts(state, seed):
+    random = np.random.default_rng(seed)
+    weekdays = random.choice(7, ROW_COUNT, p=[0.001, 0.4, 0.2, 0.2, 0.1, 0.099, 0])
+    days = 12_001 + 7 * random.integers(0, 900, ROW_COUNT) + weekdays
+    return JoinedTable(state, {"start": convert_times(days * DAY_US), "cost": random.gamma(4 + weekdays, 10)})
+
+
+@in_windows
+def test_weekdays_of_dates_that_span_years(state):
+    templates = ["SELECT {}, extract(dow from start) FROM events GROUP BY 2"]
+    templates += [f"SELECT {{}} FROM events WHERE extract(dow from start) {test}" for test in ("IN (0, 6)", "> 1")]
+    statements = [template.format(aggregate) for template in templates for aggregate in AGGREGATES]
+    tables = (build_contracts(state, seed) for seed in range(1, 17))
+    assert_cells_cover([cell for table in tables for sql in statements for cell in table.list_cells(sql)])
+
+
+@lru_cache(2)
+def build_daily_cycle(state, day_count, seed):
+    """Carriers from 50 on work at night, and costs rise through the day."""
+    random = np.random.default_rng(seed)
+    carriers = draw_zipf(random, 60, ROW_COUNT, 1.5)
+    hours = random.normal(np.where(carriers < 50, 13, 1), 3) % 24
+    days = FIRST_DAY - day_count + np.sort(random.integers(0, day_count, ROW_COUNT))
+    times = days * DAY_US + (hours * HOUR_US).astype(np.int64)
+    columns = {"ts": convert_times(times), "carrier": carriers, "cost": random.lognormal(6 + hours / 100, 0.5)}
+    return JoinedTable(state, columns, ["carrier"])
+
+
+HOUR_CONDITIONS = [
+    f"extract(hour from ts) {negation} BETWEEN {first} AND {last}"
+    for first, last in ((5, 20), (6, 18), (6, 21), (7, 21), (8, 17), (9, 16), (10, 13), (13, 19))
+    for negation in ("", "NOT")
+]
+
+
+@in_windows
+def test_hours_of_a_daily_cycle_over_many_days(state):
+    cells = []
+    for day_count in (90, 180, 365, 730, 1800):
+        table = build_daily_cycle(state, day_count, seed=day_count)
+        statements = [f"SELECT {each} FROM events WHERE {test}" for each in AGGREGATES for test in HOUR_CONDITIONS]
+        cells += [cell for sql in statements for cell in table.list_cells(sql)]
+        cells += table.list_cells("SELECT COUNT(*), extract(hour from ts) FROM events GROUP BY 2")
+        table.assert_coverage(*(f"{sql.replace(' FROM', ', carrier FROM', 1)} GROUP BY 2" for sql in statements[::5]))
+    assert_cells_cover(cells)
