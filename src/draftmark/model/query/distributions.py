@@ -121,12 +121,17 @@ def bound_minima(distribution: Distribution) -> np.ndarray:
 
 def _compute_tail_square(values: np.ndarray, counts: np.ndarray) -> float:
     """Return the squared deviation of the typical row that the variance comes from."""
+    if not len(values):
+        return 0.0
     squares = (values - np.average(values, weights=counts)) ** 2
     return float(np.average(squares, weights=counts * (squares / squares.max()))) if squares.any() else 0.0
 
 
-def bound_deviations(distribution: Distribution) -> np.ndarray:
-    """The sample standard deviation. The upper bound allows for unsampled rows from the whole column's tails."""
+def bound_deviations(distribution: Distribution, known_values: np.ndarray) -> np.ndarray:
+    """The sample standard deviation. The upper bound allows for unsampled rows from the whole column's tails.
+
+    `known_values[(value, row count), item]` describe that column.
+    """
     points, values, scale = distribution.points, distribution.values, distribution.noise_scale
     spans, multiplicities = distribution.maxima - distribution.minima, distribution.multiplicities
     row_counts = distribution.row_counts
@@ -137,7 +142,7 @@ def bound_deviations(distribution: Distribution) -> np.ndarray:
     within = distribution.sum_by_group(points.row_counts * values.deviations**2) / divisors
     ratios = squares / (between.take(points.groups) + 1e-300)
     errors = scale * np.sqrt(distribution.sum_by_group(points.variances * (ratios - 1) ** 2)) / divisors
-    tails = scale**2 * _compute_tail_square(*distribution.reference) * multiplicities / divisors
+    tails = scale**2 * _compute_tail_square(*known_values) * multiplicities / divisors
     lows = np.sqrt(between * np.maximum(1 - errors, 0)) - np.sqrt(within)
     highs = np.sqrt(between + np.hypot(between * errors, np.sqrt(between) * np.sqrt(tails)) + tails) + np.sqrt(within)
     is_sparse = row_counts < _MIN_DEVIATION_POINT_COUNT * multiplicities

@@ -22,6 +22,7 @@ from draftmark.model.query.evaluation import Evaluation, Settings, needs_points
 from draftmark.model.query.filter_plans import FilterPlan
 from draftmark.model.query.group_ids import build_id_table
 from draftmark.model.query.grouping import Grouping
+from draftmark.model.query.isolated_values import list_isolated_values, measure_residuals
 from draftmark.model.query.measures import bound_measure, round_to_integers
 from draftmark.model.query.point_expressions import (
     CERTAIN,
@@ -102,17 +103,28 @@ class _SampledMeasure:
         )
         terms, is_average = values * is_counted[LIKELY], self._measure.function == "avg"
         is_selective = bool(self._condition.operands) or any(map(self._has_nulls, self._inputs)) or not is_counted.all()
+        row_counts, changes, bias_scales = np.ones((3, 1)), values, np.ones(1)
         if is_average and is_selective:
             control, ratio = None, Ratio(points, terms, is_counted[LIKELY].astype(np.float64), self._multiplicities)
+            row_counts = self._bound_counted_rows(is_counted)
+            likely, certain = (self._sum_by_group(points.row_counts * is_counted[each]) for each in (LIKELY, CERTAIN))
+            means = np.where(likely > 0, self._sum_by_group(points.row_counts * terms) / likely, ratio.overall)
+            changes = values - means.take(points.groups)
+            # The average may be that of only the rows that certainly match.
+            bias_scales = (likely / np.maximum(certain, self._multiplicities.clip(1))).clip(1).take(points.groups)
         else:
             control, ratio = self._choose_control(terms)
-        changes = values - ratio.by_group.take(points.groups) if is_average else values
-        biases = settings.widening * (biases + np.abs(changes) * (is_counted[POSSIBLE] & ~is_counted[CERTAIN]))
+            if is_average:
+                row_counts = self._counts.bound_aggregate(COUNT_AGGREGATE, settings).clip(1)
+        is_uncertain = is_counted[POSSIBLE] & ~is_counted[CERTAIN]
+        biases = settings.widening * bias_scales * (biases + np.abs(changes) * is_uncertain)
         min_size = self._measure_value_size(values) * (1 if is_selective and not is_average else _MIN_RESIDUAL_SHARE)
         max_size = self._find_extreme_residual(values, control, ratio.overall)
         sample_size = self._evaluation.index.row_count / self._multiplicities.max(initial=1)
         sizes = ratio.estimate_unsampled_sizes(min_size, max_size, sample_size)
-        result = ratio.bound_product(self._bound_control(control), sizes, biases, compute_noise_scale(settings))
+        sizes = np.maximum(sizes, self._find_key_residuals(control, ratio.overall))
+        controls, noise_scale = self._bound_control(control), compute_noise_scale(settings)
+        result = ratio.bound_product(controls, row_counts, sizes, biases, noise_scale)
         counts = is_counted * [points.row_counts, points.certain_counts, points.row_counts]
         has_value = np.array([self._sum_by_group(each) > 0 for each in counts])
         has_value[POSSIBLE] |= self._multiplicities > 0
@@ -125,6 +137,15 @@ class _SampledMeasure:
         if not np.isfinite(result).all():
             raise build_exact_error("the models cannot bound the values of this expression")
         return _Estimate(result, has_value)
+
+    def _bound_counted_rows(self, is_counted: np.ndarray) -> np.ndarray:
+        """Return [(estimate, low, high), group] of the rows that an average divides by, if there is one."""
+        points, settings, ones = self._points, self._evaluation.settings, np.ones(len(self._points.groups))
+        ratio = Ratio(points, is_counted[LIKELY].astype(np.float64), ones, self._multiplicities)
+        counts = self._counts.bound_aggregate(COUNT_AGGREGATE, settings)
+        result = ratio.bound_product(counts, np.ones((3, 1)), np.ones(1), 0 * ones, compute_noise_scale(settings))
+        known_counts = self._sum_by_group(points.certain_counts * is_counted[LIKELY])
+        return result.clip(known_counts, self._counts.get_moment("highs", COUNT)).clip(1)
 
     def _evaluate_points(self) -> RowValues:
         """The result's `is_valid` also requires the conditions."""
@@ -190,6 +211,28 @@ class _SampledMeasure:
                 divisors = np.maximum(columns[control].means, 0) if control else 1
                 size = max(size, np.abs(terms.values - ratio * divisors).max())
         return size
+
+    def _find_key_residuals(self, control: str | None, ratio: float) -> np.ndarray:
+        """Return each group's largest residual of a typical row, when one input takes any isolated value.
+
+        Unlike those in the tail of a measure, such rows need not be rarer because their terms are large.
+        """
+        evaluation, expression, points = self._evaluation, self._measure.expression, self._points
+        sizes = np.zeros(len(self._multiplicities))
+        if not (expression and self._measure.function != "count" and self._multiplicities.any() and len(points.groups)):
+            return sizes
+        for names, candidates in list_isolated_values(evaluation.index, self._plan, expression).items():
+            residuals = measure_residuals(evaluation.index, expression, points, names, candidates, control, ratio)
+            if (
+                len(names) == 1
+                and names[0] in evaluation.grouping.strides
+                and names[0] in evaluation.index.dictionaries
+            ):
+                codes = evaluation.grouping.get_positions(names[0], evaluation.ids)
+                sizes = np.maximum(sizes, residuals.take(codes))
+            else:
+                sizes = np.maximum(sizes, residuals.max(initial=0))
+        return sizes
 
     def _choose_control(self, terms: np.ndarray) -> tuple[str | None, Ratio]:
         """Return the input column that leaves the least variance, or None for the count, and the ratio to it."""

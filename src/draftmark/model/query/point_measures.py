@@ -83,6 +83,26 @@ def _choose_reference(
     return minimum * (1 - fractions) + maximum * fractions, np.ones(len(fractions))
 
 
+def _list_known_values(evaluation: Evaluation, plan: FilterPlan, name: str, points: Points) -> np.ndarray:
+    """Return [(value, row count), item] of the whole column, with the rare values that no point has.
+
+    Windows count the rows of every bin. A delta knows only its extremes, each of which may have a point's rows.
+    """
+    values, parts = points.columns[name].means, []
+    for model in dict.fromkeys(window.model for window in plan.windows):
+        if (column := model.mixture.structure.encoding.column_indices.get(name)) is not None:
+            bins, counts = describe_bins(model, name), model.mixture.fine_bins[column].counts
+            parts += [(bins.means, counts), (bins.lows, counts > 0), (bins.highs, counts > 0)]
+    parts = parts or [_choose_reference(evaluation, plan, name, points)]
+    for delta in plan.deltas:
+        if not delta.run.is_exact and (ranges := delta.get_values(name).ranges):
+            extremes = np.array([ranges[0][0], np.nextafter(ranges[-1][1], -np.inf)])
+            is_unsampled = [extremes[0] < values.min(initial=np.inf), extremes[1] > values.max(initial=-np.inf)]
+            parts.append((extremes, delta.max_contributions[0] * np.array(is_unsampled)))
+    items = np.concatenate(parts, 1)
+    return items[:, (items[0] != NULL_VALUE) & (items[1] > 0)]
+
+
 @np.errstate(over="ignore", invalid="ignore")  # The hard limits replace the bounds that overflow.
 def bound_point_measure(evaluation: Evaluation, measure: Measure, counts: np.ndarray) -> np.ndarray:
     """Return [(estimate, low, high), group], given the same of the `counts` of values."""
@@ -111,7 +131,7 @@ def bound_point_measure(evaluation: Evaluation, measure: Measure, counts: np.nda
     if fraction is not None:
         return bound_percentiles(distribution, fraction)
     if measure.function == "stddev":
-        return bound_deviations(distribution)
+        return bound_deviations(distribution, _list_known_values(evaluation, plan, name, points))
     means = bound_means(distribution)
     if measure.function == "avg":
         return means

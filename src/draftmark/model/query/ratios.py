@@ -26,10 +26,19 @@ class Ratio:
     multiplicities: np.ndarray  # [group]: the most rows that one point stands for; 0 if all rows are points.
 
     def __post_init__(self) -> None:
-        sums, self._totals = (self._sum_by_group(self.points.row_counts * each) for each in (self.terms, self.divisors))
-        self.overall = sums.sum() / (self._totals.sum() + _TINY)
+        """An exact point, such as an outlier, stands for no other row, so the ratio leaves it out."""
+        points, is_sampled = self.points, self.points.variances > 0
+        sums, self._totals, self._exact_sums, self._exact_totals = (
+            self._sum_by_group(row_counts * each)
+            for row_counts in (points.row_counts * is_sampled, points.row_counts * ~is_sampled)
+            for each in (self.terms, self.divisors)
+        )
+        pooled_sums, pooled_totals = (
+            (sums, self._totals) if self._totals.any() else (self._exact_sums, self._exact_totals)
+        )
+        self.overall = pooled_sums.sum() / (pooled_totals.sum() + _TINY)
         self.by_group = np.where(self._totals > 0, sums / self._totals, self.overall)
-        self._residuals = self.terms - self.by_group.take(self.points.groups) * self.divisors
+        self._residuals = self.terms - self.by_group.take(points.groups) * self.divisors
 
     def sum_variances(self) -> float:
         return (self.points.variances * self._residuals**2).sum()
@@ -46,21 +55,37 @@ class Ratio:
         return size * max(max_size / (size + _TINY), 1) ** exponents
 
     def bound_product(
-        self, controls: np.ndarray, unsampled_sizes: np.ndarray, biases: np.ndarray, noise_scale: float
+        self,
+        controls: np.ndarray,
+        row_counts: np.ndarray,
+        unsampled_sizes: np.ndarray,
+        biases: np.ndarray,
+        noise_scale: float,
     ) -> np.ndarray:
-        """Return [(estimate, low, high), group] of the ratio times `controls`, which have that shape."""
-        points, multiplicities = self.points, self.multiplicities
+        """Return [(estimate, low, high), group] of the sum of all rows' terms, divided by `row_counts`.
+
+        `controls` are the sums of their divisors, also divided by `row_counts`. Both have the result's shape.
+        """
+        points, multiplicities, is_sampled = self.points, self.multiplicities, self.points.variances > 0
+        divisors = self.divisors * is_sampled if (self.divisors * is_sampled).any() else self.divisors
+        mean_divisor = points.sum_rows(divisors) / (points.sum_rows(divisors > 0) + _TINY) or 1
         variances = self._sum_by_group(points.variances * (self._residuals**2 + biases**2))
-        variances += _PSEUDO_POINT_COUNT * (multiplicities * unsampled_sizes) ** 2
-        point_totals = multiplicities * (
-            points.sum_rows(self.divisors) / (points.sum_rows(self.divisors > 0) + _TINY) or 1
-        )
+        # The unsampled rows of a group may be like the table's, however unusual its points are.
+        sizes = np.hypot(unsampled_sizes, (self.by_group - self.overall) * mean_divisor)
+        variances += _PSEUDO_POINT_COUNT * (multiplicities * sizes) ** 2
+        point_totals, scales = multiplicities * mean_divisor, 1 / row_counts
         totals = np.maximum(self._totals, point_totals) + _TINY
-        factors = np.where(totals < MIN_POINT_COUNT * point_totals, controls[2], controls[0]) / totals
-        noise = np.where(factors > 0, factors, 1) * noise_scale * np.sqrt(variances)
-        bias = controls[2] * self._sum_by_group(points.row_counts * biases) / totals
-        estimates = self.by_group * controls[0]
-        below, above = np.hypot(noise, np.sort(self.by_group * controls[1:], 0) - estimates) + bias
+        has_remainder = multiplicities > 0
+        remainders = np.maximum(controls - self._exact_totals * scales, 0) * has_remainder
+        factors = np.where(totals < MIN_POINT_COUNT * point_totals, remainders[2], remainders[0]) / totals
+        noise = np.where(factors > 0, factors, scales[1]) * noise_scale * np.sqrt(variances)
+        bias = remainders[2] * self._sum_by_group(points.row_counts * biases * is_sampled) / totals
+        bias += scales[1] * self._sum_by_group(points.row_counts * biases * ~is_sampled)
+        estimates = self._exact_sums / row_counts[0] + self.by_group * remainders[0]
+        slopes = self.by_group * has_remainder
+        changes = np.sort(slopes * (controls[1:] - controls[0]), 0)
+        changes += np.sort((self._exact_sums - slopes * self._exact_totals) * (scales[1:] - scales[0]), 0)
+        below, above = np.hypot(noise, changes) + bias
         return np.array([estimates, estimates - below, estimates + above])
 
     def _sum_by_group(self, addends: np.ndarray) -> np.ndarray:

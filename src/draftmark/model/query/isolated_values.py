@@ -1,0 +1,127 @@
+"""The values of an expression's inputs that the sampled values say nothing about: keys, and placeholder times."""
+
+from collections.abc import Iterator
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.columns import NULL_VALUE
+from draftmark.model.dictionaries import NULL_CODE
+from draftmark.model.query.filter_plans import FilterPlan
+from draftmark.model.query.point_expressions import LIKELY, evaluate_points
+from draftmark.model.query.points import Points, spread_fractions, wrap_exact_values
+from draftmark.model.query.table_index import TableIndex
+from draftmark.query_budget import ByteScope, check_budget
+from draftmark.sql.aggregation import RowExpression
+from draftmark.sql.evaluation.row_expressions import collect_expression_columns
+from draftmark.storage_types import StorageType
+
+_MAX_POINT_COUNT, _MAX_EVALUATION_COUNT = 64, 100_000
+_MAX_BISECTION_DEPTH = 6
+
+
+def list_isolated_values(
+    index: TableIndex, plan: FilterPlan, expression: RowExpression
+) -> dict[tuple[str, ...], np.ndarray]:
+    """Return [column, candidate] for some tuples of input columns. NaN marks a value that no matching row has.
+
+    A category's candidates are in the order of its shared codes.
+    """
+    result: dict[tuple[str, ...], np.ndarray] = {}
+    for name in sorted(collect_expression_columns(expression)):
+        summary = index.summaries[name]
+        if name in index.dictionaries:
+            result[name,] = _list_category_values(index, plan, name)[None]
+        elif summary.type is StorageType.TIMESTAMP and len(summary.extents) > 1:
+            low, high = plan.find_value_range(name, includes_exact_rows=False)
+            if sum(first <= high and last >= low for first, last in summary.extents) > 1:
+                result[name,] = np.array([[low, high]])
+    for lookup in _iterate_lookups(expression):
+        names = tuple(_find_key_column(argument) for argument in lookup.arguments)
+        if all(names) and not (len(names) == 1 and names[0] in index.dictionaries):
+            keys = pa.ipc.open_stream(lookup.table).read_next_batch().columns
+            values = np.array([_convert_keys(index, plan, *pair) for pair in zip(names, keys, strict=False)])
+            result[names] = np.concatenate([result.get(names, values[:, :0]), values], 1)
+    return result
+
+
+def _list_category_values(index: TableIndex, plan: FilterPlan, name: str) -> np.ndarray:
+    dictionary = index.dictionaries[name]
+    is_text = index.summaries[name].type is StorageType.TEXT
+    values = (np.arange(len(dictionary)) if is_text else dictionary.fill_null(0).to_numpy()).astype(np.float64)
+    values[NULL_CODE] = NULL_VALUE if index.summaries[name].null_count else np.nan
+    is_accepted = np.zeros(len(values), np.bool_)
+    for box in plan.boxes:
+        is_accepted |= np.asarray(box.get(name, True))
+    return np.where(is_accepted, values, np.nan)
+
+
+def _iterate_lookups(expression: RowExpression) -> Iterator[RowExpression]:
+    if expression.name == "lookup":
+        yield expression
+    for argument in expression.arguments:
+        yield from _iterate_lookups(argument)
+
+
+def _find_key_column(key: RowExpression) -> str:
+    """Return the column that `key` is, apart from casts, or an empty string."""
+    while key.name == "cast":
+        key = key.arguments[0]
+    return str(key.parameter) if key.name == "column" else ""
+
+
+def _convert_keys(index: TableIndex, plan: FilterPlan, name: str, keys: pa.Array) -> np.ndarray:
+    """Return the `keys` of a lookup as values of the column `name`."""
+    keys = keys.dictionary_decode() if pa.types.is_dictionary(keys.type) else keys
+    if (index.summaries[name].type is StorageType.TEXT) != pa.types.is_string(keys.type):
+        return np.full(len(keys), np.nan)
+    if pa.types.is_string(keys.type):
+        return pc.index_in(keys, index.dictionaries[name]).cast(pa.float64()).to_numpy(zero_copy_only=False)
+    values = keys.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
+    is_possible = np.zeros(len(values), np.bool_)
+    value_sets = [window.restriction.get_values(name) for window in plan.windows]
+    for value_set in value_sets + [delta.get_values(name) for delta in plan.deltas if not delta.run.is_exact]:
+        is_possible |= np.ravel(value_set.ranges).searchsorted(values, "right") % 2 == 1
+    return np.where(is_possible, values, np.nan)
+
+
+def measure_residuals(
+    index: TableIndex,
+    expression: RowExpression,
+    points: Points,
+    names: tuple[str, ...],
+    candidates: np.ndarray,
+    control: str | None,
+    ratio: float,
+) -> np.ndarray:
+    """Return the root mean square of `expression` - `ratio` * `control` over some `points`, for each candidate.
+
+    candidates[column, candidate] replace the points' values of the columns `names`.
+    """
+
+    def evaluate_candidates(indices: np.ndarray, depth: int) -> None:
+        check_budget()
+        moved = typical_points.take(np.tile(np.arange(point_count), len(indices)))
+        for name, values in zip(names, candidates[:, indices], strict=True):
+            moved.columns[name] = wrap_exact_values(values.repeat(point_count))
+        try:
+            terms, _, is_valid = evaluate_points(index, expression, moved, np.arange(len(moved.groups)), True)
+        except DraftmarkError as error:  # No row need have a candidate together with a point's other values.
+            if error.code is not ErrorCode.INVALID_REQUEST:
+                raise
+            for half in np.array_split(indices, 2) if len(indices) > 1 and depth < _MAX_BISECTION_DEPTH else ():
+                evaluate_candidates(half, depth + 1)
+            return
+        errors = (terms - ratio * (np.maximum(moved.columns[control].means, 0) if control else 1)) * is_valid[LIKELY]
+        residuals[indices] = np.sqrt((errors.reshape(-1, point_count) ** 2).mean(1))
+
+    residuals, possible = np.zeros(candidates.shape[1]), np.flatnonzero(~np.isnan(candidates).any(0))
+    point_count = int(np.clip(_MAX_EVALUATION_COUNT // max(len(possible), 1), 2, _MAX_POINT_COUNT))
+    row_counts = points.row_counts.cumsum()
+    typical_points = points.take(row_counts.searchsorted(spread_fractions(np.arange(point_count)) * row_counts[-1]))
+    for start in range(0, len(possible), _MAX_EVALUATION_COUNT):
+        with ByteScope():
+            evaluate_candidates(possible[start : start + _MAX_EVALUATION_COUNT], 0)
+    return residuals

@@ -1,0 +1,150 @@
+"""Aggregates that are estimated from points, on tables in which a few rows or keys are unlike all sampled ones."""
+
+import numpy as np
+import pytest
+
+from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.training.window_training import train_window
+from tests.model.joined_tables import JoinedTable, assert_cells_cover
+from tests.model.model_helpers import HOUR_US, LAST_DAY_US, START_US, encode_text
+from tests.model.test_misleading_inputs import convert_times, in_every_state
+
+ROW_COUNT = 500_000
+SEEDS = range(1, 4)
+
+
+def replace_rows(random, values, replacement, row_count):
+    values[random.choice(len(values), row_count, replace=False)] = replacement
+    return values
+
+
+def assert_no_miss(table, *statements):
+    assert not [cell for sql in statements for cell in table.list_cells(sql) if cell.miss_distance]
+
+
+@in_every_state
+def test_outlier_does_not_stand_for_the_other_rows_of_its_group(state):
+    random = np.random.default_rng(1)
+    factors = replace_rows(random, np.ones(ROW_COUNT, np.int64), 1000, 100)
+    columns = {
+        "lane": (lanes := random.integers(0, 30_000, ROW_COUNT)),
+        "cost": random.uniform(100, 500, ROW_COUNT) * factors,
+        "revenue": random.uniform(100, 500, ROW_COUNT),
+        "quantity": random.integers(-1, 10, ROW_COUNT) * factors,
+    }
+    table, outlier_lanes = JoinedTable(state, columns, ["lane"]), set(lanes[factors > 1])
+    for aggregate, condition in (
+        ("SUM(revenue * quantity)", "TRUE"),
+        ("AVG(revenue * quantity)", "TRUE"),
+        ("SUM(cost * quantity)", "revenue > 200"),
+        ("AVG(cost * revenue)", "revenue > 200"),
+        ("AVG(cost)", "cost > revenue"),
+        ("SUM(cost)", "cost > revenue"),
+        ("COUNT(*)", "cost > 10 * revenue"),
+    ):
+        cells = table.list_cells(f"SELECT {aggregate}, lane FROM events WHERE {condition} GROUP BY 2")
+        assert_cells_cover(cells)
+        assert_cells_cover([cell for cell in cells if cell.key in outlier_lanes])
+
+
+def build_payments(state, key_kind, seed):
+    random = np.random.default_rng(seed)
+    codes = replace_rows(random, random.choice([0, 1, 3], ROW_COUNT, p=[0.7, 0.2, 0.1]), 2, 5)
+    encode = encode_text if key_kind == "text" else np.asarray
+    columns = {
+        "site": random.integers(0, 4, ROW_COUNT),
+        "currency": encode(codes),
+        "amount": random.uniform(1, 100, ROW_COUNT),
+    }
+    rates = {"currency": encode(np.arange(4)), "rate": [1.0, 1.08, 95_000.0, 1.27]}
+    return JoinedTable(state, columns, ["currency" if key_kind == "group column" else "site"], rates)
+
+
+@in_every_state
+@pytest.mark.parametrize("key_kind", ["text", "group column", "integer"])
+def test_rare_join_key_with_a_large_value(state, key_kind):
+    join = "events JOIN lookup USING (currency)"
+    for seed in SEEDS:
+        assert_no_miss(
+            table := build_payments(state, key_kind, seed),
+            f"SELECT SUM(amount * rate) FROM {join}",
+            f"SELECT AVG(amount * rate), site FROM {join} WHERE amount > 10 GROUP BY 2",
+            f"SELECT SUM(amount * rate), currency FROM {join} GROUP BY 2",
+        )
+    (cell,) = table.list_cells(f"SELECT SUM(amount * rate) FROM {join} WHERE rate < 2")
+    assert cell.relative_half_width < 0.02
+
+
+@in_every_state
+def test_average_under_a_comparison_of_mostly_equal_columns(state):
+    random = np.random.default_rng(1)
+    totals, is_short = random.lognormal(6, 0.8, ROW_COUNT), random.random(ROW_COUNT) < 0.05
+    columns = {
+        "carrier": random.integers(0, 20, ROW_COUNT),
+        "total": totals,
+        "paid": np.where(is_short, totals * random.uniform(0.2, 0.9, ROW_COUNT), totals),
+        "days": random.poisson(np.where(is_short, 40, 2)),
+    }
+    JoinedTable(state, columns, ["carrier"]).assert_coverage(
+        *(
+            f"SELECT {aggregate}, carrier FROM events WHERE paid {operator} total GROUP BY 2"
+            for aggregate in ("AVG(days)", "AVG(paid / total)", "SUM(days)")
+            for operator in ("<", "<>", "=")
+        )
+    )
+
+
+@in_every_state
+def test_deviation_allows_for_unsampled_sentinels(state):
+    for seed in SEEDS:
+        random = np.random.default_rng(seed)
+        columns = {
+            "site": random.integers(0, 5, ROW_COUNT),
+            "axles": replace_rows(random, random.integers(2, 7, ROW_COUNT), 9999, 4),
+            "fee": replace_rows(random, np.ones(ROW_COUNT, np.int64), 0, 4),
+            "pressure": random.uniform(1010, 1016, ROW_COUNT),
+        }
+        replace_rows(random, columns["pressure"][-1000:], 0, 4)
+        table = JoinedTable(state, columns, ["site", "axles"])
+        for name in ("axles", "fee", "pressure"):
+            assert_no_miss(table, *(f"SELECT STDDEV({name}) FROM events {each}" for each in ("", "WHERE site <> 1")))
+
+
+@in_every_state
+def test_average_duration_allows_for_unsampled_placeholder_dates(state):
+    for seed in SEEDS:
+        random = np.random.default_rng(seed)
+        times = START_US + np.sort(random.integers(0, 2000 * HOUR_US, ROW_COUNT))
+        ends = times + random.gamma(8, 2 * HOUR_US, ROW_COUNT).astype(np.int64)
+        columns = {
+            "ts": times,
+            "delivered": replace_rows(random, ends.copy(), 0, 4),
+            "due": replace_rows(random, ends.copy(), LAST_DAY_US, 4),
+            "paid": ends,
+        }
+        table = JoinedTable(state, {name: convert_times(values) for name, values in columns.items()})
+        sql = "SELECT AVG(extract(epoch from {} - ts)) FROM events"
+        assert_no_miss(table, sql.format("delivered"), sql.format("due"))
+        assert table.list_cells(sql.format("paid"))[0].relative_half_width < 0.02
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_point_mass_at_the_bound_of_a_filter(sign):
+    for seed in SEEDS:
+        random = np.random.default_rng(seed)
+        amounts = replace_rows(random, random.uniform(0, 9000, ROW_COUNT), 10_000, 150)
+        table = JoinedTable("settled", {"amount": sign * replace_rows(random, amounts, 12_000, 1)})
+        conditions = [f"amount {operator} {sign * 10_000}" for operator in (">", ">=", "<", "<=")]
+        assert_no_miss(
+            table,
+            *(f"SELECT {each} FROM events WHERE {test}" for each in ("COUNT(*)", "SUM(amount)") for test in conditions),
+        )
+
+
+def test_time_range_that_ends_in_a_bin_with_stray_times():
+    times = START_US + np.arange(4 * ROW_COUNT) * 10**6
+    bounds = convert_times(times[[100, 1000, 3000, -3000, -1000, -100]]).to_pylist()
+    times[[500_000, 1_500_000]] = 0, START_US + 10**5 * HOUR_US
+    table = JoinedTable("deltas", {"ts": convert_times(times)})
+    table.model_set = ModelSet(table.schema, [open_model(train_window(table.schema, [[table.rows]], 30_000))])
+    assert_no_miss(table, *(f"SELECT COUNT(*) FROM events WHERE ts < '{bound}'" for bound in bounds))
