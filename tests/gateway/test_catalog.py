@@ -1,4 +1,5 @@
 import asyncio
+import threading
 from contextlib import nullcontext
 
 import pytest
@@ -9,6 +10,7 @@ from draftmark.coordinator.records import get_table_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.ddl import change_catalog
+from draftmark.gateway.users import UserRecord
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.parsing.statements import AddColumn, CreateTable, CreateUser, DropTable, DropUser, RenameTable
 
@@ -120,5 +122,27 @@ def test_without_a_quorum_only_an_unknown_user_is_refused_retryably(monkeypatch)
         with pytest.raises(DraftmarkError) as error:
             await catalog.find_user_by_token("bob:correct horse", 0.05)
         assert error.value.code is ErrorCode.UNAVAILABLE
+
+    asyncio.run(run())
+
+
+def test_wrong_passwords_block_neither_the_event_loop_nor_another_user(monkeypatch):
+    may_finish, verify_password = threading.Event(), UserRecord.verify_password
+
+    def verify_slowly(user, password):
+        assert user.name == "ann" or may_finish.wait(20)
+        return verify_password(user, password)
+
+    async def run():
+        catalog = Catalog(MemoryCoordinator(), "token")
+        await change_catalog(catalog, CreateUser("ann", "correct horse"), 5)
+        monkeypatch.setattr(UserRecord, "verify_password", verify_slowly)
+        attempts = asyncio.gather(*(catalog.find_user_by_token(f"draftmark:{index}", 5) for index in range(3)))
+        await asyncio.sleep(0.1)
+        assert (await catalog.find_user_by_token("ann:correct horse", 5)).name == "ann"
+        may_finish.set()
+        assert await attempts == [None] * 3
+        with pytest.raises(DraftmarkError, match="at most 1024 characters"):
+            await change_catalog(catalog, CreateUser("bob", "\ufdfa" * 100), 5)
 
     asyncio.run(run())

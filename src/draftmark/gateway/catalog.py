@@ -17,14 +17,17 @@ import time
 import uuid
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 
 from draftmark.coordinator import records
 from draftmark.coordinator.base import Coordinator, Entry
 from draftmark.coordinator.records import TABLES_PREFIX, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.fair_share import FairExecutor
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.shared_read import ReadResult, SharedRead
-from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials
+from draftmark.gateway.users import ADMIN_USER_NAME, UserRecord, create_credentials, create_decoy_credentials
+from draftmark.query_budget import QueryBudget
 from draftmark.schema import TableSchema
 
 USERS_PREFIX = records.USERS_PREFIX
@@ -35,6 +38,9 @@ _RENEWAL_INTERVAL_S = 0.2
 _RETRY_INTERVAL_S = 0.02
 _MAX_VERIFIED_TOKEN_COUNT = 100_000
 _CHANGE_ID_BYTES = 16
+_DECOY_USER = UserRecord("", "restricted", create_decoy_credentials("", b""))  # An unknown name takes as long.
+
+_password_executor = FairExecutor(1, 256, "password checks")
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +57,7 @@ class Catalog:
         self._lease_expiry_time = 0.0  # When every lease from before those changes has expired, by time.monotonic().
         self._renewal: asyncio.Task[None] | None = None
         self._verified_tokens = {_hash_token(admin_token): self._admin}
+        self._verifications: dict[tuple[bytes, UserRecord | None], asyncio.Task[bool]] = {}
         self.tables: dict[str, TableSchema] = {}
         self.tables_revision = 0  # Of the last change to one of `tables`.
         self.users: dict[str, UserRecord] = {}
@@ -126,9 +133,15 @@ class Catalog:
         user = await self.find_user_by_name(user_name, timeout_s) if separator else None
         if digest in self._verified_tokens:
             return self._verified_tokens[digest]
-        if user is None or not user.verify_password(password):
+        if not separator:
             return None
-        if len(self._verified_tokens) < _MAX_VERIFIED_TOKEN_COUNT:
+        key = (digest, user)
+        if key not in self._verifications:  # A client that opens many connections at once takes one slot of the queue.
+            self._verifications[key] = task = asyncio.create_task(_verify_password(user or _DECOY_USER, password))
+            task.add_done_callback(lambda done: self._verifications.pop(key).cancelled() or done.exception())
+        if not await asyncio.shield(self._verifications[key]) or user is None:
+            return None
+        if len(self._verified_tokens) < _MAX_VERIFIED_TOKEN_COUNT and self.users.get(user_name) == user:
             self._verified_tokens[digest] = user
         return user
 
@@ -212,6 +225,11 @@ def decode_users(entries: Mapping[str, Entry]) -> list[UserRecord]:
     return [
         decode_record(entry.value, UserRecord) for key, entry in entries.items() if key != records.VERSION_FENCE_KEY
     ]
+
+
+async def _verify_password(user: UserRecord, password: str) -> bool:
+    with QueryBudget(user.name):  # Wrong passwords of one user do not delay the sign-in of another.
+        return await _password_executor.run_function(partial(user.verify_password, password))
 
 
 def _hash_token(token: str) -> bytes:
