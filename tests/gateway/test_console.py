@@ -250,3 +250,85 @@ def test_ids_are_bars_with_whole_labels(page):
     expect(page.locator("#chart")).to_contain_text("7,000,006,859")
     page.hover("#chart")
     expect(page.locator("#chart")).to_contain_text("9 (8 to 11)")
+
+
+def test_result_of_an_earlier_query_is_marked_and_cannot_be_checked(page, shipments_table):
+    queries = [f"SELECT COUNT(*) FROM {shipments_table} WHERE lane = 'lane-{index}'" for index in range(2)]
+    for sql in queries:
+        run_query(page, sql)
+        expect(page.locator("#check")).to_be_enabled()
+    page.select_option("#history", label=queries[0])
+    expect(page.locator("#check")).to_be_disabled()
+    expect(page.locator("#export")).to_be_disabled()
+    expect(page.locator("#outdated")).to_contain_text(queries[1])
+
+
+def test_rows_that_estimates_chose_are_not_called_exact(page, shipments_table):
+    page.route("**/v1/query", lambda route: route.fulfill(json=route.fetch().json() | {"max_error_met": True}))
+    run_query(page, f"SELECT lane FROM {shipments_table} WHERE cost > 99 GROUP BY 1 ORDER BY SUM(cost) DESC LIMIT 2")
+    expect(page.locator("#summary")).to_contain_text("the choice of rows are within 2%")
+    expect(page.locator("#check")).to_be_enabled()
+
+
+def test_group_that_is_excluded_below_a_window_has_rows(page, shipments_table):
+    lanes = f"SELECT lane, AVG(cost) a FROM {shipments_table} WHERE weight BETWEEN 90 AND 310 GROUP BY 1"
+    run_query(page, f"SELECT lane, a, rank() OVER (ORDER BY a) FROM ({lanes} ORDER BY 2 DESC LIMIT 20) x")
+    check_exactly(page, "Listed groups that the exact result leaves out")
+    expect(page.locator("#result")).not_to_contain_text("has no rows")
+
+
+def test_check_is_refused_after_the_table_was_replaced(page, session):
+    table = session.create_table("x BIGINT")
+    run_query(page, f"SELECT COUNT(*) FROM {table}")
+    expect(page.locator("#check")).to_be_enabled()
+    session.run_query(f"DROP TABLE {table}")
+    session.run_query(f"CREATE TABLE {table} (x BIGINT)")
+    page.click("#check")
+    expect(page.locator("#error")).to_contain_text("was replaced")
+
+
+def test_line_breaks_at_hours_without_rows(page):
+    rows = [[f"2027-01-05T{hour:02}:00:00Z", 9, 8, 11] for hour in (0, 1, 8, 9, 20)]
+    show_rows(page, ["hour", "n", "n_low", "n_high"], rows)
+    assert read_series(page).items() >= {"line": 7, "band": 7, "isolated": 1}.items()
+
+
+def test_keys_and_exact_values_are_not_shown_as_others(page):
+    rows = [[None, *[99.99999] * 3], ["NULL", 999.992, 999.991, 999.993], ["", 1, 1, 1], [2027, 1, 1, 1]]
+    show_rows(page, ["k", "n", "n_low", "n_high"], rows)
+    expected = ["NULL", "99.99999", '"NULL"', "999.99999.99 to 1,000", '""', "1", "2027", "1"]
+    expect(page.locator("#result td")).to_have_text(expected)
+    show_rows(page, ["code", "n", "n_low", "n_high"], [["1234-56-78", 1, 1, 1], ["1234-56-79", 1, 1, 1]])
+    expect(page.locator("#chart")).to_contain_text("1234-56-79")
+
+
+def test_sorting_uses_every_digit(page):
+    run_query(page, "SELECT 99999999999999.9902 AS x UNION ALL SELECT 99999999999999.9901")
+    page.click("#result th button")
+    expect(page.locator("#result td").first).to_contain_text(".9901")
+
+
+def test_tabs_keep_their_own_drafts_and_sign_out_together(browser, cluster):
+    with browser.new_context() as context:
+        pages = [context.new_page() for _ in range(2)]
+        for index, page in enumerate(pages):
+            page.goto(cluster.gateways[0].http_url)
+            page.fill("#token", cluster.token)
+            run_query(page, f"SELECT {index}")
+            expect(page.locator("#result td")).to_have_text([str(index)])
+        pages[0].reload()
+        expect(pages[0].locator("#sql")).to_have_value("SELECT 0")
+        pages[0].click("#sign-out")
+        expect(pages[1].locator("#token")).to_be_visible()
+        expect(pages[1].locator("#sql")).to_have_value("")
+        expect(pages[1].locator("#result")).to_be_empty()
+
+
+def test_health_page_shows_lagging_shards_and_asks_for_a_refused_token(page):
+    fields = {"ready": False, "status": "partial", "lagging_shard_count": 3}
+    page.route("**/v1/status", lambda route: route.fulfill(json=route.fetch().json() | fields))
+    page.click("#health-link")
+    expect(page.locator("#health-page")).to_contain_text("partial, not ready")
+    expect(page.locator("#health-page")).to_contain_text("3shards behind the watermark")
+    page.route("**/v1/status", lambda route: route.fulfill(status=401, json={"error": {"message": "not valid"}}))
+    expect(page.locator("#token")).to_be_visible()

@@ -6,6 +6,7 @@ from typing import Protocol, cast
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import check_budget
@@ -207,6 +208,10 @@ class _Executor:
 
     async def _run_window_scan(self, scan: WindowScan, keeps_possible_rows: bool, is_empty: bool) -> Frame:
         frame = append_windows(scan, await self._load_frame(scan.source, True, is_empty))
+        if scan.listed_groups is not None:
+            listed = await self._load_frame(scan.listed_groups, True, is_empty)
+            is_selected = pc.is_in(pa.array(listed.group_ids, pa.string()), pa.array(frame.group_ids, pa.string()))
+            return concatenate_frames([frame, listed.take_rows(np.flatnonzero(pc.invert(is_selected)))])
         if keeps_possible_rows:
             return frame
         # Rows that may pass a condition were needed for the bounds, but the estimates decide which are listed.

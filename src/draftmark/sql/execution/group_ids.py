@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import charge_bytes
 from draftmark.sql.evaluation.frames import Frame
+from draftmark.sql.expressions import Constant
 from draftmark.sql.planning.plan import AggregateScan, Concatenation, Regroup, Stage, WindowScan
 
 _ID_BYTES_PER_KEY = 100  # Beyond the copies of its text.
@@ -29,12 +30,18 @@ def request_group_ids(stage: Stage, group_ids: tuple[str, ...] | None) -> Stage:
             branches.append(request_group_ids(branch, branch_ids))
         return replace(stage, source=Concatenation(tuple(branches)))
     if isinstance(source, WindowScan):  # Its values depend on all rows of its source.
-        source = replace(source, source=request_group_ids(source.source, None))
+        listed = None if group_ids is None else _select_without_windows(source, group_ids)
+        source = replace(source, source=request_group_ids(source.source, None), listed_groups=listed)
     if isinstance(source, AggregateScan | Regroup | WindowScan):
         return replace(stage, source=source, assigns_group_ids=True, group_ids=group_ids)
     if group_ids is not None:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "group_ids requires a query that aggregates")
     return stage
+
+
+def _select_without_windows(scan: WindowScan, group_ids: tuple[str, ...]) -> Stage:
+    stage = request_group_ids(scan.source, group_ids)
+    return replace(stage, outputs=(*stage.outputs, *(Constant(None, call.type) for call in scan.calls)))
 
 
 def _format_prefix(branch_index: int) -> str:

@@ -151,6 +151,7 @@ class WindowScan:
 
     source: "Stage"
     calls: tuple[Call, ...]
+    listed_groups: "Stage | None" = None  # Those of `group_ids`, with NULL for `calls`, in case `source` omits some.
 
     def get_column_measures(self, index: int) -> frozenset[MeasureId]:
         """The estimates of other rows can miss when the row's own do not, so they count as further measures."""

@@ -21,15 +21,31 @@ export function preserveDigits(key, value, context) {
 export const formatPlainText = (row, index) => numberTexts.get(row)?.[index] ?? String(row[index]);
 export const formatAllDigits = (row, index) =>
   numberTexts.get(row)?.[index]?.replace(/\d+/, (digits) => formatValue(BigInt(digits))) ?? formatValue(row[index]);
-const formatRounded = (row, index) => formatValue(row[index], numberTexts.get(row)?.[index]);
+const formatRounded = (row, index, roundingMode) => formatValue(row[index], numberTexts.get(row)?.[index], roundingMode);
+
+// Quotes a text that could be taken for NULL, for no value or for several keys. A number of four digits may be a year.
+export function formatKey(row, index) {
+  const value = row[index];
+  if (typeof value === "string") return /^(NULL|\s*|".*"|.* \/ .*)$/s.test(value) ? JSON.stringify(value) : value;
+  return isNumber(value) && value < 10_000 && value > 0 ? formatPlainText(row, index) : formatAllDigits(row, index);
+}
 
 export const isNumber = (value) => typeof value === "number" || typeof value === "bigint";
 export const mayBeEmpty = (answer, row) => row[answer.may_be_empty_index] === true;
 
 // Timestamps compare as text once their "Z" is removed, which would sort after a fraction of a second.
 const removeZone = (value) => (isTimeText(value) ? value.replace(/Z$/, "") : value);
-export const isTimeText = (value) => typeof value === "string" && /^\d{4}-\d\d-\d\d(T[\d:.]+Z?)?$/.test(value);
-export const isAtMost = (left, right) => removeZone(left) <= removeZone(right);
+export const isTimeText = (value) => typeof value === "string" && /^\d{4}-\d\d-\d\d(T[\d:.]+Z?)?$/.test(value) && !Number.isNaN(Date.parse(value));
+const isAtMost = (left, right) => removeZone(left) <= removeZone(right);
+
+// The NUMERIC values of a column have one scale, so their digits decide between two that round to the same double.
+export function compareCells(leftRow, rightRow, index) {
+  const [left, right] = [leftRow[index], rightRow[index]];
+  if (left !== right || typeof left !== "number") return isAtMost(right, left) - isAtMost(left, right);
+  const [leftText, rightText] = [leftRow, rightRow].map((row) => formatPlainText(row, index));
+  return Math.sign(left) * (leftText.length - rightText.length || (leftText > rightText) - (leftText < rightText));
+}
+
 const createNote = (className, text) => createElement("div", { class: className }, text);
 
 // Returns undefined if the exact value is NULL but a bound or the estimate is not: an interval describes a value.
@@ -45,17 +61,18 @@ function isCovered(row, index, exact) {
 function describeInterval(row, index) {
   const [estimate, low, high] = row.slice(index, index + 3);
   if (low === estimate && high === estimate) return "";
-  if (low === null) return high === null ? "unbounded" : `at most ${formatValue(high)}`;
-  return high === null ? `at least ${formatValue(low)}` : `${formatValue(low)} to ${formatValue(high)}`;
+  const [lowText, highText] = [formatRounded(row, index + 1, "floor"), formatRounded(row, index + 2, "ceil")];
+  if (low === null) return high === null ? "unbounded" : `at most ${highText}`;
+  return high === null ? `at least ${lowText}` : `${lowText} to ${highText}`;
 }
 
 export function createMeasureCell(row, index, exactRow) {
-  const nodes = [createElement("span", { title: formatAllDigits(row, index) }, formatRounded(row, index))];
-  const interval = describeInterval(row, index);
+  const interval = describeInterval(row, index), title = formatAllDigits(row, index);
+  const nodes = [createElement("span", { title }, interval ? formatRounded(row, index) : title)];
   if (interval) nodes.push(createNote("muted", interval));
   if (exactRow) {
     const className = { true: "covered", false: "missed", undefined: "muted" }[isCovered(row, index, exactRow[index])];
-    nodes.push(createNote(className, `exact ${formatRounded(exactRow, index)}`));
+    nodes.push(createNote(className, `exact ${formatAllDigits(exactRow, index)}`));
   }
   return nodes;
 }

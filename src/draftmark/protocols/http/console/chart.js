@@ -1,7 +1,7 @@
 // The chart of one measure: lines with bands if a key is a time, and otherwise bars with whiskers.
 // A point is {time, label, estimate, low, high, exact, mayBeEmpty}. A group that may be empty is drawn hollow.
 
-import { formatAllDigits, isNumber, isTimeText, mayBeEmpty } from "./cells.js";
+import { formatKey, isNumber, isTimeText, mayBeEmpty } from "./cells.js";
 import { formatValue, getElement, showText } from "./elements.js";
 
 const COLORS = ["#2a6fdb", "#1b8a4b", "#b8439e", "#c9a100", "#00a0b0", "#c62828", "#7a5cd6", "#8a5a2b", "#6d8b00", "#607d8b"];
@@ -19,7 +19,7 @@ function listPoints({ answer, keyIndices, rowOrder, check }, index, timeIndex) {
     if (!isNumber(row[index]) || row[timeIndex] === null) return [];
     return {
       time: row[timeIndex],
-      label: keyIndices.filter((keyIndex) => keyIndex !== timeIndex).map((keyIndex) => formatAllDigits(row, keyIndex)).join(" / "),
+      label: keyIndices.filter((keyIndex) => keyIndex !== timeIndex).map((keyIndex) => formatKey(row, keyIndex)).join(" / "),
       estimate: Number(row[index]), low: Number(row[index + 1] ?? -Infinity), high: Number(row[index + 2] ?? Infinity),
       exact: isNumber(exact) ? Number(exact) : undefined, mayBeEmpty: mayBeEmpty(answer, row),
     };
@@ -35,22 +35,37 @@ function findAxisRange(points, includesZero) {
   return [Math.max(low, min - margin), Math.min(high, max + margin)];
 }
 
-function createLineSeries(points, color, clamp) {
-  const getTime = ({ time }) => Date.parse(time.includes("T") && !time.endsWith("Z") ? `${time}Z` : time);
+const getTime = ({ time }) => Date.parse(time.includes("T") && !time.endsWith("Z") ? `${time}Z` : time);
+
+// Points that are further apart have a bucket without a value between them. Months and days differ in length.
+function findMaxGapMs(rows, timeIndex) {
+  const times = [...new Set(rows.map((row) => row[timeIndex]))].filter(Boolean).map((time) => getTime({ time })).sort((left, right) => left - right);
+  return 1.5 * findRange(times.slice(1).map((time, index) => time - times[index]))[0];
+}
+
+function createLineSeries(points, color, clamp, maxGapMs) {
   const sorted = points.toSorted((left, right) => getTime(left) - getTime(right)), name = points[0].label;
-  const createSeries = (id, members, getValue, options) =>
-    ({ id: `${id} ${name}`, name, color, data: members.map((point) => ({ value: [getTime(point), getValue(point)], point })), ...options });
+  const hasGapBefore = (index) => index > 0 && index < sorted.length && getTime(sorted[index]) - getTime(sorted[index - 1]) > maxGapMs;
+  const isolated = sorted.filter((_, index) => (index === 0 || hasGapBefore(index)) && (index === sorted.length - 1 || hasGapBefore(index + 1)));
+  const createSeries = (id, members, getValue, options) => ({
+    id: `${id} ${name}`, name, color, ...options,
+    data: members.flatMap((point, index) => [
+      ...(options.type === "line" && hasGapBefore(index) ? [[getTime(point) - maxGapMs / 2, null]] : []),
+      { value: [getTime(point), getValue(point)], point },
+    ]),
+  });
   const band = { type: "line", stack: `band ${name}`, stackStrategy: "all", symbol: "none", lineStyle: { width: 0 } };
   return [
     createSeries("low", sorted, ({ low }) => clamp(low), band),
     createSeries("band", sorted, ({ low, high }) => clamp(high) - clamp(low), { ...band, areaStyle: { opacity: 0.2 } }),
-    createSeries("line", sorted, ({ estimate }) => estimate, { type: "line", symbol: "circle", showSymbol: sorted.length === 1 }),
+    createSeries("line", sorted, ({ estimate }) => estimate, { type: "line", symbol: "circle", showSymbol: false }),
+    createSeries("isolated", isolated, ({ estimate }) => estimate, { type: "scatter", symbolSize: 4 }),
     createSeries("may-be-empty", sorted.filter((point) => point.mayBeEmpty), ({ estimate }) => estimate, { type: "scatter", symbol: "emptyCircle", symbolSize: 7 }),
     createSeries("exact", sorted.filter(({ exact }) => exact !== undefined), ({ exact }) => exact, { type: "scatter", symbolSize: 5, color: EXACT_COLOR }),
   ];
 }
 
-function createLineOptions(lines, timeName, clamp) {
+function createLineOptions(lines, timeName, clamp, maxGapMs) {
   const { time, label } = lines[0][0], zone = time.endsWith("Z") ? " (UTC)" : " (UTC, unless the query converts it)";
   const date = "{yyyy}-{MM}-{dd}", minute = `{HH}:{mm}\n${date}`;
   return {
@@ -59,7 +74,7 @@ function createLineOptions(lines, timeName, clamp) {
       type: "time", name: timeName + (time.includes("T") ? zone : ""), nameLocation: "middle", nameGap: 46,
       axisLabel: { color: TEXT_COLOR, hideOverlap: true, lineHeight: 16, formatter: { year: date, month: date, day: date, hour: minute, minute, second: `{HH}:{mm}:{ss}\n${date}` } },
     },
-    series: lines.flatMap((points, index) => createLineSeries(points, COLORS[index], clamp)),
+    series: lines.flatMap((points, index) => createLineSeries(points, COLORS[index], clamp, maxGapMs)),
   };
 }
 
@@ -82,8 +97,8 @@ function createBarOptions(points, clamp) {
 
 function describePoints(items) {
   const points = new Set(items.flatMap(({ data }) => data?.point ?? []).map(({ time, label, estimate, low, high }) =>
-    `${[time, label].filter(Boolean).join(" ")}: ${formatValue(estimate)}` + (low === high ? "" : ` (${formatValue(low)} to ${formatValue(high)})`)));
-  return [...points].join("\n");
+    `${[time, label].filter(Boolean).join(" ")}: ${formatValue(estimate)}` + (low === high ? "" : ` (${formatValue(low, null, "floor")} to ${formatValue(high, null, "ceil")})`)));
+  return [...points].join("\n").replaceAll("{", "{\u2060"); // Otherwise {name|text} is markup.
 }
 
 // `index` is that of the measure's column. `result` may be null.
@@ -119,9 +134,9 @@ export function renderChart(result, index) {
       scale: isLine, min: isCutBelow ? min : null, max: isCutAbove ? max : null, splitLine: { lineStyle: { color: "#8884" } },
       axisLabel: {
         color: TEXT_COLOR, showMinLabel: !isCutBelow, showMaxLabel: !isCutAbove,
-        formatter: (value) => value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 5 }),
+        formatter: (value) => value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 15 }),
       },
     },
-    ...(isLine ? createLineOptions(lines, result.answer.columns[timeIndex], clamp) : createBarOptions(points, clamp)),
+    ...(isLine ? createLineOptions(lines, result.answer.columns[timeIndex], clamp, findMaxGapMs(rows, timeIndex)) : createBarOptions(points, clamp)),
   });
 }

@@ -1,6 +1,7 @@
 // The editor's text and history, which the browser keeps, and links to a query.
 
 import { createElement, getElement } from "./elements.js";
+import { hasSignedOut } from "./gateway.js";
 
 const MAX_HISTORY_LENGTH = 50, MAX_STORED_SQL_LENGTH = 20_000;
 const FIELDS = ["sql", "mode", "confidence"];
@@ -10,9 +11,11 @@ const readHistory = () => JSON.parse(localStorage.getItem("history") ?? "[]");
 const canStore = ({ sql }) => sql.length <= MAX_STORED_SQL_LENGTH && !/\bpassword\b/i.test(sql);
 
 function saveEditor() {
-  const query = canStore(readEditor()) ? readEditor() : {};
-  localStorage.setItem("editor", JSON.stringify(query));
-  getElement("share").href = `#query?${new URLSearchParams(query)}`;
+  if (hasSignedOut()) return;
+  const isStored = canStore(readEditor()), query = isStored ? readEditor() : {};
+  for (const storage of [sessionStorage, localStorage]) storage.setItem("editor", JSON.stringify(query));
+  Object.assign(getElement("share"), { href: `#query?${new URLSearchParams(query)}`, hidden: !isStored });
+  getElement("share-refusal").hidden = isStored;
 }
 
 function fillEditor(query) {
@@ -20,7 +23,7 @@ function fillEditor(query) {
     const element = getElement(name), options = element.options && [...element.options].map(({ value }) => value);
     if (name in query && (!options || options.includes(query[name]))) element.value = query[name];
   }
-  saveEditor();
+  getElement("sql").dispatchEvent(new Event("input"));
 }
 
 function renderHistory() {
@@ -48,7 +51,7 @@ export function openLink() {
   history.replaceState(null, "", "#query");
 }
 
-fillEditor(JSON.parse(localStorage.getItem("editor") ?? "{}"));
+fillEditor(JSON.parse(sessionStorage.getItem("editor") ?? localStorage.getItem("editor") ?? "{}"));
 renderHistory();
 for (const name of FIELDS) getElement(name).addEventListener("input", saveEditor);
 getElement("history").addEventListener("change", ({ target }) => {

@@ -25,9 +25,10 @@ export function createTable(headers, rows, isNumeric) {
 }
 
 // `text` is the number with all its digits, if it has a fraction.
-export function formatValue(value, text) {
+export function formatValue(value, text, roundingMode = "halfExpand") {
   if (value === null) return "NULL";
   if (typeof value === "bigint" || (Number.isInteger(value) && !text)) return value.toLocaleString("en-US");
   if (typeof value !== "number") return String(value);
-  return new Intl.NumberFormat("en-US", Math.abs(value) < 100 ? { maximumSignificantDigits: 5 } : { maximumFractionDigits: 2 }).format(text ?? value);
+  const digits = Math.abs(value) < 100 ? { maximumSignificantDigits: 5 } : { maximumFractionDigits: 2 };
+  return new Intl.NumberFormat("en-US", { ...digits, roundingMode }).format(text ?? value);
 }

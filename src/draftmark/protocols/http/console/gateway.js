@@ -3,6 +3,14 @@
 import { preserveDigits } from "./cells.js";
 import { getElement } from "./elements.js";
 
+// Each sign-out changes this id, which ends the sessions of the other tabs, including those that are suspended.
+const SESSION_KEY = "session-id";
+const getSessionId = () => localStorage.getItem(SESSION_KEY) ?? "";
+export const hasSignedOut = () => sessionStorage.getItem(SESSION_KEY) !== getSessionId();
+export const endSessions = () => localStorage.setItem(SESSION_KEY, Math.random());
+if (hasSignedOut()) sessionStorage.clear();
+sessionStorage.setItem(SESSION_KEY, getSessionId());
+
 export const getToken = () => sessionStorage.getItem("token") ?? getElement("token").value.trim();
 
 export async function callGateway(path, body, signal) {
@@ -13,8 +21,12 @@ export async function callGateway(path, body, signal) {
     headers: { Authorization: `Bearer ${String.fromCharCode(...token)}`, "Content-Type": "application/json" },
     body: body && JSON.stringify(body),
     signal,
+  }).catch((error) => {
+    throw error instanceof TypeError ? new Error("The gateway cannot be reached. A statement other than a query may still take effect.") : error;
   });
+  if (response.status === 401) sessionStorage.removeItem("token");
   const result = JSON.parse(await response.text(), preserveDigits);
-  if (!response.ok) throw new Error(result.error.message);
-  return result;
+  if (response.ok) return result;
+  const advice = result.error.message.includes("timeout_ms") ? " (the console uses each mode's default timeout; other clients can set it)" : "";
+  throw new Error(result.error.message + advice);
 }

@@ -14,8 +14,10 @@ function renderStatus(status) {
   const lag = status.watermark_lag_seconds;
   getElement("health-page").replaceChildren(
     createElement("div", { class: "cards" },
-      createCard("answers", status.ready ? status.status : "refused", status.ready && status.status === "complete"),
-      createCard("watermark lag", lag === null ? "unknown" : `${lag.toFixed(1)} s`, lag !== null && lag < 30),
+      createCard("answers", status.ready ? status.status : `${status.status}, not ready`, status.ready && status.status === "complete"),
+      status.lagging_shard_count
+        ? createCard("shards behind the watermark", status.lagging_shard_count, false)
+        : createCard("watermark lag", lag === null ? "unknown" : `${lag.toFixed(1)} s`, lag !== null && lag < 30),
       createCard("nodes up", `${upCount} of ${status.nodes.length}`, upCount === status.nodes.length),
       createCard("shards", status.shard_count),
       createCard("under-replicated shards", status.under_replicated_shard_count, !status.under_replicated_shard_count)),

@@ -1,8 +1,8 @@
-import { describeCheck, mayBeEmpty } from "./cells.js";
+import { describeCheck } from "./cells.js";
 import { renderChart } from "./chart.js";
 import { addToHistory, clearEditor, openLink, readEditor } from "./editor.js";
 import { createElement, formatValue, getElement, showText } from "./elements.js";
-import { callGateway, getToken } from "./gateway.js";
+import { callGateway, endSessions, getToken, hasSignedOut } from "./gateway.js";
 import { refreshHealth } from "./health.js";
 import { exportRows, renderRows } from "./result_table.js";
 
@@ -21,6 +21,7 @@ async function reportErrors(action) {
     showText("error", "");
   } catch (error) {
     showText("error", error.name === "AbortError" ? "The request was cancelled. A statement other than a query may still take effect." : error.message);
+    renderButtons();
   }
 }
 
@@ -36,7 +37,10 @@ async function runWithButtonsDisabled(action) {
 function renderButtons() {
   getElement("run").disabled = runningRequest !== null;
   getElement("cancel").disabled = runningRequest === null;
-  getElement("check").disabled = runningRequest !== null || !current?.answer.group_ids || !current.measureIndices.length || current.request.mode === "exact";
+  const isOutdated = current !== null && current.request.sql !== readEditor().sql;
+  showText("outdated", isOutdated ? `The result below is that of an earlier query: ${current.request.sql.slice(0, 1000)}` : "");
+  getElement("export").disabled = isOutdated;
+  getElement("check").disabled = runningRequest !== null || isOutdated || !current?.answer.group_ids || current.request.mode === "exact";
   getElement("sign-in").hidden = isSignedIn();
   getElement("sign-out").hidden = !isSignedIn();
 }
@@ -47,13 +51,14 @@ async function runQuery(signal) {
   addToHistory(query);
   current = null;
   renderAnswer();
+  const { tables } = await callGateway("/v1/tables", undefined, signal);
   const startTime = performance.now();
   const answer = await callGateway("/v1/query", { ...request, include_group_ids: true }, signal);
   const bounds = new Set(answer.bound_indices);
   const valueIndices = [...answer.columns.keys()].filter((index) => !bounds.has(index) && index !== answer.may_be_empty_index);
   const measureIndices = valueIndices.filter((index) => bounds.has(index + 1));
   const keyIndices = valueIndices.filter((index) => !bounds.has(index + 1));
-  current = { request, answer, valueIndices, measureIndices, keyIndices, rowOrder: [...answer.rows.keys()], pageIndex: 0, check: null, elapsedMs: performance.now() - startTime };
+  current = { request, answer, tables, valueIndices, measureIndices, keyIndices, rowOrder: [...answer.rows.keys()], pageIndex: 0, check: null, elapsedMs: performance.now() - startTime };
   getElement("measure").replaceChildren(...measureIndices.map((index) => createElement("option", { value: index }, answer.columns[index])));
   renderAnswer();
   if (!answer.columns.length) await renderTables();
@@ -86,22 +91,27 @@ async function checkExactly(signal) {
   const excludedIds = new Set(answer.group_ids.filter((groupId) => !rowsById.has(groupId)));
   const addedCount = rowsById.size - (answer.rows.length - excludedIds.size);
   for (const groupIds of splitGroupIds(excludedIds)) await fetchExactRows({ group_ids: groupIds });
+  const { tables } = await callGateway("/v1/tables", undefined, signal);
+  const tableIds = new Map(tables.map(({ name, table_id }) => [name, table_id]));
+  for (const { name, table_id } of current.tables) {
+    const isNamed = request.sql.replaceAll('""', '"').toLowerCase().includes(name.toLowerCase());
+    if (isNamed && (tableIds.get(name) ?? table_id) !== table_id) throw new Error(`Table "${name}" was replaced since this answer. Run the query again.`);
+  }
   current.check = { exactRows: answer.group_ids.map((groupId) => rowsById.get(groupId) ?? null), excludedIds, addedCount };
   renderAnswer();
 }
 
 function describeIncompleteAnswer({ status, watermark, lagging_shards }) {
   if (status === "stale") return `STALE: rows acknowledged after ${watermark} are missing, possibly more than 30 seconds of them.`;
-  if (status === "partial") return `PARTIAL: rows are missing from ${Object.keys(lagging_shards).join(", ")}.`;
-  return "";
+  const shards = Object.entries(lagging_shards).map(([name, shardWatermark]) => (shardWatermark ? `${name} after ${shardWatermark}` : name));
+  return status === "partial" ? `PARTIAL: rows are missing from ${shards.join(", ")}.` : "";
 }
 
-function describePrecision({ request, answer, measureIndices }) {
+// Cells without width do not make an answer exact: estimates may have chosen its rows.
+function describePrecision({ request, answer }) {
   if (request.mode === "exact") return ["exact"];
   const confidence = `${formatValue(100 * answer.confidence)}% confidence`;
-  if (!answer.max_error_met) return [confidence, "values or the choice of rows may be off by over 2%"];
-  const isExact = (row) => !mayBeEmpty(answer, row) && measureIndices.every((index) => row[index + 1] === row[index] && row[index + 2] === row[index]);
-  return answer.rows.every(isExact) ? ["exact values"] : [confidence, "within 2%"];
+  return [confidence, answer.max_error_met ? "values and the choice of rows are within 2%" : "values or the choice of rows may be off by over 2%"];
 }
 
 function renderAnswer() {
@@ -141,8 +151,15 @@ async function signIn(signal) {
 }
 
 function signOut() {
-  sessionStorage.removeItem("token");
   clearEditor();
+  endSessions();
+  reloadIfSignedOut();
+}
+
+function reloadIfSignedOut() {
+  if (!hasSignedOut()) return;
+  sessionStorage.clear();
+  getElement("sql").value = "";
   location.reload();
 }
 
@@ -168,7 +185,8 @@ function renderPage() {
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  renderPage();
+  if (getToken()) renderPage();
+  else reportErrors(signIn);
 });
 getElement("sign-out").addEventListener("click", signOut);
 getElement("cancel").addEventListener("click", () => runningRequest.abort());
@@ -181,6 +199,8 @@ getElement("measure").addEventListener("change", renderAnswer);
 getElement("sql").addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) runWithButtonsDisabled(runQuery);
 });
+getElement("sql").addEventListener("input", renderButtons);
+for (const name of ["storage", "pageshow"]) addEventListener(name, reloadIfSignedOut);
 addEventListener("hashchange", renderPage);
 setTimeout(pollHealth, HEALTH_REFRESH_INTERVAL_MS);
 renderPage();

@@ -1,6 +1,6 @@
 // The rows of an answer: sorting, paging and export.
 
-import { createGroupNotes, createMeasureCell, formatAllDigits, formatPlainText, isAtMost, isNumber } from "./cells.js";
+import { compareCells, createGroupNotes, createMeasureCell, formatKey, formatPlainText, isNumber } from "./cells.js";
 import { createElement, createTable, formatValue, getElement } from "./elements.js";
 
 const PAGE_ROW_COUNT = 500;
@@ -10,8 +10,8 @@ const ANSWER_FIELDS = ["confidence", "watermark", "status", "max_error_met"];
 function sortRows(result, index) {
   const { rows } = result.answer, sign = result.sort?.index === index ? -result.sort.sign : 1;
   const compare = (left, right) =>
-    (left === null || right === null ? (left === null) - (right === null) : sign * (isAtMost(right, left) - isAtMost(left, right)));
-  result.rowOrder.sort((left, right) => compare(rows[left][index], rows[right][index]));
+    (left[index] === null || right[index] === null ? (left[index] === null) - (right[index] === null) : sign * compareCells(left, right, index));
+  result.rowOrder.sort((left, right) => compare(rows[left], rows[right]));
   Object.assign(result, { sort: { index, sign }, pageIndex: 0 });
 }
 
@@ -31,7 +31,7 @@ export function renderRows(result, onSort) {
   };
   const createCell = (rowIndex, index) => (measureIndices.includes(index)
     ? createMeasureCell(answer.rows[rowIndex], index, check?.exactRows[rowIndex])
-    : formatAllDigits(answer.rows[rowIndex], index));
+    : formatKey(answer.rows[rowIndex], index));
   const table = createTable(
     [...valueIndices.map(createHeader), ...(hasNotes ? [""] : [])],
     rowIndices.map((rowIndex, offset) => [...valueIndices.map((index) => createCell(rowIndex, index)), ...(hasNotes ? [notes[offset]] : [])]),
