@@ -1,4 +1,4 @@
-"""Statements that start before DROP TABLE, and get a view from after it."""
+"""Statements that start before a DROP TABLE or a DELETE, and end after it."""
 
 import asyncio
 
@@ -6,6 +6,7 @@ import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.api import QueryRequest
+from draftmark.gateway.catalog import Catalog
 from draftmark.gateway.view_cache import ViewCache
 
 
@@ -39,3 +40,21 @@ def test_statement_that_overlaps_a_drop_is_refused(cluster, session, open_gatewa
 
     assert asyncio.run(run()) is ErrorCode.UNKNOWN_TABLE
     assert session.run_query(f"SELECT COUNT(*) FROM {kept}", mode="exact")["rows"][0][0] == 100
+
+
+def test_overlapping_deletes_count_each_row_once(cluster, session, open_gateway, monkeypatch):
+    table, commit_change = session.create_table("x BIGINT"), Catalog.commit_change
+    session.insert_columns(table, x=range(100))
+
+    async def delete_and_commit_change(*arguments):
+        answer = await asyncio.to_thread(session.run_query, f"DELETE FROM {table} WHERE x < 60")
+        assert answer["command"] == "DELETE 60"
+        await commit_change(*arguments)
+
+    async def run():
+        async with open_gateway() as gateway:
+            monkeypatch.setattr(Catalog, "commit_change", delete_and_commit_change)
+            request = QueryRequest(f"DELETE FROM {table} WHERE x < 70")
+            return await gateway.execute_statement(request, await gateway.authenticate_token(cluster.token))
+
+    assert asyncio.run(run()).command == "DELETE 10"

@@ -50,12 +50,14 @@ class RowDeleter:
         if row_count:
             if row_count != source.row_count:
                 raise build_unsupported_error("a DELETE condition that is not one filter on the table's rows")
-            view = await self._apply_tombstone(source.scope, source.predicate, deadline)
+            view, number = await self._apply_tombstone(source.scope, source.aggregation.predicate, deadline)
+            if number - 1 > source.scope.schema.deletion_count:
+                row_count = await source.recount_rows(number - 1, view.get_deletions(schemas[0]).tombstone_tick)
         return label_result(pa.table({}), request, view, f"DELETE {row_count}")
 
     async def truncate_table(self, schema: TableSchema, request: QueryRequest, deadline: float) -> QueryResult:
         scope = RowScope.from_view(await self._acquire_complete_view(deadline), schema)
-        view = await self._apply_tombstone(scope, None, deadline)
+        view, _ = await self._apply_tombstone(scope, None, deadline)
         return label_result(pa.table({}), request, view, "TRUNCATE TABLE")
 
     async def _acquire_complete_view(self, deadline: float) -> ServedView:
@@ -65,8 +67,13 @@ class RowDeleter:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
         return view
 
-    async def _apply_tombstone(self, scope: RowScope, predicate: Predicate | None, deadline: float) -> ServedView:
-        """Delete the rows of `scope` that match `predicate`; None truncates. Return the first view without them."""
+    async def _apply_tombstone(
+        self, scope: RowScope, predicate: Predicate | None, deadline: float
+    ) -> tuple[ServedView, int]:
+        """Delete the rows of `scope` that match `predicate`; None truncates.
+
+        Return the first view without them, and the number of the deletion.
+        """
         schema = scope.schema
 
         def create_writes() -> dict[str, bytes]:
@@ -93,18 +100,30 @@ class RowDeleter:
         view = self._view_cache.latest_view
         if predicate is None:  # Every gateway must know `truncated_tick`.
             await asyncio.sleep(lease_expiry_time - time.monotonic())
-        return dataclasses.replace(view, tick=view.get_deletions(schema).effective_tick or view.tick)
+        tick = view.get_deletions(schema).effective_tick or view.tick
+        return dataclasses.replace(view, tick=tick), schema.deletion_count
 
 
 class _CountingSource(ExactSource):
     """Records the last plain count. Earlier aggregations belong to subqueries."""
 
-    predicate: Predicate
+    aggregation: Aggregation
+    select_groups: GroupSelector
     row_count = 0
 
     async def aggregate(self, aggregation: Aggregation, select_groups: GroupSelector) -> GroupEstimates:
         estimates = await super().aggregate(aggregation, select_groups)
         is_count = not aggregation.group_keys and aggregation.measures == (Measure("count"),)
-        self.predicate = aggregation.predicate
+        self.aggregation, self.select_groups = aggregation, select_groups
         self.row_count = estimates.measures[0].estimate[0].as_py() if is_count else 0
         return estimates
+
+    async def recount_rows(self, deletion_count: int, tombstone_tick: int) -> int:
+        """Repeat that count without the rows of the deletions that were in progress during it."""
+        schema = replace(self.scope.schema, deletion_count=deletion_count, tombstone_tick=tombstone_tick)
+        self.scope = dataclasses.replace(self.scope, schema=schema)
+        try:
+            await self.aggregate(self.aggregation, self.select_groups)
+        except DraftmarkError as error:
+            raise DraftmarkError(error.code, f"the rows are deleted, but counting them failed: {error}") from None
+        return self.row_count
