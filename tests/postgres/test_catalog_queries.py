@@ -2,6 +2,7 @@
 
 import subprocess
 import uuid
+from contextlib import ExitStack, closing
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 
@@ -168,3 +169,15 @@ def test_time_zone_applies_to_timestamps_with_a_zone(connection):
         connection.execute(f"SET TIME ZONE {zone}")
         result = connection.execute("SELECT t, t::text FROM (SELECT TIMESTAMPTZ '2027-01-08 10:00Z' AS t) s").pgresult
         assert [result.get_value(0, index).decode() for index in (0, 1)] == [f"2027-01-08 {expected}"] * 2
+
+
+def test_slow_queries_of_one_user_do_not_delay_another(fake_gateway, connection):
+    slow_sql = "SELECT count(*) FROM pg_database, generate_series(1, 1000000000000) AS i WHERE i % 7 = oid"
+    connection.execute("SELECT 1 FROM pg_database")
+    with ExitStack() as stack:
+        for _ in range(20):
+            slow = stack.enter_context(closing(psycopg.connect(fake_gateway.get_url("analyst"))))
+            slow.pgconn.send_query(slow_sql.encode())
+            stack.callback(slow.cancel_safe)
+        connection.execute("SET statement_timeout = '60s'")
+        assert connection.execute("SELECT 1 FROM pg_database").fetchall() == [(1,)]

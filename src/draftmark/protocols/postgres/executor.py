@@ -142,7 +142,7 @@ class Executor:
         }
         encoded = {name: msgspec.json.encode(value).decode() for name, value in variables.items()}
         return await self._engine.run_query(
-            CatalogRequest(sql, encoded, self._settings.request.time_zone, is_description)
+            CatalogRequest(sql, encoded, self._settings.request.time_zone, is_description), backend.user.name
         )
 
     def _apply_effects(self, response: CatalogResponse) -> None:

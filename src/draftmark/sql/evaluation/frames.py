@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from draftmark.query_budget import charge_bytes
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import convert_to_numpy, find_rows
 from draftmark.sql.evaluation.frame_types import FRAME_TYPES, conform_array, unify_array_types
@@ -79,6 +80,9 @@ def is_exact_interval(interval: Interval) -> bool:
 
 def take_interval(interval: Interval, indices: pa.Array) -> Interval:
     parts = [interval.estimate] if is_exact_interval(interval) else [interval.estimate, interval.low, interval.high]
+    for part in parts if pa.types.is_string(parts[0].type) else ():  # Repeated indices make copies of a text.
+        size_bytes = pc.sum(pc.binary_length(part).take(indices)).as_py() or 0
+        charge_bytes(max(size_bytes - part.nbytes, 0), "the texts")
     parts = [pc.call_function("array_take", [part, indices]) for part in parts]
     may_be_null = interval.may_be_null
     if may_be_null is not None:

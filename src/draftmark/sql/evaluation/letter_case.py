@@ -6,6 +6,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.query_budget import check_budget
+from draftmark.table_sizes import split_by_bytes
+
+_MAX_STEP_COUNT = 1 << 24  # Bytes of text times wildcards, between two checks of the deadline.
 
 
 def convert_case(function: str, texts: pa.Array) -> pa.Array:
@@ -21,6 +24,14 @@ def convert_case(function: str, texts: pa.Array) -> pa.Array:
 
 def match_pattern(operator: str, texts: pa.Array, pattern: str) -> pa.Array:
     """Apply "like", "ilike", which lowercases both sides, or "upper_like", which uppercases `texts`."""
+    max_bytes = _MAX_STEP_COUNT // (1 + pattern.count("%") + pattern.count("_"))
+    if texts.nbytes <= max_bytes:
+        return _match_slice(operator, texts, pattern)
+    ranges = split_by_bytes(pc.binary_length(texts).fill_null(0).to_numpy(), max_bytes)
+    return pa.concat_arrays([_match_slice(operator, texts[start:stop], pattern) for start, stop in ranges])
+
+
+def _match_slice(operator: str, texts: pa.Array, pattern: str) -> pa.Array:
     check_budget()
     if operator == "ilike":
         texts, pattern = convert_case("lower", texts), convert_case("lower", pa.array([pattern]))[0].as_py()

@@ -8,35 +8,59 @@ import asyncio
 import os
 import sys
 from contextlib import suppress
+from weakref import WeakValueDictionary
 
 import msgspec
 
+from draftmark.gateway.admission import CapacityLimit
 from draftmark.protocols.postgres.catalog.constant_queries import answer_constant_query
 from draftmark.protocols.postgres.catalog.messages import QUERY_TIMEOUT_S, CatalogRequest, CatalogResponse, encode_frame
 from draftmark.protocols.postgres.errors import PostgresError, SqlState
 
 MAX_WAITING_QUERY_COUNT = 1_024
 
+_FIRST_CHILD_TIMEOUT_S = 0.25
+
 
 class CatalogEngine:
-    def __init__(self) -> None:
-        self._process: asyncio.subprocess.Process | None = None
-        self._lock = asyncio.Lock()
-        self._waiting_count = 0
+    """Each user runs one query at a time. While the first child is slow, other users' queries go to a second one."""
 
-    async def run_query(self, request: CatalogRequest) -> CatalogResponse:
-        if self._waiting_count >= MAX_WAITING_QUERY_COUNT:
-            raise PostgresError(SqlState.INSUFFICIENT_RESOURCES, f"{self._waiting_count} catalog queries are waiting")
-        self._waiting_count += 1
-        try:
-            async with self._lock:
+    def __init__(self) -> None:
+        self._children = (_Child(), _Child())
+        self._user_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._waiting_limit = CapacityLimit(MAX_WAITING_QUERY_COUNT, "waiting catalog queries")
+
+    async def run_query(self, request: CatalogRequest, user_name: str) -> CatalogResponse:
+        with self._waiting_limit.reserve(1, user_name):
+            async with self._user_locks.setdefault(user_name, asyncio.Lock()):
                 response = await asyncio.to_thread(answer_constant_query, request)
-                response = response or await self._exchange_frames(request)
-        finally:
-            self._waiting_count -= 1
+                response = response or await self._query_child(request)
         if response.error is not None:
             raise PostgresError(*response.error)
         return response
+
+    async def close(self) -> None:
+        for child in self._children:
+            await child.close()
+
+    async def _query_child(self, request: CatalogRequest) -> CatalogResponse:
+        child = self._children[0]
+        try:
+            async with asyncio.timeout(_FIRST_CHILD_TIMEOUT_S):
+                await child.lock.acquire()
+        except TimeoutError:
+            child = self._children[1]
+            await child.lock.acquire()
+        try:
+            return await child.exchange_frames(request)
+        finally:
+            child.lock.release()
+
+
+class _Child:
+    def __init__(self) -> None:
+        self._process: asyncio.subprocess.Process | None = None
+        self.lock = asyncio.Lock()
 
     async def close(self) -> None:
         process = self._process
@@ -44,7 +68,7 @@ class CatalogEngine:
         if process is not None:
             await process.wait()
 
-    async def _exchange_frames(self, request: CatalogRequest) -> CatalogResponse:
+    async def exchange_frames(self, request: CatalogRequest) -> CatalogResponse:
         if self._process is None or self._process.returncode is not None:
             self._process = await asyncio.create_subprocess_exec(
                 *(sys.executable, "-P", "-m", "draftmark.protocols.postgres.catalog.worker"),
