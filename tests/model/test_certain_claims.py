@@ -63,6 +63,15 @@ def test_value_that_may_be_null_does_not_look_certain(output):
         assert row["v"] == expected or not row["v_low"] == row["v"] == row["v_high"]
 
 
+@pytest.mark.parametrize("suffix", ["", "+ 2"])
+@pytest.mark.parametrize("addend", ["1800000000000000001", "1800000000000000001.25", "18000000000000000000001"])
+def test_unbounded_cells_do_not_round_the_bounds_of_others(addend, suffix):
+    window = f"lag(COUNT(*) + {addend}) OVER (ORDER BY COUNT(*) FILTER (WHERE cost > 500) DESC) {suffix}"
+    sql = f"SELECT lane, {window} AS v FROM events GROUP BY 1 ORDER BY 1"
+    row = build_table().answer_from_models(sql).table.to_pylist()[1]
+    assert row["v_low"] <= build_table().answer_from_rows(sql).table["v"][1].as_py() <= row["v_high"]
+
+
 @pytest.mark.parametrize(
     "subquery",
     [

@@ -115,3 +115,10 @@ def test_extension_keeps_the_first_nulls_of_an_identifier(frequent_row_count):
         models = [*models[: len(models) - merger.is_extension], open_model(merger.build_model())]
         table = LocalTable(SCHEMA, pa.concat_tables(parts), ModelSet(SCHEMA, models))
         table.assert_exact_answer("SELECT COUNT(status), COUNT(*) FILTER (WHERE status IS NULL) FROM shipments")
+
+
+def test_models_of_other_group_columns_do_not_answer():
+    table, schema = build_table("settled"), SCHEMA.replace_group_columns(("lane", "pieces"))
+    table = LocalTable(schema, table.rows, ModelSet(schema, table.model_set.models))
+    with pytest.raises(DraftmarkError, match="other group columns"):
+        table.answer_from_models("SELECT COUNT(*) FROM shipments WHERE pieces = 3")

@@ -16,7 +16,7 @@ from draftmark.model.query.explanation import explain_measure
 from draftmark.model.query.expression_measures import estimate_with_expressions
 from draftmark.model.query.frequent_values import estimate_frequent_values
 from draftmark.model.query.measures import bound_measures
-from draftmark.model.query.table_index import TableIndex
+from draftmark.model.query.table_index import TableIndex, build_exact_error
 from draftmark.model.rollups.cube_answers import estimate_with_cubes
 from draftmark.model.rollups.distinct_counts import estimate_distinct_counts
 from draftmark.model.window_model import WindowHeader, WindowModel
@@ -51,10 +51,13 @@ class ModelSet:
         self.schema, self._constants = schema, constants
         self.models = [model for model in models if model.row_count]
         outliers = [model.outliers for model in self.models if isinstance(model, WindowModel) and model.outliers]
+        self._has_other_groups = any(model.schema.group_columns != schema.group_columns for model in self.models)
         self._index = TableIndex(schema, [*self.models, *outliers])
 
     def estimate_groups(self, aggregation: Aggregation, confidence: float, widening: float = 1.0) -> GroupEstimates:
         """Return each measure's interval at `confidence`, with its error terms multiplied by `widening`."""
+        if self._has_other_groups:  # A group column without a dictionary would read as NULL.
+            raise build_exact_error("a model was built for other group columns than the table has")
         settings = Settings(confidence, widening, self._constants)
         if aggregation.measures and aggregation.measures[0].function == "count_distinct":
             return estimate_distinct_counts(self._index, aggregation, settings)

@@ -111,7 +111,11 @@ def load_interval(interval: Interval, sql_type: SqlType) -> Vector:
     is_always_null = is_null & lacks_low & lacks_high
     if interval.may_be_null is not None:  # An unbounded integer has no bounds either.
         is_always_null &= ~interval.may_be_null
-    if ((lacks_low | lacks_high) & ~is_always_null).any() and low.dtype.kind in "if":
+    if ((lacks_low | lacks_high) & ~is_always_null).any() and sql_type not in (SqlType.TEXT, SqlType.BOOLEAN):
+        if low.dtype.kind != "f":  # Floats round large integers.
+            low, high = low.astype(np.float64), high.astype(np.float64)
+            errors = _ROUNDING_SHARE * np.abs(low) * (np.abs(low) >= 2.0**53)
+            low, high = low - errors, high + errors
         low, high = np.where(lacks_low, -np.inf, low), np.where(lacks_high, np.inf, high)
     can_be_null = is_null if interval.may_be_null is None else is_null | interval.may_be_null
     vector = Vector(values, is_null, low, high, can_be_null, is_always_null)

@@ -9,10 +9,13 @@ import pyarrow.compute as pc
 from draftmark.sql.aggregation import Interval
 from draftmark.sql.arrays import get_null_mask
 from draftmark.sql.evaluation.frame_types import convert_to_result
+from draftmark.sql.execution.precision import is_number_type
 from draftmark.sql.expressions import SqlType
 
 
 def _get_type_limits(data_type: pa.DataType) -> tuple[object, object]:
+    if pa.types.is_floating(data_type):
+        return -np.inf, np.inf
     if pa.types.is_decimal(data_type):
         digits = f"{'9' * data_type.precision}e{-data_type.scale}"
         return Decimal(f"-{digits}"), Decimal(digits)
@@ -23,14 +26,14 @@ def convert_interval(interval: Interval, sql_type: SqlType, result_type: pa.Data
     """Return the estimate and its bounds.
 
     Zero width reads as exact, so a value that may be NULL instead loses such bounds, unless it `is_sum`. Three NULLs
-    read as a certain NULL, so an unbounded value without an estimate gets the limits of a type that has no infinity.
+    read as a certain NULL, so an unbounded value without an estimate gets the limits of its type.
     """
     estimate, *bounds = convert_to_result([interval.estimate, interval.low, interval.high], sql_type, result_type)
     if interval.may_be_null is None or not interval.may_be_null.any():
         return [estimate, *bounds]
     is_null = get_null_mask(estimate)
     is_unknown = interval.may_be_null & is_null & np.logical_and(*map(get_null_mask, bounds))
-    if is_unknown.any() and (pa.types.is_integer(estimate.type) or pa.types.is_decimal(estimate.type)):
+    if is_unknown.any() and is_number_type(estimate.type):
         limits = pa.array(_get_type_limits(estimate.type), estimate.type)
         bounds = [pc.if_else(is_unknown, limit, bound) for limit, bound in zip(limits, bounds, strict=True)]
     if not is_sum:

@@ -6,6 +6,7 @@ from functools import partial
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from draftmark.query_budget import check_budget
 from draftmark.sql.aggregation import Interval
@@ -167,13 +168,10 @@ class _SortedRows:
 def _remove_bounds(interval: Interval, is_unbounded: np.ndarray, sql_type: SqlType) -> Interval:
     if sql_type not in NUMBER_TYPES:
         raise build_needs_exact_error("the estimates do not decide which rows a window function reads")
-    vector = load_interval(replace(interval, may_be_null=is_unbounded), sql_type)
-    low, high = np.where(is_unbounded, -np.inf, vector.low), np.where(is_unbounded, np.inf, vector.high)
-    can_be_null = vector.can_be_null | (False if interval.may_be_null is None else interval.may_be_null)
-    bounds = low.astype(np.float64), high.astype(np.float64)
-    return store_vector(
-        Vector(vector.values, vector.is_null, *bounds, can_be_null, vector.is_always_null & ~is_unbounded), sql_type
-    )
+    limits = (-np.inf, np.inf) if pa.types.is_floating(interval.low.type) else (None, None)
+    low, high = (pc.if_else(is_unbounded, *pair) for pair in zip(limits, (interval.low, interval.high), strict=True))
+    may_be_null = is_unbounded if interval.may_be_null is None else is_unbounded | interval.may_be_null
+    return Interval(interval.estimate, low, high, may_be_null)
 
 
 def _evaluate_window(call: Call, frame: Frame) -> Interval:
