@@ -161,3 +161,14 @@ def test_invalid_changes_are_refused(cluster, session, table):
         for sql in ("DELETE FROM {}", "TRUNCATE {}", "ALTER TABLE {} DROP x", "ALTER TABLE {} SET (retention = '1 s')"):
             assert_error(writer.post_query(sql.format(table)), 403, "forbidden")
     assert query_exactly(session, f"SELECT COUNT(x) FROM {table}") == ROW_COUNT
+
+
+def test_only_a_retry_may_name_a_dropped_column(session, other_session):
+    table, body = session.create_table("id BIGINT, note TEXT"), "id,note\n1,a\n"
+    acknowledgement = session.post_rows(table, body, idempotency_key="first").json()
+    session.run_query(f"ALTER TABLE {table} DROP COLUMN note")
+    assert other_session.post_rows(table, body, idempotency_key="first").json() == acknowledgement
+    assert_error(other_session.post_rows(table, body + "2,b\n", idempotency_key="first"), 400, "unknown_column")
+    assert_error(other_session.post_rows(table, body, idempotency_key="second"), 400, "unknown_column")
+    assert other_session.post_rows(table, "id\n2\n", idempotency_key="second").status_code == 200
+    assert query_exactly(session, f"SELECT COUNT(*) FROM {table}") == 2

@@ -559,3 +559,25 @@ def test_find_shards_covers_the_maps_of_rows_that_a_lagging_shard_stamps_later(r
         assert await reader.find_shards(SCHEMA, ["lane-0"], tick, later_lagging_shards) == {0, 1, 2, 3}
 
     run_with_cluster(scenario)
+
+
+def test_slow_entries_reduce_the_number_in_flight(run_with_cluster, monkeypatch):
+    monkeypatch.setattr(outbox, "MIN_LARGE_ENTRY_BYTES", 1)
+    monkeypatch.setattr(outbox, "MAX_ENTRY_DURATION_S", 0)
+    shard_ids, concurrent_counts = set(), []
+
+    async def scenario(cluster, writer):
+        async def count_entries(request):
+            if list_appends(request):
+                shard_ids.add(request.shard_id)
+                concurrent_counts.append(len(shard_ids))
+                await asyncio.sleep(0.01)
+                shard_ids.remove(request.shard_id)
+            return cluster.deliver_request(request)
+
+        cluster.intercept_call = count_entries
+        for _ in range(2):
+            await writer.write_batch(SCHEMA, generate_rows(0, 5000), None)
+        assert concurrent_counts[4:] == [1, 1, 1, 1]
+
+    run_with_cluster(scenario)

@@ -129,6 +129,9 @@ class DeltaScheduler:
                     # A merger waits for a shard beyond `deadline_s`, so work that timed out is left to the trainer.
                     if not error.retryable or time.monotonic() >= deadline_s:
                         return None
+                except Exception:
+                    logger.exception("the delta of table %s is left to the trainer", request.schema.name)
+                    return None
                 job.attempted_at_s = time.monotonic()
                 await asyncio.sleep(_RETRY_DELAY_S)
 

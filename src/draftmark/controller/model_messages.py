@@ -25,6 +25,7 @@ class CountRowsRequest(msgspec.Struct, frozen=True):
     shard_id: int
     schemas: dict[str, TableSchema]  # By table id.
     ranges: list[tuple[str, int, int]]  # (table_id, after_tick, through_tick)
+    task_id: str = ""  # Empty for a call with a timeout instead of heartbeats.
 
 
 class DeltaRequest(msgspec.Struct, frozen=True):

@@ -81,6 +81,7 @@ class TableUpdater:
         self.delta_schedulers = (self._served.deltas, self._successors.deltas)
         self._default_key_limit = compute_default_key_limit(read_host_memory().total_bytes)
         self._row_changes: dict[str, asyncio.Task[RowChange | None]] = {}  # By table id.
+        self._row_change_errors: dict[str, str] = {}
 
     async def close(self) -> None:
         await cancel_tasks(self._row_changes.values())
@@ -112,11 +113,31 @@ class TableUpdater:
     def update_table(
         self, schema: TableSchema, table: TableView, jobs: Sequence[dict[str, DeltaJob]], cut: Cut
     ) -> TableView:
-        """`jobs` has the deltas that each of `delta_schedulers` built for the rows through `cut`."""
+        """`jobs` has the deltas that each of `delta_schedulers` built for the rows through `cut`.
+
+        After an error, the view gains only its delta and reports the error, so that other tables advance.
+        """
         served_job, successor_job = (each.get(schema.table_id) for each in jobs)
         if table.group_columns is None:
             initial = served_job.request.schema if served_job and not table.coarsening else schema
             table = replace(table, group_columns=initial.group_columns, retention_us=schema.retention_us)
+        try:
+            table = self._advance_table(schema, table, served_job, successor_job, cut)
+            message = self._row_change_errors.get(schema.table_id)
+        except Exception as error:
+            logger.exception(message := f"updating the view of table {schema.name} failed: {error!r}")
+            self.cancel_jobs(schema.table_id)
+            table = self._served.deltas.apply_results(schema.table_id, replace(table, successor=None), served_job)
+        return replace(table, training_error=message) if message else table
+
+    def _advance_table(
+        self,
+        schema: TableSchema,
+        table: TableView,
+        served_job: DeltaJob | None,
+        successor_job: DeltaJob | None,
+        cut: Cut,
+    ) -> TableView:
         successor = table.successor and self._successors.advance_view(
             schema, table.successor, successor_job, cut, cut.tick
         )
@@ -190,13 +211,17 @@ class TableUpdater:
             change = await plan_row_change(
                 self._context, self._shard_client, schema, table, tick, self._clock.record, self._expedite_tick
             )
-        except DraftmarkError as error:
+        except Exception as error:
             logger.warning("changing the rows of table %s will be retried: %s", schema.name, error)
+            if not (isinstance(error, DraftmarkError) and error.retryable):
+                self._row_change_errors[schema.table_id] = f"applying a deletion or a retention failed: {error}"
             return None
+        self._row_change_errors.pop(schema.table_id, None)
         self._expedite_tick()
         return change
 
     def _cancel_successor_jobs(self, table_id: str) -> None:
         self._successors.cancel_jobs(table_id)
+        self._row_change_errors.pop(table_id, None)
         if task := self._row_changes.pop(table_id, None):
             task.cancel()

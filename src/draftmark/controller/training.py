@@ -9,7 +9,7 @@ import random
 import time
 import uuid
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 
 import msgspec
@@ -21,7 +21,7 @@ from draftmark.controller.remote_tasks import build_remote_model
 from draftmark.controller.training_policy import MAX_WINDOW_COUNT, JobKind, TrainingJob, TrainingPolicy
 from draftmark.controller.view import Cut, JobRecord, Manifest, ModelKind, ModelRecord, TableView, join_ranges
 from draftmark.coordinator.context import ProcessContext
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.delta import choose_sample_rate
 from draftmark.schema import TableSchema
 from draftmark.storage.model_transfer import SuspectNodes
@@ -85,6 +85,15 @@ class _TableState:
     optimize_tick: int = 0  # The request in progress. Later ones wait for it, or they could postpone it forever.
     requested_tick: int = 0
     optimize_error: tuple[int, str] | None = None  # The last request that failed.
+    scheduling_error: str | None = None  # Of the last tick.
+
+    @contextlib.contextmanager
+    def record_scheduling_error(self, schema: TableSchema) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            self.scheduling_error = f"scheduling the jobs of table {schema.name} failed: {error!r}"
+            logger.exception(self.scheduling_error)
 
 
 class Trainer:
@@ -154,7 +163,7 @@ class Trainer:
             table,
             upcoming_models=tuple(upcoming),
             optimized_tick=optimized_tick,
-            training_error=error,
+            training_error=error or state.scheduling_error,
             jobs=records if state.has_resumed_jobs else table.jobs,
         )
 
@@ -192,16 +201,22 @@ class Trainer:
             self._tables[schema.table_id].jobs.append(_RunningJob(job, node_id, request.job_id, task))
 
         for table_id, table in manifest.tables.items():
-            for record in () if self._tables[table_id].has_resumed_jobs else table.jobs:
+            state, schema = self._tables[table_id], schemas[table_id]
+            records, state.has_resumed_jobs, state.scheduling_error = (
+                () if state.has_resumed_jobs else table.jobs,
+                True,
+                None,
+            )
+            for record in records:
                 is_reachable = record.node_id in self._context.topology.nodes and record.node_id not in self._suspects
-                if is_reachable and (job := _restore_job(record, table.apply_upcoming_models())):
-                    start_job(job, table.get_model_schema(schemas[table_id]), record.node_id, record.job_id)
-            self._tables[table_id].has_resumed_jobs = True
-        planned = [
-            (job, table.get_model_schema(schemas[table_id]))
-            for table_id, table in manifest.tables.items()
-            for job in self._plan_jobs(schemas[table_id], table, cut, oversize_bytes)
-        ]
+                with state.record_scheduling_error(schema):
+                    if is_reachable and (job := _restore_job(record, table.apply_upcoming_models())):
+                        start_job(job, table.get_model_schema(schema), record.node_id, record.job_id)
+        planned = []
+        for table_id, table in manifest.tables.items():
+            with self._tables[table_id].record_scheduling_error(schema := schemas[table_id]):
+                jobs = self._plan_jobs(schema, table, cut, oversize_bytes)
+                planned += [(job, table.get_model_schema(schema)) for job in jobs]
         pool_counts = Counter(self._get_pool(running.job) for running in self._list_jobs())
         node_counts = Counter([*tick_node_ids, *(running.node_id for running in self._list_jobs())])
         for job, schema in sorted(planned, key=lambda entry: entry[0].priority):
@@ -211,7 +226,8 @@ class Trainer:
                 node_id = self._choose_node(job, node_counts)
                 pool_counts[pool] += 1
                 node_counts[node_id] += 1
-                start_job(job, schema, node_id, uuid.uuid4().hex)
+                with state.record_scheduling_error(schema):
+                    start_job(job, schema, node_id, uuid.uuid4().hex)
 
     def _list_tick_nodes(self, manifest: Manifest) -> frozenset[str]:
         """On many hosts, return the nodes that each tick keeps busy: the controller, and the newest deltas' holders."""
@@ -339,7 +355,8 @@ class Trainer:
         try:
             async with self._small_job_slots if is_small else contextlib.nullcontext():
                 model = await build_remote_model(self._context, node_id, request)
-        except DraftmarkError as error:
+        except Exception as cause:
+            error = cause if isinstance(cause, DraftmarkError) else DraftmarkError(ErrorCode.INTERNAL, repr(cause))
             logger.warning("%s failed: %s", description, error)
             self._connected_node_ids.discard(node_id)
             retries.record_failure(job, f"{description} failed: {error}", time.monotonic())

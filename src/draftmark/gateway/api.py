@@ -109,9 +109,18 @@ class Gateway(Protocol):
     async def execute_statement(self, request: QueryRequest, user: User) -> QueryResult: ...
 
     async def insert_rows(
-        self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User, is_local: bool = False
+        self,
+        schema: TableSchema,
+        rows: pa.Table,
+        idempotency_key: str | None,
+        user: User,
+        is_local: bool = False,
+        is_retry_only: bool = False,
     ) -> InsertResult:
-        """Store `rows`, which are validated and have the type `schema.to_public().to_arrow()`."""
+        """Store `rows`, which are validated and have the type `schema.to_public().to_arrow()`.
+
+        With `is_retry_only`, raise IDEMPOTENCY_CONFLICT if `idempotency_key` is new.
+        """
         ...
 
     async def exchange_position(self, schema: TableSchema, name: str, change: PositionChange | None) -> StreamPosition:

@@ -83,6 +83,7 @@ from draftmark.ticks import convert_to_microseconds, format_watermark
 DEFAULT_DDL_TIMEOUT_S = 600.0
 MAX_STATEMENT_COUNT = 4096  # In progress, including those that wait for a watermark or a scan.
 
+_TRUNCATION_TIMEOUT_S = 8.0
 _CATALOG_TIMEOUT_S = 5.0
 _METRICS_AGE_S_PER_NODE = 0.01  # Metrics ask at most 100 nodes a second for their reports.
 
@@ -238,22 +239,39 @@ class GatewayService:
         return await self._choose_main_table(select, user, timeout_s, run_query)
 
     async def insert_rows(
-        self, schema: TableSchema, rows: pa.Table, idempotency_key: str | None, user: User, is_local: bool = False
+        self,
+        schema: TableSchema,
+        rows: pa.Table,
+        idempotency_key: str | None,
+        user: User,
+        is_local: bool = False,
+        is_retry_only: bool = False,
     ) -> InsertResult:
         if is_local:
             await self._writer.admit_local_batch(schema, lambda: self._has_training_backlog(schema))
         with self._count_errors(), self.metrics.insert_seconds.time():
             user = await self._authorize_user(user, "restricted", _CATALOG_TIMEOUT_S)
             require_privilege(user, "INSERT", schema.name, schema.table_id)
-            schema = replace(schema, truncated_tick=self._catalog.get_current_schema(schema).truncated_tick)
+            current = self._catalog.get_current_schema(schema)
+            schema = replace(schema, truncated_tick=current.truncated_tick)
+            truncated = replace(current, deletion_count=min(current.truncation_number, current.deletion_count))
+            is_truncating = self._view_cache.latest_view.get_deletions(schema).count < truncated.deletion_count
+            wait_for_truncation = partial(self._wait_for_truncation, truncated) if is_truncating else None
             self._view_cache.latest_view.check_backlog(schema)
             await self._context.copies.wait_for_copies(self._catalog.tables_revision)
             first_tick, last_tick = await self._writer.write_batch(
-                schema, schema.convert_public_rows(rows), idempotency_key
+                schema, schema.convert_public_rows(rows), idempotency_key, is_retry_only, wait_for_truncation
             )
         self._view_cache.notify_write(last_tick)
         self.metrics.inserted_rows.inc(rows.num_rows)
         return InsertResult(rows.num_rows, format_watermark(first_tick), format_watermark(last_tick))
+
+    async def _wait_for_truncation(self, schema: TableSchema) -> None:
+        try:
+            await self._view_cache.wait_for_deletions(schema, _TRUNCATION_TIMEOUT_S)
+        except DraftmarkError:
+            message = f'a TRUNCATE of table "{schema.name}" must take effect before this Idempotency-Key is used again'
+            raise DraftmarkError(ErrorCode.OVERLOADED, message) from None
 
     def _has_training_backlog(self, schema: TableSchema) -> bool:
         limit = BUSY_BACKLOG_LIMIT if self._view_cache.has_busy_gateway else BACKLOG_LIMIT

@@ -13,7 +13,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.outbox import MAX_SHARED_COMMAND_BYTES, ShardOutbox
+from draftmark.ingest.outbox import MAX_SHARED_COMMAND_BYTES, EntryWindow, ShardOutbox
 from draftmark.ingest.pacing import MAX_DELAY_S, RoundPacer
 from draftmark.ingest.splitting import Chunk, split_chunks
 from draftmark.replication.client import ShardClient
@@ -54,6 +54,7 @@ class Dispatcher:
         self._pending_bytes = 0
         self._has_chunks = asyncio.Event()
         self._has_commands = asyncio.Event()
+        self._window = EntryWindow()
         self._pacer = RoundPacer()
         self._is_round_full = asyncio.Event()
         self._executor = ThreadPoolExecutor(1, "ingest-split")
@@ -74,7 +75,7 @@ class Dispatcher:
     def get_outbox(self, shard_id: int) -> ShardOutbox:
         """Commands queued directly in an outbox go with the shard's next message, or in a background flush."""
         if shard_id not in self._outboxes:
-            self._outboxes[shard_id] = ShardOutbox(shard_id, self._shard_client)
+            self._outboxes[shard_id] = ShardOutbox(shard_id, self._shard_client, self._window)
         return self._outboxes[shard_id]
 
     def list_unwritable_shards(self) -> set[int]:

@@ -1,9 +1,11 @@
 """The queue of commands from one gateway to one shard."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Callable
+from itertools import takewhile
 from typing import NamedTuple
 
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -17,6 +19,8 @@ UNWRITABLE_AFTER_S = 6.0  # Longer than a failover, which is no reason to move k
 RETRY_DELAY_S = 0.05
 MAX_ENTRY_BYTES = 8 << 20  # Of uncompressed rows. A larger command shares its entry with no other rows.
 MAX_SHARED_COMMAND_BYTES = 32 << 20  # The shard might refuse a larger command, so it has an entry to itself.
+MIN_LARGE_ENTRY_BYTES = 1 << 20
+MAX_ENTRY_DURATION_S = 1.5
 _MAX_SMALL_COMMAND_COUNT = 16_384  # Per entry.
 _COMMAND_OVERHEAD_BYTES = 128
 
@@ -33,6 +37,41 @@ class _QueuedCommand(NamedTuple):
         return time.monotonic() - self.deadline_s + COMMAND_TIMEOUT_S
 
 
+class EntryWindow:
+    """Limits a gateway's large entries in flight: a slow one halves the limit, and a quick one raises it.
+
+    Shards share their nodes' logs. An entry for each at once can make a sync take so long that primaries hand over,
+    and all of those entries are then written again.
+    """
+
+    def __init__(self) -> None:
+        self._max_count = math.inf
+        self._senders: set[ShardOutbox] = set()
+        self._waiters: dict[ShardOutbox, None] = {}  # In order of arrival.
+
+    def acquire_slot(self, outbox: "ShardOutbox") -> bool:
+        """Return False, and keep the position of `outbox`, if it must wait. A shard that is down holds no slot."""
+        self._waiters[outbox] = None
+        earlier = takewhile(lambda each: each is not outbox, self._waiters)
+        if sum(each.is_writable for each in (*self._senders, *earlier)) >= self._max_count:
+            return False
+        del self._waiters[outbox]
+        self._senders.add(outbox)
+        return True
+
+    def cancel_wait(self, outbox: "ShardOutbox") -> None:
+        self._waiters.pop(outbox, None)
+
+    def release_slot(self, outbox: "ShardOutbox", duration_s: float | None) -> None:
+        """`duration_s` is None for an entry that failed."""
+        if outbox in self._senders and duration_s is not None:
+            is_slow = duration_s > MAX_ENTRY_DURATION_S
+            self._max_count = (
+                max(min(self._max_count, len(self._senders)) / 2, 1) if is_slow else self._max_count + 0.25
+            )
+        self._senders.discard(outbox)
+
+
 class ShardOutbox:
     """Sends its commands one log entry at a time, and retries each until COMMAND_TIMEOUT_S.
 
@@ -40,9 +79,10 @@ class ShardOutbox:
     The queues are bounded by that timeout and by the writer's admission of batches.
     """
 
-    def __init__(self, shard_id: int, shard_client: ShardClient) -> None:
+    def __init__(self, shard_id: int, shard_client: ShardClient, window: EntryWindow) -> None:
         self.shard_id = shard_id
         self._shard_client = shard_client
+        self._window = window
         self._small_queue: deque[_QueuedCommand] = deque()
         self._row_queue: deque[_QueuedCommand] = deque()
         self._queues = (self._small_queue, self._row_queue)
@@ -98,12 +138,17 @@ class ShardOutbox:
             self._fail_expired_commands(f"the command waited for {COMMAND_TIMEOUT_S:.0f} s")
             items = self._take_commands()
             self._is_flush_requested = any(self._queues)
-            self._unanswered_since_s = self._unanswered_since_s or time.monotonic()
+            if not items and self._row_queue and self._unanswered_since_s is None:
+                await asyncio.sleep(RETRY_DELAY_S)
+                continue
+            sent_at_s = time.monotonic()
+            self._unanswered_since_s = self._unanswered_since_s or sent_at_s
             commands = [item.renew_leases() if item.renew_leases else item.command for item in items]
             request = WriteRequest(self.shard_id, memoryview(encode_entry(commands)))
             try:
                 response = await self._shard_client.call_primary(self.shard_id, WRITE, request, CALL_TIMEOUT_S)
             except DraftmarkError as error:
+                self._window.release_slot(self, None)
                 for item in reversed(items):
                     if error.retryable:
                         (self._row_queue if item.size_bytes else self._small_queue).appendleft(item)
@@ -113,6 +158,7 @@ class ShardOutbox:
                 self._is_flush_requested = any(self._queues)
                 await asyncio.sleep(RETRY_DELAY_S)
                 continue
+            self._window.release_slot(self, time.monotonic() - sent_at_s)
             self._unanswered_since_s = None
             for item, result in zip(items, decode_results(response.results), strict=True):
                 if item.future is not None and not item.future.done():
@@ -124,6 +170,11 @@ class ShardOutbox:
         while self._row_queue and (not items or size_bytes + self._row_queue[0].size_bytes <= MAX_ENTRY_BYTES):
             items.append(self._row_queue.popleft())
             size_bytes += items[-1].size_bytes
+        if size_bytes < MIN_LARGE_ENTRY_BYTES:
+            self._window.cancel_wait(self)
+        elif not self._window.acquire_slot(self):
+            self._row_queue.extendleft(reversed(items))
+            items, size_bytes = [], 0
         small_count = min(len(self._small_queue), _MAX_SMALL_COMMAND_COUNT) * (size_bytes <= MAX_SHARED_COMMAND_BYTES)
         return [self._small_queue.popleft() for _ in range(small_count)] + items
 

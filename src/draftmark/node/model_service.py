@@ -21,6 +21,7 @@ from draftmark.controller.model_messages import (
     TRAIN_PIECE,
     WRITE_TASK_OUTPUT,
     BuildModelRequest,
+    CountRowsRequest,
 )
 from draftmark.controller.remote_tasks import OutputReceiver, TaskRegistry
 from draftmark.controller.view import ModelRecord
@@ -62,11 +63,15 @@ async def open_model_service(context: ProcessContext, host: ReplicaHost) -> Asyn
         build = functools.partial(builder.build_model, request)
         return await tasks.run_task(request.task_id, jobs.run_job(request.job_id, build) if request.job_id else build())
 
+    async def count_rows(request: CountRowsRequest) -> list[int]:
+        counting = trainer.count_rows(request)
+        return await (tasks.run_task(request.task_id, counting) if request.task_id else counting)
+
     server = context.rpc_server
     server.register(READ_MODEL_CHUNK, files.read_chunk)
     server.register(COPY_MODEL_FILE, files.copy_file)
     server.register(RETAIN_MODEL_FILES, files.retain_files)
-    server.register(COUNT_ROWS, trainer.count_rows)
+    server.register(COUNT_ROWS, count_rows)
     server.register(BUILD_DELTA, trainer.build_delta)
     server.register(SEND_ROWS, lambda request: tasks.run_task(request.task_id, trainer.send_rows(request)))
     server.register(TRAIN_PIECE, lambda request: tasks.run_task(request.task_id, trainer.train_piece(request)))

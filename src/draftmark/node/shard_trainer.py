@@ -1,6 +1,7 @@
 """Models the rows on this host. Deltas run at once; training waits for a slot and runs at low priority."""
 
 import asyncio
+import contextvars
 import functools
 import hmac
 import itertools
@@ -40,6 +41,7 @@ from draftmark.model.training.window_training import answer_request, split_answe
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.node.report_partitions import ReportStore
 from draftmark.node.row_pipe import RowPipe, encode_next_chunk
+from draftmark.query_budget import QueryBudget
 from draftmark.rpc import Empty
 from draftmark.storage.host_slots import hold_slot
 from draftmark.storage.model_transfer import get_node_address
@@ -117,7 +119,11 @@ class ShardTrainer:
         ticks = [tick for *_, tick in request.ranges] + [schema.tombstone_tick for schema in request.schemas.values()]
         await store.wait_closed(max(ticks, default=0), _CATCH_UP_TIMEOUT_S)
         counters = [store.open_row_counter(request.schemas[table_id], *ticks) for table_id, *ticks in request.ranges]
-        return await asyncio.wrap_future(self._count_executor.submit(lambda: [count_rows() for count_rows in counters]))
+        with QueryBudget(""):  # Stops the thread if the call is abandoned.
+            counting = self._count_executor.submit(
+                contextvars.copy_context().run, lambda: [each() for each in counters]
+            )
+            return await asyncio.wrap_future(counting)
 
     async def build_delta(self, request: DeltaRequest) -> bytes:
         if self._delta_queue_length >= _MAX_DELTA_QUEUE_LENGTH:

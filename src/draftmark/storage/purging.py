@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
@@ -31,20 +32,17 @@ def purge_segments(
             continue
         if not selected or time.monotonic() > deadline_s:
             yield segment
-        elif row_count := segment.count_live_rows(schema, 0, segment.last_tick, selected):
-            purged = (
-                segment if row_count == segment.row_count else _rewrite_segment(directory, schema, segment, selected)
-            )
+            continue
+        ticks, names = segment.read_ticks(schema), add_tombstone_columns([], selected)
+        rows = create_table([segment.read_column(schema, name) for name in names], names, len(ticks))
+        if (is_live := find_live_rows(selected, rows, ticks)).any():
+            purged = segment if is_live.all() else _rewrite_segment(directory, schema, segment, ticks, is_live)
             yield Segment(purged.file, replace(purged.info, deletion_count=selected[-1].number))
 
 
 def _rewrite_segment(
-    directory: Path, schema: TableSchema, segment: Segment, tombstones: Sequence[AddTombstone]
+    directory: Path, schema: TableSchema, segment: Segment, ticks: np.ndarray, is_live: np.ndarray
 ) -> Segment:
-    ticks, names = segment.read_ticks(schema), add_tombstone_columns([], tombstones)
-    rows = create_table([segment.read_column(schema, name) for name in names], names, len(ticks))
-    is_live = find_live_rows(tombstones, rows, ticks)
-
     def read_column(name: str) -> pa.Array:
         return compact_dictionary(segment.read_column(schema, name).filter(is_live))  # Without the deleted texts.
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import ipaddress
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
@@ -15,6 +15,7 @@ from draftmark.gateway.admission import MAX_UNCOUNTED_REQUEST_BYTES, CapacityLim
 from draftmark.gateway.api import Gateway, QueryRequest, User
 from draftmark.gateway.users import require_role
 from draftmark.ingest.decoding import MAX_BODY_BYTES, BodyDecoder
+from draftmark.ingest.insert_result import InsertResult
 from draftmark.ingest.streams import PositionChange
 from draftmark.ingest.upload_queue import UploadQueue
 from draftmark.protocols.http.result_sender import ResultSender
@@ -86,12 +87,17 @@ class Handlers:
                 content_type = request.headers.get("Content-Type", "")
                 content_encoding = request.headers.get("Content-Encoding")
                 omissions: set[str] = set()
-                rows = await self._decoder.decode_body(
-                    schema.to_public(), chunks, content_type, content_encoding, omissions
-                )
-                chunks.clear()
-                record_size(rows.get_total_buffer_size())
-                result = await self._gateway.insert_rows(schema, rows, idempotency_key, request[USER_KEY], is_local)
+
+                async def decode_and_insert(table: TableSchema, is_retry_only: bool) -> InsertResult:
+                    rows = await self._decoder.decode_body(
+                        table.to_public(), chunks, content_type, content_encoding, omissions
+                    )
+                    chunks.clear()
+                    record_size(rows.get_total_buffer_size())
+                    user = request[USER_KEY]
+                    return await self._gateway.insert_rows(table, rows, idempotency_key, user, is_local, is_retry_only)
+
+                result = await _insert_or_complete(schema, idempotency_key, decode_and_insert)
         notices = {"skipped": sorted(omissions)} if omissions else {}
         return create_json_response(msgspec.structs.asdict(result) | notices)
 
@@ -125,6 +131,22 @@ class Handlers:
 
     async def get_readiness(self, request: web.Request) -> web.Response:
         return create_json_response(self._gateway.check_readiness())
+
+
+async def _insert_or_complete(
+    schema: TableSchema, idempotency_key: str | None, insert: Callable[[TableSchema, bool], Awaitable[InsertResult]]
+) -> InsertResult:
+    """A retry may name columns that were dropped since its first attempt, because its digest includes them."""
+    try:
+        return await insert(schema, False)
+    except DraftmarkError as error:
+        may_be_retry = error.code is ErrorCode.UNKNOWN_COLUMN and idempotency_key is not None
+        if not may_be_retry or (restored := schema.restore_dropped_columns()) == schema:
+            raise
+        try:
+            return await insert(restored, True)
+        except DraftmarkError as retry_error:
+            raise (retry_error if retry_error.retryable else error) from None
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
