@@ -1,6 +1,7 @@
 """Answers SQL in one process, from the models of in-memory rows or from the rows."""
 
 import asyncio
+from contextlib import closing
 from dataclasses import dataclass
 from functools import partial
 
@@ -49,12 +50,15 @@ class LocalTable:
         schemas = [table.schema for table in self.small_tables if table.schema.name in statement.query.table_names]
         return plan_select(statement, self.schema, 0, time_zone, schemas, is_exact)
 
-    def execute_plan(self, plan, aggregate):
-        return asyncio.run(execute_select(plan, AggregateSource(aggregate, self.small_tables)))
+    def execute_plan(self, plan, aggregate, create_source=AggregateSource):
+        with closing(asyncio.new_event_loop()) as loop:  # asyncio.run would format the result.
+            return loop.run_until_complete(execute_select(plan, create_source(aggregate, self.small_tables)))
 
-    def answer_from_models(self, sql, time_zone="UTC"):
+    def answer_from_models(self, sql, time_zone="UTC", create_source=AggregateSource):
         plan = self.plan_query(sql, time_zone)
-        return self.execute_plan(plan, partial(self.estimate_groups, confidence=plan.adjust_confidence(0.95)))
+        return self.execute_plan(
+            plan, partial(self.estimate_groups, confidence=plan.adjust_confidence(0.95)), create_source
+        )
 
     def answer_from_rows(self, sql, time_zone="UTC"):
         return self.execute_plan(self.plan_query(sql, time_zone, is_exact=True), self.scan_groups)
