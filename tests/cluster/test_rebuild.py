@@ -1,6 +1,7 @@
 import pytest
+from msgspec.structs import replace
 
-from draftmark.cluster.rebuild import SKIPPED_EPOCH_COUNT, plan_rebuild
+from draftmark.cluster.rebuild import SKIPPED_EPOCH_COUNT, correct_copy, plan_rebuild
 from draftmark.coordinator.base import INCARNATION_KEY, Entry
 from draftmark.coordinator.inventory import NodeInventory, ShardRecords
 from draftmark.coordinator.records import (
@@ -73,3 +74,19 @@ def test_pending_override_is_restored_unchanged():
 def test_missing_nodes_are_a_risk_only_if_they_can_hold_every_copy(missing_ids, target, expected_risk):
     plan = plan_rebuild(build_copy(target), build_inventories(missing_ids))
     assert (plan.missing_node_ids, plan.risk) == (missing_ids, expected_risk)
+
+
+def test_damaged_records_without_a_checksum_are_outvoted():
+    record = EpochRecord(0, 1, "a0", VOTERS)
+    inventories = build_inventories(
+        a0=build_shard_records(b"cluster/1", 10, replace(record, generation=1)),
+        b0=build_shard_records(b"cluster/1", 10, record),
+    )
+    assert not decode_record(plan_rebuild(build_copy(), inventories).values[get_epoch_key(0)], EpochRecord).generation
+    damaged = build_copy() | {"future_feature/key": Entry(b"3", 10)}
+    assert correct_copy([damaged, build_copy(), build_copy()]) == build_copy()
+
+
+def test_missing_drained_nodes_are_no_risk():
+    drained = {get_node_key(key): Entry(encode_record(NodeRecord(key, key, "", True)), 10) for key in "def"}
+    assert plan_rebuild(build_copy() | drained, build_inventories(["a1"]))[1:] == (["a1"], "")

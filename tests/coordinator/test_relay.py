@@ -70,3 +70,21 @@ def test_silent_relay_is_bypassed(monkeypatch):
 
     monkeypatch.setattr("draftmark.coordinator.relay._LONG_POLL_S", 0.05)
     asyncio.run(run_test())
+
+
+def test_relay_of_another_incarnation_is_bypassed():
+    async def run_test():
+        old, rebuilt, listener = (
+            CountingCoordinator(revision=100),
+            CountingCoordinator(),
+            socket.create_server(("127.0.0.1", 0)),
+        )
+        old.incarnation = b"old"
+        await old.write_nodes("a")
+        relay = asyncio.create_task(serve_relay(old, SECRET, listener))
+        async with open_topologies(rebuilt, listener) as wait_for_nodes:
+            await rebuilt.write_nodes("b")
+            await wait_for_nodes({"b"})
+        await cancel_tasks([relay])
+
+    asyncio.run(run_test())

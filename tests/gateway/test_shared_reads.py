@@ -55,6 +55,13 @@ def test_fork_publishes_to_its_parent():
     assert shared_read.get_result() == (2.0, 7)
 
 
+def test_result_of_another_incarnation_is_ignored():
+    shared_read = SharedRead()
+    shared_read.publish_result(ReadResult(1.0, 6))
+    shared_read.incarnation = b"rebuilt"
+    assert shared_read.get_result() == NO_RESULT
+
+
 def test_partly_written_result_is_ignored():
     shared_read = SharedRead()
     shared_read.publish_result(ReadResult(1.0, 6))

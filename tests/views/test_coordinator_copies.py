@@ -4,12 +4,13 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+from draftmark.coordinator.base import Entry
 from draftmark.coordinator.database import EntryDatabase
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.coordinator.records import EpochRecord, encode_record, get_epoch_key
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
-from draftmark.node.coordinator_copy import ShardRecordFile
+from draftmark.node.coordinator_copy import ShardRecordFile, read_shard_records
 from draftmark.node.data_directory import DataDirectory
 from tests.views.harness import run_scenario, wait_until
 
@@ -46,3 +47,17 @@ def test_replica_observes_an_election_at_once_and_new_voters_once_they_are_on_di
         assert ShardRecordFile(tmp_path / "records", topology, b"cluster").can_observe(previous, moved)
 
     asyncio.run(run())
+
+
+def test_shard_records_with_a_flipped_bit_are_not_read(tmp_path):
+    async def store_records():
+        topology = Topology(MemoryCoordinator({get_epoch_key(0): Entry(encode_record(EpochRecord(0)), 1)}))
+        await topology.refresh()
+        await ShardRecordFile(path, topology, b"cluster").store_records([0])
+
+    path = tmp_path / "records"
+    asyncio.run(store_records())
+    content, expected = path.read_bytes(), read_shard_records(path)
+    for bit_index in range(8 * len(content)):
+        path.write_bytes((int.from_bytes(content) ^ 1 << bit_index).to_bytes(len(content)))
+        assert expected and read_shard_records(path) in (None, expected)

@@ -10,26 +10,80 @@ import msgspec
 from draftmark.config import ProcessConfig
 from draftmark.controller.health import count_dependent_files
 from draftmark.controller.replica_placement import REPLICA_COUNT
+from draftmark.coordinator.base import INCARNATION_KEY, Coordinator, Fence
 from draftmark.coordinator.context import ProcessContext, connect_coordinator, open_context, ping_node
+from draftmark.coordinator.incarnations import IncarnationEndedError, confirm_mismatches, needs_upgrade
 from draftmark.coordinator.records import SETTINGS_KEY, ClusterSettings, NodeRecord, encode_record, get_node_key
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.survey import MAX_STATUS_CALL_COUNT
-from draftmark.tasks import gather_bounded
+from draftmark.tasks import cancel_tasks, gather_bounded
 
 _PING_TIMEOUT_S = 2.0
+_MAX_SETTING_VALUE = 2**63 - 1
 
 
 @asynccontextmanager
-async def open_admin_context(config: ProcessConfig, timeout_s: float = 8.0) -> AsyncIterator[ProcessContext]:
-    """Like `open_context`, but raise UNAVAILABLE if the coordinator does not answer within `timeout_s`."""
+async def open_admin_context(
+    config: ProcessConfig, timeout_s: float = 8.0, is_fenced: bool = True
+) -> AsyncIterator[ProcessContext]:
+    """Like `open_context`, but raise UNAVAILABLE if the coordinator does not answer within `timeout_s`.
+
+    If `is_fenced`, the body is bound to the coordinator's incarnation, and fails when that ends.
+    """
     async with AsyncExitStack() as stack:
+        coordinator = unfenced = connect_coordinator(config.coordinator, config.secret)
+        stack.push_async_callback(unfenced.close)
         try:
-            context = await asyncio.wait_for(stack.enter_async_context(open_context(config)), timeout_s)
+            async with asyncio.timeout(timeout_s):
+                if fence := await _read_fence(unfenced) if is_fenced else None:
+                    coordinator = connect_coordinator(config.coordinator, config.secret, fence)
+                    stack.push_async_callback(coordinator.close)
+                context = await stack.enter_async_context(open_context(config, coordinator))
         except TimeoutError:
             message = f"the coordinator at {', '.join(config.coordinator.endpoints)} did not answer in {timeout_s} s"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message + await _describe_failure(config)) from None
+        if fence is not None:
+            await stack.enter_async_context(_cancel_on_mismatch(unfenced, fence))
         yield context
+
+
+async def _read_fence(coordinator: Coordinator) -> Fence | None:
+    """Return None if the coordinator holds no cluster yet."""
+    while True:
+        with suppress(DraftmarkError):
+            entry = await coordinator.read_entry(INCARNATION_KEY)
+            break
+        await asyncio.sleep(0.2)
+    if entry is not None and needs_upgrade(entry.value):
+        message = "the cluster last ran an earlier version of Draftmark; start its nodes with this version first"
+        raise DraftmarkError(ErrorCode.UNSUPPORTED, message)
+    return Fence(entry.value) if entry else None
+
+
+@asynccontextmanager
+async def _cancel_on_mismatch(coordinator: Coordinator, fence: Fence) -> AsyncIterator[None]:
+    failure: Exception | None = None
+
+    async def watch_fence() -> None:
+        nonlocal failure
+        try:
+            await confirm_mismatches(coordinator, fence)
+        except (DraftmarkError, IncarnationEndedError) as error:
+            failure = error
+            scope.reschedule(0)
+
+    try:
+        async with asyncio.timeout(None) as scope:
+            task = asyncio.create_task(watch_fence())
+            try:
+                yield
+            finally:
+                await cancel_tasks([task])
+    except TimeoutError:
+        if failure is None:
+            raise
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{failure}; run this command again after the rebuild") from None
 
 
 async def _describe_failure(config: ProcessConfig) -> str:
@@ -69,9 +123,14 @@ def apply_setting_changes(settings: ClusterSettings, changes: Mapping[str, objec
         if name not in names:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"unknown setting {name!r}; expected one of {names}")
     try:
-        return msgspec.convert({**values, **changes}, ClusterSettings, strict=False)
+        settings = msgspec.convert({**values, **changes}, ClusterSettings, strict=False)
     except msgspec.ValidationError as error:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"invalid setting: {error}") from None
+    for name in changes:
+        if not 0 <= (value := getattr(settings, name)) <= _MAX_SETTING_VALUE:
+            message = f"invalid setting: {name} is {value}, expected 0 to {_MAX_SETTING_VALUE}"
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+    return settings
 
 
 async def update_settings(context: ProcessContext, changes: Mapping[str, object]) -> ClusterSettings:

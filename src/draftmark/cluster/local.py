@@ -222,7 +222,7 @@ class _Startup:
         async def connect_and_wait() -> None:
             self._awaited_condition = "the coordinator"
             config = self._cluster.get_admin_config(self._layout)
-            async with admin.open_admin_context(config, self._timeout_s) as context:
+            async with admin.open_admin_context(config, self._timeout_s, is_fenced=False) as context:
                 await wait(context)
 
         async def monitor_processes() -> None:

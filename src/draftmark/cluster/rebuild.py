@@ -1,8 +1,10 @@
 """Fills an empty coordinator from the disks of the nodes that wait for it; see docs/coordinator-recovery.md."""
 
 import asyncio
+import heapq
 import time
-from collections.abc import Callable, Collection, Mapping
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -20,9 +22,15 @@ from draftmark.coordinator.base import (
     delete_keys,
 )
 from draftmark.coordinator.context import ProcessContext
-from draftmark.coordinator.copies import assign_failure_domains, compute_copy_count
-from draftmark.coordinator.incarnations import format_incarnation, parse_incarnation
-from draftmark.coordinator.inventory import READ_COPY, READ_INVENTORY, WAITING_NODES_PREFIX, NodeInventory
+from draftmark.coordinator.copies import REFRESH_INTERVAL_S, assign_failure_domains, compute_copy_count
+from draftmark.coordinator.incarnations import format_incarnation, parse_incarnation, plan_upgrade
+from draftmark.coordinator.inventory import (
+    COPY_REVISIONS_PREFIX,
+    READ_COPY,
+    READ_INVENTORY,
+    WAITING_NODES_PREFIX,
+    NodeInventory,
+)
 from draftmark.coordinator.records import EpochRecord, NodeRecord, RecordT, ShardRecord, decode_record, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.survey import MAX_STATUS_CALL_COUNT
@@ -33,6 +41,9 @@ SKIPPED_EPOCH_COUNT = 1000  # Far more elections than a shard can hold while its
 _CALL_TIMEOUT_S = 10.0
 _POLL_INTERVAL_S = 0.5
 _MAX_LISTED_NODE_COUNT = 20
+_MAX_COPY_AGE_S = 2 * REFRESH_INTERVAL_S
+_COMPARED_COPY_COUNT = 3
+_UNRESTORED_KEYS = (records.CONTROLLER_KEY, HEARTBEAT_KEY, records.REFUSAL_KEY)
 
 
 class RebuildPlan(NamedTuple):
@@ -62,7 +73,12 @@ async def rebuild_coordinator(
         if await collector.collect_inventories():
             report_progress(len(collector.inventories))
             plan = plan_rebuild(collector.copy, collector.inventories) if collector.copy else None
-        is_complete = len(collector.inventories) == started_node_count or (plan and not plan.missing_node_ids)
+        inventories = collector.inventories
+        # A copy may be older than the last nodes that were added. Format version 1 has no other list of the nodes.
+        knows_all_nodes = any(each.node_records for each in inventories.values())
+        is_complete = len(inventories) == started_node_count or (
+            knows_all_nodes and plan and inventories.keys() >= set(plan.missing_node_ids)
+        )
         if is_complete or time.monotonic() >= deadline_s:
             break
         await asyncio.sleep(_POLL_INTERVAL_S)
@@ -74,8 +90,20 @@ async def rebuild_coordinator(
     if plan.risk and not accepts_data_loss:
         message = f"without {format_node_ids(plan.missing_node_ids)}, {plan.risk} may be lost"
         raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; start those nodes, or pass --accept-data-loss")
-    await _write_values(context.coordinator, plan.values)
+    if not (is_complete or knows_all_nodes or accepts_data_loss):
+        _require_recent_copy(collector.copy, inventories.values())
+    upgrade = plan_upgrade(plan.values[INCARNATION_KEY], plan.values.get(records.SETTINGS_KEY))
+    await _write_values(context.coordinator, plan.values | upgrade)
     return plan
+
+
+def _require_recent_copy(copy: Mapping[str, Entry], inventories: Collection[NodeInventory]) -> None:
+    tick = decode_record(copy[records.TICK_KEY].value, int) if records.TICK_KEY in copy else 0
+    if max(each.max_tick for each in inventories) - tick > _MAX_COPY_AGE_S * 1e6:
+        message = (
+            f"the newest copy is over {_MAX_COPY_AGE_S:.0f} s older than the nodes' logs, so it may not list every node"
+        )
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; start the other nodes, or pass --accept-data-loss")
 
 
 def format_node_ids(node_ids: list[str]) -> str:
@@ -87,43 +115,61 @@ def plan_rebuild(copy: Mapping[str, Entry], inventories: Mapping[str, NodeInvent
     """Restore every key of the newest `copy`, except those that the nodes know better or that belong to a term."""
     values, incarnation = _merge_entries(copy, inventories.values())
     values[INCARNATION_KEY] = incarnation
-    tick = decode_record(values.get(records.TICK_KEY, b"0"), int)
-    values[records.TICK_KEY] = encode_record(max(tick, *(each.max_tick for each in inventories.values())))
-    # Later views have been served. So the controller continues from this one, but gateways never see it.
-    if views := [values.pop(key) for key in (VIEW_KEY, RECOVERY_VIEW_KEY) if key in values]:
-        values[RECOVERY_VIEW_KEY] = max(views, key=lambda value: decode_view(value, ViewRecord).tick)
+    missing_ids, risk = _assess_missing_nodes(values, {key for key, each in inventories.items() if each.is_intact})
+    ticks = [decode_record(values.get(records.TICK_KEY, b"0"), int), *(each.max_tick for each in inventories.values())]
+    views = [values.pop(key) for key in (VIEW_KEY, RECOVERY_VIEW_KEY) if key in values]
+    if not risk:  # Otherwise a view that is newer than the copy may depend on records that are lost.
+        min_incarnation = parse_incarnation(copy[INCARNATION_KEY].value)
+        files = filter(None, (each.view_record for each in inventories.values()))
+        views += [
+            each.entries[VIEW_KEY].value for each in files if parse_incarnation(each.incarnation) >= min_incarnation
+        ]
+    if views:  # The controller continues from this one, but gateways see only the next.
+        view_tick, values[RECOVERY_VIEW_KEY] = max((decode_view(view, ViewRecord).tick, view) for view in views)
+        ticks.append(view_tick)
+    values[records.TICK_KEY] = encode_record(max(ticks))
     for key in list(values):
-        if key in (records.CONTROLLER_KEY, HEARTBEAT_KEY) or key.startswith(WAITING_NODES_PREFIX):
+        if key in _UNRESTORED_KEYS or key.startswith((WAITING_NODES_PREFIX, COPY_REVISIONS_PREFIX)):
             del values[key]
     for epoch in _decode_records(values, records.EPOCHS_PREFIX, EpochRecord):
         if epoch.epoch > epoch.generation:  # Otherwise it is an override that its source may not have seen yet.
             skipped = replace(epoch, epoch=epoch.epoch + SKIPPED_EPOCH_COUNT)
             values[records.get_epoch_key(epoch.shard_id)] = encode_record(skipped)
-    return RebuildPlan(values, *_assess_missing_nodes(values, {k for k, v in inventories.items() if v.is_intact}))
+    return RebuildPlan(values, missing_ids, risk)
 
 
 def _merge_entries(copy: Mapping[str, Entry], inventories: Collection[NodeInventory]) -> tuple[dict[str, bytes], bytes]:
     """Return the newest value of each key, and the next incarnation."""
     sources = [(copy[INCARNATION_KEY].value, copy)]
     sources += [(own.incarnation, own.entries) for each in inventories if (own := each.shard_records)]
+    copy_version = (parse_incarnation(sources[0][0]), max(entry.revision for entry in copy.values()))
+    for known in filter(None, (each.node_records for each in inventories)):
+        # An older record that the copy lacks is that of a removed node.
+        parsed = parse_incarnation(known.incarnation)
+        entries = {key: entry for key, entry in known.entries.items() if (parsed, entry.revision) > copy_version}
+        sources.append((known.incarnation, entries))
+    vote_counts = Counter((incarnation, key, entry) for incarnation, each in sources for key, entry in each.items())
+    # Files of format version 1 have no checksum, so the most frequent value of a revision wins.
     versions = sorted(
-        (parse_incarnation(incarnation), entry.revision, key, entry.value)
-        for incarnation, entries in sources
-        for key, entry in entries.items()
+        (parse_incarnation(incarnation), entry.revision, vote_count, key, entry.value)
+        for (incarnation, key, entry), vote_count in vote_counts.items()
     )
     cluster_id, rebuild_count = max(parse_incarnation(incarnation) for incarnation, _ in sources)
     return {key: value for *_, key, value in versions}, format_incarnation(cluster_id, rebuild_count + 1)
 
 
 def _assess_missing_nodes(values: Mapping[str, bytes], intact_ids: set[str]) -> tuple[list[str], str]:
-    domains = assign_failure_domains(_decode_records(values, records.NODES_PREFIX, NodeRecord))
+    nodes = _decode_records(values, records.NODES_PREFIX, NodeRecord)
+    domains, draining_ids = assign_failure_domains(nodes), {node.node_id for node in nodes if node.is_draining}
     targets = {
         each.shard_id: set(each.replicas) for each in _decode_records(values, records.SHARDS_PREFIX, ShardRecord)
     }
     voters = {each.shard_id: set(each.members) for each in _decode_records(values, records.EPOCHS_PREFIX, EpochRecord)}
     missing_ids = set(domains).union(*targets.values(), *voters.values()) - intact_ids
     risks = []
-    if missing_ids and len({domains.get(key, key) for key in missing_ids}) >= compute_copy_count(domains):
+    if missing_ids and len({domains.get(key, key) for key in missing_ids - draining_ids}) >= compute_copy_count(
+        domains
+    ):
         risks.append("the last changes to tables, users, routing maps and stream positions")
     # Only the primary is certain to have stored a shard's new voters before it relies on them.
     moving_ids = [
@@ -140,12 +186,22 @@ def _decode_records(values: Mapping[str, bytes], prefix: str, record_type: type[
     return [decode_record(value, record_type) for key, value in values.items() if key.startswith(prefix)]
 
 
+def correct_copy(copies: Sequence[dict[str, Entry]]) -> dict[str, Entry]:
+    """Return the first copy, with the values on which most copies agree. Format version 1 has no checksums."""
+    corrected = {}
+    for key, (_, revision) in copies[0].items():
+        entries = Counter(entry for copy in copies if (entry := copy.get(key)) and entry.revision == revision)
+        corrected[key] = entries.most_common(1)[0][0]
+    return corrected
+
+
 class _InventoryCollector:
     def __init__(self, context: ProcessContext) -> None:
         self.inventories: dict[str, NodeInventory] = {}
         self.copy: dict[str, Entry] = {}
         self._context = context
-        self._copy_version = (0, 0)
+        self._holders: list[tuple[int, int, str]] = []  # The rebuild count and revision of a copy, and its address.
+        self._copies: dict[str, dict[str, Entry]] = {}  # By address.
 
     async def collect_inventories(self) -> bool:
         """Ask the waiting nodes that have not answered yet, and return whether any did."""
@@ -156,16 +212,23 @@ class _InventoryCollector:
         if len(examples := {each.cluster_id: node_id for node_id, each in self.inventories.items()}) > 1:
             message = f"the nodes {' and '.join(examples.values())} belong to different clusters"
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
-        copies = [
-            ((parse_incarnation(each.copy_incarnation)[1], each.copy_revision), node.address)
+        self._holders += [
+            (parse_incarnation(each.copy_incarnation)[1], each.copy_revision, node.address)
             for node in nodes
             if (each := self.inventories.get(node.node_id)) and each.copy_incarnation
         ]
-        if copies and max(copies)[0] > self._copy_version:
-            (self._copy_version, address), self.copy = max(copies), {}
-            while page := await self._context.rpc_client.call(address, READ_COPY, len(self.copy), _CALL_TIMEOUT_S):
-                self.copy |= page
+        copies = [
+            await self._fetch_copy(address) for *_, address in heapq.nlargest(_COMPARED_COPY_COUNT, self._holders)
+        ]
+        self.copy = correct_copy(copies) if copies else {}
         return any(node.node_id in self.inventories for node in nodes)
+
+    async def _fetch_copy(self, address: str) -> dict[str, Entry]:
+        if address not in self._copies:
+            copy = self._copies[address] = {}
+            while page := await self._context.rpc_client.call(address, READ_COPY, len(copy), _CALL_TIMEOUT_S):
+                copy |= page
+        return self._copies[address]
 
     async def _fetch_inventory(self, node: NodeRecord) -> None:
         with suppress(DraftmarkError):

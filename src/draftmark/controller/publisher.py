@@ -32,7 +32,7 @@ from draftmark.controller.view import (
     encode_view,
 )
 from draftmark.coordinator.context import ProcessContext
-from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record
+from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record, get_table_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.client import ShardClient
 from draftmark.rpc import Empty
@@ -58,6 +58,7 @@ class Publisher:
         self._context = context
         self._term = term
         self._distributor = distributor
+        self._suspects = liveness.suspects
         self._shard_client = shard_client = ShardClient(context)
         self._cadence = Cadence()
         self._gateways = GatewayTracker()
@@ -76,6 +77,7 @@ class Publisher:
         self._manifest = Manifest()
         self._staged: tuple[Manifest, FileReference] | None = None
         self._published: tuple[Manifest, FileReference] | None = None
+        self._copied: tuple[Manifest, FileReference] | None = None  # A rebuilt coordinator would continue from it.
         self._published_tick = 0
         self._loading_digest = ""
         self._offered_manifest: Manifest | None = None  # The one with `_loading_digest`, once a gateway has sent it.
@@ -276,6 +278,10 @@ class Publisher:
             self._revisions[VIEW_KEY] = entry.revision if entry else 0
         view = encode_view(ViewRecord(tick, staged[1]))
         await self._records.store_recovery_view(view)
+        topology = self._context.topology
+        tables_revision = max((topology.get_revision(get_table_key(name)) for name in topology.tables), default=0)
+        await self._context.copies.copy_view(view, tables_revision, lambda: self._suspects.unreachable_ids)
+        self._copied = staged
         await self._write_key(VIEW_KEY, view, {})
         self._published, self._published_tick = staged, tick
 
@@ -288,7 +294,7 @@ class Publisher:
 
     def _list_files(self) -> list[FileReference]:
         files = list(self._manifest.iterate_files())
-        for manifest, manifest_file in filter(None, (self._published, self._staged)):
+        for manifest, manifest_file in filter(None, (self._published, self._copied, self._staged)):
             files += [*manifest.iterate_files(), manifest_file]
         return list({file.digest: file for file in reversed(files)}.values())
 

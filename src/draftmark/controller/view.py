@@ -19,7 +19,7 @@ from draftmark.storage.model_files import Buffer, FileReference
 VIEW_KEY = records.VIEW_KEY
 # The ViewRecord that the controller continues from while a rebuilt coordinator has no published view.
 RECOVERY_VIEW_KEY = "recovery_view"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # Format 1 is a subset. Its readers must refuse this one, or they would drop fields.
 
 
 class Cut(msgspec.Struct, frozen=True, array_like=True):
@@ -229,7 +229,7 @@ def encode_view(value: Manifest | ViewRecord) -> bytes:
 
 
 def decode_view(content: Buffer, value_type: type[ViewT]) -> ViewT:
-    if content[0] != FORMAT_VERSION:
+    if not 1 <= content[0] <= FORMAT_VERSION:
         raise DraftmarkError(
             ErrorCode.UNSUPPORTED, f"{value_type.__name__} has format version {content[0]}, expected {FORMAT_VERSION}"
         )

@@ -10,6 +10,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 MAX_TRANSACTION_KEY_COUNT = 128
 MAX_TRANSACTION_BYTES = 1 << 20
 INCARNATION_KEY = "cluster_id"  # See incarnations.py.
+REBUILD_INSTRUCTION = "stop the coordinator, move its data away and run `draftmark cluster rebuild-coordinator`"
 
 
 class Entry(NamedTuple):
@@ -46,11 +47,24 @@ class Inspection(NamedTuple):
 
 
 class Fence:
-    """A client with a fence neither reads from nor writes to a coordinator that holds another incarnation, or none."""
+    """A client with a fence refuses a coordinator that holds another incarnation, none, or an earlier state of it."""
 
     def __init__(self, incarnation: bytes) -> None:
         self.incarnation = incarnation
+        self.revision = 0  # The highest that a commit or a linearizable read has shown.
+        self.is_outdated = False  # A later read has shown a lower one.
         self.has_mismatch = asyncio.Event()
+
+    def observe_revision(self, revision: int, min_revision: int) -> None:
+        """`min_revision` is the value of `self.revision` before the request was sent."""
+        self.is_outdated |= revision < min_revision
+        self.require_current()
+        self.revision = max(self.revision, revision)
+
+    def require_current(self) -> None:
+        if self.is_outdated:
+            self.has_mismatch.set()
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the coordinator has lost revision {self.revision}")
 
     def check_incarnation(self, entry: Entry | None) -> None:
         if entry is None or entry.value != self.incarnation:
@@ -60,6 +74,8 @@ class Fence:
 
 class Coordinator(Protocol):
     """Every call has a bounded duration, and raises DraftmarkError(UNAVAILABLE) when its outcome is unknown."""
+
+    incarnation: bytes  # Of the client's fence; empty if it has none.
 
     async def read_entry(self, key: str) -> Entry | None:
         """Read one key linearizably."""
@@ -123,6 +139,12 @@ def validate_transaction(expected: Mapping[str, int], writes: Mapping[str, bytes
 async def delete_keys(coordinator: Coordinator, keys: Sequence[str]) -> None:
     for start in range(0, len(keys), MAX_TRANSACTION_KEY_COUNT):
         await coordinator.commit_transaction({}, dict.fromkeys(keys[start : start + MAX_TRANSACTION_KEY_COUNT]))
+
+
+def require_incarnation(coordinator: Coordinator, incarnation: bytes) -> None:
+    """Revisions of different incarnations are not comparable."""
+    if incarnation != coordinator.incarnation:
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, "the caller uses another incarnation of the coordinator's data")
 
 
 def require_revision(key: str, entry: Entry | None, min_revision: int) -> Entry | None:

@@ -41,7 +41,7 @@ class ProcessContext:
 
     @cached_property
     def copies(self) -> CopyClient:
-        return CopyClient(self.topology, self.rpc_client)
+        return CopyClient(self.topology, self.rpc_client, self.coordinator.incarnation)
 
     def require_copies(self) -> None:
         """Make the writes of `coordinator` wait until nodes have copied them."""
@@ -78,7 +78,8 @@ async def open_context(config: ProcessConfig, coordinator: Coordinator | None = 
             stack.push_async_callback(coordinator.close)
         rpc_client, rpc_server = RpcClient(config.secret, config.tls), RpcServer(config.secret, config.tls)
         relay_address = config.relay_address if isinstance(config, NodeConfig) else None
-        topology = Topology(coordinator, partial(watch_relay, relay_address, config.secret) if relay_address else None)
+        watch = partial(watch_relay, relay_address or "", config.secret, incarnation=coordinator.incarnation)
+        topology = Topology(coordinator, watch if relay_address else None)
         context = ProcessContext(config, coordinator, topology, rpc_client, rpc_server)
         for resource in (context.topology, rpc_client, rpc_server):
             stack.push_async_callback(resource.close)

@@ -6,28 +6,37 @@ import logging
 import time
 import zlib
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from draftmark.coordinator.base import Coordinator, Entry
 from draftmark.coordinator.records import VOLATILE_KEYS, NodeRecord
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.rpc import Method, RpcClient
+from draftmark.rpc import Empty, Method, RpcClient
+from draftmark.rpc.method import RequestT, ResponseT
 from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
-# Takes the revision that the node's copy must reach, or 0 for the current one. Returns the revision on its disk.
-UPDATE_COPY = Method("update_coordinator_copy", int, int)
+# Each takes the caller's incarnation. A node serves them once it has compared the coordinator with its disk.
+ACCEPT_COORDINATOR = Method("accept_coordinator", bytes, bool)  # Returns the node's `CopyClient.is_accepted`.
+# Also takes the revision that the node's copy must reach, or 0 for the current one. Returns the revision on its disk.
+UPDATE_COPY = Method("update_coordinator_copy", tuple[bytes, int], int)
+COPY_VIEW = Method("copy_view", tuple[bytes, bytes], Empty)  # Also takes the next value of VIEW_KEY.
 REFRESH_INTERVAL_S = 10.0  # Well within the time for which nodes keep the files of a replaced view.
 _MAX_COPY_COUNT = 3
 _HEDGE_AFTER_S = 0.5
 _TIMEOUT_S = 10.0
 _MAX_CALL_COUNT = 64
+_MAX_RETRY_DELAY_S = 2.0
 
 
 def assign_failure_domains(nodes: Collection[NodeRecord]) -> dict[str, str]:
-    """Return by node id its zone, or its host if there are under three zones, or itself if under three hosts."""
+    """Return by node id its zone, or its host if there are under three zones, or itself if under three hosts.
+
+    A draining node has none, because it may be switched off.
+    """
+    nodes = [node for node in nodes if not node.is_draining]
     zones = {node.node_id: node.zone or node.host_id for node in nodes}
     hosts = {node.node_id: node.host_id for node in nodes}
     return next((each for each in (zones, hosts) if len(set(each.values())) >= 3), {key: key for key in hosts})
@@ -37,10 +46,16 @@ def compute_copy_count(domains: Mapping[str, str]) -> int:
     return min(_MAX_COPY_COUNT, (len(set(domains.values())) + 1) // 2)
 
 
+def _count_reachable_domains(domains: Mapping[str, str], unreachable_ids: set[str]) -> int:
+    return len({domain for node_id, domain in domains.items() if node_id not in unreachable_ids})
+
+
 class CopyClient:
     """Any node can hold a copy. All clients prefer the same ones, whose updates are therefore incremental."""
 
-    def __init__(self, topology: Topology, rpc_client: RpcClient) -> None:
+    def __init__(self, topology: Topology, rpc_client: RpcClient, incarnation: bytes) -> None:
+        self.is_accepted = False
+        self._incarnation = incarnation
         self._topology = topology
         self._rpc_client = rpc_client
         self._copied_revision = 0
@@ -62,39 +77,79 @@ class CopyClient:
                 logger.warning("%s", error)
             await asyncio.sleep(REFRESH_INTERVAL_S)
 
+    async def wait_for_acceptance(self) -> None:
+        """Return once as many nodes as hold copies have found the coordinator to be no older than their disks.
+
+        One node suffices if it has seen that itself, since it has compared every revision since then.
+        """
+        delay_s = 0.05
+        while True:
+            self._topology.check_refusal()
+            try:
+                await self._call_nodes(ACCEPT_COORDINATOR, self._incarnation, is_sufficient=bool)
+                self.is_accepted = True
+                return
+            except DraftmarkError as error:
+                if delay_s == _MAX_RETRY_DELAY_S:
+                    logger.warning("waiting for nodes to accept the coordinator: %s", error)
+            await asyncio.sleep(delay_s)
+            delay_s = min(1.2 * delay_s, _MAX_RETRY_DELAY_S)
+
+    async def copy_view(self, view: bytes, revision: int, get_unreachable_ids: Callable[[], set[str]]) -> None:
+        """Store `view` and the records up to `revision`, on which it depends.
+
+        While too few failure domains are reachable, only the view is stored, in all of them, so that answers continue.
+        """
+        domains, unreachable_ids = assign_failure_domains(self._topology.nodes.values()), get_unreachable_ids()
+        if _count_reachable_domains(domains, unreachable_ids) >= compute_copy_count(domains):
+            await self.wait_for_copies(revision)
+        await self._call_nodes(COPY_VIEW, (self._incarnation, view), get_unreachable_ids)
+
     async def _update_copies(self, min_revision: int) -> None:
+        revisions = await self._call_nodes(UPDATE_COPY, (self._incarnation, min_revision))
+        self._copied_revision = max(self._copied_revision, min(revisions, default=0))
+
+    async def _call_nodes(
+        self,
+        method: Method[RequestT, ResponseT],
+        request: RequestT,
+        get_unreachable_ids: Callable[[], set[str]] = set,
+        is_sufficient: Callable[[ResponseT], bool] = lambda _: False,
+    ) -> list[ResponseT]:
         """Call one node more than required, and another after each failure and each _HEDGE_AFTER_S."""
         domains = assign_failure_domains(self._topology.nodes.values())
-        copy_count, unused_nodes = compute_copy_count(domains), self._rank_nodes(domains)[:_MAX_CALL_COUNT]
-        pending: dict[asyncio.Task[int], str] = {}
-        revisions: dict[str, int] = {}  # By failure domain.
+        copy_count = compute_copy_count(domains)
+        unused_nodes = self._rank_nodes(domains, get_unreachable_ids())[:_MAX_CALL_COUNT]
+        pending: dict[asyncio.Task[ResponseT], str] = {}
+        responses: dict[str, ResponseT] = {}  # By failure domain.
         call_count, deadline_s, reason = copy_count + 1, time.monotonic() + _TIMEOUT_S, "timeout"
         try:
-            while len(revisions) < copy_count:
-                while unused_nodes and len(revisions) + len(pending) < call_count:
-                    if domains[(node := unused_nodes.pop(0)).node_id] not in revisions:
-                        call = self._rpc_client.call(node.address, UPDATE_COPY, min_revision, _TIMEOUT_S)
+            while len(responses) < min(copy_count, _count_reachable_domains(domains, get_unreachable_ids())):
+                while unused_nodes and len(responses) + len(pending) < call_count:
+                    if domains[(node := unused_nodes.pop(0)).node_id] not in responses:
+                        call = self._rpc_client.call(node.address, method, request, _TIMEOUT_S)
                         pending[asyncio.create_task(call)] = domains[node.node_id]
                 if not pending or time.monotonic() > deadline_s:
-                    message = f"only {len(revisions)} of {copy_count} required nodes copied the coordinator's records"
+                    message = f"only {len(responses)} of {copy_count} required nodes copied the coordinator's records"
                     raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}: {reason}")
                 done, _ = await asyncio.wait(pending, timeout=_HEDGE_AFTER_S, return_when=asyncio.FIRST_COMPLETED)
                 call_count += not done
                 for task in done:
                     domain = pending.pop(task)
                     try:
-                        revisions[domain] = task.result()
+                        responses[domain] = task.result()
+                        copy_count = 1 if is_sufficient(responses[domain]) else copy_count
                     except DraftmarkError as error:
                         reason = error.message
         finally:
             await cancel_tasks(pending)
-        self._copied_revision = max(self._copied_revision, min(revisions.values(), default=0))
+        return list(responses.values())
 
-    def _rank_nodes(self, domains: Mapping[str, str]) -> list[NodeRecord]:
+    def _rank_nodes(self, domains: Mapping[str, str], unreachable_ids: set[str]) -> list[NodeRecord]:
         """Alternate between the domains. Hashing avoids hosts with adjacent names, which tend to share a rack."""
         counters: defaultdict[str, itertools.count[int]] = defaultdict(itertools.count)
-        nodes = sorted(self._topology.nodes.values(), key=lambda node: zlib.crc32(node.node_id.encode()))
-        return sorted(nodes, key=lambda node: (node.is_draining, next(counters[domains[node.node_id]])))
+        node_ids = sorted(domains.keys() - unreachable_ids, key=lambda node_id: zlib.crc32(node_id.encode()))
+        return [self._topology.nodes[key] for key in sorted(node_ids, key=lambda key: next(counters[domains[key]]))]
 
 
 class CopiedCoordinator:

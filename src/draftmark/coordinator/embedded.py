@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Mapping
+from typing import TypeVar
 
 import msgspec
 
@@ -20,7 +21,7 @@ from draftmark.coordinator.base import (
 from draftmark.coordinator.memory import Changes
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Method, RpcClient
-from draftmark.rpc.method import RequestT, ResponseT
+from draftmark.rpc.method import RequestT
 
 logger = logging.getLogger(__name__)
 
@@ -28,24 +29,30 @@ _CALL_TIMEOUT_S = 5.0
 _LONG_POLL_S = 30.0
 
 
+class RequiredState(msgspec.Struct, frozen=True, array_like=True):
+    incarnation: bytes  # A server with another one answers FORBIDDEN. If it is empty, nothing is required.
+    min_revision: int  # A server that has not reached it answers CORRUPT_DATA.
+
+
 class ReadEntryRequest(msgspec.Struct, frozen=True):
-    incarnation: bytes  # In every request. Unless it is empty, a server with another one answers FORBIDDEN.
+    required: RequiredState
     key: str
 
 
 class ReadEntryResponse(msgspec.Struct, frozen=True):
     entry: Entry | None
+    revision: int
 
 
 class ReadChangesRequest(msgspec.Struct, frozen=True):
-    incarnation: bytes
+    required: RequiredState
     prefix: str
     after_revision: int
     wait_s: float  # How long the server may wait for a change before it answers with none.
 
 
 class CommitRequest(msgspec.Struct, frozen=True):
-    incarnation: bytes
+    required: RequiredState
     expected: dict[str, int]
     writes: dict[str, bytes | None]
 
@@ -53,6 +60,8 @@ class CommitRequest(msgspec.Struct, frozen=True):
 class CommitResponse(msgspec.Struct, frozen=True):
     revision: int | None
 
+
+ResponseT = TypeVar("ResponseT", ReadEntryResponse, Changes, CommitResponse)
 
 READ_ENTRY = Method("coordinator.read_entry", ReadEntryRequest, ReadEntryResponse)
 READ_CHANGES = Method("coordinator.read_changes", ReadChangesRequest, Changes)
@@ -62,11 +71,12 @@ COMMIT = Method("coordinator.commit", CommitRequest, CommitResponse)
 class EmbeddedCoordinator:
     def __init__(self, config: CoordinatorConfig, secret: str, fence: Fence | None = None) -> None:
         self._fence = fence or Fence(b"")
+        self.incarnation = self._fence.incarnation
         self._address = config.endpoints[0]
         self._client = RpcClient(secret, config.tls)
 
     async def read_entry(self, key: str) -> Entry | None:
-        return (await self._call(READ_ENTRY, ReadEntryRequest(self._fence.incarnation, key))).entry
+        return (await self._call(READ_ENTRY, ReadEntryRequest(self._get_required_state(), key))).entry
 
     async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
         previous = Snapshot() if previous is None else previous
@@ -93,7 +103,9 @@ class EmbeddedCoordinator:
 
     async def commit_transaction(self, expected: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
         validate_transaction(expected, writes)
-        return (await self._call(COMMIT, CommitRequest(self._fence.incarnation, dict(expected), dict(writes)))).revision
+        return (
+            await self._call(COMMIT, CommitRequest(self._get_required_state(), dict(expected), dict(writes)))
+        ).revision
 
     async def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncIterator[Snapshot]:
         snapshot = Snapshot() if previous is None else previous
@@ -115,13 +127,20 @@ class EmbeddedCoordinator:
         await self._client.close()
 
     async def _read_changes(self, prefix: str, after_revision: int, wait_s: float) -> Changes:
-        request = ReadChangesRequest(self._fence.incarnation, prefix, after_revision, wait_s)
+        request = ReadChangesRequest(self._get_required_state(), prefix, after_revision, wait_s)
         return await self._call(READ_CHANGES, request, wait_s)
+
+    def _get_required_state(self) -> RequiredState:
+        self._fence.require_current()
+        return RequiredState(self.incarnation, self._fence.revision)
 
     async def _call(self, method: Method[RequestT, ResponseT], request: RequestT, wait_s: float = 0) -> ResponseT:
         try:
-            return await self._client.call(self._address, method, request, _CALL_TIMEOUT_S + wait_s)
+            response = await self._client.call(self._address, method, request, _CALL_TIMEOUT_S + wait_s)
         except DraftmarkError as error:
-            if error.code == ErrorCode.FORBIDDEN:
+            self._fence.is_outdated |= error.code == ErrorCode.CORRUPT_DATA
+            if error.code in (ErrorCode.FORBIDDEN, ErrorCode.CORRUPT_DATA):
                 self._fence.has_mismatch.set()
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the coordinator is unavailable: {error}") from None
+        self._fence.observe_revision(response.revision or 0, 0)
+        return response

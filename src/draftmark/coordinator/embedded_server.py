@@ -5,7 +5,7 @@ from pathlib import Path
 
 from draftmark.config import TlsConfig
 from draftmark.coordinator import embedded
-from draftmark.coordinator.base import INCARNATION_KEY, Entry
+from draftmark.coordinator.base import INCARNATION_KEY, REBUILD_INSTRUCTION, Entry
 from draftmark.coordinator.database import EntryDatabase
 from draftmark.coordinator.embedded import (
     CommitRequest,
@@ -13,6 +13,7 @@ from draftmark.coordinator.embedded import (
     ReadChangesRequest,
     ReadEntryRequest,
     ReadEntryResponse,
+    RequiredState,
 )
 from draftmark.coordinator.memory import Changes, MemoryCoordinator
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -29,7 +30,12 @@ class EmbeddedServer:
     """
 
     def __init__(self, database_file: Path) -> None:
-        self._database = EntryDatabase(database_file)
+        try:
+            self._database = EntryDatabase(database_file)
+        except DraftmarkError as error:
+            if error.retryable:
+                raise
+            raise DraftmarkError(error.code, f"{error}; {REBUILD_INSTRUCTION}") from None
         snapshot = self._database.read_snapshot()
         self._accepted = MemoryCoordinator(dict(snapshot), snapshot.revision)
         self._durable = MemoryCoordinator(dict(snapshot), snapshot.revision)
@@ -50,17 +56,21 @@ class EmbeddedServer:
         finally:
             await server.close()
 
-    async def _require_incarnation(self, incarnation: bytes) -> None:
+    async def _require_state(self, required: RequiredState) -> None:
+        if not required.incarnation:
+            return
         entry = await self._durable.read_entry(INCARNATION_KEY)
-        if incarnation and (entry is None or entry.value != incarnation):
+        if entry is None or entry.value != required.incarnation:
             raise DraftmarkError(ErrorCode.FORBIDDEN, "it does not hold this cluster's data")
+        if self._durable.revision < required.min_revision:
+            raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"it has lost revision {required.min_revision}")
 
     async def _read_entry(self, request: ReadEntryRequest) -> ReadEntryResponse:
-        await self._require_incarnation(request.incarnation)
-        return ReadEntryResponse(await self._durable.read_entry(request.key))
+        await self._require_state(request.required)
+        return ReadEntryResponse(await self._durable.read_entry(request.key), self._durable.revision)
 
     async def _read_changes(self, request: ReadChangesRequest) -> Changes:
-        await self._require_incarnation(request.incarnation)
+        await self._require_state(request.required)
         try:
             async with asyncio.timeout(request.wait_s):
                 if request.wait_s:
@@ -70,7 +80,7 @@ class EmbeddedServer:
         return self._durable.get_changes(request.prefix, request.after_revision)
 
     async def _commit_transaction(self, request: CommitRequest) -> CommitResponse:
-        await self._require_incarnation(request.incarnation)
+        await self._require_state(request.required)
         previous_revision = self._accepted.revision
         revision = await self._accepted.commit_transaction(request.expected, request.writes)
         observed_revision = self._accepted.revision

@@ -108,6 +108,7 @@ class _CompactedError(Exception):
 
 class EtcdCoordinator:
     def __init__(self, config: CoordinatorConfig, fence: Fence | None = None) -> None:
+        self.incarnation = fence.incarnation if fence else b""
         self._fence = fence
         self._verified_connection_counts: dict[Member, int] = {}
         self._pool = MemberPool(config, random.randrange(len(config.endpoints)))
@@ -201,6 +202,8 @@ class EtcdCoordinator:
             member, _ = await self._read_range({"key": NAMESPACE})
         content = await self._send_fenced(member, "/v3/kv/txn", msgspec.json.encode(request), needs_leader=True)
         response = _decode_response(content, _TransactionResponse)
+        if self._fence is not None:
+            self._fence.observe_revision(response.header.revision, 0)
         return response.header.revision if response.succeeded else None
 
     async def watch_prefix(self, prefix: str, previous: Snapshot | None = None) -> AsyncIterator[Snapshot]:
@@ -231,6 +234,8 @@ class EtcdCoordinator:
         await self._pool.close()
 
     async def _send_fenced(self, member: Member, path: str, body: bytes, needs_leader: bool) -> bytes:
+        if self._fence is not None:
+            self._fence.require_current()
         content = await self._pool.send_request(member, path, body, needs_leader)
         await self._verify_connections(member)
         return content
@@ -256,8 +261,12 @@ class EtcdCoordinator:
             async with asyncio.timeout(_READ_TIMEOUT_S):
                 while True:
                     try:
+                        min_revision = self._fence.revision if self._fence else 0
                         member, content = (await self._pool.run_hedged(read, 1, hedge_after_s)).popitem()
-                        return member, _decode_response(content, _RangeResponse)
+                        response = _decode_response(content, _RangeResponse)
+                        if self._fence is not None:
+                            self._fence.observe_revision(response.header.revision, min_revision)
+                        return member, response
                     except DraftmarkError as error:
                         reason = error.message
                         await asyncio.sleep(random.uniform(0.1, 0.3))

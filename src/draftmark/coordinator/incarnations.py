@@ -1,18 +1,24 @@
 """Binds a server process to one incarnation of the coordinator's data, which ends when that data is lost.
 
 Revisions start again in each incarnation, so nothing that a process has cached is valid in the next. It restarts.
+An incarnation has the form CLUSTER_ID/REBUILD_COUNT/FORMAT_VERSION. Format version 1 omits the last one or two fields.
 """
 
 import asyncio
 import logging
 import random
+import uuid
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import AsyncExitStack, suppress
+from typing import NoReturn
+
+from msgspec.structs import replace
 
 from draftmark.config import ProcessConfig
-from draftmark.coordinator.base import INCARNATION_KEY, Coordinator, Fence
+from draftmark.coordinator import records
+from draftmark.coordinator.base import INCARNATION_KEY, REBUILD_INSTRUCTION, Coordinator, Entry, Fence
 from draftmark.coordinator.context import connect_coordinator
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
@@ -26,27 +32,64 @@ class IncarnationEndedError(Exception):
 
 def parse_incarnation(incarnation: bytes) -> tuple[str, int]:
     """Return the cluster id, and how often its coordinator has been rebuilt."""
-    cluster_id, _, rebuild_count = incarnation.decode().partition("/")
-    return cluster_id, int(rebuild_count or 0)
+    cluster_id, rebuild_count, *_ = *incarnation.decode().split("/"), "0"
+    return cluster_id, int(rebuild_count)
 
 
 def format_incarnation(cluster_id: str, rebuild_count: int) -> bytes:
     return f"{cluster_id}/{rebuild_count}".encode()
 
 
+def needs_upgrade(incarnation: bytes) -> bool:
+    return incarnation.count(b"/") < 2
+
+
+def plan_upgrade(incarnation: bytes, settings: bytes | None) -> dict[str, bytes]:
+    """Return the writes that keep processes of format version 1 from starting, and running ones from serving.
+
+    They would drop the fields that they do not know from each record that they rewrite.
+    """
+    version = records.FORMAT_VERSION
+    return {
+        INCARNATION_KEY: b"%b/%d" % (format_incarnation(*parse_incarnation(incarnation)), version),
+        records.SETTINGS_KEY: records.encode_record(
+            replace(records.decode_settings(settings or b"{}"), format_version=version)
+        ),
+        records.VERSION_FENCE_KEY: records.encode_record({"role": f"upgrade this gateway to format version {version}"}),
+        records.CATALOG_VERSION_KEY: uuid.uuid4().bytes,
+    }
+
+
+async def commit_upgrade(coordinator: Coordinator, incarnation: Entry) -> None:
+    """Do nothing if INCARNATION_KEY has another revision than `incarnation`, or the settings change meanwhile."""
+    settings = await coordinator.read_entry(records.SETTINGS_KEY) or Entry(b"", 0)
+    await coordinator.commit_transaction(
+        {INCARNATION_KEY: incarnation.revision, records.SETTINGS_KEY: settings.revision},
+        {**plan_upgrade(incarnation.value, settings.value), records.CONTROLLER_KEY: None},
+    )
+
+
+async def refuse_coordinator(coordinator: Coordinator, evidence: str) -> NoReturn:
+    """Raise, and make the processes that lack this evidence refuse the coordinator too."""
+    message = f"the coordinator's data is older than the nodes' ({evidence}); {REBUILD_INSTRUCTION}"
+    with suppress(DraftmarkError):
+        await coordinator.commit_transaction({records.REFUSAL_KEY: 0}, {records.REFUSAL_KEY: message.encode()})
+    raise DraftmarkError(ErrorCode.CORRUPT_DATA, message)
+
+
 async def wait_for_incarnation(
-    coordinator: Coordinator, handle_absence: Callable[[], Awaitable[object]] | None = None
+    coordinator: Coordinator, prepare: Callable[[Entry | None], Awaitable[object]] | None = None
 ) -> bytes:
-    """Poll until the coordinator holds a cluster. `handle_absence` runs after each poll that finds none."""
+    """Poll until the coordinator holds a cluster that needs no upgrade. `prepare` gets each other result."""
     interval_s = 0.02
     while True:
         try:
-            if (entry := await coordinator.read_entry(INCARNATION_KEY)) is not None:
+            if (entry := await coordinator.read_entry(INCARNATION_KEY)) and not needs_upgrade(entry.value):
                 return entry.value
-            if handle_absence is not None:
-                await handle_absence()
+            if prepare is not None:
+                await prepare(entry)
             elif interval_s == _MAX_POLL_INTERVAL_S:
-                logger.warning("waiting for the first node, or for `draftmark cluster rebuild-coordinator`")
+                logger.warning("waiting for a node of this version, or for `draftmark cluster rebuild-coordinator`")
         except DraftmarkError as error:
             if not error.retryable:
                 raise
@@ -67,15 +110,20 @@ async def serve_incarnation(
         fence = Fence(await join_cluster(unfenced))
         fenced = connect_coordinator(config.coordinator, config.secret, fence)
         stack.push_async_callback(fenced.close)
-        await gather_or_cancel([serve(fenced), _confirm_mismatches(unfenced, fence)])
+        await gather_or_cancel([serve(fenced), confirm_mismatches(unfenced, fence)])
 
 
-async def _confirm_mismatches(coordinator: Coordinator, fence: Fence) -> None:
+async def confirm_mismatches(coordinator: Coordinator, fence: Fence) -> None:
     """A replaced etcd member also lacks the incarnation until it has caught up, so only a linearizable read decides."""
     while True:
         await fence.has_mismatch.wait()
         fence.has_mismatch.clear()
-        with suppress(DraftmarkError):
-            entry = await coordinator.read_entry(INCARNATION_KEY)
-            if entry is None or entry.value != fence.incarnation:
-                raise IncarnationEndedError("the coordinator has lost the data that this process was using")
+        try:
+            snapshot = await coordinator.read_prefix(INCARNATION_KEY)
+        except DraftmarkError:
+            continue
+        is_same = (entry := snapshot.get(INCARNATION_KEY)) is not None and entry.value == fence.incarnation
+        if is_same and fence.is_outdated and snapshot.revision < fence.revision:
+            await refuse_coordinator(coordinator, f"its revision fell from {fence.revision} to {snapshot.revision}")
+        if not is_same or fence.is_outdated:
+            raise IncarnationEndedError("the coordinator has lost the data that this process was using")

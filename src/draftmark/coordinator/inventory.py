@@ -8,12 +8,17 @@ from draftmark.coordinator.base import Entry
 from draftmark.rpc import Empty, Method
 
 WAITING_NODES_PREFIX = "waiting_nodes/"  # NodeRecord, by node id, in the empty coordinator.
+# By node id, a revision that is at least that of the node's copy. It is written first, so a lower one proves a loss.
+COPY_REVISIONS_PREFIX = "copy_revisions/"
 
 
 class ShardRecords(msgspec.Struct, frozen=True):
+    """The contents of a node's file with a few of the coordinator's entries, such as those of its shards."""
+
     incarnation: bytes
     entries: dict[str, Entry]
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    checksum: int = 0  # Format 1 has none.
 
 
 class NodeInventory(msgspec.Struct, frozen=True):
@@ -25,6 +30,8 @@ class NodeInventory(msgspec.Struct, frozen=True):
     copy_incarnation: bytes  # Of its copy of every key; empty if it has none.
     copy_revision: int
     is_intact: bool
+    node_records: ShardRecords | None = None  # Every NodeRecord, and a recent tick.
+    view_record: ShardRecords | None = None
 
 
 READ_INVENTORY = Method("rebuild.read_inventory", Empty, NodeInventory)

@@ -22,6 +22,7 @@ class Changes(msgspec.Struct, frozen=True):
 
 class MemoryCoordinator:
     def __init__(self, entries: dict[str, Entry] | None = None, revision: int = 1) -> None:
+        self.incarnation = b""
         self.revision = revision
         self._entries = entries or {}
         self._history: deque[tuple[int, str]] = deque()  # (revision, key) of every write after `_compacted_revision`.

@@ -13,7 +13,7 @@ RecordT = TypeVar("RecordT")
 PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
 Duration = Annotated[float, msgspec.Meta(ge=0.1, le=1e9)]
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # A node upgrades the records of version 1; see incarnations.py.
 TOPOLOGY_PREFIX = "topology/"
 NODES_PREFIX = TOPOLOGY_PREFIX + "nodes/"
 SHARDS_PREFIX = TOPOLOGY_PREFIX + "shards/"

@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator
 
 import msgspec
 
-from draftmark.coordinator.base import Coordinator, Entry, Snapshot
+from draftmark.coordinator.base import Coordinator, Entry, Snapshot, require_incarnation
 from draftmark.coordinator.records import TOPOLOGY_PREFIX
 from draftmark.rpc import Method, RpcClient, RpcServer
 from draftmark.tasks import Signal
@@ -20,14 +20,16 @@ class _Update(msgspec.Struct, frozen=True):
     key_count: int  # Of the whole snapshot. A smaller count than the caller's reveals a deletion.
 
 
-_POLL_TOPOLOGY = Method("relay.poll_topology", int, _Update)
+_POLL_TOPOLOGY = Method("relay.poll_topology", tuple[bytes, int], _Update)  # Takes an incarnation and a revision.
 
 
 async def serve_relay(coordinator: Coordinator, secret: str, listener: socket.socket) -> None:
     """Serve on `listener`, a loopback socket, until cancelled."""
     snapshot, changed = Snapshot(), Signal()
 
-    async def answer_poll(after_revision: int) -> _Update:
+    async def answer_poll(request: tuple[bytes, int]) -> _Update:
+        incarnation, after_revision = request
+        require_incarnation(coordinator, incarnation)
         if snapshot.revision <= after_revision:
             await changed.wait(_LONG_POLL_S)
         entries = {key: entry for key, entry in snapshot.items() if entry.revision > after_revision}
@@ -44,12 +46,16 @@ async def serve_relay(coordinator: Coordinator, secret: str, listener: socket.so
         await server.close()
 
 
-async def watch_relay(address: str, secret: str, snapshot: Snapshot) -> AsyncIterator[Snapshot]:
+async def watch_relay(
+    address: str, secret: str, snapshot: Snapshot, incarnation: bytes = b""
+) -> AsyncIterator[Snapshot]:
     """Yield the snapshots after `snapshot`. Raise a DraftmarkError once the relay has stopped or is silent."""
     client = RpcClient(secret, check_interval_s=_LONG_POLL_S)
     try:
         while True:
-            update = await client.call(address, _POLL_TOPOLOGY, snapshot.revision, _LONG_POLL_S + _RESPONSE_TIMEOUT_S)
+            update = await client.call(
+                address, _POLL_TOPOLOGY, (incarnation, snapshot.revision), _LONG_POLL_S + _RESPONSE_TIMEOUT_S
+            )
             if update.revision <= snapshot.revision:
                 continue
             updated = snapshot.apply_changes(update.entries, update.revision)

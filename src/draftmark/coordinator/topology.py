@@ -43,6 +43,7 @@ class Topology:
         self._listeners: list[Callable[[], object]] = []
         self._watch_task: asyncio.Task[None] | None = None
         self._has_advanced = asyncio.Event()
+        self._is_refused = asyncio.Event()
         self._refresh_lock = asyncio.Lock()
         self._started_refresh_count = 0
         self._last_refresh: tuple[int, DraftmarkError | None] = (0, None)
@@ -66,17 +67,23 @@ class Topology:
                 logger.warning("waiting for the coordinator: %s", error)
                 await asyncio.sleep(random.uniform(0, backoff_s))
                 backoff_s = min(1.5 * backoff_s, _MAX_START_BACKOFF_S)
-        if self.settings.format_version != records.FORMAT_VERSION:
+        if self.settings.format_version > records.FORMAT_VERSION:
             raise DraftmarkError(
                 ErrorCode.UNSUPPORTED,
                 f"the cluster has format version {self.settings.format_version}, expected {records.FORMAT_VERSION}",
             )
+        self.check_refusal()
         self._watch_task = asyncio.create_task(self._follow_changes())
 
     async def close(self) -> None:
         if self._watch_task is not None:
             self._watch_task.cancel()
             await asyncio.gather(self._watch_task, return_exceptions=True)
+
+    async def watch_refusal(self) -> None:
+        """Raise once any process has refused the coordinator."""
+        await self._is_refused.wait()
+        self.check_refusal()
 
     async def refresh(self) -> None:
         """Include every write committed before this call. Concurrent callers share one incremental read."""
@@ -136,6 +143,10 @@ class Topology:
         entry = self._snapshot.get(key)
         return entry.revision if entry else 0
 
+    def check_refusal(self) -> None:
+        if entry := self._snapshot.get(records.REFUSAL_KEY):
+            raise DraftmarkError(ErrorCode.CORRUPT_DATA, entry.value.decode())
+
     async def _follow_changes(self) -> None:
         while self._watch_relay is not None:
             try:
@@ -176,7 +187,9 @@ class Topology:
         if key == records.CONTROLLER_KEY:
             self.controller = records.decode_record(entry.value, ControllerRecord) if entry else None
         elif key == records.SETTINGS_KEY:
-            self.settings = records.decode_record(entry.value, ClusterSettings) if entry else ClusterSettings()
+            self.settings = records.decode_settings(entry.value) if entry else ClusterSettings()
+        elif key == records.REFUSAL_KEY:
+            self._is_refused.set()
         elif key.startswith(records.NODES_PREFIX):
             self._nodes_by_address = None
         for prefix, collection, parse_id, record_type in self._collections:

@@ -44,7 +44,7 @@ class HealthMonitor:
     async def _sample_nodes(self) -> None:
         context = self._context
         while True:
-            nodes = context.topology.nodes.values()
+            nodes = (node for node in context.topology.nodes.values() if not node.is_draining)
             sample = heapq.nsmallest(SAMPLE_NODE_COUNT, nodes, lambda node: hash((context.process_name, node.node_id)))
             self._sample = await survey_nodes(context, sample)
             has_failed = 2 * sum(report is None for report in self._sample.reports.values()) > len(sample)

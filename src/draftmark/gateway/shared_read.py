@@ -5,7 +5,7 @@ import struct
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-_RESULT = struct.Struct("dqq")  # The fields of ReadResult, and their hash.
+_RESULT = struct.Struct("dqq")  # The fields of ReadResult, and a hash of them and the incarnation.
 _CLAIMED_AT_INDEX, _SHARED_AT_INDEX = 0, 1
 _RESULT_OFFSET = 16
 
@@ -26,16 +26,18 @@ class SharedRead:
     """
 
     def __init__(self) -> None:
+        self.incarnation = b""  # Private to this process. It sees only the results of processes with the same one.
         self._memory = mmap.mmap(-1, mmap.PAGESIZE)
         self._times_s = memoryview(self._memory).cast("d")
 
     def get_result(self) -> ReadResult:
         sent_at_s, max_value, checksum = _RESULT.unpack_from(self._memory, _RESULT_OFFSET)
-        return ReadResult(sent_at_s, max_value) if checksum == hash((sent_at_s, max_value)) else NO_RESULT
+        result = ReadResult(sent_at_s, max_value)
+        return result if checksum == hash((*result, self.incarnation)) else NO_RESULT
 
     def publish_result(self, result: ReadResult) -> None:
         if result.sent_at_s > self.get_result().sent_at_s:
-            _RESULT.pack_into(self._memory, _RESULT_OFFSET, *result, hash(result))
+            _RESULT.pack_into(self._memory, _RESULT_OFFSET, *result, hash((*result, self.incarnation)))
 
     @property
     def claimed_at_s(self) -> float:

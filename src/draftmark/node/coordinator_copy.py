@@ -1,30 +1,83 @@
-"""What a node keeps of the coordinator's data: the records of its own shards, and on request a copy of every key."""
+"""What a node keeps of the coordinator's data: a few records, and on request the view and a copy of every key."""
 
 import asyncio
 import contextlib
+import logging
 import sqlite3
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
 import msgspec
+import xxhash
 
-from draftmark.coordinator.base import Snapshot, throttle_watch
+from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view
+from draftmark.coordinator.base import INCARNATION_KEY, Entry, Snapshot, require_incarnation, throttle_watch
 from draftmark.coordinator.context import ProcessContext
-from draftmark.coordinator.copies import UPDATE_COPY
+from draftmark.coordinator.copies import ACCEPT_COORDINATOR, COPY_VIEW, UPDATE_COPY
 from draftmark.coordinator.database import EntryDatabase
-from draftmark.coordinator.inventory import ShardRecords
-from draftmark.coordinator.records import EpochRecord, get_epoch_key, get_shard_key
+from draftmark.coordinator.incarnations import refuse_coordinator, wait_for_incarnation
+from draftmark.coordinator.inventory import COPY_REVISIONS_PREFIX, ShardRecords
+from draftmark.coordinator.records import (
+    REFUSAL_KEY,
+    TICK_KEY,
+    EpochRecord,
+    NodeRecord,
+    decode_record,
+    encode_record,
+    get_epoch_key,
+    get_node_key,
+    get_shard_key,
+)
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.rpc import Empty
 from draftmark.storage.files import run_disk_io, write_file_atomically
 from draftmark.tasks import Signal, cancel_tasks
 
+logger = logging.getLogger(__name__)
+
+NODE_RECORDS_NAME = "node-records.json"
+VIEW_RECORD_NAME = "view-record.json"
+_MIN_TICK_READ_INTERVAL_S = 5.0
+_TICK_READS_PER_S = 50  # Over all nodes.
+_NODE_RECORD_WRITES_PER_S = 200  # Over all nodes.
+
 
 def read_shard_records(path: Path) -> ShardRecords | None:
+    """Return None if the file is absent or damaged."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=ShardRecords)
+        records = msgspec.json.decode(path.read_bytes(), type=ShardRecords)
     except (FileNotFoundError, ValueError):
         return None
+    is_valid = records.format_version == 1 or records == _build_records(records.incarnation, records.entries)
+    return records if is_valid else None
+
+
+def _build_records(incarnation: bytes, entries: dict[str, Entry]) -> ShardRecords:
+    content = msgspec.msgpack.encode((incarnation, sorted(entries.items())))
+    return ShardRecords(incarnation, entries, checksum=xxhash.xxh3_64_intdigest(content))
+
+
+async def _write_records(path: Path, records: ShardRecords) -> None:
+    await run_disk_io(write_file_atomically, path, msgspec.json.encode(records))
+
+
+def read_copy(path: Path) -> Snapshot:
+    """Return an empty snapshot if the file is absent or unreadable."""
+    if path.exists():
+        try:
+            with contextlib.closing(EntryDatabase(path)) as database:
+                if INCARNATION_KEY in (snapshot := database.read_snapshot()):
+                    return snapshot
+        except (DraftmarkError, sqlite3.Error) as error:
+            logger.error("the copy of the coordinator's records is unreadable: %s", error)
+    return Snapshot()
+
+
+async def require_copy_revision(context: ProcessContext, entry: Entry | None, copy_revision: int) -> None:
+    """`entry` is this node's under COPY_REVISIONS_PREFIX."""
+    if (decode_record(entry.value, int) if entry else 0) < copy_revision:
+        await refuse_coordinator(context.coordinator, f"{context.process_name} has a copy of revision {copy_revision}")
 
 
 class ShardRecordFile:
@@ -41,9 +94,9 @@ class ShardRecordFile:
         keys = [key for shard_id in shard_ids for key in (get_shard_key(shard_id), get_epoch_key(shard_id))]
         while True:
             entries = {key: entry for key in keys if (entry := self._topology.get_entry(key))}
-            if (records := ShardRecords(self._incarnation, entries)) == self._stored:
+            if (records := _build_records(self._incarnation, entries)) == self._stored:
                 return
-            await run_disk_io(write_file_atomically, self._path, msgspec.json.encode(records))
+            await _write_records(self._path, records)
             self._stored = records
 
     def can_observe(self, previous: EpochRecord, record: EpochRecord) -> bool:
@@ -59,6 +112,7 @@ class _CopyService:
     """Concurrent requests share one incremental read of the coordinator and one fsync."""
 
     def __init__(self, context: ProcessContext, path: Path) -> None:
+        self._context = context
         self._coordinator = context.coordinator
         self._path = path
         self._database: EntryDatabase | None = None
@@ -67,8 +121,14 @@ class _CopyService:
         self._update_finished = Signal()
         self._started_update_count = self._finished_update_count = 0
         self._error_message = ""  # Of the last update.
+        self.task = asyncio.create_task(self._run_updates())
 
-    async def update_copy(self, min_revision: int) -> int:
+    async def wait_for_failure(self) -> None:
+        await asyncio.shield(self.task)
+
+    async def update_copy(self, request: tuple[bytes, int]) -> int:
+        incarnation, min_revision = request
+        require_incarnation(self._coordinator, incarnation)
         required_count = self._started_update_count + 1
         while not 0 < min_revision <= self._snapshot.revision:
             if self._finished_update_count >= required_count:
@@ -79,19 +139,24 @@ class _CopyService:
             if self._started_update_count < required_count:
                 self._has_request.set()
             await self._update_finished.wait()
+        node = self._snapshot.get(get_node_key(self._context.process_name))
+        if node and decode_record(node.value, NodeRecord).is_draining:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "the copy of a draining node does not count")
         return self._snapshot.revision
 
-    async def run_updates(self) -> None:
+    async def _run_updates(self) -> None:
         try:
             while True:
                 await self._has_request.wait()
                 self._has_request.clear()
                 self._started_update_count += 1
                 try:
-                    snapshot = await self._coordinator.read_prefix("", self._snapshot)
+                    snapshot = await self._fetch_snapshot()
                     await run_disk_io(self._write_snapshot, snapshot)
                     self._snapshot, self._error_message = snapshot, ""
                 except (DraftmarkError, OSError, sqlite3.Error) as error:
+                    if isinstance(error, DraftmarkError) and not error.retryable:
+                        raise
                     self._error_message = f"cannot update {self._path}: {error}"
                 self._finished_update_count += 1
                 self._update_finished.notify()
@@ -100,28 +165,103 @@ class _CopyService:
             if self._database is not None:
                 await run_disk_io(self._database.close)
 
+    async def _fetch_snapshot(self) -> Snapshot:
+        key = COPY_REVISIONS_PREFIX + self._context.process_name
+        snapshot = await self._coordinator.read_prefix("", self._snapshot)
+        await require_copy_revision(self._context, entry := snapshot.get(key), self._snapshot.revision)
+        expected = {key: entry.revision if entry else 0, REFUSAL_KEY: 0}
+        if await self._coordinator.commit_transaction(expected, {key: encode_record(snapshot.revision)}) is None:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"key {key!r} changed, or the coordinator was refused")
+        return snapshot
+
     def _write_snapshot(self, snapshot: Snapshot) -> None:
+        previous = self._snapshot if self._database else Snapshot()
+        changes = {key: snapshot.get(key) for key, _ in snapshot.items() ^ previous.items()}
+        self._database = self._database or self._open_database()
         try:
-            previous = self._snapshot
-            changes = {key: snapshot.get(key) for key, _ in snapshot.items() ^ previous.items()}
-            self._database = self._database or EntryDatabase(self._path)
             self._database.write_changes(changes, snapshot.revision, replaces_all=not previous.revision)
-        except sqlite3.OperationalError:  # Such as a full disk. The transaction was rolled back.
+        except sqlite3.Error:  # The transaction was rolled back. The next update verifies the file.
+            self._database.close()
+            self._database = None
             raise
-        except (DraftmarkError, sqlite3.DatabaseError):  # The file is corrupt, so the next update replaces it.
-            self._database, self._snapshot = None, Snapshot()
-            for path in self._path.parent.glob(f"{self._path.name}*"):
-                path.unlink()
-            raise
+
+    def _open_database(self) -> EntryDatabase:
+        """A corrupt file is emptied, not deleted, so that a rebuild still sees that this node has lost a copy."""
+        try:
+            return EntryDatabase(self._path)
+        except DraftmarkError as error:
+            if error.retryable:
+                raise
+            logger.error("replacing the copy of the coordinator's records: %s", error)
+        for path in sorted(self._path.parent.glob(f"{self._path.name}*")):
+            write_file_atomically(path, b"")
+        return EntryDatabase(self._path)
+
+
+class _ViewFile:
+    """The view with the highest tick that a controller was about to publish. Concurrent requests share one write."""
+
+    def __init__(self, context: ProcessContext, incarnation: bytes) -> None:
+        self._context = context
+        self._incarnation = incarnation
+        self._lock = asyncio.Lock()
+        self._newest = (0, b"")
+        self._stored_tick = 0
+
+    async def store_view(self, request: tuple[bytes, bytes]) -> Empty:
+        incarnation, view = request
+        require_incarnation(self._context.coordinator, incarnation)
+        tick = decode_view(view, ViewRecord).tick
+        self._newest = max(self._newest, (tick, view))
+        async with self._lock:
+            if self._stored_tick < tick:
+                tick, view = self._newest
+                path = self._context.node_config.data_directory / VIEW_RECORD_NAME
+                await _write_records(path, _build_records(self._incarnation, {VIEW_KEY: Entry(view, 0)}))
+                self._stored_tick = tick
+        return Empty()
+
+
+async def store_node_records(context: ProcessContext) -> None:
+    """Keep on disk the nodes for which a rebuild must wait, and a recent tick, which reveals an old coordinator."""
+    topology, path = context.topology, context.node_config.data_directory / NODE_RECORDS_NAME
+    incarnation = await wait_for_incarnation(context.coordinator)
+    nodes: dict[str, NodeRecord] = {}
+    has_other_nodes = asyncio.Event()
+    topology.add_listener(lambda: None if topology.nodes == nodes else has_other_nodes.set())
+    while True:
+        try:
+            tick = await context.coordinator.read_entry(TICK_KEY)
+        except DraftmarkError:
+            await asyncio.sleep(_MIN_TICK_READ_INTERVAL_S)
+            continue
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(max(_MIN_TICK_READ_INTERVAL_S, len(nodes) / _TICK_READS_PER_S)):
+                while True:
+                    has_other_nodes.clear()
+                    nodes = dict(topology.nodes)
+                    entries = {key: entry for key in map(get_node_key, nodes) if (entry := topology.get_entry(key))}
+                    await _write_records(
+                        path, _build_records(incarnation, entries | ({TICK_KEY: tick} if tick else {}))
+                    )
+                    await asyncio.sleep(len(nodes) / _NODE_RECORD_WRITES_PER_S)
+                    await has_other_nodes.wait()
 
 
 @contextlib.asynccontextmanager
-async def open_copy_service(context: ProcessContext, path: Path) -> AsyncIterator[None]:
-    service = _CopyService(context, path)
-    task = asyncio.create_task(service.run_updates())
+async def open_copy_service(context: ProcessContext, path: Path) -> AsyncIterator[_CopyService]:
+    async def accept_coordinator(incarnation: bytes) -> bool:
+        require_incarnation(context.coordinator, incarnation)
+        await context.coordinator.read_entry(INCARNATION_KEY)  # The fence compares the revision.
+        return context.copies.is_accepted
+
+    service, incarnation = _CopyService(context, path), await wait_for_incarnation(context.coordinator)
+    context.rpc_server.register(ACCEPT_COORDINATOR, accept_coordinator)
     context.rpc_server.register(UPDATE_COPY, service.update_copy)
+    context.rpc_server.register(COPY_VIEW, _ViewFile(context, incarnation).store_view)
     try:
-        yield
+        yield service
     finally:
         context.rpc_server.unregister(UPDATE_COPY)
-        await cancel_tasks([task])
+        context.rpc_server.unregister(COPY_VIEW)
+        await cancel_tasks([service.task])

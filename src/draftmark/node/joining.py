@@ -1,18 +1,37 @@
 """A node's first contact with the coordinator. If that has lost its data, the node offers its own for a rebuild."""
 
+import asyncio
 import logging
-import sqlite3
 import uuid
-from contextlib import closing, suppress
+from contextlib import suppress
 
 from draftmark.config import NodeConfig
 from draftmark.coordinator.base import INCARNATION_KEY, Coordinator, Entry, Snapshot
-from draftmark.coordinator.database import EntryDatabase
-from draftmark.coordinator.incarnations import wait_for_incarnation
-from draftmark.coordinator.inventory import READ_COPY, READ_INVENTORY, WAITING_NODES_PREFIX, NodeInventory
-from draftmark.coordinator.records import NodeRecord, encode_record
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.incarnations import (
+    commit_upgrade,
+    needs_upgrade,
+    parse_incarnation,
+    refuse_coordinator,
+    wait_for_incarnation,
+)
+from draftmark.coordinator.inventory import (
+    COPY_REVISIONS_PREFIX,
+    READ_COPY,
+    READ_INVENTORY,
+    WAITING_NODES_PREFIX,
+    NodeInventory,
+    ShardRecords,
+)
+from draftmark.coordinator.records import NODES_PREFIX, TICK_KEY, NodeRecord, encode_record
 from draftmark.errors import DraftmarkError
-from draftmark.node.coordinator_copy import read_shard_records
+from draftmark.node.coordinator_copy import (
+    NODE_RECORDS_NAME,
+    VIEW_RECORD_NAME,
+    read_copy,
+    read_shard_records,
+    require_copy_revision,
+)
 from draftmark.node.data_directory import DataDirectory
 from draftmark.rpc import Empty, RpcServer, format_address
 from draftmark.storage.commands import CloseTick, decode_entry
@@ -24,14 +43,15 @@ logger = logging.getLogger(__name__)
 
 _MAX_TICK_ENTRY_BYTES = 64
 _COPY_PAGE_KEY_COUNT = 64
+_RETRY_DELAY_S = 0.5
 
 
 async def create_or_join_cluster(coordinator: Coordinator) -> bytes:
     """Return the incarnation. An empty coordinator gets a new cluster, unless other nodes wait for its rebuild."""
 
-    async def create_cluster() -> None:
-        if not await coordinator.list_keys(WAITING_NODES_PREFIX):
-            await coordinator.commit_transaction({INCARNATION_KEY: 0}, {INCARNATION_KEY: uuid.uuid4().hex.encode()})
+    async def create_cluster(incarnation: Entry | None) -> None:
+        if incarnation or not await coordinator.list_keys(WAITING_NODES_PREFIX):
+            await commit_upgrade(coordinator, incarnation or Entry(uuid.uuid4().hex.encode(), 0))
 
     return await wait_for_incarnation(coordinator, create_cluster)
 
@@ -52,10 +72,54 @@ async def join_cluster(config: NodeConfig, directory: DataDirectory, coordinator
         if (entry := await coordinator.read_entry(key)) is None or entry.value != record:
             await coordinator.commit_transaction({INCARNATION_KEY: 0}, {key: record})
 
+    async def prepare_coordinator(incarnation: Entry | None) -> None:
+        if incarnation is None:
+            await offer_inventory()
+        else:
+            await run_disk_io(directory.check_identity, parse_incarnation(incarnation.value)[0], config.node_id)
+            await commit_upgrade(coordinator, incarnation)
+
     try:
-        return await wait_for_incarnation(coordinator, offer_inventory)
+        return await wait_for_incarnation(coordinator, prepare_coordinator)
     finally:
         await server.close()
+
+
+async def verify_coordinator(context: ProcessContext, directory: DataDirectory) -> None:
+    """Refuse a coordinator that lacks a write of which `directory` has evidence. Call it before any file changes."""
+    copy = await run_disk_io(read_copy, directory.coordinator_copy_path)
+    paths = (directory.shard_records_path, directory.path / NODE_RECORDS_NAME)
+    files = [records for path in paths if (records := await run_disk_io(read_shard_records, path))]
+    while True:
+        try:
+            return await _compare_with_coordinator(context, copy, files)
+        except DraftmarkError as error:
+            if not error.retryable:
+                raise
+            logger.warning("waiting for the coordinator: %s", error)
+            await asyncio.sleep(_RETRY_DELAY_S)
+
+
+async def _compare_with_coordinator(context: ProcessContext, copy: Snapshot, files: list[ShardRecords]) -> None:
+    coordinator, node_id = context.coordinator, context.process_name
+    if (incarnation := await coordinator.read_entry(INCARNATION_KEY)) is None:
+        return
+    cluster_id, rebuild_count = current = parse_incarnation(incarnation.value)
+    if copy:
+        copy_incarnation = copy[INCARNATION_KEY].value
+        files = [*files, ShardRecords(copy_incarnation, {key: copy[key] for key in copy.keys() & {TICK_KEY}})]
+        if parse_incarnation(copy_incarnation) == current and not needs_upgrade(copy_incarnation):
+            entry = await coordinator.read_entry(COPY_REVISIONS_PREFIX + node_id)
+            await require_copy_revision(context, entry, copy.revision)
+    tick = await coordinator.read_entry(TICK_KEY)
+    for records in files:
+        stored = parse_incarnation(records.incarnation)
+        if stored[0] == cluster_id and stored[1] > rebuild_count:
+            await refuse_coordinator(coordinator, f"{node_id} has used a coordinator that was rebuilt later")
+        for key, (_, revision) in records.entries.items() if stored == current else ():
+            entry = tick if key == TICK_KEY else context.topology.get_entry(key)
+            if entry.revision < revision if entry else not key.startswith(NODES_PREFIX):  # Only nodes are deleted.
+                await refuse_coordinator(coordinator, f"{node_id} has revision {revision} of key {key!r}")
 
 
 def _register_methods(server: RpcServer, inventory: NodeInventory, copy: Snapshot) -> None:
@@ -72,18 +136,20 @@ def _register_methods(server: RpcServer, inventory: NodeInventory, copy: Snapsho
 
 
 def _read_inventory(directory: DataDirectory, cluster_id: str) -> tuple[NodeInventory, Snapshot]:
-    shard_records, copy = read_shard_records(directory.shard_records_path), Snapshot()
-    is_intact = shard_records is not None or not directory.list_shard_ids()
-    if directory.coordinator_copy_path.exists():
-        try:
-            with closing(EntryDatabase(directory.coordinator_copy_path)) as database:
-                copy = database.read_snapshot()
-        except (DraftmarkError, sqlite3.Error) as error:
-            logger.error("the copy of the coordinator's records is unreadable: %s", error)
-        is_intact &= bool(copy)
+    paths = (directory.shard_records_path, directory.path / NODE_RECORDS_NAME, directory.path / VIEW_RECORD_NAME)
+    shard_records, node_records, view_record = map(read_shard_records, paths)
+    copy = read_copy(directory.coordinator_copy_path)
+    is_intact = (
+        (shard_records is not None or not directory.list_shard_ids())
+        and (view_record is not None or not paths[-1].exists())
+        and (bool(copy) or not directory.coordinator_copy_path.exists())
+    )
     incarnation = copy[INCARNATION_KEY].value if copy else b""
     max_tick = _read_max_tick(directory)
-    return NodeInventory(cluster_id, shard_records, max_tick, incarnation, copy.revision, is_intact), copy
+    inventory = NodeInventory(
+        cluster_id, shard_records, max_tick, incarnation, copy.revision, is_intact, node_records, view_record
+    )
+    return inventory, copy
 
 
 def _read_max_tick(directory: DataDirectory) -> int:

@@ -16,9 +16,9 @@ from draftmark.coordinator.context import ProcessContext, open_context, register
 from draftmark.coordinator.incarnations import serve_incarnation
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.backup_service import open_backup_service
-from draftmark.node.coordinator_copy import open_copy_service
+from draftmark.node.coordinator_copy import open_copy_service, store_node_records
 from draftmark.node.data_directory import DataDirectory
-from draftmark.node.joining import join_cluster
+from draftmark.node.joining import join_cluster, verify_coordinator
 from draftmark.node.model_service import open_model_service
 from draftmark.node.query_log_store import QueryLogStore
 from draftmark.node.replica_host import open_replica_host
@@ -46,12 +46,18 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
 
 
 async def _serve_node(config: NodeConfig, directory: DataDirectory, coordinator: Coordinator) -> None:
+    async with open_context(config, coordinator) as context:
+        await verify_coordinator(context, directory)
+        await _run_services(context, directory)
+
+
+async def _run_services(context: ProcessContext, directory: DataDirectory) -> None:
+    config = context.node_config
     async with (
-        open_context(config, coordinator) as context,
         open_replica_host(context, directory) as host,
         open_model_service(context, host) as distributor,
         open_backup_service(context, host),
-        open_copy_service(context, directory.coordinator_copy_path),
+        open_copy_service(context, directory.coordinator_copy_path) as copy_service,
     ):
         register_write_service(context, host)
         register_scan_service(context, host)
@@ -73,13 +79,20 @@ async def _serve_node(config: NodeConfig, directory: DataDirectory, coordinator:
                 ]
             )
 
+        async def run_election() -> None:
+            await context.copies.wait_for_acceptance()
+            await run_controller_election(context, run_controller, lambda: handover.find_problem() is None)
+
         await register_node(context)
         logger.info("%s is serving at %s", config.node_id, context.address)
         await gather_or_cancel(
             [
                 host.wait_for_failure(),
+                copy_service.wait_for_failure(),
+                store_node_records(context),
+                context.topology.watch_refusal(),
                 _watch_registration(context),
-                run_controller_election(context, run_controller, lambda: handover.find_problem() is None),
+                run_election(),
             ]
         )
 

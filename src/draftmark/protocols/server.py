@@ -50,8 +50,10 @@ async def run_gateway(config: GatewayConfig) -> None:
 
 
 async def _serve_gateway(config: GatewayConfig, coordinator: Coordinator) -> None:
+    _SHARED_READS.view.incarnation = _SHARED_READS.catalog_version.incarnation = coordinator.incarnation
     async with AsyncExitStack() as stack:
         context = await stack.enter_async_context(open_context(config, coordinator))
+        await context.copies.wait_for_acceptance()
         gateway = GatewayService(context, _SHARED_READS, _LOAD_TABLE)
         await stack.enter_async_context(gateway.serve())
         gc.freeze()
@@ -63,7 +65,13 @@ async def _serve_gateway(config: GatewayConfig, coordinator: Coordinator) -> Non
         http_port = await http_server.start(config.listen_host, config.http_port, ssl_context)
         stack.push_async_callback(http_server.close)
         logger.info("gateway %s serves HTTP on port %d", config.gateway_id, http_port)
-        await gather_or_cancel([_collect_garbage_on_growth(), _limit_heap_growth(gateway.measure_model_bytes)])
+        await gather_or_cancel(
+            [
+                _collect_garbage_on_growth(),
+                _limit_heap_growth(gateway.measure_model_bytes),
+                context.topology.watch_refusal(),
+            ]
+        )
 
 
 async def _limit_heap_growth(measure_model_bytes: Callable[[], int]) -> None:

@@ -1,0 +1,21 @@
+# A rebuild with one node missing moved watermarks back
+
+**Found by** the independent tests of the coordinator and of operations.
+
+**Symptom.** After 15,000 rows had been served, the answer after the rebuild had 7,100, with lagging shards 8 s behind the
+earlier watermark.
+
+**Cause.** The controller continued from the view in the copy, which is up to 10 s old. A shard that waits for a missing
+voter cannot advance past that view.
+
+**Fix.** Each view is stored on the holders of the copies before it is published, after the table records on which it
+depends. A rebuild continues from the newest one. While fewer failure domains are reachable, the view is stored in all that
+are, because partial answers must continue.
+
+**Rejected.** Publishing nothing until every shard is back answers nothing while one node is missing. Updating the whole
+copy at each tick makes etcd scan every key.
+
+**Cost.** One round trip and one synced file write before each publication.
+
+**Test.** `test_rebuild_without_one_node_continues_from_the_last_view_and_its_models` in
+`tests/views/test_lost_coordinator_data.py`.

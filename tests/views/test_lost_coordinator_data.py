@@ -1,0 +1,153 @@
+"""Nodes on one event loop, whose coordinator returns to an earlier state or is rebuilt from their disks."""
+
+import asyncio
+from contextlib import AsyncExitStack
+
+import pytest
+
+from draftmark.cluster import admin
+from draftmark.cluster.rebuild import rebuild_coordinator
+from draftmark.config import NodeConfig, ProcessConfig
+from draftmark.controller import deltas, file_audit
+from draftmark.coordinator import copies
+from draftmark.coordinator.context import open_context
+from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.errors import DraftmarkError
+from draftmark.node import model_service
+from draftmark.node.data_directory import DataDirectory
+from draftmark.node.joining import join_cluster
+from draftmark.node.server import run_node
+from draftmark.tasks import cancel_tasks
+from tests import waiting
+from tests.views.harness import COMMON_CONFIG, TIMEOUT_S, count_modelled_rows, run_scenario
+
+ADMIN_CONFIG = ProcessConfig(host_id="admin", **COMMON_CONFIG)
+
+
+def get_node_config(cluster, node_id):
+    host_id = node_id.replace("node", "server")
+    return NodeConfig(node_id=node_id, host_id=host_id, data_directory=cluster.directory / node_id, **COMMON_CONFIG)
+
+
+async def clone_coordinator(cluster):
+    snapshot = await cluster.coordinator.read_prefix("")
+    return MemoryCoordinator(dict(snapshot), snapshot.revision)
+
+
+async def rebuild_from_nodes(cluster, node_ids, accepts_data_loss=False, timeout_s=None):
+    """Give the stopped cluster a new coordinator. Without `timeout_s`, only `node_ids` are awaited."""
+    coordinator, node_count = MemoryCoordinator(), None if timeout_s else len(node_ids)
+    async with AsyncExitStack() as stack:
+        for config in (get_node_config(cluster, node_id) for node_id in node_ids):
+            offer = join_cluster(config, DataDirectory(config.data_directory), coordinator)
+            stack.push_async_callback(cancel_tasks, [asyncio.create_task(offer)])
+        context = await stack.enter_async_context(open_context(ADMIN_CONFIG, coordinator))
+        await waiting.wait_until(lambda: coordinator.revision > len(node_ids), TIMEOUT_S)
+        await rebuild_coordinator(context, timeout_s or TIMEOUT_S, accepts_data_loss, bool, node_count)
+    cluster.coordinator = coordinator
+
+
+async def assert_refusal(cluster, node_id, coordinator):
+    config = get_node_config(cluster, node_id)
+    contents = {path: path.read_bytes() for path in config.data_directory.rglob("*") if path.is_file()}
+    with pytest.raises(DraftmarkError, match=r"older than the nodes'.*rebuild-coordinator"):
+        await asyncio.wait_for(run_node(config, coordinator), 30)
+    assert contents == {path: path.read_bytes() for path in contents}
+
+
+def test_coordinator_without_a_copied_write_is_refused_although_its_revision_has_caught_up(tmp_path):
+    async def scenario(cluster):
+        old = await clone_coordinator(cluster)
+        await cluster.context.coordinator.commit_transaction({}, {"streams/table/name": b"1"})
+        await cluster.stop_nodes("node-0")
+        lost_prefixes = ("streams/", "copy_revisions/")
+        entries = await cluster.coordinator.read_prefix("")
+        writes = {key: entry.value for key, entry in entries.items() if not key.startswith(lost_prefixes)}
+        while old.revision <= cluster.coordinator.revision:
+            await old.commit_transaction({}, writes)
+        await assert_refusal(cluster, "node-0", old)
+        await assert_refusal(cluster, "node-9", old)  # An empty node has no evidence of its own.
+        await rebuild_from_nodes(cluster, ["node-0"])
+        assert await cluster.coordinator.read_entry("streams/table/name")
+        cluster.start_node("node-0")
+        await cluster.start_gateway("host-b")
+
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_node_without_a_copy_refuses_an_old_coordinator(tmp_path, is_rebuilt):
+    async def scenario(cluster):
+        old, path = await clone_coordinator(cluster), tmp_path / "node-0" / "node-records.json"
+        await cluster.views.acquire_current_view(TIMEOUT_S)
+        await cluster.context.copies.refresh_copies()
+        if is_rebuilt:
+            await cluster.stop_nodes("node-0")
+            old = cluster.coordinator
+            await rebuild_from_nodes(cluster, ["node-0"])
+            cluster.start_node("node-0")
+        for _ in range(2):
+            path.unlink(missing_ok=True)
+            await waiting.wait_until(path.exists)
+        await cluster.stop_nodes("node-0")
+        DataDirectory(path.parent).coordinator_copy_path.unlink()
+        await assert_refusal(cluster, "node-0", old)
+
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_rebuild_waits_for_nodes_that_were_added_after_the_copy(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        path = DataDirectory(tmp_path / "node-0").coordinator_copy_path
+        await cluster.context.copies.refresh_copies()
+        await cluster.stop_nodes("node-0")
+        old_copy, node_ids = path.read_bytes(), ["node-0", "node-1", "node-2"]
+        # Without moves, node-0 shares no shard with the added nodes.
+        monkeypatch.setattr("draftmark.node.server.run_membership", lambda *_: asyncio.Event().wait())
+        for node_id in node_ids:
+            cluster.start_node(node_id)
+        await waiting.wait_until(
+            lambda: (
+                b"nodes/node-2" in (content := path.with_name("node-records.json").read_bytes())
+                and b"nodes/node-1" in content
+            )
+        )
+        await cluster.stop_nodes(*node_ids)
+        path.write_bytes(old_copy)
+        with pytest.raises(DraftmarkError, match="without node-1, node-2, the last changes"):
+            await rebuild_from_nodes(cluster, ["node-0"], timeout_s=1)
+
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_rebuild_without_one_node_continues_from_the_last_view_and_its_models(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        await cluster.acquire_view(await cluster.insert_rows(schema, 100))
+        await cluster.context.copies.refresh_copies()
+        copied_digest = cluster.views._loaded.digest
+        served = await cluster.acquire_view(await cluster.insert_rows(schema, 100))
+        await waiting.wait_until(lambda: not cluster.find_copies(copied_digest), TIMEOUT_S)
+        await cluster.stop_nodes(*cluster.node_ids)
+        await rebuild_from_nodes(cluster, cluster.node_ids[:2])
+        for node_id in cluster.node_ids[:2]:
+            cluster.start_node(node_id)
+        view = await (await cluster.start_gateway("host-b"))[1].acquire_view(0, TIMEOUT_S, schema.table_id)
+        assert view.lagging_shards and min(view.lagging_shards.values()) >= served.tick
+        assert count_modelled_rows(view, schema) == 200
+
+    monkeypatch.setattr(copies, "REFRESH_INTERVAL_S", 3600)
+    monkeypatch.setattr(model_service, "FILE_GRACE_PERIOD_S", 10)
+    monkeypatch.setattr(file_audit, "_ROUNDS_PER_FULL_AUDIT", 1)
+    monkeypatch.setattr(deltas, "LAG_TIMEOUT_S", 10)
+    run_scenario(tmp_path, scenario)
+
+
+def test_drained_nodes_that_are_off_need_no_copies(tmp_path):
+    async def scenario(cluster):
+        for node_id in cluster.node_ids[:2]:
+            await admin.set_draining(cluster.context, node_id, True)
+        await cluster.stop_nodes(*cluster.node_ids[:3])
+        assert await cluster.context.coordinator.commit_transaction({}, {"streams/table/name": b"1"})
+
+    run_scenario(tmp_path, scenario, node_count=5)
