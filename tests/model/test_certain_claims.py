@@ -1,6 +1,6 @@
 """A value without width, a certain NULL and a selection that meets max_error must be right."""
 
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 import pyarrow as pa
@@ -61,6 +61,17 @@ def test_value_that_may_be_null_does_not_look_certain(output):
     expected_values = build_table().answer_from_rows(sql).table["v"].to_pylist()
     for row, expected in zip(build_table().answer_from_models(sql).table.to_pylist(), expected_values, strict=True):
         assert row["v"] == expected or not row["v_low"] == row["v"] == row["v_high"]
+
+
+@pytest.mark.parametrize("output", ["BOOL_OR({})", "BOOL_AND(NOT {})", "MAX(CASE WHEN {} THEN 1 ELSE 0 END)"])
+def test_truth_value_without_width_needs_a_certain_row(output):
+    """At this confidence, many intervals of the counts exclude their true value of 0."""
+    table = build_table()
+    sql = f"SELECT lane, {output.format('cost > 500')} AS v FROM events GROUP BY 1 ORDER BY 1"
+    result = table.execute_plan(table.plan_query(sql), partial(table.estimate_groups, confidence=0.1))
+    pairs = zip(result.table.to_pylist(), table.answer_from_rows(sql).table["v"].to_pylist(), strict=True)
+    outcomes = [row["v"] == expected for row, expected in pairs if row["v_low"] == row["v"] == row["v_high"]]
+    assert len(outcomes) > 100 and all(outcomes)
 
 
 @pytest.mark.parametrize("suffix", ["", "+ 2"])

@@ -146,6 +146,7 @@ class Measure(msgspec.Struct, frozen=True):
     filter: Predicate = And()
     fraction: float = 0.5
     expression: RowExpression | None = None
+    tests_existence: bool = False  # A count that decides a truth value. Its lower bound is 0 unless a row is certain.
 
 
 class RowOrder(msgspec.Struct, frozen=True):

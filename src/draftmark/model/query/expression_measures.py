@@ -130,6 +130,7 @@ class _SampledMeasure:
         has_value[POSSIBLE] |= self._multiplicities > 0
         if self._measure.function == "count":
             result = result.clip(self._sum_by_group(counts[CERTAIN]), self._counts.get_moment("highs", COUNT))
+            result[1] *= has_value[CERTAIN] | (not self._measure.tests_existence)
         else:
             magnitudes = self._sum_by_group(points.row_counts * np.abs(terms))
             rounding = _ROUNDING_SHARE * magnitudes * (magnitudes >= 2.0**53) * (self._measure.function == "sum")

@@ -60,6 +60,8 @@ def _bound_count(evaluation: Evaluation, measure: Measure) -> Interval:
     if (result := _find_exact_value_counts(evaluation, measure)) is None:
         counts = evaluation.count_values(measure.filter, measure.column)
         result = counts.bound_aggregate(COUNT_AGGREGATE, evaluation.settings)
+        if measure.tests_existence:
+            result[1] *= counts.find_certain_groups(COUNT)
     round_to_integers(result)
     if evaluation.may_be_empty is not None:
         counts_rows = measure.column is None and measure.filter == NO_FILTER

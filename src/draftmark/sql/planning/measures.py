@@ -59,6 +59,7 @@ class AggregateFunction(NamedTuple):
 
     name: str
     fraction: float
+    tests_existence: bool = False  # As in Measure, for each count that it consists of.
 
 
 class MeasureRequest(NamedTuple):
@@ -66,6 +67,7 @@ class MeasureRequest(NamedTuple):
     operand: Expression | None
     filter: Expression
     fraction: float = 0.5
+    tests_existence: bool = False
 
 
 def get_aggregate_type(function: str, operand_type: SqlType) -> SqlType:
@@ -89,7 +91,9 @@ def build_aggregate(
     if name in ("bool_and", "bool_or"):
         operand = require_type(operand, SqlType.BOOLEAN, f"{name}()")
         indicator = build_cast(operand if name == "bool_or" else build_not(operand), SqlType.INTEGER)
-        count = build_aggregate("sum", indicator, condition, None)
+        count = create_call(
+            "aggregate", (indicator, condition), SqlType.BIGINT, AggregateFunction("sum", 0.5, tests_existence=True)
+        )
         return build_comparison(">" if name == "bool_or" else "<=", count, Constant(0, count.type))
     value = 0.5 if fraction is None else require_constant(fraction, SqlType.DOUBLE, "percentile fraction")
     if value is None or not 0 <= value <= 1:
@@ -152,9 +156,14 @@ class MeasurePlanner:
         self.slots: dict[MeasureRequest, Slot] = {}
 
     def add_measure(
-        self, function: str, operand: Expression | None, condition: Expression, fraction: float = 0.5
+        self,
+        function: str,
+        operand: Expression | None,
+        condition: Expression,
+        fraction: float = 0.5,
+        tests_existence: bool = False,
     ) -> Slot:
-        request = MeasureRequest(function, operand, condition, fraction)
+        request = MeasureRequest(function, operand, condition, fraction, tests_existence and condition != TRUE)
         if request not in self.slots:
             check_limit("the number of aggregates", len(self.slots) + 1, MAX_MEASURE_COUNT)
             slot_type = get_aggregate_type(function, operand.type if operand else SqlType.BIGINT)
@@ -168,7 +177,7 @@ class MeasurePlanner:
         return build_cast(self._expand_call(call), call.type)
 
     def _expand_call(self, call: Call) -> Expression:
-        (operand, condition), (function, fraction) = call.arguments, call.parameter
+        (operand, condition), (function, fraction, _) = call.arguments, call.parameter
         if function in ("variance", "var_pop", "stddev_pop"):
             return self._expand_variance(call)
         if type(operand) is TableColumn:
@@ -208,9 +217,9 @@ class MeasurePlanner:
 
     def _count_values(self, call: Call) -> Expression:
         operand, condition = call.arguments
-        if operand is TRUE:
-            return self.add_measure("count", None, condition)
-        return self.add_measure("count", None, build_and(condition, build_is_not_null(operand)))
+        if operand is not TRUE:
+            condition = build_and(condition, build_is_not_null(operand))
+        return self.add_measure("count", None, condition, tests_existence=call.parameter.tests_existence)
 
     def _get_form(self, function: str, value: Expression) -> LinearForm:
         """Return `value` as a linear combination of numeric columns or, failing that, of one row expression."""
@@ -225,7 +234,7 @@ class MeasurePlanner:
 
     def _expand_value_function(self, call: Call) -> Expression:
         """Expand COUNT(DISTINCT) or percentile_disc."""
-        (operand, condition), (function, fraction) = call.arguments, call.parameter
+        (operand, condition), (function, fraction, _) = call.arguments, call.parameter
         if type(operand) is Call and operand.name == "case" and len(branches := _split_values(call)) == 1:
             condition, operand = branches[0]
         if function != "count_distinct":
@@ -239,7 +248,9 @@ class MeasurePlanner:
     def _expand_extreme(self, function: str, branch: Branch) -> Expression:
         """The extreme of a monotonic function is that function of an extreme, and so is rounded as each row is."""
         if type(branch.value) is Constant:
-            return build_unless_empty(branch.value, self.add_measure("count", None, branch.condition))
+            return build_unless_empty(
+                branch.value, self.add_measure("count", None, branch.condition, tests_existence=True)
+            )
         if (monotonic := find_monotonic_column(branch.value)) is None:
             measure = self.add_measure(function, encode_sortable(branch.value), branch.condition)
             return decode_sortable(measure, branch.value)
@@ -249,7 +260,7 @@ class MeasurePlanner:
 
     def _expand_branch(self, call: Call, branch: Branch) -> Expression:
         """Expand AVG, STDDEV or a percentile of a * term + b."""
-        function, fraction = call.parameter
+        function, fraction, _ = call.parameter
         form = self._get_form(function, branch.value)
         ((term, slope),) = form.coefficients.items() or [(Constant(0, SqlType.BIGINT), Fraction(1))]
         if function == "percentile" and term.type is SqlType.WIDE_INTEGER:
@@ -272,7 +283,10 @@ class MeasurePlanner:
                 terms.append(_scale_value(measure, coefficient, result_type))
             if form.constant != 0:
                 measure = self.add_measure(
-                    "count", None, build_and(condition, *map(build_is_not_null, form.coefficients))
+                    "count",
+                    None,
+                    build_and(condition, *map(build_is_not_null, form.coefficients)),
+                    tests_existence=call.parameter.tests_existence,
                 )
                 terms.append(_scale_value(measure, form.constant, result_type))
         if len(branches) == 1 and type(branches[0].value) is not Constant:

@@ -50,14 +50,16 @@ class TableRows:
 
 
 def _compile_measure(request: MeasureRequest, compiler: FilterCompiler, prerequisites: Prerequisites) -> Measure:
-    function, operand, condition, fraction = request
+    function, operand, condition, fraction, tests_existence = request
     predicate = (
         ALL_ROWS if condition is TRUE else compiler.compile_condition(prerequisites.resolve_expression(condition))
     )
     operand = operand and prerequisites.resolve_expression(operand)
     if type(operand) is TableColumn:
         return Measure(function, operand.name, predicate, fraction)
-    return Measure(function, None, predicate, fraction, None if operand is None else encode_expression(operand))
+    return Measure(
+        function, None, predicate, fraction, None if operand is None else encode_expression(operand), tests_existence
+    )
 
 
 @dataclass
