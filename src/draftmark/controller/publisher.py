@@ -79,6 +79,7 @@ class Publisher:
         self._published: tuple[Manifest, FileReference] | None = None
         self._copied: tuple[Manifest, FileReference] | None = None  # A rebuilt coordinator would continue from it.
         self._published_tick = 0
+        self._recounted_generations: dict[str, dict[int, int]] = {}  # By table id, until every table is recounted.
         self._loading_digest = ""
         self._offered_manifest: Manifest | None = None  # The one with `_loading_digest`, once a gateway has sent it.
         self._revisions: dict[str, int] = {}
@@ -181,7 +182,7 @@ class Publisher:
         await self._context.topology.refresh()
         schemas = self._get_schemas()
         tables = {table_id: self._records.restore_table(table_id, tick) for table_id in schemas}
-        tables = await recount_rows(self._shard_client, schemas, tables, shard_ids)
+        tables = await recount_rows(self._context, schemas, tables, shard_ids)
         return tick, Manifest(tables, shard_ids, {}, generations)
 
     async def _issue_tick(self) -> tuple[int, tuple[int, ...]]:
@@ -234,7 +235,7 @@ class Publisher:
         if manifest.shard_generations != generations:
             manifest = await self._apply_recoveries(schemas, manifest, generations)
         self._tick, self._manifest = tick, manifest
-        if manifest.shard_generations == generations:
+        if manifest.shard_generations == generations or generations in self._recounted_generations.values():
             self._updater.schedule_jobs(schemas, manifest, cut)
 
     async def _apply_recoveries(
@@ -242,7 +243,7 @@ class Publisher:
     ) -> Manifest:
         """Invalidate the models of the shards that an operator has recovered, which may have lost or gained rows.
 
-        This repeats at every tick until all shards have counted their rows again.
+        This repeats at every tick until all shards have counted a table's rows again.
         """
         shards = self._context.topology.shards
         recovered = [shards[key] for key, value in generations.items() if manifest.shard_generations.get(key) != value]
@@ -251,17 +252,47 @@ class Publisher:
             return any(model.rows.end.get_tick(shard.shard_id) > shard.created_tick for shard in recovered)
 
         tables = {
-            key: self._updater.invalidate_models(key, table, is_invalid) for key, table in manifest.tables.items()
+            key: self._updater.invalidate_models(key, table, is_invalid)
+            for key, table in manifest.tables.items()
+            if self._recounted_generations.get(key) != generations
         }
         if not manifest.lagging_shards:
             with _log_retryable_errors():
-                coordinator, shard_ids = self._context.coordinator, [shard.shard_id for shard in recovered]
-                for schema in schemas.values():
-                    await deliver_tombstones(coordinator, self._shard_client, schema, 0, shard_ids)
-                tables = await recount_rows(self._shard_client, schemas, tables, manifest.shard_ids)
-                manifest = msgspec.structs.replace(manifest, shard_generations=generations)
-                logger.warning("rebuilding the models of recovered shards %s", shard_ids)
-        return msgspec.structs.replace(manifest, tables=tables)
+                shard_ids = [shard.shard_id for shard in recovered]
+                recounted, failed = await self._recount_tables(schemas, tables, shard_ids, manifest.shard_ids)
+                self._recounted_generations |= dict.fromkeys(recounted, generations)
+                tables = recounted | failed
+                if not failed:
+                    self._recounted_generations.clear()
+                    manifest = msgspec.structs.replace(manifest, shard_generations=generations)
+                    logger.warning("rebuilding the models of recovered shards %s", shard_ids)
+        return msgspec.structs.replace(manifest, tables=manifest.tables | tables)
+
+    async def _recount_tables(
+        self,
+        schemas: dict[str, TableSchema],
+        tables: dict[str, TableView],
+        recovered_ids: list[int],
+        shard_ids: tuple[int, ...],
+    ) -> tuple[dict[str, TableView], dict[str, TableView]]:
+        """Return the recounted tables, and with their error those that fail even alone."""
+        try:
+            for key in tables:
+                await deliver_tombstones(self._context.coordinator, self._shard_client, schemas[key], 0, recovered_ids)
+            return await recount_rows(self._context, schemas, tables, shard_ids), {}
+        except DraftmarkError as error:
+            if error.retryable:
+                raise
+            logger.warning(message := f"counting the rows after recover-shard failed: {error}")
+        if len(tables) == 1:
+            return {}, {key: msgspec.structs.replace(table, training_error=message) for key, table in tables.items()}
+        recounted: dict[str, TableView] = {}
+        failed: dict[str, TableView] = {}
+        for key, table in tables.items():
+            results = await self._recount_tables(schemas, {key: table}, recovered_ids, shard_ids)
+            recounted |= results[0]
+            failed |= results[1]
+        return recounted, failed
 
     async def _publish_view(self, tick: int, manifest: Manifest) -> None:
         staged = self._staged

@@ -1,11 +1,16 @@
 """Makes a manifest agree with the shards again, after the loss of its file or of a shard's rows."""
 
+import asyncio
+import math
+import time
+import uuid
 from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 
 from draftmark.controller.election import Term
 from draftmark.controller.model_messages import COUNT_ROWS, CountRowsRequest
+from draftmark.controller.remote_tasks import run_remote_task
 from draftmark.controller.view import (
     RECOVERY_VIEW_KEY,
     AppliedDeletions,
@@ -18,12 +23,13 @@ from draftmark.controller.view import (
     TableView,
 )
 from draftmark.coordinator.base import MAX_TRANSACTION_KEY_COUNT
+from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.copies import CopyClient
-from draftmark.coordinator.records import decode_record, encode_record
+from draftmark.coordinator.records import EpochRecord, decode_record, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.replication.client import ShardClient
 from draftmark.rpc import Empty, Method
 from draftmark.schema import TableSchema
+from draftmark.storage.model_transfer import get_node_address
 from draftmark.tasks import gather_or_cancel
 
 # A gateway sends its encoded manifest to a controller that has none.
@@ -32,8 +38,8 @@ OFFER_MANIFEST = Method("offer_manifest", bytes, Empty)
 RETENTION_PREFIX = "retention/"  # TableView.retained_tick
 COARSENING_PREFIX = "coarsening/"  # TableView.coarsening
 APPLIED_DELETIONS_PREFIX = "applied_deletions/"  # TableView.deletions
-_COUNT_TIMEOUT_S = 10.0
-_MIN_COUNTED_ROWS_PER_S = 100_000  # A shard evaluates its tombstones on the rows.
+_FAILOVER_TIMEOUT_S = 10.0
+_RETRY_DELAY_S = 0.1
 
 
 class TableRecords:
@@ -93,25 +99,37 @@ class TableRecords:
 
 
 async def count_rows(
-    shard_client: ShardClient,
+    context: ProcessContext,
     schemas: dict[str, TableSchema],
     ranges: Sequence[tuple[str, RowRange]],
     shard_ids: Collection[int],
 ) -> list[int]:
-    """Return the rows of each (table id, range) that remain after the deletions of the table's schema."""
-    scanned_row_count = sum(rows.row_count for key, rows in ranges if schemas[key].deletion_count)
-    timeout_s = _COUNT_TIMEOUT_S + scanned_row_count / len(shard_ids) / _MIN_COUNTED_ROWS_PER_S
+    """Return the rows of each (table id, range) that remain after the deletions of the table's schema.
+
+    A tombstone can take any time per row, so heartbeats bound the wait instead of a timeout.
+    """
 
     async def count_shard_rows(shard_id: int) -> list[int]:
         ticks = [(key, rows.start.get_tick(shard_id), rows.end.get_tick(shard_id)) for key, rows in ranges]
-        request = CountRowsRequest(shard_id, schemas, ticks)
-        return await shard_client.call_primary(shard_id, COUNT_ROWS, request, timeout_s)
+        deadline_s = math.inf
+        while True:
+            request = CountRowsRequest(shard_id, schemas, ticks, uuid.uuid4().hex)
+            try:
+                address = get_node_address(
+                    context, context.topology.epochs.get(shard_id, EpochRecord(shard_id)).primary
+                )
+                return await run_remote_task(context.rpc_client, address, COUNT_ROWS, request, request.task_id)
+            except DraftmarkError as error:
+                deadline_s = min(deadline_s, time.monotonic() + _FAILOVER_TIMEOUT_S)
+                if not error.retryable or time.monotonic() > deadline_s:
+                    raise
+            await asyncio.sleep(_RETRY_DELAY_S)
 
     return list(map(sum, zip(*await gather_or_cancel(map(count_shard_rows, shard_ids)), strict=True)))
 
 
 async def recount_rows(
-    shard_client: ShardClient,
+    context: ProcessContext,
     schemas: Mapping[str, TableSchema],
     tables: dict[str, TableView],
     shard_ids: Collection[int],
@@ -119,7 +137,7 @@ async def recount_rows(
     """Give each model without a file the row count that the shards now have, and drop those without rows."""
     ranges = [(key, model.rows) for key, table in tables.items() for model in table.models if model.file is None]
     model_schemas = {key: table.get_model_schema(schemas[key]) for key, table in tables.items()}
-    row_counts = iter(await count_rows(shard_client, model_schemas, ranges, shard_ids))
+    row_counts = iter(await count_rows(context, model_schemas, ranges, shard_ids))
 
     def update_model(model: ModelRecord) -> ModelRecord:
         if model.file is not None:

@@ -68,7 +68,7 @@ async def plan_row_change(
     splits = [(model.rows, _split_range(model.rows, split_ticks)) for model in table.models]
     schemas = {schema.table_id: replace(table, deletions=deletions).get_model_schema(schema)}
     ranges = [(schema.table_id, part) for _, parts in splits for part in parts]
-    row_counts = iter(await count_rows(shard_client, schemas, ranges, shard_ids))
+    row_counts = iter(await count_rows(context, schemas, ranges, shard_ids))
     counted = [(rows, [replace(part, row_count=next(row_counts)) for part in parts]) for rows, parts in splits]
     return RowChange(deletions, schema.retention_us, [(rows, parts) for rows, parts in counted if parts != [rows]])
 
