@@ -74,6 +74,16 @@ def test_truth_value_without_width_needs_a_certain_row(output):
     assert len(outcomes) > 100 and all(outcomes)
 
 
+@pytest.mark.parametrize("operation", ["= 7", "<> 0", "IN (7, 8)", "% 4", "/ 4.0"])
+def test_bounds_of_a_value_without_an_estimate_hold_through_operators(operation):
+    value = f"CASE WHEN COUNT(*) FILTER (WHERE {IS_LOSS}) > 0 THEN 7 END"
+    sql = f"SELECT lane, {value} {operation} AS v FROM events GROUP BY 1 ORDER BY 1"
+    expected_values = build_table().answer_from_rows(sql).table["v"].to_pylist()
+    pairs = zip(build_table().answer_from_models(sql).table.to_pylist(), expected_values, strict=True)
+    pairs = [(row, expected) for row, expected in pairs if row["v"] is None and expected is not None]
+    assert pairs and all(row["v_low"] == expected == row["v_high"] for row, expected in pairs)
+
+
 @pytest.mark.parametrize("suffix", ["", "+ 2"])
 @pytest.mark.parametrize("addend", ["1800000000000000001", "1800000000000000001.25", "18000000000000000000001"])
 def test_unbounded_cells_do_not_round_the_bounds_of_others(addend, suffix):

@@ -121,11 +121,11 @@ def _bound_strict_call(call: Call, operands: list[Vector], values: np.ndarray) -
     is_wide = reduce(np.logical_or, [(item.low != item.high) & ~item.is_always_null for item in operands])
     if call.name in ("=", "<>"):
         is_wide &= (first.low <= operands[1].high) & (operands[1].low <= first.high)
-    if call.type is SqlType.BOOLEAN:
-        return values & ~is_wide, values | is_wide
-    if is_wide.any():
+    if call.type is not SqlType.BOOLEAN and is_wide.any():
         raise build_needs_exact_error(f"applying {call.name} to these estimates gives no interval")
-    return values, values
+    if any((item.is_null & ~item.is_always_null).any() for item in operands):  # Such an estimate is a placeholder.
+        values = _apply_kernel(call, [item.low for item in operands])
+    return (values & ~is_wide, values | is_wide) if call.type is SqlType.BOOLEAN else (values, values)
 
 
 def _omit_long_concatenations(operands: list[Vector], is_active: np.ndarray) -> list[Vector]:

@@ -61,11 +61,11 @@ def restore_digits(call: Call, operands: list[Vector], result: Vector) -> tuple[
     if scale is None and not is_known.any():
         return result, False
     terms = [result, *operands] if call.name in ("+", "-") else [result]
-    magnitudes = reduce(np.maximum, [np.abs(term.values.astype(np.float64)) for term in terms])
+    magnitudes = reduce(np.maximum, [np.abs(term.low.astype(np.float64)) for term in terms])
     if scale is None:  # A quotient has a double's precision, but one that terminates can equal another value.
         factors = 10.0 ** np.clip(_QUOTIENT_DIGIT_COUNT - np.ceil(np.log10(magnitudes)), 0, _MAX_SCALE)
-        rounded = np.rint(result.values * factors) / factors
-        is_known &= np.abs(rounded - result.values) <= _OPERATION_ERROR * magnitudes
+        rounded = np.rint(result.low * factors) / factors
+        is_known &= np.abs(rounded - result.low) <= _OPERATION_ERROR * magnitudes
         return _map_values(result, lambda values: np.where(is_known, rounded, values)), False
     factor = 10.0 ** min(scale, _MAX_SCALE)
     limit = _MAX_UNIT_COUNT / factor if scale <= _MAX_SCALE else 0.0
@@ -79,7 +79,7 @@ def sum_numbers(vector: Vector, operand: Expression, add_rows: Callable[[Vector]
     """Return `add_rows(vector)`. A NUMERIC `operand` of fixed scale is added in units of its last digit."""
     if operand.type is not SqlType.NUMERIC or vector.is_exact or (scale := get_scale(operand)) is None:
         return add_rows(vector)
-    magnitude = np.abs(vector.values[find_zero_widths(vector)]).sum()
+    magnitude = np.abs(vector.low[find_zero_widths(vector)]).sum()
     if scale <= _MAX_SCALE and magnitude * (factor := 10.0**scale) < _MAX_UNIT_COUNT:
         totals = add_rows(_map_values(vector, lambda values: np.rint(values * factor)))
         return _map_values(totals, lambda values: values / factor)
