@@ -2,15 +2,27 @@ import json
 from dataclasses import replace
 from types import SimpleNamespace
 
+import msgspec
+import numpy as np
+import pyarrow as pa
 import pytest
 from click.testing import CliRunner
 
+from draftmark.bench.accuracy import CONFIDENCES, AccuracyResult
+from draftmark.bench.datasets import DatasetSpec
+from draftmark.bench.generator import DataProfile
 from draftmark.bench.offline_models import build_estimator
+from draftmark.bench.repeating_generator import StoredRowsGenerator
 from draftmark.bench.suite_cluster import count_visible_rows
+from draftmark.bench.suite_report import Run, build_report, summarize_runs
+from draftmark.bench.truth import compute_truths
+from draftmark.bench.written_query import parse_query
 from draftmark.cli.main import main
 from draftmark.ingest.insert_result import InsertResult
+from tests.model.model_helpers import infer_table
 
 OFFLINE_OPTIONS = ["--attack-rows", "5e4", "--hosts", "2", "--state", "settled", "--mix", "own", "--queries", "900"]
+COVERED_GROUPS = [(0, 20_000, 19_900, 20_100), (1, 5, 1, 9)]  # Lane, estimate, low, high.
 
 
 def run_suite(*arguments):
@@ -62,7 +74,38 @@ def test_a_cluster_is_scored_at_its_watermarks_while_streaming_and_settled(clust
     for row in report["coverage"]:
         assert row["queries"] - row["refused"] > 100
         assert row["query_cover_95"] >= 95
-        assert (row["missing"], row["zero_width_misses"]) == (0, 0), str(report["misses"])
+        assert (row["missing"], row["empty_unmarked"], row["zero_width_misses"]) == (0, 0, 0), str(report["misses"])
+    assert report["is_verified"], str([report[name] for name in ("failed requirements", "misses", "refusals")])
+
+
+@pytest.mark.parametrize(
+    ("query_count", "faulty_count", "faulty_groups", "expected_figures"),
+    [
+        (400, 0, [], set()),
+        (99, 0, [], {"answered_queries"}),
+        (400, 1, [(0, 10_000, 9900, 10_100), COVERED_GROUPS[1]], {"gross", "query_gross"}),
+        (400, 1, [(0, 20_001, 20_001, 20_001), COVERED_GROUPS[1]], {"zero_width_misses"}),
+        (400, 1, COVERED_GROUPS[:1], {"missing"}),
+        (400, 1, [*COVERED_GROUPS, (2, 5, 1, 9)], {"empty_unmarked"}),
+        (400, 2, [(0, 20_100, 20_050, 20_150), COVERED_GROUPS[1]], {"query_cover_95_10k"}),
+    ],
+)
+def test_pooled_coverage_hides_no_failure(tmp_path, query_count, faulty_count, faulty_groups, expected_figures):
+    """The first 25 queries are the mix "own", and the first `faulty_count` of them get `faulty_groups`."""
+    result, path = AccuracyResult(), tmp_path / "cells.parquet"
+    schema, rows = infer_table({"lane": np.repeat([0, 1], [20_000, 5])}, "lane")
+    query = parse_query("lane", schema.name, "SELECT lane, COUNT(*) AS n FROM events GROUP BY 1")
+    (truth,) = compute_truths(StoredRowsGenerator(1, schema, rows, 0, DataProfile()), [query], 1)
+    for index in range(query_count):
+        groups = faulty_groups if index < faulty_count else COVERED_GROUPS
+        answer = pa.table(list(np.array(groups).T), names=["lane", "n", "n_low", "n_high"])
+        own_query = msgspec.structs.replace(query, mix="own" if index < 25 else "standard")
+        for confidence in CONFIDENCES:
+            result.add_answer(own_query, confidence, answer, truth)
+    result.write_cells(path)
+    report = build_report([summarize_runs([Run(DatasetSpec("events", 1, 1), "settled", path, 1, 1, 1, [])])], [])
+    assert report["is_verified"] == (not expected_figures)
+    assert {row["figure"] for row in report["failed requirements"]} == expected_figures
 
 
 @pytest.mark.parametrize(

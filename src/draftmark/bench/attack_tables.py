@@ -18,6 +18,18 @@ _DEFAULT_HOURS = 240
 _YEAR_HOURS = 8760
 _INCIDENT_HOURS = np.arange(7.3, _DEFAULT_HOURS, 23.7).tolist()
 _INCIDENT_DURATION_HOURS = 1 / 6
+# The lanes and the share of the rows of each kind, in attack_rare_groups. A lane's name starts with its kind.
+LANE_KINDS = {
+    "large": (60, 0.9),
+    "medium": (150, 0.06),
+    "rare_plain": (2000, 0.02),
+    "rare_expensive": (1000, 0.005),
+    "rare_cheap": (1000, 0.005),
+    "rare_signed": (300, 0.004),
+    "rare_null": (300, 0.003),
+    "rare_new": (300, 0.0029),
+    "rare_few": (20, 0.0001),
+}
 _COLUMN_TYPES = {"int64": ColumnType.BIGINT, "double": ColumnType.DOUBLE, "timestamp[us]": ColumnType.TIMESTAMP}
 
 
@@ -273,6 +285,26 @@ def _generate_sentinels(random: Random, hours: np.ndarray) -> Columns:
     }
 
 
+def _generate_rare_groups(random: Random, hours: np.ndarray) -> Columns:
+    """Thousands of rare lanes, of kinds that differ from the large lanes and from each other."""
+    size, (lane_counts, shares) = len(hours), map(np.array, zip(*LANE_KINDS.values(), strict=True))
+    kinds = random.choice(len(shares), size, p=shares)
+    lanes = (lane_counts.cumsum() - lane_counts)[kinds] + random.integers(0, lane_counts[kinds])
+    names = [f"{kind}_{index}" for kind, (lane_count, _) in LANE_KINDS.items() for index in range(lane_count)]
+    is_medium, _, is_expensive, is_cheap, is_signed, is_null, is_new, is_few = kinds == np.c_[1 : len(shares)]
+    factors = np.select([is_medium, is_expensive, is_cheap, is_few], [1.1, 5, 0.01, 20], 1)
+    return {
+        "ts": _convert_hours(np.where(is_new, 0.95 * _DEFAULT_HOURS + 0.05 * hours, hours)),
+        "lane": pa.DictionaryArray.from_arrays(lanes.astype(np.int32), names),
+        "carrier": _encode_text("c", random.integers(0, 8, size)),
+        "status": _encode_text("s", random.random(size) < np.where(is_expensive | is_few, 0.9, 0.01)),
+        "cost": (random.integers(500, 1500, size) * factors).astype(np.int64),
+        "margin": random.normal(np.where(is_signed, -300, 20), 30),
+        "duty": pa.array(100 * random.random(size), mask=~(is_expensive | is_few)),
+        "weight": pa.array(random.lognormal(3, 1, size), mask=is_null & (random.random(size) < 0.9)),
+    }
+
+
 _OUTAGES = tuple(
     Incident(("a0", "a1", "a9"), convert_hours_to_us(hour), convert_hours_to_us(hour + _INCIDENT_DURATION_HOURS))
     for hour in _INCIDENT_HOURS
@@ -293,4 +325,5 @@ ATTACK_TABLES = {
     "attack_flat": AttackTable(_generate_flat, ()),
     "attack_keys": AttackTable(_generate_keys, ("account", "region", "device", "plan")),
     "attack_wide": AttackTable(_generate_wide),
+    "attack_rare_groups": AttackTable(_generate_rare_groups, ("lane", "carrier")),
 }

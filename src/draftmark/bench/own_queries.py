@@ -6,6 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from draftmark.bench.attack_tables import LANE_KINDS
 from draftmark.bench.datasets import SHIPMENT_GROUP_COLUMNS
 from draftmark.bench.generator import HOUR_US
 from draftmark.bench.query import Query
@@ -21,6 +22,7 @@ _STATEMENT_FILES = {
     "flights": "flights.sql",
 }
 _OUTAGE_FILTERS = ["status = 's3'", "latency > 100", "latency < 30", "bytes < 500"]
+_LANE_KIND_FILTERS = ["cost > 2000", "cost < 600", "status = 's1'", "margin < -50", "weight > 20", "carrier <> 'c1'"]
 
 _Parts = tuple[list[str], list[str], str]  # The scope, the filters and the measure.
 
@@ -63,6 +65,12 @@ def _draw_fixed_filter(measure: str, condition: str, builder: QueryBuilder) -> _
     return _draw_scope(builder), [condition], measure
 
 
+def _draw_lane_kind(filters: list[str], has_time_range: bool, builder: QueryBuilder) -> _Parts:
+    scope = [f"lane LIKE '{builder.random.choice(['rare', *LANE_KINDS])}%'"]
+    scope += builder.draw_time_range() if has_time_range else []
+    return scope, builder.random.sample(filters, min(len(filters), 1)), builder.random.choice(builder.measures)
+
+
 _ATTACK_CLASSES: dict[str, dict[str, Callable[[QueryBuilder], _Parts]]] = {
     "attack_incidents": {
         "outage_minutes": partial(_draw_outage, _OUTAGE_FILTERS, 0.1, 0.5),
@@ -83,6 +91,11 @@ _ATTACK_CLASSES: dict[str, dict[str, Callable[[QueryBuilder], _Parts]]] = {
         "valid_pressure": partial(_draw_fixed_filter, "pressure", "pressure < 1e6"),
         "valid_pulses": partial(_draw_fixed_filter, "pulses", "pulses < 1000000"),
         "valid_quality": partial(_draw_fixed_filter, "pressure", "quality <> 'q3'"),
+    },
+    "attack_rare_groups": {
+        "lane_kind": partial(_draw_lane_kind, [], False),
+        "lane_kind_in_time": partial(_draw_lane_kind, [], True),
+        "lane_kind_filtered": partial(_draw_lane_kind, _LANE_KIND_FILTERS, False),
     },
 }
 

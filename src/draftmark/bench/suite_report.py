@@ -14,7 +14,7 @@ from draftmark.bench.attack_tables import ATTACK_TABLES
 from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.report import Rows
 from draftmark.bench.scoring import MAX_ERROR
-from draftmark.bench.significance import run_coverage_tests, select_failed_tests
+from draftmark.bench.significance import MIN_QUERY_COUNT, run_coverage_tests, select_failed_tests
 from draftmark.bench.summary import summarize_cells
 from draftmark.errors import ErrorCode
 
@@ -22,6 +22,8 @@ DETAIL_SECTIONS = ("by class and size band", "coverage tests")
 # These tables and the stress mix are judged only on coverage, gross misses and marking.
 _COVERAGE_ONLY_TABLES = (*ATTACK_TABLES, "flights")
 _REQUIRED_COVERAGE = {"cover_95": 95, "query_cover_95": 95, "cover_99": 99, "query_cover_99": 99}
+_MAX_FIGURES = {"gross": 0.1, "query_gross": 0.1, "zero_width_misses": 0, "missing": 0, "empty_unmarked": 0}
+_MIN_MIX_QUERY_COUNT = 20  # With fewer, one query that misses takes a mix below the rate.
 _MISS_FIGURES = ("gross", "query_gross", "zero_width_misses", "missing")
 _MARKING_FIGURES = ("empty_unmarked", "wrongly_marked", "marked_10k")
 _ACCURACY_FIGURES = ("within_2", "query_within_2", "certified", "query_certified")
@@ -62,12 +64,30 @@ def summarize_runs(runs: Sequence[Run]) -> dict[str, Rows]:
         "coverage tests": run_coverage_tests(cells, ("mix", "query_class")),
         "refusals": [{"count": count, "code": code, "error": error} for (code, error), count in refusals.most_common()],
         "misses": [{"seed": run.dataset.seed, **cell} for run in runs for cell in _list_misses(run.cells_path)],
+        "failed requirements": _list_failed_requirements(coverage, cells),
         "coverage": [coverage],
         "accuracy": _summarize_accuracy(cells),
         "accuracy under two filters": _summarize_accuracy(cells.filter(pc.field("filter_count") == 2)),
     }
     labels = {"table": runs[0].dataset.name, "state": runs[0].state}
     return {name: [labels | row for row in rows] for name, rows in sections.items()}
+
+
+def _list_failed_requirements(coverage: dict[str, Any], cells: pa.Table) -> Rows:
+    """Return the figures of one table and state that miss their limits. `coverage` has the pooled ones."""
+    figures = coverage | {"answered_queries": coverage["queries"] - coverage["refused"]}
+    minima = _REQUIRED_COVERAGE | {"answered_queries": MIN_QUERY_COUNT}
+    limits = {name: limit for name, limit in minima.items() if (figures[name] or 0) < limit}
+    failures = [("all mixes", name, figures[name], float(limit)) for name, limit in limits.items()]
+    for name, maximum in _MAX_FIGURES.items():
+        if (figures[name] or 0) > maximum:
+            failures.append(("all mixes", name, figures[name], maximum))
+    name = "query_cover_95"
+    for suffix, min_row_count in {"all": None, **_MIN_ROW_COUNTS}.items():
+        for row in summarize_cells(cells, ["mix"], min_row_count):
+            if row["queries"] - row["refused"] >= _MIN_MIX_QUERY_COUNT and row[name] < minima[name]:
+                failures.append((row["mix"], f"{name}_{suffix}", row[name], minima[name]))
+    return [dict(zip(("queries", "figure", "value", "limit"), failure, strict=True)) for failure in failures]
 
 
 def _read_cells(path: Path, run_index: int) -> pa.Table:
@@ -101,10 +121,9 @@ def build_report(summaries: Sequence[dict[str, Rows]], failed_jobs: Rows) -> dic
         return {"failed jobs": failed_jobs, "scored_table_count": 0, "is_verified": False}
     report = {name: [row for summary in summaries for row in summary[name]] for name in summaries[0]}
     failed_tests = select_failed_tests(report["coverage tests"])
-    failed_runs = {(test["table"], test["state"]) for test in failed_tests}
+    failed_runs = {(row["table"], row["state"]) for row in failed_tests + report["failed requirements"]}
     for row in report["coverage"]:
-        meets_rates = all((row[name] or 0) >= rate for name, rate in _REQUIRED_COVERAGE.items())
-        row["holds"] = meets_rates and (row["table"], row["state"]) not in failed_runs
+        row["holds"] = (row["table"], row["state"]) not in failed_runs
     coverage_holds = all(row["holds"] for row in report["coverage"])
     has_internal_error = any(row["code"] == ErrorCode.INTERNAL for row in report["refusals"])
     return {
