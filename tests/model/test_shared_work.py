@@ -49,7 +49,8 @@ def test_keys_in_vectors_equal_single_keys(window, condition, column):
 
     def sum_groups(ids):
         table = build_id_table([ids], evaluation.grouping.id_count)
-        return plan.sum_groups(table, plan.get_operand(column), DEFAULT_CONSTANTS).view(np.float64)
+        constants = DEFAULT_CONSTANTS._replace(evidence=0.0)  # The sample tests all listed keys together.
+        return plan.sum_groups(table, plan.get_operand(column), constants).view(np.float64)
 
     tiers = [
         tier

@@ -1,8 +1,11 @@
 """The keys of one family, indexed by each of their columns."""
 
+from collections.abc import Mapping, Sized
+
 import numpy as np
 
 from draftmark.model.jit import compile_kernel
+from draftmark.model.lookup import find_indices
 from draftmark.sorting import sort_by_key
 
 _MAX_INDEXED_SHARE = 0.1  # To select more of the keys, one pass over all of them is faster than sorting a selection.
@@ -44,6 +47,23 @@ class KeyTable:
         if len(accepted_codes[name]) > 1:
             keys.sort()
         return keys
+
+
+def find_keys(
+    dictionaries: Mapping[str, Sized],
+    key_codes: Mapping[str, np.ndarray],
+    row_codes: Mapping[str, np.ndarray],
+    key_count: int,
+) -> np.ndarray:
+    """Return the key of each row of `row_codes`, or `key_count` if it is not among the first `key_count` keys."""
+    first, *others = key_codes
+    key_ids, row_ids = key_codes[first][:key_count].astype(np.int64), row_codes[first]
+    id_count = len(dictionaries[first])
+    for name in others:
+        size = len(dictionaries[name])
+        key_ids, id_count = key_ids * size + key_codes[name][:key_count], id_count * size
+        row_ids = row_ids * np.int64(size) + row_codes[name]
+    return find_indices(row_ids, key_ids, id_count)
 
 
 def _freeze_array(array: np.ndarray) -> np.ndarray:

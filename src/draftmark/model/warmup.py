@@ -4,14 +4,18 @@ import numpy as np
 import pyarrow as pa
 
 from draftmark.column_types import ColumnType
+from draftmark.model.cells.assumed_keys import add_assumed_groups
 from draftmark.model.cells.auxiliary import add_blended_cells, move_to_front
 from draftmark.model.cells.filters import create_conditions
-from draftmark.model.cells.groups import GROUP
+from draftmark.model.cells.groups import GROUP, ScaledMeasure
 from draftmark.model.delta import build_delta, merge_deltas
 from draftmark.model.model_set import ModelSet, open_model
+from draftmark.model.query.conjunctions import ALL_TIME
 from draftmark.model.query.group_ids import add_digits
 from draftmark.model.query.point_kernel import subtract_from_strata
+from draftmark.model.query.sampled_rows import RowSelection, sum_bin_biases
 from draftmark.model.training.window_training import train_window
+from draftmark.model.window_model import open_window_model
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import (
     Aggregation,
@@ -42,7 +46,8 @@ def compile_kernels() -> None:
     arrays = [numbers * 1_000_000, numbers % 8, numbers % 3, numbers / 7, numbers % 11, (numbers % 5).astype(str)]
     chunks = [pa.table(arrays, names=list(column_types)).cast(schema.to_arrow())]
     deltas = [merge_deltas(schema, [build_delta(schema, chunks, sample_rate, 0)]) for sample_rate in (0.5, 1.0)]
-    model_set = ModelSet(schema, [open_model(model) for model in (train_window(schema, [chunks]), *deltas)])
+    window = open_window_model(train_window(schema, [chunks]))
+    model_set = ModelSet(schema, [window, *map(open_model, deltas)])
     measures = Measure("sum", "x"), Measure("count", None, RangeCondition("x", ((0.0, 1e-9),)))
     filters = (
         RangeCondition("x", ((1.1, None),)),
@@ -64,6 +69,11 @@ def compile_kernels() -> None:
     cells = np.zeros((0, 0), GROUP)
     add_blended_cells(cells, cells, False, np.zeros(0, np.int32), cells)  # Only large cells need it and the next.
     move_to_front(create_conditions(dict.fromkeys((0, 1), np.ones(1, np.float32))), 1)
+    add_assumed_groups(cells.reshape(-1), 1.0, (0.0, 0.0), (0.0, 0.0), cells.reshape(-1))  # Only for small keys.
+    selection = RowSelection(
+        np.zeros((0, 2), np.uint64), create_conditions({}), np.zeros((0, 2), np.int64), ALL_TIME.groups
+    )
+    sum_bin_biases(window.packed_mixture, selection, ScaledMeasure())
     subtract_from_strata(np.zeros((0, 0)), np.zeros((0, 0)))  # Only large deltas need it.
     # The parallel compilation skips kernels, and so fails at this query, which needs their results.
     model_set.estimate_groups(Aggregation(filters[0], (), (Measure("percentile", "x"), Measure("max", "x"))), 0.95)

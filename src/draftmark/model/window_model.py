@@ -15,9 +15,10 @@ from draftmark.model.format.model import Sample, count_bytes
 from draftmark.model.format.packed_mixture import PackedMixture, pack_mixture
 from draftmark.model.format.rollups import Rollups
 from draftmark.model.integer_values import convert_to_floats
-from draftmark.model.key_tables import KeyTable
+from draftmark.model.key_tables import KeyTable, find_keys
 from draftmark.model.keys import KeySet
 from draftmark.model.point_model import open_point_model
+from draftmark.model.simd.bits import WORD_BITS
 
 _THINNING_STRIDE, _MIN_THINNED_ROW_COUNT = 8, 15_000
 
@@ -54,6 +55,7 @@ class WindowModel(Model):
         self.mixture, self.rollups = header.mixture, header.rollups or Rollups(None, {})
         self.outliers = None if header.outliers is None else open_point_model(header.outliers)
         self.point_bytes = count_bytes([header.mixture.sample, header.outliers])
+        self._key_masks: dict[tuple[int, int], np.ndarray] = {}
 
     @cached_property
     def dictionaries(self) -> dict[str, pa.Array]:
@@ -70,8 +72,23 @@ class WindowModel(Model):
         while len(mixture.sample.times) >= _THINNING_STRIDE * _MIN_THINNED_ROW_COUNT:
             model, mixture = copy.copy(self), replace(mixture, sample=_thin_sample(mixture.sample))
             model.mixture, model.packed_mixture, model.thinned_models = mixture, pack_mixture(mixture), []
+            model._key_masks = {}
             models.append(model)
         return models
+
+    def mark_sampled_keys(self, family: int, start: int, stop: int) -> np.ndarray:
+        """Return a bit for each sampled row, in uint64 words: whether its key in `family` is in [`start`, `stop`)."""
+        return self._mark_first_keys(family, stop) & ~self._mark_first_keys(family, start)
+
+    def _mark_first_keys(self, family: int, key_count: int) -> np.ndarray:
+        if (family, key_count) not in self._key_masks:
+            sample, table = self.mixture.sample, self.key_tables[family]
+            is_marked = np.ones(len(sample.times) // WORD_BITS * WORD_BITS + WORD_BITS, np.bool_)
+            if key_count < len(table.row_counts):
+                keys = find_keys(self.dictionaries, table.key_codes, sample.columns, key_count)
+                is_marked[: len(keys)] = keys < key_count
+            self._key_masks[family, key_count] = np.packbits(is_marked, bitorder="little").view(np.uint64)
+        return self._key_masks[family, key_count]
 
     @cached_property
     def key_tables(self) -> list[KeyTable]:

@@ -38,6 +38,7 @@ class Part(NamedTuple):
     time_groups: TimeGroups
     sample_weight: float  # As in Request.
     shared_weights: np.ndarray  # From weigh_shared_families.
+    other_key_count: int = 0  # The keys that the query selects besides `keys`.
     max_deferred_key_count: int = 0  # See add_cells.
 
 
@@ -105,7 +106,7 @@ def add_cells(
             persistence,
             independence,
             shared_arrivals,
-            _is_targeted(len(part.keys), len(family.marginals.row_counts), groups.shape[1]),
+            _is_targeted(len(part.keys) + part.other_key_count, len(family.marginals.row_counts), groups.shape[1]),
         )
     )
     count_variance, mean_variance = compute_bin_variances(

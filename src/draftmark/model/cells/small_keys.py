@@ -139,6 +139,8 @@ def add_small_keys(
         count, mean = row_count * share, min(max(mean, minimum), maximum)
         valid_count = count * valid_share
         total, mean = scale * min(max(valid_count * mean, lows[SUM]), highs[SUM]), scale * mean
+        if is_whole and has_totals:  # The rounding errors of many keys cancel only if none is clipped.
+            total = scale * totals.total
         row_mean, group = valid_share * mean, create_zero_record(groups)
         add_estimate(group, (count, valid_count, total, valid_count * variance + total * mean), request.sample_weight)
         add_triple(group.lows, (lows[0], lows[1], scale * lows[2]))

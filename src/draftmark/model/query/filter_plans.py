@@ -7,6 +7,7 @@ from itertools import chain, islice
 
 import numpy as np
 
+from draftmark.model.cells.assumed_keys import add_assumed_groups
 from draftmark.model.cells.constants import ErrorConstants
 from draftmark.model.cells.groups import GROUP
 from draftmark.model.columns import NULL_VALUE
@@ -23,8 +24,8 @@ from draftmark.model.query.regions import ALL_NUMBERS, Box, RangeSet, intersect_
 from draftmark.model.query.table_index import build_exact_error
 from draftmark.model.query.thinning import thin_samples
 from draftmark.model.query.window_plans import WindowPlan
-from draftmark.model.simd.lanes import allocate_aligned
-from draftmark.query_budget import MAX_QUERY_BYTES, charge_bytes, check_budget
+from draftmark.model.simd.lanes import TINY, allocate_aligned
+from draftmark.query_budget import MAX_QUERY_BYTES, ByteScope, charge_bytes, check_budget
 from draftmark.sql.aggregation import Predicate
 from draftmark.storage_types import StorageType
 
@@ -118,17 +119,43 @@ class FilterPlan:
 
     def sum_groups(self, table: IdTable, operand: Operand, constants: ErrorConstants) -> np.ndarray:
         """Return the GROUP of each id in `table` and time group, flattened."""
-        groups = self._allocate_groups(table)
+        groups, first_assumed_keys = self._allocate_groups(table), {}
         for window in self.mixtures:
             check_budget()
             if operand.column is None or operand.counts_values or window.has_sums(operand.column):
-                window.add_estimates(table, operand, groups, constants)
+                if not constants.evidence or (first_key := window.find_first_assumed_key(operand)) is None:
+                    window.add_estimates(table, operand, groups, constants)
+                    continue
+                first_assumed_keys[window] = first_key
+                if window.keys[0] < first_key:
+                    window.add_estimates(table, operand, groups, constants, (0, first_key))
         for pool in self.pools:
             check_budget()
             pool.add_estimates(table, operand, groups)
         for delta in self.exact_deltas:
             delta.add_exact_rows(table, operand, groups)
+        if first_assumed_keys:
+            self._add_assumed_keys(first_assumed_keys, table, operand, groups, constants)
         return groups[:-1].reshape(-1)
+
+    def _add_assumed_keys(
+        self,
+        first_keys: dict[WindowPlan, int],
+        table: IdTable,
+        operand: Operand,
+        groups: np.ndarray,
+        constants: ErrorConstants,
+    ) -> None:
+        """Add each window's keys from its item of `first_keys` on. The samples of all windows test them together."""
+        with ByteScope():
+            assumed, sums = self._allocate_groups(table), np.zeros(4)
+            for window, first_key in first_keys.items():
+                check_budget()
+                sums += window.add_assumed_keys(table, operand, assumed, constants, first_key)
+            max_weight = 1 / min(float(window.model.mixture.sample.rate) for window in first_keys)
+            limits = float(operand.minimum / operand.unit), float(operand.maximum / operand.unit)
+            biases = tuple((sums[1::2] / (sums[::2] + TINY)).tolist())
+            add_assumed_groups(assumed[:-1].reshape(-1), max_weight, biases, limits, groups[:-1].reshape(-1))
 
     def collect_points(self, table: IdTable, names: Sequence[str]) -> tuple[Points, float]:
         """Return the matching points, and the most rows that a point can stand for, or 0 if all rows are points."""

@@ -77,6 +77,27 @@ def sum_some_rows(model: PackedMixture, selection: RowSelection, measure: Scaled
 
 
 @compile_kernel
+def sum_bin_biases(model: PackedMixture, selection: RowSelection, measure: ScaledMeasure) -> tuple[float, ...]:
+    """Return the estimated rows, their bias, the estimated values and the bias of their sum.
+
+    The sample has only each row's fine bin, and the selected rows may all lie at one end of it.
+    """
+    (rows, weights, _), column = list_sampled_rows(model, selection), model.columns[max(measure.column, 0)]
+    row_count = count_bias = valid_count = square = 0.0
+    bin_counts = np.zeros(len(column.row_moments))
+    _read_measure_bins(model, measure, rows, rows)
+    for position, weight in enumerate(weights):
+        bin_counts[rows[position]] += weight
+        row_count, count_bias = row_count + weight, count_bias + (weight < 1) * min(weight, 0.5)
+    for fine_bin in range(1, len(bin_counts)):
+        moments, valid_count = column.row_moments[fine_bin], valid_count + bin_counts[fine_bin]
+        if bin_counts[fine_bin]:
+            square += bin_counts[fine_bin] ** 2 * abs(moments[SQUARE] - np.float64(moments[SUM]) ** 2)
+    scales = _list_scales(model, measure)
+    return row_count * scales[COUNT], count_bias * scales[COUNT], valid_count * scales[VALID], square**0.5 * scales[SUM]
+
+
+@compile_kernel
 def add_selected_rows(
     model: PackedMixture,
     selection: RowSelection,

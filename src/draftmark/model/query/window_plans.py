@@ -15,7 +15,7 @@ from draftmark.model.cells.parts import Part, add_exact_cells
 from draftmark.model.cells.time_groups import CUT_VARIANCE, ROWS, TimeGroups, locate_time_groups, select_all_time
 from draftmark.model.columns import LOWEST_NUMBER
 from draftmark.model.format.bins import RANGE_CUT_COUNT
-from draftmark.model.format.model import TOTALS
+from draftmark.model.format.model import ARRIVALS, PROFILE, TOTALS
 from draftmark.model.query.conjunctions import ALL_TIME, Restriction
 from draftmark.model.query.group_ids import IdTable
 from draftmark.model.query.lazy import LazyProperty
@@ -33,6 +33,7 @@ from draftmark.query_budget import check_budget
 
 _MIN_UNSAMPLED_TIME_SHARE = 0.1
 _PERIODIC_EDGE_ERROR = 0.25  # Of the sum of n * s * (1 - s) over the buckets that periodic times cut at the share s.
+_MIN_MEASURED_BUCKET_COUNT = 8  # With fewer, the rates of the table divide most of a key's rows in a time range.
 _NO_MASK = np.empty((0, 2), np.uint64)
 
 
@@ -136,16 +137,51 @@ class WindowPlan:
             return ScaledMeasure()
         return ScaledMeasure(self._encoding.column_indices[name], self._encoding.measure_units[name] / operand.unit)
 
-    def add_estimates(self, table: IdTable, operand: Operand, groups: np.ndarray, constants: ErrorConstants) -> None:
+    def find_first_assumed_key(self, operand: Operand) -> int | None:
+        """Return the key from which on the family has no sums that answer the query, if such a key is selected."""
+        tiers = self.family.marginals.tiers
+        bucket_counts, has_measure = tiers["bucket_counts"], self.scale_measure(operand).column >= 0
+        is_measured, key_count = bucket_counts[:, PROFILE] > 0, 0
+        row_count = self.model.mixture.time_grid.row_counts.item(0)
+        if self.part_count == 1 and all(count >= row_count for count in self.filters.pass_counts.values()):
+            if not self._time_groups.is_whole:
+                is_measured |= bucket_counts[:, TOTALS if has_measure else ARRIVALS] >= _MIN_MEASURED_BUCKET_COUNT
+            elif has_measure:
+                is_measured, key_count = bucket_counts[:, TOTALS] > 0, self.family.exact_totals.shape[1]
+            else:
+                return None
+        key_count = max(key_count, int(tiers["key_count"] @ np.logical_and.accumulate(is_measured)))
+        return key_count if key_count <= self.keys[-1] else None
+
+    def add_estimates(
+        self,
+        table: IdTable,
+        operand: Operand,
+        groups: np.ndarray,
+        constants: ErrorConstants,
+        key_range: tuple[int, int] | None = None,
+    ) -> None:
+        """Add the selected keys, or those in the half-open `key_range`, which starts or ends with the family."""
         measure = self.scale_measure(operand)
         if measure.column < 0 and self._add_bin_counts(table, groups):
             return
-        uses_sample = False
+        uses_sample = key_range is not None and key_range[1] == len(self.key_table.row_counts)
         for offset, filters in self._iterate_parts():
             keys, indices = self._select_listed(table, offset)
-            uses_sample |= self._add_part(keys, filters, measure, indices, groups, constants)
+            positions = slice(*keys.searchsorted(key_range)) if key_range else slice(None)
+            uses_sample |= self._add_part(keys, positions, filters, measure, indices, groups, constants, uses_sample)
         if uses_sample:
-            self.sample.add_evidence(table, measure, groups)
+            key_mask = self.model.mark_sampled_keys(self.family_index, *key_range) if key_range else None
+            self.sample.add_evidence(table, measure, groups, key_mask)
+
+    def add_assumed_keys(
+        self, table: IdTable, operand: Operand, groups: np.ndarray, constants: ErrorConstants, first_key: int
+    ) -> tuple[float, ...]:
+        """Add the selected keys from `first_key` on. Return the result of `sum_bin_biases` for their sampled rows."""
+        key_range = first_key, len(self.key_table.row_counts)
+        self.add_estimates(table, operand, groups, constants, key_range)
+        key_mask = self.model.mark_sampled_keys(self.family_index, *key_range)
+        return self.sample.measure_bin_biases(self.scale_measure(operand), key_mask)
 
     def _select_listed(self, table: IdTable, offset: int) -> tuple[np.ndarray, np.ndarray]:
         select = partial(table.select_listed, self.keys, self.key_ids, offset)
@@ -170,13 +206,16 @@ class WindowPlan:
     def _add_part(
         self,
         keys: np.ndarray,
+        positions: slice,
         filters: WindowFilters,
         measure: ScaledMeasure,
         indices: np.ndarray,
         groups: np.ndarray,
         constants: ErrorConstants,
+        uses_sample: bool,
     ) -> bool:
-        """Return whether the sampled rows must be added too."""
+        """Add `keys[positions]`. Return whether the sampled rows must be added too."""
+        other_count, keys, indices = len(keys) - len(keys[positions]), keys[positions], indices[positions]
         model, pass_counts, row_count = (
             self.model.packed_mixture,
             filters.pass_counts,
@@ -188,7 +227,7 @@ class WindowPlan:
         if time_groups.is_whole and groups.shape[1] > 1:
             indices, groups = indices * groups.shape[1] + self.restriction.first_time_group, groups.reshape(-1, 1)
         # Without a filter, only the buckets at the ends of a time group are uncertain.
-        uses_sample = bool(pass_counts) or len(self.family.key_codes) + (groups.shape[1] > 1) > 1
+        uses_sample |= bool(pass_counts) or len(self.family.key_codes) + (groups.shape[1] > 1) > 1
         uses_sample |= self.part_count > 1  # The sampled rows of all parts are added together, so all must expect them.
         if not (uses_sample or time_groups.is_whole):
             is_short = time_groups.sums[:, ROWS].max().item() <= _MIN_UNSAMPLED_TIME_SHARE * row_count
@@ -200,7 +239,15 @@ class WindowPlan:
             conditions = create_conditions({column: filters.pass_shares[column] for column in columns})
         sample_weight = uses_sample / self.model.mixture.sample.rate
         part = Part(
-            self.family_index, keys, indices, conditions, mask, time_groups, sample_weight, self._shared_weights
+            self.family_index,
+            keys,
+            indices,
+            conditions,
+            mask,
+            time_groups,
+            sample_weight,
+            self._shared_weights,
+            other_count,
         )
         if time_groups.is_whole and not columns:
             stop = keys.searchsorted(self.family.exact_totals.shape[1])

@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from draftmark.model.cells.filters import concatenate_columns
 from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, SUM_AGGREGATE, ScaledMeasure
+from draftmark.model.cells.row_masks import PASSING
 from draftmark.model.cells.time_groups import TimeSegments
 from draftmark.model.columns import NULL_VALUE
 from draftmark.model.dictionaries import NULL_CODE
@@ -25,6 +26,7 @@ from draftmark.model.query.sampled_rows import (
     add_sampled_rows,
     add_selected_rows,
     list_sampled_rows,
+    sum_bin_biases,
     sum_some_rows,
 )
 from draftmark.model.query.window_filters import WindowFilters
@@ -109,13 +111,32 @@ class WindowSample:
                 add_digits(ids, digits, codes, self._sample.columns[name], self.selected.rows)
         return ids
 
-    def add_evidence(self, table: IdTable, measure: ScaledMeasure, groups: np.ndarray) -> None:
-        """Add the rows to the sample's fields of the GROUP array `groups[index in table, time group]`."""
+    def add_evidence(
+        self, table: IdTable, measure: ScaledMeasure, groups: np.ndarray, key_mask: np.ndarray | None = None
+    ) -> None:
+        """Add the rows to the sample's fields of the GROUP array `groups[index in table, time group]`.
+
+        `key_mask`, from WindowModel.mark_sampled_keys, restricts them.
+        """
         model = self._model.packed_mixture
         if self._ids is not None:
-            add_sampled_rows(model, *self.selected[:2], self._find_groups(table), measure, groups)
+            items = [*self.selected[:2], self._find_groups(table)]
+            if key_mask is not None:
+                is_kept = np.unpackbits(key_mask.view(np.uint8), bitorder="little").take(self.selected.rows)
+                items = [each.compress(is_kept) for each in items]
+            add_sampled_rows(model, *items, measure, groups)
             return
-        add_selected_rows(model, self._selection, self._row_digits, table, measure, groups)
+        selection = self._selection if key_mask is None else self._select_keys(key_mask)
+        add_selected_rows(model, selection, self._row_digits, table, measure, groups)
+
+    def _select_keys(self, key_mask: np.ndarray) -> RowSelection:
+        mask = self._selection.mask.copy()
+        mask[:, PASSING] &= key_mask
+        return self._selection._replace(mask=mask)
+
+    def measure_bin_biases(self, measure: ScaledMeasure, key_mask: np.ndarray) -> tuple[float, ...]:
+        """Return the result of `sum_bin_biases` for the rows in `key_mask`."""
+        return sum_bin_biases(self._model.packed_mixture, self._select_keys(key_mask), measure)
 
     def estimate_total(self, measure: ScaledMeasure) -> float:
         """Return the rough count of all groups, or the sum of the positive values of `measure`."""

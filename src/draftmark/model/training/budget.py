@@ -1,6 +1,6 @@
 """Divides a byte budget among the tiers of all families."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -33,6 +33,7 @@ class FamilySizes:
     mean_row_counts: np.ndarray  # [tier]
     slot_counts: np.ndarray  # [bin level]
     priority: float
+    summed_key_count: int = 0  # So many keys have totals, even past the budget.
 
 
 @dataclass(frozen=True)
@@ -54,15 +55,15 @@ def plan_tiers(
     full_row_count = taper_ratio * np.clip(table_row_count / 400, 2000, _FULL_ALLOWANCE_ROW_COUNT)
     limits = _Limits(full_row_count, host_count, max(free_key_count, _MIN_FREE_TOTALS_KEY_COUNT), free_bucket_count)
 
-    def plan_all(scale: float) -> list[np.ndarray]:
-        return [_plan_family(structure, item, scale, limits, item is families[0]) for item in families]
+    def plan_all(items: list[FamilySizes], scale: float) -> list[np.ndarray]:
+        return [_plan_family(structure, item, scale, limits, item is items[0]) for item in items]
 
-    low, high = -20.0, 20.0
+    low, high, budgeted_families = -20.0, 20.0, [replace(item, summed_key_count=0) for item in families]
     for _ in range(14):
         middle = (low + high) / 2
-        size = sum(_count_bytes(tiers, entry_bytes) for tiers in plan_all(2**middle))
+        size = sum(_count_bytes(tiers, entry_bytes) for tiers in plan_all(budgeted_families, 2**middle))
         low, high = (middle, high) if size <= budget_bytes else (low, middle)
-    return plan_all(2**low)
+    return plan_all(families, 2**low)
 
 
 def count_grid_values(tiers: np.ndarray) -> np.ndarray:
@@ -99,7 +100,8 @@ def _plan_family(
     allowances = scale * (family.priority * row_counts) ** _ALLOWANCE_EXPONENT * taper / 2  # In float16 values.
     has_slots = is_table | (taper > _MIN_SLOTS_TAPER) & (allowances >= 2 * slot_counts[0])
     has_sums = is_table | (allowances >= 1.5 * weight_count * slot_counts[0])
-    has_totals = has_slots | (allowances >= weight_count) | (family.key_counts.cumsum() <= limits.free_key_count)
+    has_totals = has_slots | (allowances >= weight_count)
+    has_totals |= family.key_counts.cumsum() <= max(limits.free_key_count, family.summed_key_count)
     tiers = np.zeros(len(row_counts), TIER)
     tiers["key_count"], tiers["first_key"] = family.key_counts, family.key_counts.cumsum() - family.key_counts
     tiers["weight_counts"], tiers["slot_counts"] = 1, 1

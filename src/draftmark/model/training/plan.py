@@ -7,7 +7,7 @@ import numpy as np
 
 from draftmark.model.format.model import TOTALS, ExactValues
 from draftmark.model.format.structure import Encoding, Structure
-from draftmark.model.lookup import find_indices
+from draftmark.model.key_tables import find_keys
 from draftmark.model.training.budget import FamilySizes
 from draftmark.model.training.predictions import KeyMoments, SlotPredictions
 from draftmark.model.training.rollups import RollupPlan
@@ -40,14 +40,7 @@ class FamilyKeys:
 
     def look_up_codes(self, encoding: Encoding, row_codes: Mapping[str, np.ndarray], key_count: int) -> np.ndarray:
         """Like `find_keys`, for rows with the given codes in the one or two key columns."""
-        first, *others = self.key_codes
-        key_ids, row_ids = self.key_codes[first][:key_count].astype(np.int64), row_codes[first]
-        id_count = len(encoding.dictionaries[first])
-        for name in others:
-            size = len(encoding.dictionaries[name])
-            key_ids, id_count = key_ids * size + self.key_codes[name][:key_count], id_count * size
-            row_ids = row_ids * np.int64(size) + row_codes[name]
-        return find_indices(row_ids, key_ids, id_count)
+        return find_keys(encoding.dictionaries, self.key_codes, row_codes, key_count)
 
 
 @dataclass(frozen=True)

@@ -136,8 +136,15 @@ def _count_structure_bytes(structure: Structure) -> float:
 def _plan_families(
     structure: Structure, all_keys: list[FamilyKeys], sample: TrainingSample, limits: WindowLimits, used_bytes: float
 ) -> list[FamilyPlan]:
-    encoding, sizes = structure.encoding, [keys.sizes for keys in all_keys]
-    exact_counts = _count_exact_keys(all_keys, limits, 8 * encoding.weight_count)
+    encoding, total_bytes = structure.encoding, _EXACT_TOTALS_SHARE * limits.budget_bytes
+    exact_bytes = min(max(total_bytes, _MIN_EXACT_TOTALS_LIMIT_BYTES), limits.max_exact_total_bytes)
+    exact_counts = _count_summed_keys(all_keys, exact_bytes, 8 * encoding.weight_count)
+    # A rounded total takes a host a few bits, and only if it has rows of the key. The model stores its deviation too.
+    rounded_counts = _count_summed_keys(all_keys, total_bytes, 6 * encoding.weight_count + 4)
+    sizes = [
+        replace(keys.sizes, summed_key_count=count) if count > exact_count and exact_bytes < total_bytes else keys.sizes
+        for keys, count, exact_count in zip(all_keys, rounded_counts, exact_counts, strict=True)
+    ]
     used_bytes += 8 * encoding.weight_count * sum(exact_counts) + _FAMILY_BYTES * len(all_keys)
     used_bytes += sum(KEY_BYTES * len(keys.row_counts) + count_bytes(keys.attributes) for keys in all_keys)
     deviation_bytes = 0
@@ -189,14 +196,13 @@ def create_family_plan(
     return FamilyPlan(*key_fields, tiers, planned_bucket_counts, moments, exact_key_count, large_key_count)
 
 
-def _count_exact_keys(all_keys: list[FamilyKeys], limits: WindowLimits, key_bytes: int) -> list[int]:
-    """Return for each family how many keys get exact totals: the tiers of one category with the largest keys."""
-    max_bytes = max(_EXACT_TOTALS_SHARE * limits.budget_bytes, _MIN_EXACT_TOTALS_LIMIT_BYTES)
+def _count_summed_keys(all_keys: list[FamilyKeys], max_bytes: float, key_bytes: int) -> list[int]:
+    """Return for each family how many keys' totals fit `max_bytes`: the tiers of one category with the largest keys."""
     singles = [keys.sizes for keys in all_keys if len(keys.key_codes) < 2]
     row_counts = np.concatenate([sizes.mean_row_counts for sizes in singles])
     order = np.argsort(-row_counts)
     total_bytes = key_bytes * np.concatenate([sizes.key_counts for sizes in singles])[order].cumsum()
-    tier_count = max(int(np.searchsorted(total_bytes, min(max_bytes, limits.max_exact_total_bytes))), 1)
+    tier_count = max(int(np.searchsorted(total_bytes, max_bytes)), 1)
     min_row_count = row_counts[order[tier_count - 1]]
     counts = []
     for keys in all_keys:
