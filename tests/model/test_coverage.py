@@ -175,7 +175,7 @@ def test_distribution_measures_cover(state):
     assert sum(len(misses) for misses, _ in results) < 0.03 * sum(cell_count for _, cell_count in results)
 
 
-def test_a_sampled_percentile_has_zero_width_only_where_it_is_exact():
+def test_a_sampled_percentile_never_has_zero_width_and_names_one_value_only_if_it_is_right():
     random = np.random.default_rng(3)
     depots = random.integers(0, 400, 800_000)
     shares = np.where(depots < 300, 0.5, 0.99)
@@ -183,8 +183,9 @@ def test_a_sampled_percentile_has_zero_width_only_where_it_is_exact():
     aggregation = Aggregation(And(), (ColumnKey("depot"),), (Measure("percentile", "pieces"),))
     groups = list_groups(ModelSet(schema, [sample_model(schema, rows, 0.2)]).estimate_groups(aggregation, 0.8))
     truth = compute_truth(schema, rows, aggregation)
-    exact_values = {key: [low] for key, [(_, low, high)] in groups.items() if low == high}
-    assert exact_values == {key: truth[key] for key in truth if key[0] >= 300}
+    assert all(low < high for [(_, low, high)] in groups.values())
+    single_values = {key: [estimate] for key, [(estimate, low, high)] in groups.items() if high - low < 1e-4}
+    assert single_values == {key: truth[key] for key in truth if key[0] >= 300}
 
 
 def test_percentile_of_one_group_is_tight():

@@ -7,6 +7,8 @@ import pyarrow as pa
 import pytest
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.model.cells.groups import GROUP
+from draftmark.model.cells.intervals import CERTAIN, find_presence
 from draftmark.model.columns import MAX_TEXT_CARDINALITY
 from draftmark.model.model_set import ModelSet
 from draftmark.query_budget import QueryBudget
@@ -79,6 +81,13 @@ def test_groups_without_rows_are_marked(state):
     assert np.count_nonzero(~is_empty) == 3 and estimates.may_be_empty[is_empty].all()
     for sql in ("SELECT site, AVG(x) FROM events", "SELECT date_trunc('hour', ts), AVG(x) FROM events WHERE x > 50"):
         assert not table.estimate_groups(f"{sql} GROUP BY 1").may_be_empty.any()
+
+
+def test_a_precise_estimate_does_not_prove_a_row():
+    groups = np.zeros(3, GROUP)
+    groups["sums"], groups["highs"], groups["sample_variance"] = 20_000, 50_000, 20_000 * 10_000
+    groups["lows"][1], groups["certain_counts"][2] = 1, 1
+    assert find_presence(groups)[CERTAIN].tolist() == [[False, True, True]] * 2
 
 
 def test_totals_of_deltas_within_the_time_range_prove_rows():

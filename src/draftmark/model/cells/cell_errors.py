@@ -28,6 +28,7 @@ VARIANCE, SQUARED_BIAS = range(2)
 _FLOAT16_ERROR = 2e-4
 _MIN_DEPENDENCE = 0.15
 _MIN_KEY_DEPENDENCE = 0.1
+_MIN_OTHER_BIN_SHARE = 0.4  # Rows that join a bin raise its share only in proportion to the other bins' share.
 
 
 class FittedCell(NamedTuple):
@@ -135,8 +136,10 @@ def _add_bin_errors(
         drifted = constants.drift**2 * (edge**2 * drift + change)
         drifted += (constants.typical_drift * edge) ** 2 * _interpolate_drift(request, columns[index], time_share)
         if request.filters.is_discrete[index - 1]:  # The whole change of the bin may be that of one value.
-            noise = request.cluster_sizes[columns[index]] * edge / (4 * cell.row_count)
-            drifted += constants.value_drift**2 * max(change - noise, 0)
+            risk = min(overall_edge / (item.cut_count + TINY), 0.25)  # The edge shows this share of the bin's change.
+            other_share = max(1 - item.cut_count / cell.key_row_count, _MIN_OTHER_BIN_SHARE)
+            noise = request.cluster_sizes[columns[index]] * edge * risk / cell.row_count
+            drifted += constants.value_drift**2 * max(change - noise, 0) / (4 * risk * other_share**2)
         drifted += (constants.bin_drift * edge * item.drift_count / overall_edge) ** 2 * abs(1 - time_share)
         uncertain = (constants.key_bin * edge * item.uncertain[0] / overall_edge) ** 2
         base = mean * (columns[index] == columns[0])  # The offsets of the measure's own bins are their values.
@@ -175,7 +178,14 @@ def _add_attribution_errors(
     variance = max(variance - share * (passing_mean - mean) ** 2 / (1.001 - share), share * passing_variance)
     # The regression divides the change by variance. All rows may as well change alike.
     ratio = passing_variance / variance
-    gap = share * (ratio - min(1.5 * math.sqrt(ratio), 1))
+    gap = abs(share * (ratio - min(1.5 * math.sqrt(ratio), 1)))
+    if (
+        request.filters.value_range[0] >= 0
+    ):  # Small values that hold little of the sum may hold as little of its change.
+        sum_share = 1.0
+        for index in range(1, means.shape[1]):
+            sum_share *= min(abs(means[SERIES, index, SUM] / (means[SERIES, 0, SUM] + TINY)), 1)
+        gap = max(gap, share * ratio - max(sum_share, sum_share**2 / share))
     square = max(change**2 - SIGNIFICANT_CHI_SQUARE * variance / row_count, 0)
     for aggregate in range(1, AGGREGATE_COUNT):
         squared_biases[aggregate] += (request.constants.attribution * gap) ** 2 * square

@@ -88,10 +88,10 @@ def collect_evidence(
 
 
 @compile_inline
-def combine_evidence(evidence: Evidence, estimates: np.ndarray, variances: np.ndarray) -> float:
+def combine_evidence(evidence: Evidence, estimates: np.ndarray, variances: np.ndarray, min_square: float) -> float:
     """Replace the `estimates` and `variances` of the members with their posteriors, given the sampled rows.
 
-    Return the squared scale of the errors of the smallest class.
+    Return the squared scale of the errors of the smallest class. That of the others is at least `min_square`.
     """
     dispersion = _measure_dispersion(evidence.dispersion)
     for size_class, count in enumerate(evidence.counts):
@@ -99,7 +99,7 @@ def combine_evidence(evidence: Evidence, estimates: np.ndarray, variances: np.nd
         square, common_error, common_variance = dispersion, 0.0, 1.0
         if size_class and count:
             tested = indices[:_MAX_TESTED_GROUP_COUNT]
-            square = _fit_scale(tested, variances, evidence.items)
+            square = max(_fit_scale(tested, variances, evidence.items), min_square)
             _, common_error, common_variance = _fit_common_error(tested, variances, evidence.items, square)
         for index in indices:
             loading = np.sqrt(variances[index] * (square - 1) / 2) if square > 1 else 0.0
@@ -108,6 +108,24 @@ def combine_evidence(evidence: Evidence, estimates: np.ndarray, variances: np.nd
             )
             estimates[index] += change
     return dispersion
+
+
+@numba.njit(error_model="numpy", **WITHOUT_WRAPPERS)
+def fit_count_scale(groups: np.ndarray) -> float:
+    """Return the squared scale of the errors in the counts of the large `groups`.
+
+    Sampled rows show a wrong count long before a wrong sum, and a model that passes the wrong rows errs in both.
+    """
+    items, variances, count = np.empty(_MAX_TESTED_GROUP_COUNT, _EVIDENCE), np.empty(_MAX_TESTED_GROUP_COUNT), 0
+    for index in range(len(groups)):
+        group = groups[index]
+        if group.sums[COUNT] ** 2 > _MIN_TESTED_SAMPLE_SIZE * group.sample_variance > 0 and count < len(items):
+            item = _compare_sample(np.int64(COUNT_AGGREGATE), group, group.sums[COUNT])
+            items[count].residual, items[count].sample_variance = item.residual, item.sample_variance
+            variance = group.variances[COUNT_AGGREGATE] - group.independent_variances[COUNT_AGGREGATE]
+            variances[count] = max(variance, 0) + group.biases[COUNT_AGGREGATE] ** 2
+            count += item.size >= _MIN_TESTED_SAMPLE_SIZE
+    return _fit_scale(np.arange(count), variances, items)
 
 
 @compile_inline

@@ -175,8 +175,12 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
             level_starts[index, position] = start
     is_discrete = np.empty(filter_count, np.int64)
     for index in range(filter_count):
-        counts, shares = model.columns[columns[index + 1]].bins.counts, get_shares(conditions, index)
-        is_discrete[index] = is_category[index] or _has_isolated_bin(counts, shares)
+        own_bins, shares = model.columns[columns[index + 1]].bins, get_shares(conditions, index)
+        is_discrete[index] = (
+            is_category[index]
+            or _has_isolated_bin(own_bins.counts, shares)
+            or _separates_frequent_values(own_bins, shares)
+        )
     columns[0], drift_index, min_share = measure, 0, 1.0
     for size in DRIFT_BUCKET_COUNTS[:-1]:
         drift_index += size * time_share < 2
@@ -216,6 +220,19 @@ def _has_isolated_bin(counts: np.ndarray, shares: np.ndarray) -> bool:
                 return True
             before, middle = middle, after
     return bool(abs(middle - before) > 0)
+
+
+@compile_inline
+def _separates_frequent_values(bins: FineBins, shares: np.ndarray) -> bool:
+    """Return whether a bound lies between two fine bins that have one value each, as those of status codes do."""
+    previous = 0
+    for index in range(1, len(shares)):
+        if bins.counts[index]:
+            is_single = bins.minima[index] == bins.maxima[index]
+            if is_single and previous and shares[previous] != shares[index]:
+                return True
+            previous = index * is_single
+    return False
 
 
 @compile_inline

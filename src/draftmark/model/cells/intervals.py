@@ -7,7 +7,13 @@ from statistics import NormalDist
 import numpy as np
 
 from draftmark.model.cells.constants import DEFAULT_CONSTANTS, ErrorConstants, pack_constants
-from draftmark.model.cells.evidence import Evidence, allocate_evidence, collect_evidence, combine_evidence
+from draftmark.model.cells.evidence import (
+    Evidence,
+    allocate_evidence,
+    collect_evidence,
+    combine_evidence,
+    fit_count_scale,
+)
 from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, SUM_AGGREGATE, Triple, prefetch_group
 from draftmark.model.format.model import COUNT, SQUARE, SUM, VALID
 from draftmark.model.simd.lanes import LANE_COUNT, TINY, Record, compile_inline, compile_kernel
@@ -23,8 +29,6 @@ _MIN_DEVIATION_SHARE = 1e-9  # Of the range between the hard limits, so that onl
 _SMALL_GROUP_COUNT = 2500
 _FEW_ROWS_COUNT = 80  # Of effective rows: the squared sum, divided by the sum of squares.
 _TAIL_EXPONENT = 0.6
-# The claim that a group has rows must hold for every group, not at a rate.
-_PRESENCE_DEVIATION_COUNT, _MIN_PRESENCE_COUNT, _MAX_MISSED_SAMPLE_SIZE = 6, 6000, 5
 _PREFETCH_DISTANCE = 3 * LANE_COUNT
 
 # What a group's interval needs besides its estimate and the variance that the sample checks.
@@ -42,7 +46,7 @@ def _prefetch_groups(groups: np.ndarray, first: int) -> None:
 def find_presence(groups: np.ndarray) -> np.ndarray:
     """Return the masks [POSSIBLE or CERTAIN, moment, group] of a row, for the moment COUNT, and of a value, for VALID.
 
-    Hard limits or a sampled row prove it. Where the sample is too sparse for that, a precise estimate suffices.
+    Only hard limits or a sampled row make it CERTAIN, since that claim must hold for every group, not at a rate.
     """
     masks = np.empty((2, 2, len(groups)), np.bool_)
     for first in range(0, len(groups), LANE_COUNT):
@@ -55,13 +59,9 @@ def find_presence(groups: np.ndarray) -> np.ndarray:
 
 @compile_inline
 def _write_presence(group: Record, moment: int, first: int, masks: np.ndarray) -> None:
-    count, variance = _estimate_aggregate(np.int64(COUNT_AGGREGATE), group)
-    is_precise = group.sums[moment] ** 2 > max(_MIN_PRESENCE_COUNT**2, _PRESENCE_DEVIATION_COUNT**2 * variance)
-    is_sparse = count * group.sums[moment] < _MAX_MISSED_SAMPLE_SIZE * group.sample_variance
-    is_plausible = is_sparse + (2 * group.sampled[moment] > group.sums[moment])
     is_proven = group.lows[moment] + group.certain_counts[moment] > 0
     store_vector(group.highs[moment] > 0.5, masks[POSSIBLE, moment], first)
-    store_vector(is_proven + is_precise * is_plausible, masks[CERTAIN, moment], first)
+    store_vector(is_proven, masks[CERTAIN, moment], first)
 
 
 @functools.lru_cache(16)
@@ -102,7 +102,8 @@ def _bound_groups(
         _estimate_groups(np.int64(SUM_AGGREGATE), *arguments)
     else:
         _estimate_groups(np.int64(AVG_AGGREGATE), *arguments)
-    dispersion = combine_evidence(evidence, moments[0], moments[1])
+    min_square = fit_count_scale(groups) if constants.evidence and aggregate != COUNT_AGGREGATE else 1.0
+    dispersion = combine_evidence(evidence, moments[0], moments[1], min_square)
     _write_intervals(aggregate, moments, terms, dispersion, quantile, constants, limits, result)
     return result
 

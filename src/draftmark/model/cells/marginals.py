@@ -31,6 +31,7 @@ OVERALL = np.dtype(
         # The next two are sums over cut bins, each times the powers 0, 1 and 2 of the bin's FILTER_BIN offset.
         ("edges", "f8", 3),  # Of n * s * (1 - s), over coarse bins.
         ("uncertain", "f8", 3),  # Of the standard deviation of the passing rows, over the key's finest bins.
+        ("cut_count", "f8"),  # The rows of the cut coarse bins.
         ("profile_edge", "f8"),  # As edges[0], over the bins of PROFILE.
         ("slope", "f8"),  # The same, with each bin times the change of the key's mean toward its neighbors.
         ("tilt", "f8"),  # The same, times the standardized distance of the key's share s from the table's.
@@ -74,6 +75,7 @@ def read_marginals(
             position = sum_profile(request, tier, key, index, position, np.int64(high), own_count, sums, item)
             edge = sums[0, COUNT] * max(1 - sums[0, COUNT] / sums[1, COUNT], 0)
             _add_powers(item.edges, edge, first_bin.offset)
+            item.cut_count += sums[1, COUNT] * (edge > 0)
             item.drift_count += edge * first_bin.drift
             is_cut = item.max_failing_count > failing_count
             if has_buckets and sums[0, COUNT]:
@@ -146,7 +148,7 @@ def _prefetch_slot(request: Request, tier: Record, key: int, slot: int, moment_c
 
 @compile_inline
 def clear_overall(overall: Record) -> None:
-    overall.profile_edge = overall.slope = overall.tilt = overall.drift_count = 0
+    overall.profile_edge = overall.slope = overall.tilt = overall.drift_count = overall.cut_count = 0
     overall.max_passing_count = overall.max_failing_count = 0
     for moment in range(SQUARE):
         overall.passing[moment] = overall.edges[moment] = overall.uncertain[moment] = 0

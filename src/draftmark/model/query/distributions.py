@@ -14,7 +14,8 @@ from draftmark.sorting import sort_by_key
 
 _MAX_EXTRAPOLATED_SPACING_COUNT = 5  # After a longer gap in ranks, a group's values end before the column's do.
 _MIN_DEVIATION_POINT_COUNT = 8
-_EXACT_NOISE_SCALE = 7.0  # An interval of zero width reads as exact, so it needs this many standard deviations.
+_EXACT_NOISE_SCALE = 7.0  # An interval that holds only one sampled value needs this many standard deviations.
+_MIN_WIDTH_SHARE = 1e-6  # Of a sampled percentile or of its limits' distance. Zero width would claim a proof.
 
 
 @dataclass
@@ -73,6 +74,8 @@ def bound_percentiles(distribution: Distribution, fraction: float) -> np.ndarray
     bounds = find_bounds(distribution.noise_scale)
     if (is_tied := (bounds[0] == bounds[1]) & (multiplicities > 0)).any():
         bounds = np.where(is_tied, find_bounds(max(_EXACT_NOISE_SCALE, distribution.noise_scale)), bounds)
+        margins = _MIN_WIDTH_SHARE * np.maximum(np.abs(bounds[0]), distribution.maxima / 2 - distribution.minima / 2)
+        bounds += np.outer([-1, 1], np.where(is_tied, margins, 0))
     result = np.array([estimates, *bounds])
     values, counts = distribution.reference
     result[0, row_counts == 0] = np.interp(fraction * counts.sum(), counts.cumsum() - counts / 2, values)
