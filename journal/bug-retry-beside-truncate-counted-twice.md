@@ -12,7 +12,7 @@ reopened batch.
 **Fix.** While the gateway's view lacks the truncation, a batch whose key has an earlier or unfinished record waits for
 it. New keys do not wait. An ignored `FinishBatch` has a result of its own, after which nothing is released.
 
-**Cost.** Such a retry gets 429 after 8 s. A keyed batch takes one more round trip during a `TRUNCATE`.
+**Cost.** Such a retry gets 429 after 25 s. A keyed batch takes one more round trip during a `TRUNCATE`.
 
 **Test.** `tests/views/test_retries_during_changes.py`, and
 `test_finish_that_is_delayed_past_a_truncation_releases_no_piece` in `tests/store/test_writer.py`.

@@ -14,7 +14,7 @@ def test_batches_are_bounded_by_the_bytes_of_their_texts():
 
 
 def test_delta_does_not_copy_a_long_text_for_each_of_its_rows():
-    rows = create_notes([f"{index:>60000}" for index in range(100)], np.arange(100_000) % 100)
+    rows = create_notes([*map(str, range(100_000)), "x" * 60_000], np.arange(120_000).clip(max=100_000))
     pool = pa.default_memory_pool()
     peak_bytes = pool.max_memory()
     assert build_delta(NOTE_SCHEMA, [rows], 0.5, 1)

@@ -30,6 +30,7 @@ def test_retry_waits_for_a_truncation_in_progress_and_a_new_batch_does_not(tmp_p
             await insert_rows("first")
             with monkeypatch.context() as patch:
                 patch.setattr(TableUpdater, "_start_row_change", lambda *_: None)
+                patch.setattr(service, "_TRUNCATION_TIMEOUT_S", 0.2)
                 truncation = asyncio.create_task(run_sql("TRUNCATE events"))
                 await wait_until(is_committed)
                 with pytest.raises(DraftmarkError) as caught:

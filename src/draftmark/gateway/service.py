@@ -83,7 +83,7 @@ from draftmark.ticks import convert_to_microseconds, format_watermark
 DEFAULT_DDL_TIMEOUT_S = 600.0
 MAX_STATEMENT_COUNT = 4096  # In progress, including those that wait for a watermark or a scan.
 
-_TRUNCATION_TIMEOUT_S = 8.0
+_TRUNCATION_TIMEOUT_S = 25.0
 _CATALOG_TIMEOUT_S = 5.0
 _METRICS_AGE_S_PER_NODE = 0.01  # Metrics ask at most 100 nodes a second for their reports.
 

@@ -176,10 +176,18 @@ class BatchWriter:
         is_retry_only: bool,
         wait_for_truncation: Callable[[], Awaitable[None]] | None,
     ) -> tuple[int, int]:
+        async def wait_outside_timeout() -> None:
+            assert wait_for_truncation is not None
+            timeout.reschedule(None)
+            await wait_for_truncation()
+            timeout.reschedule(asyncio.get_running_loop().time() + COMMAND_TIMEOUT_S)
+
         try:
-            async with asyncio.timeout(COMMAND_TIMEOUT_S):
+            async with asyncio.timeout(COMMAND_TIMEOUT_S) as timeout:
                 batch = prepare() if size_bytes <= MAX_INLINE_BYTES else await asyncio.to_thread(prepare)
-                first_tick, last_tick = await self._store_batch(batch, is_retry_only, wait_for_truncation)
+                first_tick, last_tick = await self._store_batch(
+                    batch, is_retry_only, wait_outside_timeout if wait_for_truncation else None
+                )
         except TimeoutError:
             message = f"the batch was not stored on all of its shards within {COMMAND_TIMEOUT_S:.0f} s"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; retry with the same Idempotency-Key") from None
