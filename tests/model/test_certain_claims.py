@@ -84,6 +84,35 @@ def test_bounds_of_a_value_without_an_estimate_hold_through_operators(operation)
     assert pairs and all(row["v_low"] == expected == row["v_high"] for row, expected in pairs)
 
 
+@pytest.mark.parametrize("key", ["CASE WHEN cost > 500 THEN 'high' ELSE 'low' END", "rate > 0"])
+def test_group_of_a_case_or_a_join_needs_a_certain_row(key):
+    table, empty_group_count = build_table(), 0
+    for lane in range(1000, 1100):
+        sql = f"SELECT {key} AS k, COUNT(*) AS n FROM events JOIN rates USING (status) WHERE lane = '{lane}'"
+        sql += " AND weight > 200 GROUP BY 1"
+        result = table.execute_plan(table.plan_query(sql), partial(table.estimate_groups, confidence=0.1))
+        keys = table.answer_from_rows(sql).table["k"].to_pylist()
+        rows = [row for row in result.table.to_pylist() if row["k"] not in keys]
+        assert all(row["may_be_empty"] and row["n_low"] == 0 for row in rows)
+        empty_group_count += len(rows)
+    assert empty_group_count
+
+
+@pytest.mark.parametrize("direction", ["ASC", "DESC"])
+@pytest.mark.parametrize("fraction", [0, 0.1, 0.5, 0.99, 1])
+def test_discrete_percentile_of_a_small_table_is_exact(direction, fraction):
+    table = LocalTable.build_in_state("points", build_table().schema, build_table().rows[:6000])
+    output = f"percentile_disc({fraction}) WITHIN GROUP (ORDER BY cost {direction})"
+    table.assert_exact_answer(f"SELECT lane, {output} FROM events GROUP BY ROLLUP (lane) ORDER BY 1")
+
+
+def test_deviation_of_large_values_is_not_rounded():
+    values = 1.8e12 + 0.01 * np.random.default_rng(1).integers(0, 20, 8000)
+    table = LocalTable.build_in_state("points", *infer_table({"x": values}))
+    (row,) = table.answer_from_models("SELECT STDDEV(x) FROM events").table.to_pylist()
+    assert list(row.values()) == pytest.approx([np.std(values - 1.8e12, ddof=1)] * 3, rel=1e-9)
+
+
 @pytest.mark.parametrize("suffix", ["", "+ 2"])
 @pytest.mark.parametrize("addend", ["1800000000000000001", "1800000000000000001.25", "18000000000000000000001"])
 def test_unbounded_cells_do_not_round_the_bounds_of_others(addend, suffix):

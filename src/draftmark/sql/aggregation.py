@@ -140,7 +140,7 @@ class Measure(msgspec.Struct, frozen=True):
 
     function: Literal[
         "count", "sum", "avg", "min", "max", "stddev", "percentile",
-        "count_distinct", "percentile_disc", "percentile_disc_descending",  # Rewritten before they reach a model.
+        "count_distinct", "percentile_disc", "percentile_disc_descending",
     ]  # fmt: skip
     column: str | None = None
     filter: Predicate = And()
@@ -175,6 +175,13 @@ class Aggregation(msgspec.Struct, frozen=True):
     measures: tuple[Measure, ...]
     top_groups: TopGroups | None = None
     value_partition: tuple[int, int] | None = None  # (index, count): a scan counts only those distinct values.
+
+    def mark_existence_tests(self) -> "Aggregation":
+        """Return this for use as some of a result's groups. Without keys, only its counts tell if it has a row."""
+        if self.group_keys:
+            return self
+        measures = [msgspec.structs.replace(each, tests_existence=each.function == "count") for each in self.measures]
+        return msgspec.structs.replace(self, measures=tuple(measures))
 
 
 @dataclass(frozen=True)

@@ -11,6 +11,7 @@ from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.point_ranks import select_ranks, thin_points
 from draftmark.model.query.points import Points, PointValues
 from draftmark.sorting import sort_by_key
+from draftmark.sql.aggregation import Measure
 
 _MAX_EXTRAPOLATED_SPACING_COUNT = 5  # After a longer gap in ranks, a group's values end before the column's do.
 _MIN_DEVIATION_POINT_COUNT = 8
@@ -53,11 +54,18 @@ def _find_ranks(distribution: Distribution, values: np.ndarray, ranks: np.ndarra
     return np.where(below == above, below, below * (1 - fractions) + above * fractions)
 
 
-def bound_percentiles(distribution: Distribution, fraction: float) -> np.ndarray:
-    """Bound the rank of percentile_cont(fraction), and read the values at those bounds (Woodruff's interval)."""
+def bound_percentiles(distribution: Distribution, measure: Measure) -> np.ndarray:
+    """Bound the rank of the percentile, and read the values at those bounds (Woodruff's interval)."""
     points, multiplicities = distribution.points, distribution.multiplicities
     row_counts, values = distribution.row_counts, distribution.values.means
-    ranks = fraction * np.maximum(row_counts - 1, 0)
+    fraction, last_ranks, is_discrete = (
+        measure.fraction,
+        np.maximum(row_counts - 1, 0),
+        measure.function != "percentile",
+    )
+    ranks = np.floor((np.ceil(fraction * row_counts) - 1).clip(0, last_ranks)) if is_discrete else fraction * last_ranks
+    if measure.function == "percentile_disc_descending":
+        fraction, ranks = 1 - fraction, np.floor(last_ranks) - ranks
     estimates = _find_ranks(distribution, values, ranks)
     # Each side of the percentile can have its own sample rate, since models cover different times.
     own_estimates, pooled_square = estimates.take(points.groups), fraction * (1 - fraction)
@@ -68,6 +76,7 @@ def bound_percentiles(distribution: Distribution, fraction: float) -> np.ndarray
 
     def find_bounds(noise_scale: float) -> np.ndarray:
         errors = noise_scale * deviations + multiplicities
+        errors = np.ceil(errors) if is_discrete else errors
         pairs = zip(distribution.values[1:3], (ranks - errors, ranks + errors), strict=True)
         return np.clip([_find_ranks(distribution, *pair) for pair in pairs], distribution.minima, distribution.maxima)
 
@@ -139,8 +148,11 @@ def bound_deviations(distribution: Distribution, known_values: np.ndarray) -> np
     spans, multiplicities = distribution.maxima - distribution.minima, distribution.multiplicities
     row_counts = distribution.row_counts
     divisors = np.maximum(row_counts - 1, 1)
-    means = distribution.sum_by_group(points.row_counts * values.means) / np.maximum(row_counts, 1e-9)
-    squares = (values.means - means.take(points.groups)) ** 2
+    origins = np.zeros(len(spans))  # The mean of large values would be rounded by more than they deviate.
+    origins[points.groups] = values.means
+    offsets = values.means - origins.take(points.groups)
+    means = distribution.sum_by_group(points.row_counts * offsets) / np.maximum(row_counts, 1e-9)
+    squares = (offsets - means.take(points.groups)) ** 2
     between = distribution.sum_by_group(points.row_counts * squares) / divisors
     within = distribution.sum_by_group(points.row_counts * values.deviations**2) / divisors
     ratios = squares / (between.take(points.groups) + 1e-300)

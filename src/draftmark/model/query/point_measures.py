@@ -110,9 +110,11 @@ def bound_point_measure(evaluation: Evaluation, measure: Measure, counts: np.nda
     if index.summaries[name].type is StorageType.TEXT:
         raise build_exact_error(f'models do not give {measure.function.upper()} of text column "{name}"')
     index.check_precision(name)
-    if measure.function in ("avg", "percentile") and index.summaries[name].type is StorageType.BIGINT:
+    if measure.function.startswith(("avg", "percentile")) and index.summaries[name].type is StorageType.BIGINT:
         index.check_magnitude(name)
-    fraction = {"min": 0.0, "max": 1.0, "percentile": measure.fraction}.get(measure.function)
+    fraction = {"min": 0.0, "max": 1.0}.get(measure.function)
+    if measure.function.startswith("percentile"):
+        fraction = 1 - measure.fraction if measure.function == "percentile_disc_descending" else measure.fraction
     minima, maxima = _limit_values(evaluation, plan, name)
     if fraction in (0, 1) and not evaluation.keys and plan.boxes == [{}]:
         return np.array([maxima if fraction else minima] * 3)
@@ -129,7 +131,7 @@ def bound_point_measure(evaluation: Evaluation, measure: Measure, counts: np.nda
     if fraction in (0, 1):
         return bound_maxima(distribution) if fraction else bound_minima(distribution)
     if fraction is not None:
-        return bound_percentiles(distribution, fraction)
+        return bound_percentiles(distribution, measure)
     if measure.function == "stddev":
         return bound_deviations(distribution, _list_known_values(evaluation, plan, name, points))
     means = bound_means(distribution)

@@ -258,17 +258,18 @@ class _Executor:
     ) -> Projection:
         prerequisites = None if is_empty else await self._load_prerequisites(scan.rows, scan.list_conditions())
         aggregations = scan.static_aggregations if prerequisites is None else scan.compile_aggregations(prerequisites)
+        requests = [aggregation.mark_existence_tests() if cases else aggregation for cases, aggregation in aggregations]
         if len(aggregations) == 1:
             selector = GroupSelector(stage, partial(_build_frame, scan, *aggregations[0]), keeps_possible_rows)
-            return selector.project_groups(await self._aggregate(scan.rows, aggregations[0][1], selector, is_empty))
+            return selector.project_groups(await self._aggregate(scan.rows, requests[0], selector, is_empty))
         # Which groups of one aggregation are listed depends on the other aggregations.
         measure_slots = tuple(Slot(*item) for item in enumerate(scan.measure_types, len(scan.key_cases)))
         frames, group_count = [], 0
-        for cases, aggregation in aggregations:
+        for (cases, aggregation), request in zip(aggregations, requests, strict=True):
             check_budget()
             build_frame = partial(_build_frame, scan, cases, aggregation)
             selector = GroupSelector(Stage(scan, measure_slots), build_frame, keeps_possible_rows)
-            frames.append(build_frame(await self._aggregate(scan.rows, aggregation, selector, is_empty)))
+            frames.append(build_frame(await self._aggregate(scan.rows, request, selector, is_empty)))
             group_count += frames[-1].row_count
             check_limit("the number of groups", group_count, MAX_GROUP_COUNT)
             check_cell_count(group_count, len(aggregation.measures))

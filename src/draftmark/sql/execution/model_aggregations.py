@@ -2,11 +2,9 @@
 
 from collections.abc import Callable
 from dataclasses import replace as replace_fields
-from functools import partial
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -39,14 +37,13 @@ from draftmark.storage_types import StorageType
 
 MAX_JOINED_GROUP_COUNT = 256
 
-_PERCENTILE_MARGIN = 0.002
 _COUNT_ROWS = Measure("count")
 
 Estimator = Callable[[Aggregation], GroupEstimates]
 
 
 def _is_derived(measure: Measure) -> bool:
-    return measure.function.startswith(("count_distinct", "percentile_disc"))
+    return measure.function == "count_distinct"
 
 
 def _find_joined_keys(aggregation: Aggregation) -> list[ComputedKey]:
@@ -54,7 +51,7 @@ def _find_joined_keys(aggregation: Aggregation) -> list[ComputedKey]:
 
 
 def replace_derived_measures(aggregation: Aggregation) -> Aggregation:
-    """Count the values of each COUNT(DISTINCT) and percentile_disc instead."""
+    """Count the values of each COUNT(DISTINCT) instead."""
     measures = [replace(item, function="count") if _is_derived(item) else item for item in aggregation.measures]
     return replace(aggregation, measures=tuple(measures))
 
@@ -116,44 +113,23 @@ def _count_distinct(
     return Interval(*map(pa.array, result))
 
 
-def _bound_discrete_percentile(
-    aggregation: Aggregation, measure: Measure, groups: GroupEstimates, estimate: Estimator
-) -> Interval:
-    """percentile_disc is at most one row from percentile_cont, and so within the margin if there are enough rows."""
-    center = measure.fraction if measure.function == "percentile_disc" else 1 - measure.fraction
-    fractions = center, max(center - _PERCENTILE_MARGIN, 0), min(center + _PERCENTILE_MARGIN, 1), 0, 1
-    measures = [replace(measure, function="percentile", fraction=float(fraction)) for fraction in fractions]
-    parts = estimate(replace(aggregation, measures=(*measures, replace(measure, function="count")), top_groups=None))
-    indices = _match_groups(parts, groups)
-    middle, lower, upper, minimum, maximum, counts = (
-        take_interval(interval, pa.array(indices, mask=indices < 0)) for interval in parts.measures
-    )
-    has_enough_rows = pc.greater(counts.low, round(1 / _PERCENTILE_MARGIN))
-    low, high = (
-        pc.if_else(has_enough_rows, lower.low, minimum.low),
-        pc.if_else(has_enough_rows, upper.high, maximum.high),
-    )
-    return Interval(middle.estimate, low, high, middle.may_be_null)
-
-
 def _estimate_measures(schema: TableSchema, aggregation: Aggregation, estimate: Estimator) -> GroupEstimates:
-    derived = [(index, measure) for index, measure in enumerate(aggregation.measures) if _is_derived(measure)]
-    if not derived:
-        return estimate(aggregation)
-    for _, measure in derived:
+    for measure in (
+        each for each in aggregation.measures if each.function.startswith(("count_distinct", "percentile_disc"))
+    ):
         storage_type = schema.get_column(measure.column).storage_type if measure.column else None
         if measure.function != "count_distinct":
             if storage_type not in (StorageType.BIGINT, StorageType.DOUBLE):
                 raise build_needs_exact_error("the models answer percentile_disc only of a numeric column")
         elif storage_type not in (StorageType.TEXT, StorageType.BIGINT):
             raise build_needs_exact_error("the models answer COUNT(DISTINCT) only of a text, boolean or integer column")
+    if not any(map(_is_derived, aggregation.measures)):
+        return estimate(aggregation)
     groups = estimate(replace_derived_measures(aggregation))
-    intervals = list(groups.measures)
-    for index, measure in derived:
-        derive = (
-            partial(_count_distinct, schema) if measure.function == "count_distinct" else _bound_discrete_percentile
-        )
-        intervals[index] = derive(aggregation, measure, groups, estimate)
+    intervals = [
+        _count_distinct(schema, aggregation, measure, groups, estimate) if _is_derived(measure) else interval
+        for measure, interval in zip(aggregation.measures, groups.measures, strict=True)
+    ]
     return replace_fields(groups, measures=tuple(intervals))
 
 
@@ -190,7 +166,9 @@ def estimate_aggregation(schema: TableSchema, aggregation: Aggregation, estimate
     parts, key_parts = [], []
     for labels, predicate in _split_by_labels(aggregation.predicate, joined_keys, estimate):
         part = _estimate_measures(
-            schema, Aggregation(predicate, other_keys, (*aggregation.measures, _COUNT_ROWS)), estimate
+            schema,
+            Aggregation(predicate, other_keys, (*aggregation.measures, _COUNT_ROWS)).mark_existence_tests(),
+            estimate,
         )
         label_arrays = [pa.repeat(pa.scalar(label, pa.int64()), part.group_count) for label in labels]
         key_parts.append(dict(zip((*other_keys, *joined_keys), (*part.keys, *label_arrays), strict=True)))
