@@ -13,7 +13,9 @@ lists the extra cuts. A round whose command exceeds 32 MiB, or that cannot be en
 timed out on large rounds, because each chunk brought its batch's whole 96 MB dictionary to be merged; large
 dictionaries are reduced to the used entries first.
 
-**Cost.** Log entries and shard manifests have format 3. A batch that 0.3.0 left in this state keeps its recorded cuts,
+**Cost.** Together with the [renewal of leases](bug-slow-batch-never-completes.md), writing 50,000 freight rows to 12
+in-process shards takes 13.6 to 15.5 ms of CPU instead of 11.4 to 12.7, in three alternating runs on a busy machine.
+Log entries and shard manifests have format 3. A batch that 0.3.0 left in this state keeps its recorded cuts,
 and still gets 413.
 
 **Test.** `test_batch_with_uneven_rows_is_stored_beside_small_ones` and

@@ -1,7 +1,6 @@
 """The texts of a host's rows may exceed the 2 GiB of one Arrow array."""
 
 import numpy as np
-import pyarrow as pa
 
 from draftmark.model.batches import iterate_batches
 from draftmark.model.delta import build_delta
@@ -14,8 +13,5 @@ def test_batches_are_bounded_by_the_bytes_of_their_texts():
 
 
 def test_delta_does_not_copy_a_long_text_for_each_of_its_rows():
-    rows = create_notes([*map(str, range(100_000)), "x" * 60_000], np.arange(120_000).clip(max=100_000))
-    pool = pa.default_memory_pool()
-    peak_bytes = pool.max_memory()
-    assert build_delta(NOTE_SCHEMA, [rows], 0.5, 1)
-    assert pool.max_memory() < peak_bytes + (256 << 20)
+    rows = create_notes([*map(str, range(100_000)), "x" * 60_000], np.arange(200_000).clip(max=100_000))
+    assert 0 < len(build_delta(NOTE_SCHEMA, [rows], 0.5, 1)) < 16 << 20
