@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway import scan_collectors, scanner
@@ -68,3 +69,26 @@ async def test_exact_scan_waits_for_an_election_if_no_replica_has_its_tick(clust
         user = await gateway.authenticate_token(cluster.token)
         result = await gateway.execute_statement(QueryRequest(f"SELECT SUM(id) AS s FROM {table}", "exact"), user)
     assert failed_shard_ids and result.table["s"][0].as_py() == 4950
+
+
+@pytest.mark.anyio
+async def test_retained_payload_of_other_ticks_is_not_fetched(cluster, session, open_gateway, monkeypatch):
+    monkeypatch.setattr(scanner, "_MAX_UNANNOUNCED_BYTES", 0)
+    call_replica, ticks = ShardClient.call_replica, []
+
+    async def lose_hedge_and_call(client, shard_id, method, request, timeout_s, hedge_after_s=None, node_id=None):
+        if method is SCAN_SHARD and request.max_payload_bytes and request.after_tick < ticks[0]:
+            shorter = replace(request, through_tick=ticks[0], max_payload_bytes=0)
+            node_id = next(node.node_id for node in cluster.nodes if node.node_id != node_id)
+            node_id = (await call_replica(client, shard_id, method, shorter, timeout_s, timeout_s, node_id)).node_id
+        return await call_replica(client, shard_id, method, request, timeout_s, hedge_after_s, node_id)
+
+    monkeypatch.setattr(ShardClient, "call_replica", lose_hedge_and_call)
+    table = session.create_table("id BIGINT", "group_columns = 'id'")
+    for ids in np.arange(200).reshape(2, -1):
+        session.run_query("SELECT 1", min_watermark=(watermark := session.insert_columns(table, id=ids)))
+        ticks.append(parse_watermark(watermark))
+    async with open_gateway() as gateway:
+        user = await gateway.authenticate_token(cluster.token)
+        result = await gateway.execute_statement(QueryRequest(f"SELECT COUNT(*) AS n FROM {table}", "exact"), user)
+    assert result.table["n"][0].as_py() == 200

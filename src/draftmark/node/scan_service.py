@@ -36,7 +36,7 @@ class ScanRequest(msgspec.Struct, frozen=True):
     """Evaluates `aggregation` or `preview` on the rows stamped in (after_tick, through_tick].
 
     The scan ends at an earlier tick once it covers `max_row_count` rows. A payload over `max_payload_bytes` stays on
-    the node, which returns it for a second request with the same `scan_id` and a higher limit.
+    the node, which returns it for a second request with the same `scan_id`, that tick and a higher limit.
     """
 
     scan_id: bytes
@@ -131,7 +131,10 @@ class _ScanService:
         self._retained_responses: dict[bytes, tuple[ScanResponse, QueryBudget]] = {}
 
     async def scan_shard(self, request: ScanRequest) -> ScanResponse:
-        response = self._take_response(request.scan_id) or await self._run_scan(request)
+        response = self._take_response(request.scan_id)
+        # Each replica ends a piece at its own segment's end, so the loser of a hedge may retain other rows.
+        if response is None or response.through_tick != request.through_tick:
+            response = await self._run_scan(request)
         if response.payload_bytes <= request.max_payload_bytes:
             return response
         self._take_response(request.scan_id)  # Of a concurrent retry.
