@@ -85,8 +85,11 @@ class Coordinator(Protocol):
         """Read all keys under `prefix` linearizably, transferring only the changes since `previous`."""
         ...
 
-    async def read_recent_prefix(self, prefix: str, min_revision: int) -> Snapshot:
-        """Read all keys under `prefix` from any member that has reached `min_revision`, without the leader."""
+    async def read_recent_prefix(self, prefix: str, min_revision: int, previous: Snapshot | None = None) -> Snapshot:
+        """Read all keys under `prefix` from any member that has reached `min_revision`, without the leader.
+
+        `previous` is as in `read_prefix`, and not newer than `min_revision`.
+        """
         ...
 
     async def list_keys(self, prefix: str) -> list[str]:

@@ -82,8 +82,8 @@ class EmbeddedCoordinator:
         previous = Snapshot() if previous is None else previous
         return (await self._read_changes(prefix, previous.revision, 0)).apply_to(previous)
 
-    async def read_recent_prefix(self, prefix: str, min_revision: int) -> Snapshot:
-        return await self.read_prefix(prefix)
+    async def read_recent_prefix(self, prefix: str, min_revision: int, previous: Snapshot | None = None) -> Snapshot:
+        return await self.read_prefix(prefix, previous)
 
     async def list_keys(self, prefix: str) -> list[str]:
         return list(await self.read_prefix(prefix))

@@ -125,17 +125,25 @@ class EtcdCoordinator:
         has_deleted_keys = len(snapshot) > response.count
         return await self.read_prefix(prefix) if has_deleted_keys and previous.revision else snapshot
 
-    async def read_recent_prefix(self, prefix: str, min_revision: int) -> Snapshot:
-        body = msgspec.json.encode({**_encode_range(prefix), "serializable": True})
+    async def read_recent_prefix(self, prefix: str, min_revision: int, previous: Snapshot | None = None) -> Snapshot:
+        base = Snapshot() if previous is None else previous
 
-        async def read_copy(member: Member) -> _RangeResponse:
+        async def read_range(member: Member, **options: object) -> _RangeResponse:
+            body = msgspec.json.encode({**_encode_range(prefix), "serializable": True, **options})
             content = await self._send_fenced(member, _RANGE_PATH, body, needs_leader=False)
-            if (response := _decode_response(content, _RangeResponse)).header.revision < min_revision:
-                raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{member.url} has not reached revision {min_revision}")
-            return response
+            return _decode_response(content, _RangeResponse)
 
-        _, response = (await self._pool.run_hedged(read_copy, 1, _READ_HEDGE_AFTER_S)).popitem()
-        return Snapshot().apply_changes(response.get_entries(), response.header.revision)
+        async def read_copy(member: Member) -> Snapshot:
+            response = await read_range(member, min_mod_revision=base.revision + 1)
+            if (revision := response.header.revision) < min_revision:
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{member.url} has not reached revision {min_revision}")
+            snapshot = base.apply_changes(response.get_entries(), revision)
+            if len(snapshot) == response.count:
+                return snapshot
+            remaining = (await read_range(member, keys_only=True, revision=revision)).get_entries()
+            return snapshot.apply_changes(dict.fromkeys(snapshot.keys() - remaining.keys()), revision)
+
+        return (await self._pool.run_hedged(read_copy, 1, _READ_HEDGE_AFTER_S)).popitem()[1]
 
     async def list_keys(self, prefix: str) -> list[str]:
         _, response = await self._read_range({**_encode_range(prefix), "keys_only": True})

@@ -35,8 +35,8 @@ class MemoryCoordinator:
     async def read_prefix(self, prefix: str, previous: Snapshot | None = None) -> Snapshot:
         return self.get_changes(prefix, 0).apply_to(Snapshot())
 
-    async def read_recent_prefix(self, prefix: str, min_revision: int) -> Snapshot:
-        return await self.read_prefix(prefix)
+    async def read_recent_prefix(self, prefix: str, min_revision: int, previous: Snapshot | None = None) -> Snapshot:
+        return await self.read_prefix(prefix, previous)
 
     async def list_keys(self, prefix: str) -> list[str]:
         return [key for key in self._entries if key.startswith(prefix)]

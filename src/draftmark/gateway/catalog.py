@@ -20,7 +20,7 @@ from contextlib import suppress
 from functools import partial
 
 from draftmark.coordinator import records
-from draftmark.coordinator.base import Coordinator, Entry
+from draftmark.coordinator.base import Coordinator, Entry, Snapshot
 from draftmark.coordinator.records import TABLES_PREFIX, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.fair_share import FairExecutor
@@ -51,7 +51,7 @@ class Catalog:
         self._coordinator = coordinator
         self._admin = UserRecord(ADMIN_USER_NAME, "admin", create_credentials(admin_token))
         self._revision = -1
-        self._read_revision = 0  # At which the records were read. A lagging member must not take them back.
+        self._snapshots = dict.fromkeys((TABLES_PREFIX, USERS_PREFIX), Snapshot())
         self._validated_at = -LEASE_S  # When the last successful renewal was sent, by time.monotonic().
         self._change_ids: set[bytes] = set()  # Those that the last majority read showed.
         self._lease_expiry_time = 0.0  # When every lease from before those changes has expired, by time.monotonic().
@@ -204,15 +204,18 @@ class Catalog:
         """Load records that are at least as new as `revision`, which is that of VERSION_KEY."""
         if revision <= self._revision:
             return
-        min_revision = max(revision, self._read_revision)
+        snapshots = self._snapshots  # A lagging member must not take their records back.
+        min_revision = max(revision, *(snapshot.revision for snapshot in snapshots.values()))
         table_entries, user_entries = await asyncio.gather(
-            *(self._coordinator.read_recent_prefix(prefix, min_revision) for prefix in (TABLES_PREFIX, USERS_PREFIX))
+            *(self._coordinator.read_recent_prefix(prefix, min_revision, snapshots[prefix]) for prefix in snapshots)
         )
         if revision <= self._revision:
             return
         tables = [decode_record(entry.value, TableSchema) for entry in table_entries.values()]
-        users = decode_users(user_entries)
-        self._revision, self._read_revision = revision, max(table_entries.revision, user_entries.revision)
+        users = [user for name, user in self.users.items() if USERS_PREFIX + name in user_entries]
+        previous = self._snapshots[USERS_PREFIX]
+        users += decode_users({key: entry for key, entry in user_entries.items() if previous.get(key) != entry})
+        self._revision, self._snapshots = revision, {TABLES_PREFIX: table_entries, USERS_PREFIX: user_entries}
         self.tables = {schema.name: schema for schema in tables}
         self.tables_revision = max((entry.revision for entry in table_entries.values()), default=0)
         self.users = {user.name: user for user in (*users, self._admin)}

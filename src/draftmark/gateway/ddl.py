@@ -1,5 +1,6 @@
 """Statements that change the catalog."""
 
+import time
 import uuid
 from collections.abc import Mapping
 from functools import partial
@@ -58,14 +59,25 @@ def describe_command(statement: CatalogStatement) -> tuple[str, Role]:
 async def change_catalog(catalog: Catalog, statement: CatalogStatement, timeout_s: float) -> None:
     """Return once `statement` is in effect on every gateway, or raise once the reason for its refusal is."""
     try:
-        await catalog.commit_change(
-            partial(_plan_writes, catalog, statement), timeout_s, not isinstance(statement, CreateTable)
-        )
+        await _commit_statement(catalog, statement, time.monotonic() + timeout_s)
     except DraftmarkError as error:
         if not error.retryable:
             await catalog.wait_for_old_leases()
         raise
     await catalog.wait_for_old_leases()
+
+
+async def _commit_statement(catalog: Catalog, statement: CatalogStatement, deadline: float) -> None:
+    """Grants whose users' records exceed one transaction are committed in several, after all were validated."""
+    try:
+        plan_writes, invalidates_copies = partial(_plan_writes, catalog, statement), type(statement) is not CreateTable
+        await catalog.commit_change(plan_writes, deadline - time.monotonic(), invalidates_copies)
+    except DraftmarkError as error:
+        names = statement.user_names if isinstance(statement, ChangeGrants) else ()
+        if error.code is not ErrorCode.LIMIT_EXCEEDED or len(names) < 2:
+            raise
+        for half in (names[::2], names[1::2]):
+            await _commit_statement(catalog, replace(statement, user_names=half), deadline)
 
 
 def _plan_writes(catalog: Catalog, statement: CatalogStatement) -> Mapping[str, bytes | None]:
