@@ -18,5 +18,6 @@ is 0.
 tail it exceeds every leader.
 
 **Cost.** With a heavy tail, `model` lists the same rows with `max_error_met` false, and `auto` scans.
+On the eight tables of the report, it scans eight instead of five.
 
 **Test.** `test_top_identifiers_allow_for_a_leader_that_the_sample_missed` in `tests/model/test_certain_claims.py`.
