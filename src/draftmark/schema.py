@@ -76,6 +76,13 @@ class TableSchema(msgspec.Struct, frozen=True):
     deletion_count: int = 0
     tombstone_tick: int = 0
     origin: TableOrigin | None = None
+    may_be_outdated: bool = False  # See controller/reconciliation.py.
+
+    def require_reconciled(self) -> None:
+        """Call this before a new column index or deletion number is assigned."""
+        if self.may_be_outdated:
+            message = f'the rebuild of the coordinator may have lost changes to table "{self.name}"'
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; retry once every shard has returned")
 
     @property
     def key_namespace(self) -> str:

@@ -2,7 +2,10 @@
 
 import asyncio
 from contextlib import AsyncExitStack
+from types import SimpleNamespace
 
+import numpy as np
+import pyarrow as pa
 import pytest
 
 from draftmark.cluster import admin
@@ -10,16 +13,21 @@ from draftmark.cluster.rebuild import rebuild_coordinator
 from draftmark.config import NodeConfig, ProcessConfig
 from draftmark.controller import deltas, file_audit
 from draftmark.coordinator import copies
+from draftmark.coordinator.base import INCARNATION_KEY
 from draftmark.coordinator.context import open_context
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.errors import DraftmarkError
+from draftmark.ingest.routing_history import RoutingHistory
 from draftmark.node import model_service
+from draftmark.node.backup_service import open_backup_service
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.joining import join_cluster
 from draftmark.node.server import run_node
+from draftmark.protocols import server
 from draftmark.tasks import cancel_tasks
 from tests import waiting
-from tests.views.harness import COMMON_CONFIG, TIMEOUT_S, count_modelled_rows, run_scenario
+from tests.views.harness import COMMON_CONFIG, TIMEOUT_S, count_modelled_rows, run_scenario, wait_until
+from tests.views.test_successors import count_exactly, open_sql_runner
 
 ADMIN_CONFIG = ProcessConfig(host_id="admin", **COMMON_CONFIG)
 
@@ -151,3 +159,65 @@ def test_drained_nodes_that_are_off_need_no_copies(tmp_path):
         assert await cluster.context.coordinator.commit_transaction({}, {"streams/table/name": b"1"})
 
     run_scenario(tmp_path, scenario, node_count=5)
+
+
+def test_rebuild_with_data_loss_reuses_no_deletion_number_or_column_and_prunes_no_shard(tmp_path):
+    async def scenario(cluster):
+        table_id = (await cluster.create_table()).table_id
+        address = cluster.context.topology.nodes["node-2"].address
+        await cluster.context.rpc_client.call(address, copies.UPDATE_COPY, (b"", 0), TIMEOUT_S)
+        await cluster.stop_nodes("node-2")
+        async with open_sql_runner(cluster) as run_sql:
+            await run_sql("ALTER TABLE events ADD COLUMN code BIGINT")
+            schema = cluster.context.topology.tables["events"]
+            rows = pa.table(
+                [pa.array(map(str, range(100))).dictionary_encode(), np.ones(100), np.arange(100)],
+                schema=schema.to_arrow(),
+            )
+            await wait_until(lambda: cluster._writer.write_batch(schema, rows, "key"))
+            await wait_until(lambda: run_sql("DELETE FROM events WHERE code < 30"))
+        await cluster.stop_nodes("node-0", "node-1")
+        await rebuild_from_nodes(cluster, ["node-2"], accepts_data_loss=True)
+        for node_id in cluster.node_ids:
+            cluster.start_node(node_id)
+        async with open_sql_runner(cluster) as run_sql:
+            await wait_until(lambda: run_sql("DELETE FROM events WHERE lane = '99'"))
+            assert await count_exactly(run_sql) == 69
+            await run_sql("ALTER TABLE events ADD COLUMN code TEXT")
+            assert (await wait_until(lambda: run_sql("SELECT COUNT(code) FROM events"))).table[0][0].as_py() == 0
+        await (history := RoutingHistory(cluster.coordinator, table_id)).load_maps()
+        assert history.find_shards(np.array([7])) == {0, 1, 2}
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_restarted_gateway_waits_for_the_cluster_that_it_has_served(tmp_path, monkeypatch, caplog):
+    async def run():
+        config, coordinator = SimpleNamespace(cache_directory=tmp_path), MemoryCoordinator()
+        await coordinator.commit_transaction({}, {INCARNATION_KEY: b"own/0/2"})
+        await server.join_own_cluster(config, coordinator)
+        await coordinator.commit_transaction({}, {INCARNATION_KEY: b"other/0/2"})
+        joining = asyncio.create_task(server.join_own_cluster(config, coordinator))
+        await waiting.wait_until(lambda: "holds another cluster" in caplog.text)
+        await coordinator.commit_transaction({}, {INCARNATION_KEY: b"own/1/2"})
+        assert await joining == b"own/1/2"
+
+    monkeypatch.setattr(server, "_CLUSTER_POLL_INTERVAL_S", 0.05)
+    asyncio.run(run())
+
+
+def test_write_of_a_restore_survives_a_rebuild(tmp_path, monkeypatch):
+    def open_service(context, host):
+        contexts.append(context)
+        return open_backup_service(context, host)
+
+    async def scenario(cluster):
+        await cluster.context.copies.refresh_copies()
+        await contexts[0].coordinator.commit_transaction({}, {"routing/table/0": b"{}"})
+        await cluster.stop_nodes("node-0")
+        await rebuild_from_nodes(cluster, ["node-0"])
+        assert await cluster.coordinator.read_entry("routing/table/0")
+
+    contexts = []
+    monkeypatch.setattr("draftmark.node.server.open_backup_service", open_service)
+    run_scenario(tmp_path, scenario, node_count=1)

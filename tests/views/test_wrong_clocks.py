@@ -1,12 +1,16 @@
-"""No single wall clock makes retention delete rows."""
+"""Retention deletes no row early, whatever a wall clock shows."""
 
 import asyncio
 import contextvars
 import time
+from functools import partial
 
 import pytest
 
-from tests.views.harness import InProcessCluster, count_modelled_rows, wait_for_row_count, wait_until
+from draftmark.controller import election
+from tests import waiting
+from tests.views.harness import TIMEOUT_S, InProcessCluster, count_modelled_rows, wait_for_row_count, wait_until
+from tests.views.test_successors import count_exactly, open_sql_runner, suspend_rebuilds
 
 DAY_US = 86_400_000_000
 CURRENT_NODE_ID = contextvars.ContextVar("node_id", default="")
@@ -80,5 +84,60 @@ def test_downtime_on_which_hosts_agree_counts_toward_retention(tmp_path, monkeyp
                 cluster.offsets_us[node_id] = 400 * DAY_US
                 cluster.start_node(node_id)
             await wait_for_row_count(cluster.views, schema, 0)
+
+    asyncio.run(run())
+
+
+def advance_all_clocks(monkeypatch, duration_us):
+    for name in ("time_ns", "monotonic_ns"):
+        monkeypatch.setattr(time, name, partial(lambda read_ns: read_ns() + 1000 * duration_us, getattr(time, name)))
+
+
+def test_shorter_retention_keeps_rows_that_arrived_at_the_end_of_an_outage(tmp_path, monkeypatch):
+    async def run():
+        async with InProcessCluster(tmp_path, 1) as cluster:
+            schema, may_elect, win_election = await cluster.create_table(), asyncio.Event(), election._win_election
+
+            async def win_later(*arguments):
+                await may_elect.wait()
+                return await win_election(*arguments)
+
+            await cluster.acquire_view(await cluster.insert_rows(schema, 200))
+            monkeypatch.setattr(election, "_win_election", win_later)
+            await cluster.restart_nodes()
+            advance_all_clocks(monkeypatch, DAY_US)
+            await cluster.insert_rows(schema, 100)
+            may_elect.set()
+            async with open_sql_runner(cluster) as run_sql:
+                await run_sql("OPTIMIZE TABLE events")
+                await run_sql("ALTER TABLE events SET (retention = '1 hour')")
+                await waiting.wait_until(lambda: cluster.views.latest_view.get_retained_tick(schema), TIMEOUT_S)
+                assert await count_exactly(run_sql) == 100
+
+    asyncio.run(run())
+
+
+def test_retention_that_is_corrected_before_it_applies_deletes_no_row(tmp_path, monkeypatch):
+    async def run():
+        async with InProcessCluster(tmp_path, 1) as cluster, open_sql_runner(cluster) as run_sql:
+
+            async def has_successor(expected):
+                successor = (await cluster.read_manifest()).tables[schema.table_id].successor
+                return successor and successor.retained_tick if expected else not successor
+
+            await run_sql("CREATE TABLE events (lane TEXT, cost DOUBLE PRECISION) WITH (group_columns = 'lane')")
+            await cluster.context.topology.refresh()
+            schema = cluster.context.topology.tables["events"]
+            await cluster.acquire_view(await cluster.insert_rows(schema, 20_000))
+            await cluster.views.acquire_current_view(TIMEOUT_S)
+            advance_all_clocks(monkeypatch, DAY_US)
+            await cluster.insert_rows(schema, 10_000)
+            await cluster.views.optimize_table(schema, TIMEOUT_S)
+            with suspend_rebuilds(monkeypatch):
+                await run_sql("ALTER TABLE events SET (retention = '40 seconds')")
+                await wait_until(lambda: has_successor(True))
+                await run_sql("ALTER TABLE events SET (retention = '40 days')")
+            await wait_until(lambda: has_successor(False))
+            assert await count_exactly(run_sql) == 30_000
 
     asyncio.run(run())

@@ -35,6 +35,7 @@ from draftmark.coordinator.records import EpochRecord, NodeRecord, RecordT, Shar
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.survey import MAX_STATUS_CALL_COUNT
 from draftmark.rpc import Empty
+from draftmark.schema import TableSchema
 from draftmark.tasks import gather_bounded
 
 SKIPPED_EPOCH_COUNT = 1000  # Far more elections than a shard can hold while its nodes write one small file.
@@ -90,20 +91,19 @@ async def rebuild_coordinator(
     if plan.risk and not accepts_data_loss:
         message = f"without {format_node_ids(plan.missing_node_ids)}, {plan.risk} may be lost"
         raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; start those nodes, or pass --accept-data-loss")
-    if not (is_complete or knows_all_nodes or accepts_data_loss):
-        _require_recent_copy(collector.copy, inventories.values())
+    if not (is_complete or knows_all_nodes or plan.risk or _is_recent(collector.copy, inventories.values())):
+        if not accepts_data_loss:
+            message = "the newest copy is older than the nodes' logs, so it may not list every node"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; start the other nodes, or pass --accept-data-loss")
+        _mark_tables_outdated(plan.values)
     upgrade = plan_upgrade(plan.values[INCARNATION_KEY], plan.values.get(records.SETTINGS_KEY))
     await _write_values(context.coordinator, plan.values | upgrade)
     return plan
 
 
-def _require_recent_copy(copy: Mapping[str, Entry], inventories: Collection[NodeInventory]) -> None:
+def _is_recent(copy: Mapping[str, Entry], inventories: Collection[NodeInventory]) -> bool:
     tick = decode_record(copy[records.TICK_KEY].value, int) if records.TICK_KEY in copy else 0
-    if max(each.max_tick for each in inventories) - tick > _MAX_COPY_AGE_S * 1e6:
-        message = (
-            f"the newest copy is over {_MAX_COPY_AGE_S:.0f} s older than the nodes' logs, so it may not list every node"
-        )
-        raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; start the other nodes, or pass --accept-data-loss")
+    return max(each.max_tick for each in inventories) - tick <= _MAX_COPY_AGE_S * 1e6
 
 
 def format_node_ids(node_ids: list[str]) -> str:
@@ -135,7 +135,20 @@ def plan_rebuild(copy: Mapping[str, Entry], inventories: Mapping[str, NodeInvent
         if epoch.epoch > epoch.generation:  # Otherwise it is an override that its source may not have seen yet.
             skipped = replace(epoch, epoch=epoch.epoch + SKIPPED_EPOCH_COUNT)
             values[records.get_epoch_key(epoch.shard_id)] = encode_record(skipped)
+    if risk:
+        _mark_tables_outdated(values)
     return RebuildPlan(values, missing_ids, risk)
+
+
+def _mark_tables_outdated(values: dict[str, bytes]) -> None:
+    """Rows may have been stored under lost definitions, and on any shard under lost routing maps."""
+    from draftmark.ingest.routing_history import RetiredMaps, get_retired_key  # Imports numba, which is slow.
+
+    shard_ids = tuple(sorted(each.shard_id for each in _decode_records(values, records.SHARDS_PREFIX, ShardRecord)))
+    for schema in _decode_records(values, records.TABLES_PREFIX, TableSchema):
+        values[records.get_table_key(schema.name)] = encode_record(replace(schema, may_be_outdated=True))
+        key = get_retired_key(schema.table_id)
+        values[key] = encode_record(decode_record(values.get(key, b"{}"), RetiredMaps).scatter_all_slots(shard_ids))
 
 
 def _merge_entries(copy: Mapping[str, Entry], inventories: Collection[NodeInventory]) -> tuple[dict[str, bytes], bytes]:

@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from draftmark.controller.cadence import choose_tick
+from draftmark.controller.cadence import IDLE_INTERVAL_S, choose_tick
 from draftmark.coordinator.context import READ_CLOCK, ProcessContext
 from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError
@@ -30,6 +30,7 @@ logger = logging.getLogger(__name__)
 CLOCK_KEY = "clock"  # ClockRecord. It is written atomically with the tick that changes it.
 _TOLERANCE_US = 2_000_000
 _MAX_JUMP_COUNT = 1000
+_MAX_GAP_COUNT = 200
 _SAMPLE_NODE_COUNT = 6
 _SAMPLE_INTERVAL_S = 1.0
 _FIRST_SAMPLE_TIMEOUT_S = 0.1
@@ -41,16 +42,40 @@ class TickJump(NamedTuple):
     duration_us: int
 
 
+class TickGap(NamedTuple):
+    """An outage. Rows that are stamped after `start_tick` may have arrived as late as `end_tick`."""
+
+    start_tick: int
+    end_tick: int
+
+
 class ClockRecord(msgspec.Struct, frozen=True):
     boot_id: str = ""  # Identifies the monotonic clock.
     offset_us: int = 0  # A tick minus the monotonic time of its issue, within _TOLERANCE_US.
     jumps: tuple[TickJump, ...] = ()  # In tick order.
+    gaps: tuple[TickGap, ...] = ()  # Disjoint, in tick order.
 
     def add_jump(self, jump: TickJump) -> "ClockRecord":
         jumps = (*self.jumps, jump)
         if len(jumps) > _MAX_JUMP_COUNT:  # Merging a jump into the next one makes no row older.
             jumps = (TickJump(jumps[1].end_tick, jumps[0].duration_us + jumps[1].duration_us), *jumps[2:])
         return msgspec.structs.replace(self, jumps=jumps)
+
+    def add_gap(self, gap: TickGap) -> "ClockRecord":
+        """Ignore a usual interval between ticks."""
+        if gap.end_tick - gap.start_tick <= IDLE_INTERVAL_S * 1e6 + _TOLERANCE_US:
+            return self
+        gaps = [each for each in self.gaps if each.end_tick <= gap.start_tick]
+        gaps.append(TickGap(min([gap, *self.gaps[len(gaps) :]]).start_tick, gap.end_tick))
+        if len(gaps) > _MAX_GAP_COUNT:  # Merging the closest two delays the expiry of the fewest rows.
+            index = min(range(_MAX_GAP_COUNT), key=lambda index: gaps[index + 1].end_tick - gaps[index].start_tick)
+            gaps[index : index + 2] = [TickGap(gaps[index].start_tick, gaps[index + 1].end_tick)]
+        return msgspec.structs.replace(self, gaps=tuple(gaps))
+
+    def compute_split_tick(self, tick: int, age_us: int) -> int:
+        """Like `compute_expiry_tick`, but every row that is stamped up to the result has also arrived by then."""
+        split_tick = self.compute_expiry_tick(tick, age_us)
+        return next((gap.start_tick for gap in self.gaps if gap.start_tick < split_tick < gap.end_tick), split_tick)
 
     def compute_expiry_tick(self, tick: int, age_us: int) -> int:
         """Return the last tick that is `age_us` older than `tick`, not counting the jumps."""
@@ -104,7 +129,7 @@ class ClusterClock:
         if jump_us > _TOLERANCE_US and not is_confirmed:
             logger.warning("ticks jump by %.0f s, which do not count toward retention", jump_us / 1e6)
             record = record.add_jump(TickJump(tick, jump_us))
-        return tick, ClockRecord(_BOOT_ID, tick - monotonic_us, record.jumps)
+        return tick, msgspec.structs.replace(record, boot_id=_BOOT_ID, offset_us=tick - monotonic_us)
 
     def _list_host_times(self, monotonic_us: int, wall_us: int) -> list[int]:
         """Return the wall time of each sampled host; none if the cluster has other hosts or nodes, and none answers."""

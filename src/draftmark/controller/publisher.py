@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping
 import msgspec
 
 from draftmark.controller.cadence import Cadence, GatewayTracker
-from draftmark.controller.clock import CLOCK_KEY, ClockRecord, ClusterClock
+from draftmark.controller.clock import CLOCK_KEY, ClockRecord, ClusterClock, TickGap
 from draftmark.controller.deletions import deliver_tombstones
 from draftmark.controller.deltas import DeltaCollector
 from draftmark.controller.election import Term
@@ -195,6 +195,10 @@ class Publisher:
             self._revisions[TICK_KEY] = entry.revision if entry else 0
         now_s = time.monotonic()
         tick, record = self._clock.plan_tick(self._issued_tick, int(1e6 * (now_s - self._issued_at_s)))
+        covered_tick = min(
+            filter(None, self._manifest.lagging_shards.values()), default=self._tick or self._issued_tick
+        )
+        record = record.add_gap(TickGap(covered_tick, tick))
         self._cadence.record_issue(tick, now_s)
         clock_writes = {} if record == self._clock.record else {CLOCK_KEY: encode_record(record)}
         await self._write_key(TICK_KEY, encode_record(tick), clock_writes)

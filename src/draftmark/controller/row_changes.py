@@ -64,7 +64,8 @@ async def plan_row_change(
     split_ticks = []
     if schema.retention_us and has_shorter_retention(schema, table):
         step_us = -(-schema.retention_us // WINDOWS_PER_RETENTION)
-        split_ticks = [clock.compute_expiry_tick(tick, age_us) for age_us in range(schema.retention_us, 0, -step_us)]
+        ages_us = range(schema.retention_us, 0, -step_us)
+        split_ticks = sorted({clock.compute_split_tick(tick, age_us) for age_us in ages_us})
     splits = [(model.rows, _split_range(model.rows, split_ticks)) for model in table.models]
     schemas = {schema.table_id: replace(table, deletions=deletions).get_model_schema(schema)}
     ranges = [(schema.table_id, part) for _, parts in splits for part in parts]

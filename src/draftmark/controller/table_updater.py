@@ -45,9 +45,11 @@ class _Pipeline:
     ) -> TableView:
         table = self.deltas.apply_results(schema.table_id, table, job)
         if schema.retention_us is not None:
-            expiry_tick = self.clock.record.compute_expiry_tick(cut.tick, schema.retention_us)
-            table = table.drop_models(min(expiry_tick, max_expiry_tick), cut)
+            table = table.drop_models(min(self.compute_expiry_tick(schema, cut), max_expiry_tick), cut)
         return self.trainer.apply_results(schema, table, cut)
+
+    def compute_expiry_tick(self, schema: TableSchema, cut: Cut) -> int:
+        return self.clock.record.compute_expiry_tick(cut.tick, schema.retention_us) if schema.retention_us else 0
 
     def cancel_jobs(self, table_id: str) -> None:
         self.deltas.cancel_late_jobs(table_id)
@@ -138,6 +140,12 @@ class TableUpdater:
         successor_job: DeltaJob | None,
         cut: Cut,
     ) -> TableView:
+        if table.successor and table.successor.retained_tick > max(
+            table.retained_tick, self._served.compute_expiry_tick(schema, cut)
+        ):
+            # The retention has become longer again, and no answer has omitted these rows yet.
+            self._cancel_successor_jobs(schema.table_id)
+            table = replace(table, successor=None)
         successor = table.successor and self._successors.advance_view(
             schema, table.successor, successor_job, cut, cut.tick
         )

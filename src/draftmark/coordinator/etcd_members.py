@@ -4,7 +4,7 @@ import asyncio
 import re
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from types import SimpleNamespace
 from typing import Any, TypeVar
@@ -20,6 +20,7 @@ from draftmark.tls import create_client_context
 ResultT = TypeVar("ResultT")
 
 REQUEST_TIMEOUT_S = 3.0
+_TOKEN_REPLACEMENT_INTERVAL_S = 15.0  # Checking a password takes CPU from an etcd that may just be overloaded.
 _MAX_ACTIVE_REQUEST_COUNT = 256  # Per member.
 # With this header, a member that has no leader fails requests and cancels watches instead of blocking them.
 _REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-Hasleader": "true"}
@@ -54,6 +55,7 @@ class MemberPool:
         self._credentials = config.credentials
         self._authorization: dict[str, str] = {}  # The header with the token, once etcd has asked for one.
         self._token_lock = asyncio.Lock()
+        self._next_replacement_s = 0.0
         trace_config = aiohttp.TraceConfig()
         trace_config.on_connection_create_end.append(_count_connection)
         self._session = aiohttp.ClientSession(
@@ -82,6 +84,9 @@ class MemberPool:
             _require_success(status, content)
         except (aiohttp.ClientError, OSError) as error:
             member.demotion_time = time.monotonic()
+            if isinstance(error, TimeoutError) and self._authorization and time.monotonic() > self._next_replacement_s:
+                self._next_replacement_s = time.monotonic() + _TOKEN_REPLACEMENT_INTERVAL_S
+                self._start_task(self._replace_token(member))
             reason = str(error) or f"no response within {REQUEST_TIMEOUT_S} s"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"etcd member {member.url}: {reason}") from None
         finally:
@@ -104,10 +109,7 @@ class MemberPool:
                 raise error
             while unused_members and len(responses) + len(pending) < response_count + hedge_count:
                 member = unused_members.pop(0)
-                task = asyncio.create_task(read(member))
-                task.add_done_callback(self._release_task)
-                self._tasks.add(task)
-                pending[task] = member
+                pending[self._start_task(read(member))] = member
             timeout_s = hedge_after_s if unused_members else None
             done, _ = await asyncio.wait(pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
             if not done:
@@ -165,8 +167,22 @@ class MemberPool:
             if self._authorization is rejected_authorization:
                 body = msgspec.json.encode({"name": name, "password": password})
                 status, content = await self._exchange_request(member, "/v3/auth/authenticate", body, True, {})
+                if b"authentication is not enabled" in content:
+                    self._authorization = {}
+                    return
                 _require_success(status, content)
                 self._authorization = {"Authorization": msgspec.json.decode(content)["token"]}
+
+    async def _replace_token(self, member: Member) -> None:
+        """An etcd that has lost its data does not reject an old token: it waits for the log index in it."""
+        with suppress(aiohttp.ClientError, OSError):
+            await self._renew_token(member, self._authorization)
+
+    def _start_task(self, coroutine: Coroutine[None, None, ResultT]) -> asyncio.Task[ResultT]:
+        task = asyncio.create_task(coroutine)
+        task.add_done_callback(self._release_task)
+        self._tasks.add(task)
+        return task
 
     def _release_task(self, task: asyncio.Task[Any]) -> None:
         self._tasks.discard(task)

@@ -79,6 +79,7 @@ class RowDeleter:
         def create_writes() -> dict[str, bytes]:
             nonlocal schema
             current = self._catalog.get_current_schema(schema)
+            current.require_reconciled()
             schema = replace(current, deletion_count=current.deletion_count + 1)
             if predicate is None:
                 truncated_tick = max(current.truncated_tick, scope.tick)

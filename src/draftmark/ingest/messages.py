@@ -3,6 +3,8 @@
 import msgspec
 
 from draftmark.rpc import Method
+from draftmark.schema import TableSchema
+from draftmark.storage.shard_store import TableState
 
 
 class WriteRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -34,6 +36,12 @@ class DropRowsResponse(msgspec.Struct, frozen=True):
     pass
 
 
+class TableStateRequest(msgspec.Struct, frozen=True):
+    shard_id: int
+    schema: TableSchema
+
+
 WRITE = Method("store.write", WriteRequest, WriteResponse, "ingest")
 CLOSE_TICK = Method("store.close_tick", CloseTickRequest, CloseTickResponse)
 DROP_ROWS = Method("store.drop_rows", DropRowsRequest, DropRowsResponse)
+READ_TABLE_STATE = Method("store.read_table_state", TableStateRequest, TableState)

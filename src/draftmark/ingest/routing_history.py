@@ -59,11 +59,19 @@ class RetiredMaps(msgspec.Struct, frozen=True):
             np.packbits(is_scattered).tobytes(),
         )
 
+    def scatter_all_slots(self, shard_ids: tuple[int, ...]) -> "RetiredMaps":
+        plain_maps = (*self.plain_maps, RoutingMap(shard_ids))
+        return msgspec.structs.replace(self, plain_maps=plain_maps, scattered_slots=b"\xff" * (SLOT_COUNT // 8))
+
     def has_scattered_slot(self, slots: np.ndarray) -> bool:
         return bool(self._unpack_scattered_slots()[slots].any())
 
     def _unpack_scattered_slots(self) -> np.ndarray:
         return np.unpackbits(np.frombuffer(self.scattered_slots, np.uint8)).view(bool)
+
+
+def get_retired_key(table_id: str) -> str:
+    return f"{ROUTING_PREFIX}{table_id}/retired"
 
 
 class RoutingHistory:
@@ -72,7 +80,7 @@ class RoutingHistory:
         self.version_count = 0
         self._coordinator = coordinator
         self._prefix = f"{ROUTING_PREFIX}{table_id}/"
-        self._retired_key = f"{self._prefix}retired"
+        self._retired_key = get_retired_key(table_id)
         self._retired = RetiredMaps()
         self._retired_revision = 0
         self._created_ticks: dict[int, int] = {}

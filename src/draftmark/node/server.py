@@ -1,6 +1,7 @@
 """The entry point of a node process."""
 
 import asyncio
+import copy
 import logging
 import sys
 from functools import partial
@@ -11,6 +12,7 @@ from draftmark.controller.handover import HandoverMonitor
 from draftmark.controller.liveness import LivenessMonitor
 from draftmark.controller.membership import run_membership
 from draftmark.controller.publisher import Publisher
+from draftmark.controller.reconciliation import reconcile_tables
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.context import ProcessContext, open_context, register_node
 from draftmark.coordinator.incarnations import serve_incarnation
@@ -52,11 +54,12 @@ async def _serve_node(config: NodeConfig, directory: DataDirectory, coordinator:
 
 
 async def _run_services(context: ProcessContext, directory: DataDirectory) -> None:
-    config = context.node_config
+    config, backup_context = context.node_config, copy.copy(context)
+    backup_context.require_copies()  # A restore stores no row under a routing map that a rebuild would lose.
     async with (
         open_replica_host(context, directory) as host,
         open_model_service(context, host) as distributor,
-        open_backup_service(context, host),
+        open_backup_service(backup_context, host),
         open_copy_service(context, directory.coordinator_copy_path) as copy_service,
     ):
         register_write_service(context, host)
@@ -74,6 +77,7 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
                     liveness.run(),
                     context.copies.run_refreshes(),
                     handover.monitor_term(liveness),
+                    reconcile_tables(context, term),
                     run_membership(context, term, liveness),
                     Publisher(context, term, distributor, liveness).run(),
                 ]

@@ -4,16 +4,19 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.ingest.messages import (
     CLOSE_TICK,
     DROP_ROWS,
+    READ_TABLE_STATE,
     WRITE,
     CloseTickRequest,
     CloseTickResponse,
     DropRowsRequest,
     DropRowsResponse,
+    TableStateRequest,
     WriteRequest,
     WriteResponse,
 )
 from draftmark.node.replica_host import ReplicaHost
 from draftmark.storage.commands import CloseTick, DropRows, decode_entry, encode_entry
+from draftmark.storage.shard_store import TableState
 
 
 def register_write_service(context: ProcessContext, host: ReplicaHost) -> None:
@@ -33,6 +36,11 @@ def register_write_service(context: ProcessContext, host: ReplicaHost) -> None:
         await host.propose(request.shard_id, encode_entry([DropRows(request.table_id, request.through_tick)]))
         return DropRowsResponse()
 
+    async def read_table_state(request: TableStateRequest) -> TableState:
+        await host.propose(request.shard_id, encode_entry([CloseTick(0)]))  # Applies every earlier entry.
+        return host.get_store(request.shard_id).get_table_state(request.schema)
+
+    context.rpc_server.register(READ_TABLE_STATE, read_table_state)
     context.rpc_server.register(WRITE, write_entry)
     context.rpc_server.register(CLOSE_TICK, close_tick)
     context.rpc_server.register(DROP_ROWS, drop_rows)

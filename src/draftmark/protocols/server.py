@@ -13,14 +13,15 @@ from functools import partial
 import psutil
 
 from draftmark.config import GatewayConfig
-from draftmark.coordinator.base import Coordinator
+from draftmark.coordinator.base import REBUILD_INSTRUCTION, Coordinator
 from draftmark.coordinator.context import open_context
-from draftmark.coordinator.incarnations import serve_incarnation
+from draftmark.coordinator.incarnations import parse_incarnation, serve_incarnation, wait_for_incarnation
 from draftmark.gateway.process_load import LoadTable
 from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
 from draftmark.protocols.http.server import HttpServer
 from draftmark.protocols.postgres.server import start_postgres_server
+from draftmark.storage.files import create_directory, run_disk_io
 from draftmark.tasks import gather_or_cancel
 from draftmark.tls import create_server_context
 
@@ -29,6 +30,7 @@ _SWITCH_INTERVAL_S = 0.0005
 # Syntax trees are cyclic, so each query leaves garbage. Frequent collections of the youngest generation keep the pauses
 # short, and rare full ones keep a large result's tuples from triggering them; see journal/gateway-tail-latency.md.
 _GC_THRESHOLDS = (2000, 10, 100)
+_CLUSTER_POLL_INTERVAL_S = 4.0
 _MEMORY_CHECK_INTERVAL_S = 20.0
 _FULL_COLLECTION_GROWTH_BYTES = 128 << 20
 _HEAP_CHECK_INTERVAL_S = 0.25
@@ -46,7 +48,23 @@ async def run_gateway(config: GatewayConfig) -> None:
     """Serve until cancelled. The ports open only once queries can be answered."""
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(*_GC_THRESHOLDS)
-    await serve_incarnation(config, partial(_serve_gateway, config))
+    await serve_incarnation(config, partial(_serve_gateway, config), partial(join_own_cluster, config))
+
+
+async def join_own_cluster(config: GatewayConfig, coordinator: Coordinator) -> bytes:
+    """Wait for the cluster that the cache directory belongs to, not one that an empty node created after a loss."""
+    directory = config.cache_directory / "cluster"  # Holds one subdirectory, named by the cluster id.
+    while True:
+        cluster_id, _ = parse_incarnation(incarnation := await wait_for_incarnation(coordinator))
+        if all(path.name == cluster_id for path in directory.glob("*")):
+            await run_disk_io(create_directory, directory / cluster_id)
+            return incarnation
+        logger.error(
+            "the coordinator holds another cluster than this gateway has served; %s, or delete %s to serve the new one",
+            REBUILD_INSTRUCTION,
+            directory,
+        )
+        await asyncio.sleep(_CLUSTER_POLL_INTERVAL_S)
 
 
 async def _serve_gateway(config: GatewayConfig, coordinator: Coordinator) -> None:

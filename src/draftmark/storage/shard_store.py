@@ -7,13 +7,14 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.query_budget import check_budget
 from draftmark.scan.predicates import collect_columns, match_rows, order_conjuncts
-from draftmark.schema import TableSchema
+from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.sql.arrays import filter_table
 from draftmark.storage.batch_archive import pack_records
@@ -68,6 +69,13 @@ class _TableBuffer:
             block = self.flushed.popleft()
             size_bytes -= block.size_bytes
             self.complete_after_tick = block.tick
+
+
+class TableState(msgspec.Struct, frozen=True):
+    columns: tuple[Column, ...]  # Of the widest schema that rows were written with.
+    later_tombstones: list[AddTombstone]
+    purged_count: int
+    is_dropped: bool
 
 
 class ShardStore:
@@ -126,6 +134,16 @@ class ShardStore:
     def get_dropped_tick(self, table_id: str) -> int:
         """Return the tick through which the table's rows are dropped; 0 if none are, MAX_TICK if the table is."""
         return self._state.dropped_ticks.get(table_id, 0)
+
+    def get_table_state(self, schema: TableSchema) -> TableState:
+        """Return what this shard knows of the table's definition, which may be more than `schema`."""
+        table_id, buffer = schema.table_id, self._buffers.get(schema.table_id)
+        return TableState(
+            (buffer.schema if buffer else self._checkpoint.schemas.get(table_id, schema)).columns,
+            [each for each in self._state.tombstones.get(table_id, ()) if each.number > schema.deletion_count],
+            self._state.purged_counts.get(table_id, 0),
+            self.get_dropped_tick(table_id) == MAX_TICK,
+        )
 
     def prepare_entry(self, payload: memoryview) -> Callable[[], object] | None:
         commands, archives = decode_entry(payload), self._checkpoint.archives

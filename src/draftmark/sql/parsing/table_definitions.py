@@ -26,6 +26,7 @@ MAX_GROUP_COLUMN_COUNT = 4
 
 
 def append_column(schema: TableSchema, column: Column) -> TableSchema:
+    schema.require_reconciled()
     _check_unused_name(schema, column.name)
     check_limit(f'the column count of table "{schema.name}"', len(schema.columns) + 1, MAX_COLUMN_COUNT)
     while any(existing.name == column.name for existing in schema.columns):

@@ -1,0 +1,65 @@
+"""After a rebuild that may have lost changes to a table, takes from the shards what its definition must not reuse."""
+
+import asyncio
+import logging
+import uuid
+from contextlib import closing
+
+from msgspec.structs import replace
+
+from draftmark.controller.deletions import MAX_DELETION_RECORD_COUNT, get_deletion_key
+from draftmark.controller.election import Term
+from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import CATALOG_VERSION_KEY, encode_record, get_table_key
+from draftmark.coordinator.table_records import plan_table_drop
+from draftmark.errors import DraftmarkError
+from draftmark.ingest.messages import READ_TABLE_STATE, TableStateRequest
+from draftmark.replication.client import ShardClient
+from draftmark.schema import TableSchema
+from draftmark.sql.aggregation import And
+from draftmark.storage.commands import AddTombstone, encode_entry
+from draftmark.tasks import gather_or_cancel
+
+logger = logging.getLogger(__name__)
+
+_CALL_TIMEOUT_S = 10.0
+_RETRY_DELAY_S = 0.25
+
+
+async def reconcile_tables(context: ProcessContext, term: Term) -> None:
+    """Return once no table has `may_be_outdated`. This needs every shard."""
+    with closing(ShardClient(context)) as shard_client:
+        while schema := next((each for each in context.topology.tables.values() if each.may_be_outdated), None):
+            try:
+                await _reconcile_table(context, term, shard_client, schema)
+                await context.topology.refresh()
+            except DraftmarkError as error:
+                logger.warning("comparing table %s with the shards will be retried: %s", schema.name, error)
+                await asyncio.sleep(_RETRY_DELAY_S)
+
+
+async def _reconcile_table(context: ProcessContext, term: Term, shard_client: ShardClient, schema: TableSchema) -> None:
+    """A lost deletion or drop takes effect again. A lost column stays lost, but keeps its index."""
+    key = get_table_key(schema.name)
+    expected = {key: context.topology.get_revision(key)}
+    states = await gather_or_cancel(
+        shard_client.call_primary(shard_id, READ_TABLE_STATE, TableStateRequest(shard_id, schema), _CALL_TIMEOUT_S)
+        for shard_id in context.topology.shards
+    )
+    lost_columns = max((state.columns for state in states), key=len, default=())[len(schema.columns) :]
+    tombstones = {each.number: each for state in states for each in state.later_tombstones}
+    newest = tombstones[max(tombstones)].schema if tombstones else schema
+    reconciled = replace(
+        schema,
+        columns=(*schema.columns, *(replace(column, is_dropped=True) for column in lost_columns)),
+        deletion_count=max([newest.deletion_count, *(state.purged_count for state in states)]),
+        truncated_tick=newest.truncated_tick,
+        truncation_number=newest.truncation_number,
+        may_be_outdated=False,
+    )
+    for number in range(schema.deletion_count + 1, reconciled.deletion_count + 1)[-MAX_DELETION_RECORD_COUNT:]:
+        # If no shard has the tombstone, all have purged its rows.
+        tombstone = tombstones.get(number) or AddTombstone(replace(reconciled, deletion_count=number), 0, 0, And())
+        await term.commit_transaction(expected, {get_deletion_key(schema.table_id, number): encode_entry([tombstone])})
+    writes = plan_table_drop(schema) if any(state.is_dropped for state in states) else {key: encode_record(reconciled)}
+    await term.commit_transaction(expected, {**writes, CATALOG_VERSION_KEY: uuid.uuid4().bytes})
