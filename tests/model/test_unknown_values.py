@@ -122,3 +122,19 @@ def test_models_of_other_group_columns_do_not_answer():
     table = LocalTable(schema, table.rows, ModelSet(schema, table.model_set.models))
     with pytest.raises(DraftmarkError, match="other group columns"):
         table.answer_from_models("SELECT COUNT(*) FROM shipments WHERE pieces = 3")
+
+
+def test_sampled_rows_keep_a_value_that_is_frequent_only_in_other_rows():
+    """After the first rows, the status "-1" is too rare to list, but is that of all rows of ten new lanes."""
+    parts, checkpoint = [], None
+    for step, row_count in enumerate((1000, 30)):
+        rows, numbers = generate_rows(step, 70_000, 10 * step, 10), 70_000 * step + np.arange(70_000)
+        numbers[:row_count] = -1
+        lanes = [f"new-{index % 10}" for index in range(30 * step)] + rows["lane"].to_pylist()[30 * step :]
+        rows = replace_column(rows, "lane", pa.array(lanes))
+        parts.append(replace_column(rows, "status", pa.array(numbers.astype(str))))
+        checkpoint = (merger := train_rows(parts[-1], checkpoint)).save_checkpoint()
+    table = LocalTable(SCHEMA, pa.concat_tables(parts), ModelSet(SCHEMA, [open_model(merger.build_model())]))
+    table.assert_exact_answer("SELECT COUNT(*) FROM shipments WHERE status = '-1'")
+    answer = table.answer_from_models("SELECT DISTINCT lane FROM shipments WHERE status <> '-1' AND lane LIKE 'new%'")
+    assert all(answer.table["may_be_empty"].to_pylist())

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import xxhash
 
 from draftmark.model.columns import UNLISTED_TEXT
 
@@ -36,6 +37,18 @@ def encode_category(array: pa.Array, dictionary: pa.Array, unlisted_code: int = 
     if entries.equals(dictionary):
         return indices.copy()
     return pc.index_in(entries, dictionary).fill_null(unlisted_code).to_numpy().take(indices)
+
+
+def hash_texts(array: pa.Array) -> np.ndarray:
+    """Return a 64-bit hash of each element of `array`, and 0 for NULL."""
+    hashes = (0 if text is None else xxhash.xxh3_64_intdigest(text) for text in array.cast(pa.binary()).to_pylist())
+    return np.fromiter(hashes, np.uint64, len(array))
+
+
+def encode_hashes(hashes: np.ndarray, category: Category) -> np.ndarray:
+    """Return the code, in a truncated `category`, of each text that has one of `hashes`."""
+    unlisted_code = category.values.index(UNLISTED_TEXT).as_py()
+    return encode_category(pa.array(hashes), pa.array(hash_texts(category.values)), unlisted_code)
 
 
 def create_category(

@@ -1,7 +1,7 @@
 """The first message of a host: a uniform sample, the row count of every key, and the dependencies among categories."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import combinations, permutations
 
 import numpy as np
@@ -10,7 +10,14 @@ import pyarrow as pa
 from draftmark.model.batches import Batch, iterate_batches
 from draftmark.model.format.model import count_bytes
 from draftmark.model.simd.lanes import compile_kernel
-from draftmark.model.training.categories import Category, append_category, create_category, split_dictionary
+from draftmark.model.training.categories import (
+    Category,
+    append_category,
+    create_category,
+    encode_hashes,
+    hash_texts,
+    split_dictionary,
+)
 from draftmark.model.training.sizing import WindowLimits
 from draftmark.schema import TableSchema
 from draftmark.storage_types import StorageType
@@ -32,6 +39,8 @@ class Summary:
     pairs: dict[tuple[str, str], np.ndarray]
     dependencies: dict[tuple[str, str], np.ndarray]  # The second column's code for each code of the first.
     nullable_columns: set[str]
+    # Of the sampled texts of truncated categories. A value that these rows do not list may be frequent in others.
+    sample_hashes: dict[str, np.ndarray] = field(default_factory=dict)
 
     @property
     def dictionaries(self) -> dict[str, pa.Array]:
@@ -53,7 +62,14 @@ class Summary:
         return self.select_sample(np.random.default_rng(seed).permutation(len(self.sample)))
 
     def select_sample(self, indices: np.ndarray) -> "Summary":
-        return replace(self, sample_columns={name: array.take(indices) for name, array in self.sample_columns.items()})
+        columns = {name: array.take(indices) for name, array in self.sample_columns.items()}
+        hashes = {name: array.take(indices) for name, array in self.sample_hashes.items()}
+        return replace(self, sample_columns=columns, sample_hashes=hashes)
+
+    def hash_sampled_texts(self, name: str) -> np.ndarray:
+        if name in self.sample_hashes:
+            return self.sample_hashes[name]
+        return hash_texts(self.categories[name].values).take(self.sample_columns[name].to_numpy())
 
 
 class SummaryMerger:
@@ -117,6 +133,7 @@ def _summarize_batch(batch: Batch, limits: WindowLimits, random: np.random.Gener
         {names: counts for names, counts in pairs.items() if counts.shape[1] <= limits.max_pair_count},
         {names: mapping for names, mapping in mappings.items() if len(mapping)},
         {name for name, array in batch.arrays.items() if array.null_count},
+        {name: hash_texts(batch.arrays[name].take(sampled)) for name in categories if categories[name].is_truncated},
     )
 
 
@@ -172,7 +189,7 @@ def _join_summaries(
     def recode_column(name: str, codes: Iterable[np.ndarray]) -> np.ndarray:
         return np.concatenate([recoding.take(item) for recoding, item in zip(recodings[name], codes, strict=True)])
 
-    pairs, dependencies, sample_columns = {}, {}, {}
+    pairs, dependencies, sample_columns, hashes = {}, {}, {}, {}
     for a, b in summaries[0].pairs:
         if all((a, b) in summary.pairs for summary in summaries):
             first, second, pair_counts = zip(*(summary.pairs[a, b] for summary in summaries), strict=True)
@@ -186,13 +203,16 @@ def _join_summaries(
                 dependencies[a, b] = mapping
     for name in summaries[0].sample_columns:
         arrays = [summary.sample_columns[name] for summary in summaries]
-        if name in categories:
+        if name in categories and categories[name].is_truncated:
+            hashes[name] = np.concatenate([summary.hash_sampled_texts(name) for summary in summaries])
+            sample_columns[name] = pa.array(encode_hashes(hashes[name], categories[name]))
+        elif name in categories:
             sample_columns[name] = pa.array(recode_column(name, (array.to_numpy() for array in arrays)))
         else:
             sample_columns[name] = pa.concat_arrays(arrays)
     nullable_columns = set().union(*(summary.nullable_columns for summary in summaries))
     row_count = sum(summary.row_count for summary in summaries)
-    return Summary(row_count, sample_columns, categories, pairs, dependencies, nullable_columns)
+    return Summary(row_count, sample_columns, categories, pairs, dependencies, nullable_columns, hashes)
 
 
 def _count_pairs(first: np.ndarray, second: np.ndarray, counts: np.ndarray | None = None) -> np.ndarray:
