@@ -1,5 +1,7 @@
 """Aggregates that are estimated from points, on tables in which a few rows or keys are unlike all sampled ones."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 
@@ -76,6 +78,25 @@ def test_rare_join_key_with_a_large_value(state, key_kind):
 
 
 @in_every_state
+def test_rare_value_of_a_computed_join_key_or_of_a_case(state):
+    for seed in SEEDS:
+        random = np.random.default_rng(seed)
+        codes = replace_rows(random, random.choice([0, 1, 3], ROW_COUNT), 2, 4)
+        days = (20_000 + np.arange(4)) * 24 * HOUR_US
+        times = days[codes] + random.integers(0, 24 * HOUR_US, ROW_COUNT)
+        columns = {"ts": convert_times(times), "code": codes, "amount": random.uniform(1, 100, ROW_COUNT)}
+        rates = {"next_code": np.arange(1, 5), "day": convert_times(days), "rate": [1.0, 1.08, -95_000.0, 1.27]}
+        assert_no_miss(
+            JoinedTable(state, columns, (), rates),
+            "SELECT SUM(amount * rate) FROM events JOIN lookup ON code + 1 = next_code",
+            "SELECT SUM(amount * rate) FROM events JOIN lookup ON date_trunc('day', ts) = day",
+            "SELECT SUM(amount * rate) FROM events JOIN lookup ON ts::date = day::date",
+            "SELECT SUM(amount * amount * CASE WHEN code = 2 THEN 95000 ELSE 1 END) FROM events",
+            "SELECT AVG(amount * amount * CASE WHEN code IN (2, 7) THEN 95000 ELSE 1 END) FROM events",
+        )
+
+
+@in_every_state
 def test_average_under_a_comparison_of_mostly_equal_columns(state):
     random = np.random.default_rng(1)
     totals, is_short = random.lognormal(6, 0.8, ROW_COUNT), random.random(ROW_COUNT) < 0.05
@@ -129,22 +150,24 @@ def test_average_duration_allows_for_unsampled_placeholder_dates(state):
 
 
 @pytest.mark.parametrize("sign", [1, -1])
-def test_point_mass_at_the_bound_of_a_filter(sign):
+@pytest.mark.parametrize("distribution", ["lognormal", "exponential"])
+def test_point_mass_at_the_bound_of_a_filter(sign, distribution):
+    conditions, cells = [f"amount {operator} {sign * 10_000}" for operator in (">", ">=", "<", "<=")], []
     for seed in SEEDS:
         random = np.random.default_rng(seed)
-        amounts = replace_rows(random, random.uniform(0, 9000, ROW_COUNT), 10_000, 150)
-        table = JoinedTable("settled", {"amount": sign * replace_rows(random, amounts, 12_000, 1)})
-        conditions = [f"amount {operator} {sign * 10_000}" for operator in (">", ">=", "<", "<=")]
-        assert_no_miss(
-            table,
-            *(f"SELECT {each} FROM events WHERE {test}" for each in ("COUNT(*)", "SUM(amount)") for test in conditions),
-        )
+        size = 2 * ROW_COUNT
+        amounts = random.lognormal(5, 1, size) if distribution == "lognormal" else random.exponential(800, size)
+        table = JoinedTable("settled", {"amount": sign * replace_rows(random, amounts, 10_000, 300)})
+        for aggregate, condition in product(("COUNT(*)", "SUM(amount)"), conditions):
+            cells += table.list_cells(f"SELECT {aggregate} FROM events WHERE {condition}")
+    assert_cells_cover(cells)
 
 
-def test_time_range_that_ends_in_a_bin_with_stray_times():
-    times = START_US + np.arange(4 * ROW_COUNT) * 10**6
-    bounds = convert_times(times[[100, 1000, 3000, -3000, -1000, -100]]).to_pylist()
-    times[[500_000, 1_500_000]] = 0, START_US + 10**5 * HOUR_US
-    table = JoinedTable("deltas", {"ts": convert_times(times)})
+def test_time_range_that_ends_among_stray_times():
+    random, times = np.random.default_rng(20), START_US + np.arange(2 * ROW_COUNT) * 10**6
+    bounds = convert_times(times[-1] + HOUR_US * np.array([-1, 1, 100, 5000, 9000, 20_000, 10**6])).to_pylist()
+    replace_rows(random, times, times[-1] + random.integers(0, 9000 * HOUR_US, 800), 800)
+    table = JoinedTable("deltas", {"ts": convert_times(replace_rows(random, times, LAST_DAY_US, 1))})
     table.model_set = ModelSet(table.schema, [open_model(train_window(table.schema, [[table.rows]], 30_000))])
-    assert_no_miss(table, *(f"SELECT COUNT(*) FROM events WHERE ts < '{bound}'" for bound in bounds))
+    for operator, bound in product("<>", bounds):
+        assert_no_miss(table, f"SELECT COUNT(*) FROM events WHERE ts {operator} '{bound}'")

@@ -64,6 +64,7 @@ def test_nulls_of_a_second_timestamp_follow_rare_values(state):
         "delivered < '2026-11-01'",
         "delivered >= '2026-11-01' AND delivered < '2026-12-01'",
         "delivered >= '2026-11-10 07:13' AND ts < '2026-11-12'",
+        "ts < '2026-11-17' AND delivered > '2026-11-22'",
         "extract(dow from delivered) = 2",
     ],
 )

@@ -37,8 +37,9 @@ FILTER_BIN = np.dtype(
 
 # The columns of PreparedFilters.cuts. All but the first are relative to the table's passing rows. An edge is the sum of
 # n * s * (1 - s) over the bins that the filter cuts at the share s. The slope is the profile's edge, times the
-# change of the measure's mean from each cut bin to its neighbors.
-PASS_SHARE, FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PROFILE_EDGE, PROFILE_SLOPE, _CUT_FIELD_COUNT = range(6)
+# change of the measure's mean from each cut bin to its neighbors. The shift is the fine bins' deviation, times the
+# distance of the measure's mean in them from that of the passing rows.
+PASS_SHARE, FINE_BIN_DEVIATION, FINE_BIN_SHIFT, HISTOGRAM_EDGE, PROFILE_EDGE, PROFILE_SLOPE, _CUT_FIELD_COUNT = range(7)
 
 _MIN_CUT_SHARE = 0.02
 _MIN_CUT_RISK = 0.09  # A fine bin may have only a few distinct values.
@@ -191,14 +192,14 @@ def prepare_filters(model: PackedMixture, measure: int, conditions: Conditions, 
     for index in range(first_index, filter_count):
         column, shares = max(columns[index + 1], 0), get_shares(conditions, index) if index >= 0 else no_shares
         levels, level, is_measure = model.columns[column].levels, np.int64(layout.levels[column]), column == measure
-        sums, variance = _sum_bins(levels, model.columns[column].bins, shares, table, column, weights, is_measure)
+        sums, variances = _sum_bins(levels, model.columns[column].bins, shares, table, column, weights, is_measure)
         moment_count, position = MOMENT_COUNT if index == first_index else 1, filter_count - 1 - index
         start, histogram_sums = stop - moment_count * (1 + (index >= 0)), sums[levels.starts[level] :]
         _average_functions(histogram_sums[: levels.sizes[level]], moment_count, functions[start:stop])
         factors.columns[position], factors.function_counts[position], stop = column, stop - start, start
         if index >= 0:
             _write_filter_bins(levels, sums, is_measure, model.bin_drifts[drift_index, column], bins[index])
-            _measure_cuts(levels, sums, variance, (level, table.tiers[0].bin_levels[PROFILE]), cuts[index])
+            _measure_cuts(levels, sums, variances, (level, table.tiers[0].bin_levels[PROFILE]), cuts[index])
             min_share = min(min_share, cuts[index, PASS_SHARE])
     own_shares = get_shares(conditions, first_index) if has_own_filter else no_shares
     ranges = _find_value_range(model, measure, no_shares), _find_value_range(model, measure, own_shares)
@@ -258,14 +259,15 @@ def _sum_bins(
     column: int,
     weights: tuple[int, int, int],
     is_measure: bool,
-) -> tuple[np.ndarray, float]:
-    """Return the table's sums [bin of any level, (all, passing), moment], and the variance of cutting fine bins.
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the table's sums [bin of any level, (all, passing), moment], and the variances of cutting fine bins.
 
+    Those are the variance of the passing rows, and the same weighted by the measure's mean and by its square.
     Within a bin of the table's profile, the measure's mean is taken as constant unless `column` is the measure.
     """
     counts, totals, squares = bins.counts, bins.sums, bins.squares
     edges, starts, tier = levels.edges, levels.starts, table.tiers[0]
-    sums, parents, variance = np.zeros((len(edges), 2, MOMENT_COUNT)), starts[:-1].copy(), 0.0
+    sums, parents, variances = np.zeros((len(edges), 2, MOMENT_COUNT)), starts[:-1].copy(), np.zeros(3)
     profile_level, slot_sums, scales = tier.bin_levels[PROFILE], table.slot_sums, table.scales[0]
     first_offset = tier.offsets[PROFILE] + table.slot_starts[profile_level, column] - starts[profile_level]
     cut_count, max_error = 0, 0.0
@@ -273,14 +275,17 @@ def _sum_bins(
         for level in range(BIN_LEVEL_COUNT):
             parents[level] += edges[np.uint64(parents[level] + 1)] <= edges[top_bin]
         overall = passing = (0.0, 0.0, 0.0, 0.0)
-        fine, stop = np.uint64(edges[top_bin]), np.uint64(edges[top_bin + 1])
+        fine, stop, bin_variance = np.uint64(edges[top_bin]), np.uint64(edges[top_bin + 1]), 0.0
         while fine < stop:
             share, moments = np.float64(shares[fine]) if len(shares) else 1.0, (counts[fine], 0.0, 0.0, 0.0)
             if is_measure and fine:
                 moments = counts[fine], counts[fine], totals[fine], squares[fine]
             overall, passing = _add_moments(overall, moments, 1.0), _add_moments(passing, moments, share)
             if 0 < share < 1:
-                variance += counts[fine] ** 2 * max(share * (1 - share), _MIN_CUT_RISK)
+                variance = counts[fine] ** 2 * max(share * (1 - share), _MIN_CUT_RISK)
+                bin_variance += variance
+                if is_measure:
+                    _add_variance(variances, variance, totals[fine] / counts[fine])
                 cut_count, max_error = cut_count + 1, max_error + counts[fine] * max(share, 1 - share)
             fine += np.uint64(1)
         if not is_measure:
@@ -291,13 +296,21 @@ def _sum_bins(
             )
             total = np.float64(decode_float16(slot_sums[offset + weights[SUM] * stride])) * scales[weights[SUM]]
             means = 0.0, valid_count / count, total / count, total / count
+            _add_variance(variances, bin_variance, total / (valid_count + TINY))
             overall, passing = (
                 _add_moments(overall, means, overall[COUNT]),
                 _add_moments(passing, means, passing[COUNT]),
             )
         for level in range(BIN_LEVEL_COUNT):
             add_tuple(sums, parents[level] * 2 * MOMENT_COUNT, overall + passing)
-    return sums, (_WORST_CASE_DEVIATION * max_error) ** 2 if cut_count > RANGE_CUT_COUNT else variance
+    if cut_count > RANGE_CUT_COUNT:
+        variances *= (_WORST_CASE_DEVIATION * max_error) ** 2 / (variances[0] + TINY)
+    return sums, variances
+
+
+@compile_inline
+def _add_variance(variances: np.ndarray, variance: float, mean: float) -> None:
+    add_tuple(variances, 0, (variance, variance * mean, variance * mean * mean))
 
 
 @compile_inline
@@ -344,9 +357,14 @@ def _write_filter_bins(
 
 @compile_inline
 def _measure_cuts(
-    levels: Levels, sums: np.ndarray, variance: float, cut_levels: tuple[int, int], cuts: np.ndarray
+    levels: Levels, sums: np.ndarray, variances: np.ndarray, cut_levels: tuple[int, int], cuts: np.ndarray
 ) -> None:
     """Write a row of PreparedFilters.cuts. `cut_levels` are those of the components' histograms and of the profile."""
+    total, valid_count = 0.0, TINY
+    for index in range(levels.starts[1]):
+        total, valid_count = total + sums[index, 1, SUM], valid_count + sums[index, 1, VALID]
+    mean = total / valid_count
+    shift = np.sqrt(abs(variances[2] - mean * (2 * variances[1] - mean * variances[0])))
     for position, level in enumerate(cut_levels):
         count, passing_count, edge_count, slope = TINY, TINY, 0.0, 0.0
         start, stop = levels.starts[level], levels.starts[level + 1] - 1
@@ -358,5 +376,6 @@ def _measure_cuts(
                 change += abs(own[SUM] / own[COUNT] - neighbor[SUM] / neighbor[COUNT]) / 2 if neighbor[COUNT] else 0.0
             edge_count, slope = edge_count + edge, slope + edge * change
         cuts[PROFILE_SLOPE] = slope / passing_count
-        cuts[PASS_SHARE], cuts[FINE_BIN_DEVIATION] = passing_count / count, np.sqrt(variance) / passing_count
+        cuts[PASS_SHARE], cuts[FINE_BIN_DEVIATION] = passing_count / count, np.sqrt(variances[0]) / passing_count
+        cuts[FINE_BIN_SHIFT] = shift / passing_count
         cuts[HISTOGRAM_EDGE + position] = edge_count / passing_count

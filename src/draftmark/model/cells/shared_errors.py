@@ -3,7 +3,14 @@
 import numpy as np
 
 from draftmark.model.cells.constants import ErrorConstants
-from draftmark.model.cells.filters import FINE_BIN_DEVIATION, HISTOGRAM_EDGE, PASS_SHARE, PROFILE_SLOPE, Conditions
+from draftmark.model.cells.filters import (
+    FINE_BIN_DEVIATION,
+    FINE_BIN_SHIFT,
+    HISTOGRAM_EDGE,
+    PASS_SHARE,
+    PROFILE_SLOPE,
+    Conditions,
+)
 from draftmark.model.cells.groups import AVG_AGGREGATE, COUNT_AGGREGATE, ScaledMeasure, Triple
 from draftmark.model.cells.residuals import estimate_squared_error
 from draftmark.model.cells.row_masks import ROW_PADDING, list_rows, read_bins
@@ -66,6 +73,7 @@ def compute_bin_variances(
         spread = explained[measure] * min(ratio, 1 + ratio * explained[measure] / _MIN_IDENTIFIER_DEPENDENCE)
         mean_variance += scale * max(measure_dependence, spread)
         mean_variance += (constants.fine_bin * cuts[FINE_BIN_DEVIATION]) ** 2 * _VALUES_PER_FINE_BIN * spread
+        mean_variance += (constants.fine_bin * cuts[FINE_BIN_SHIFT]) ** 2 / row_variance
         mean_variance += (column != measure) * (constants.bin_slope * cuts[PROFILE_SLOPE]) ** 2 / row_variance
     return count_variance, mean_variance
 

@@ -22,7 +22,7 @@ from draftmark.model.query.evaluation import Evaluation, Settings, needs_points
 from draftmark.model.query.filter_plans import FilterPlan
 from draftmark.model.query.group_ids import build_id_table
 from draftmark.model.query.grouping import Grouping
-from draftmark.model.query.isolated_values import list_isolated_values, measure_residuals
+from draftmark.model.query.isolated_values import list_extreme_lookups, list_isolated_values, measure_residuals
 from draftmark.model.query.measures import bound_measure, round_to_integers
 from draftmark.model.query.point_expressions import (
     CERTAIN,
@@ -45,7 +45,7 @@ from draftmark.sql.evaluation.row_expressions import collect_expression_columns
 from draftmark.sql.planning.predicate_algebra import has_expressions
 from draftmark.storage_types import StorageType
 
-_MIN_RESIDUAL_SHARE = 0.1  # Of a typical value, where the points have no residual and no condition can fail.
+_MIN_RESIDUAL_SHARE = 0.1  # Of a typical value, where many points have no residual and no condition can fail.
 _EXTREME_POINT_COUNT = 16
 _MAX_SURVEYED_POINT_COUNT = 50_000
 _ROUNDING_SHARE = 1e-12
@@ -118,7 +118,8 @@ class _SampledMeasure:
                 row_counts = self._counts.bound_aggregate(COUNT_AGGREGATE, settings).clip(1)
         is_uncertain = is_counted[POSSIBLE] & ~is_counted[CERTAIN]
         biases = settings.widening * bias_scales * (biases + np.abs(changes) * is_uncertain)
-        min_size = self._measure_value_size(values) * (1 if is_selective and not is_average else _MIN_RESIDUAL_SHARE)
+        may_differ = (is_selective and not is_average) or np.count_nonzero(terms * points.variances) < MIN_POINT_COUNT
+        min_size = self._measure_value_size(values) * (1 if may_differ else _MIN_RESIDUAL_SHARE)
         max_size = self._find_extreme_residual(values, control, ratio.overall)
         sample_size = self._evaluation.index.row_count / self._multiplicities.max(initial=1)
         sizes = ratio.estimate_unsampled_sizes(min_size, max_size, sample_size)
@@ -233,6 +234,9 @@ class _SampledMeasure:
                 sizes = np.maximum(sizes, residuals.take(codes))
             else:
                 sizes = np.maximum(sizes, residuals.max(initial=0))
+        for variant in list_extreme_lookups(expression):
+            residuals = measure_residuals(evaluation.index, variant, points, (), np.empty((0, 1)), control, ratio)
+            sizes = np.maximum(sizes, residuals)
         return sizes
 
     def _choose_control(self, terms: np.ndarray) -> tuple[str | None, Ratio]:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.columns import NULL_VALUE
@@ -16,6 +17,7 @@ from draftmark.model.query.table_index import TableIndex
 from draftmark.query_budget import ByteScope, check_budget
 from draftmark.sql.aggregation import RowExpression
 from draftmark.sql.evaluation.row_expressions import collect_expression_columns
+from draftmark.sql.expressions import NUMBER_TYPES, SqlType
 from draftmark.storage_types import StorageType
 
 _MAX_POINT_COUNT, _MAX_EVALUATION_COUNT = 64, 100_000
@@ -38,11 +40,10 @@ def list_isolated_values(
             low, high = plan.find_value_range(name, includes_exact_rows=False)
             if sum(first <= high and last >= low for first, last in summary.extents) > 1:
                 result[name,] = np.array([[low, high]])
-    for lookup in _iterate_lookups(expression):
-        names = tuple(_find_key_column(argument) for argument in lookup.arguments)
-        if all(names) and not (len(names) == 1 and names[0] in index.dictionaries):
-            keys = pa.ipc.open_stream(lookup.table).read_next_batch().columns
-            values = np.array([_convert_keys(index, plan, *pair) for pair in zip(names, keys, strict=False)])
+    for node in _iterate_nodes(expression):
+        names, keys = _find_compared_keys(node)
+        if names and all(names) and not (len(names) == 1 and names[0] in index.dictionaries):
+            values = np.array([_convert_keys(index, plan, *pair) for pair in zip(names, keys, strict=True)])
             result[names] = np.concatenate([result.get(names, values[:, :0]), values], 1)
     return result
 
@@ -58,16 +59,50 @@ def _list_category_values(index: TableIndex, plan: FilterPlan, name: str) -> np.
     return np.where(is_accepted, values, np.nan)
 
 
-def _iterate_lookups(expression: RowExpression) -> Iterator[RowExpression]:
-    if expression.name == "lookup":
-        yield expression
+def _iterate_nodes(expression: RowExpression) -> Iterator[RowExpression]:
+    yield expression
     for argument in expression.arguments:
-        yield from _iterate_lookups(argument)
+        yield from _iterate_nodes(argument)
+
+
+def _read_lookup_table(lookup: RowExpression) -> list[pa.Array]:
+    return pa.ipc.open_stream(lookup.table).read_next_batch().columns
+
+
+def _find_compared_keys(node: RowExpression) -> tuple[tuple[str, ...], list[pa.Array]]:
+    """Return the columns that `node` looks up or tests for equality with numbers, and the values that it lists."""
+    names = tuple(_find_key_column(each) for each in node.arguments)
+    if node.name == "lookup":
+        return names, _read_lookup_table(node)[:-1]
+    if node.name in ("=", "<>", "in") and SqlType(node.arguments[0].type) in NUMBER_TYPES:
+        constants = [each.parameter for each in node.arguments if each.name == "constant" and each.parameter]
+        if texts := node.parameter if isinstance(node.parameter, tuple) else constants:
+            return (max(names),), [pa.array([float(str(text)) for text in texts])]
+    return (), []
+
+
+def list_extreme_lookups(expression: RowExpression) -> list[RowExpression]:
+    """Return copies of `expression` in which one lookup by a computed key finds its smallest or its largest value."""
+    arguments = expression.arguments
+    result = [
+        replace(expression, arguments=(*arguments[:index], variant, *arguments[index + 1 :]))
+        for index, argument in enumerate(arguments)
+        for variant in list_extreme_lookups(argument)
+    ]
+    is_number_lookup = expression.name == "lookup" and SqlType(expression.type) in NUMBER_TYPES
+    if is_number_lookup and not all(map(_find_key_column, arguments)):
+        *keys, values = _read_lookup_table(expression)
+        for extreme in pc.min_max(values).values() if values.null_count < len(values) else ():
+            row = values.index(extreme).as_py()
+            pairs = zip(arguments, keys, strict=True)
+            constants = tuple(RowExpression("constant", each.type, str(key[row].as_py())) for each, key in pairs)
+            result.append(replace(expression, arguments=constants))
+    return result
 
 
 def _find_key_column(key: RowExpression) -> str:
-    """Return the column that `key` is, apart from casts, or an empty string."""
-    while key.name == "cast":
+    """Return the column that `key` is, apart from casts between numbers, or an empty string."""
+    while key.name == "cast" and key.type in NUMBER_TYPES and key.arguments[0].type in NUMBER_TYPES:
         key = key.arguments[0]
     return str(key.parameter) if key.name == "column" else ""
 

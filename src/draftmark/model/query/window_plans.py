@@ -22,7 +22,7 @@ from draftmark.model.query.lazy import LazyProperty
 from draftmark.model.query.operands import Operand
 from draftmark.model.query.point_kernel import add_exact_count
 from draftmark.model.query.points import Points
-from draftmark.model.query.regions import ALL_NUMBERS, RangeSet
+from draftmark.model.query.regions import RangeSet
 from draftmark.model.query.selection import select_family
 from draftmark.model.query.shared_attributes import weigh_shared_families
 from draftmark.model.query.table_index import build_exact_error
@@ -61,10 +61,8 @@ class WindowPlan:
 
     @property
     def needs_sample(self) -> bool:
-        """Whether the grids' bins are too coarse: for scattered values, or for ranges of two times that are close."""
-        lagged_count = sum(map(self._divides_values, self._encoding.lagged_columns))
-        has_two_times = lagged_count + (not self.restriction.covers_time) > 1
-        return has_two_times or bool(self._scattered_columns) or self._has_scattered_times()
+        """Whether the conjunction selects scattered values or times, for which the grids' bins are too coarse."""
+        return bool(self._scattered_columns) or self._has_scattered_times()
 
     def _has_scattered_times(self) -> bool:
         """Return whether periodic times cut so many buckets of even the largest key that the sample is more precise."""
@@ -98,14 +96,6 @@ class WindowPlan:
                         raise build_exact_error(f'the bins of column "{name}" are too wide for this grouping')
                     names.append(name)
         return names
-
-    def _divides_values(self, name: str) -> bool:
-        """Return whether the conjunction selects or groups by the values of a column, and not only by its NULLs."""
-        if name not in self.filtered_columns:
-            return False
-        values = self.restriction.get_values(name) & ALL_NUMBERS
-        is_partial = values.any() and values != RangeSet(self.model.value_ranges[name]) & ALL_NUMBERS
-        return is_partial or name in self.restriction.positions
 
     def replace_model(self, model: WindowModel) -> "WindowPlan":
         """Return this plan on one of its window's `thinned_models`. No sampled row may have been read yet."""
