@@ -26,6 +26,7 @@ from draftmark.sql.aggregation import And
 from draftmark.storage.commands import AddTombstone, decode_entry
 
 _WATERMARK_TIMEOUT_S = 30.0
+_LAST_WATERMARK_KEY = "backup_watermark"
 
 
 @dataclass(frozen=True)
@@ -77,7 +78,7 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
         await asyncio.sleep(drain_time_s)
         first_view = await wait_for_view(context, await read_issued_tick(context) + 1)
         stream_entries = await coordinator.read_prefix(STREAMS_PREFIX)
-        view = await wait_for_view(context, await read_issued_tick(context) + 1)
+        view = await _reserve_next_view(context)
         period = QuietPeriod(first_view.tick, view.tick, await read_issued_tick(context) + 1)
     finally:
         await coordinator.commit_transaction({BARRIER_KEY: revision or 0}, {BARRIER_KEY: None})
@@ -94,6 +95,18 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
         _, table_id, name = key.split("/")
         streams.setdefault(table_id, {})[name] = decode_record(entry.value, StreamPosition)
     return ClusterState(period, manifest, schemas, users, streams)
+
+
+async def _reserve_next_view(context: ProcessContext) -> ViewRecord:
+    """Return a view that no other backup uses, since its tick names the index."""
+    coordinator = context.coordinator
+    while True:
+        view = await wait_for_view(context, await read_issued_tick(context) + 1)
+        entry = await coordinator.read_entry(_LAST_WATERMARK_KEY)
+        if entry is None or decode_record(entry.value, int) < view.tick:
+            expected = {_LAST_WATERMARK_KEY: entry.revision if entry else 0}
+            if await coordinator.commit_transaction(expected, {_LAST_WATERMARK_KEY: encode_record(view.tick)}):
+                return view
 
 
 async def _check_no_pending_truncation(context: ProcessContext, schema: TableSchema, table: TableView) -> None:

@@ -3,23 +3,13 @@
 import asyncio
 import re
 from collections import defaultdict
-from contextlib import closing, suppress
-
-import msgspec
+from contextlib import closing
+from typing import NamedTuple
 
 from draftmark.backup.cluster_state import ClusterState, capture_state
-from draftmark.backup.index import (
-    FORMAT_VERSION,
-    BackupIndex,
-    RowFile,
-    TableBackup,
-    check_files_exist,
-    get_batch_file_name,
-    get_index_name,
-    is_backup_file,
-    list_column_digests,
-    read_index,
-)
+from draftmark.backup.commit import check_newest_index, check_same_cluster, commit_backup
+from draftmark.backup.file_names import RowFile, RowSet, get_batch_name_prefix, list_column_digests
+from draftmark.backup.index import FORMAT_VERSION, BackupIndex, TableBackup, find_newest_index, read_index
 from draftmark.backup.retries import ReportProgress, retry_step
 from draftmark.controller.model_messages import COUNT_ROWS, CountRowsRequest
 from draftmark.coordinator.context import ProcessContext
@@ -28,18 +18,25 @@ from draftmark.node.backup_service import (
     EXPORT_RECORDS,
     EXPORT_ROWS,
     SPLIT_ROWS,
+    VERIFY_FILES,
     ExportRecordsRequest,
     ExportRowsRequest,
     SplitRowsRequest,
+    VerifyFilesRequest,
 )
 from draftmark.replication.client import ShardClient
 from draftmark.storage.backup_location import BackupLocation
 from draftmark.tasks import gather_or_cancel
-from draftmark.ticks import format_watermark, parse_watermark
+from draftmark.ticks import format_watermark
 
 _CALL_TIMEOUT_S = 600.0
 _MIN_DRAIN_TIME_S = 0.5
 _MAX_DRAIN_TIME_S = 8.0
+
+
+class _Export(NamedTuple):
+    row_set: RowSet
+    file_names: list[str]
 
 
 class BackupWriter:
@@ -47,7 +44,9 @@ class BackupWriter:
         self.written_row_count = 0
         self.written_bytes = 0
         self.abandoned_batch_count = 0
+        self.notices: list[str] = []
         self._context = context
+        self._file_validity: dict[str, bool] = {}  # By the first file name of each export that was read or written.
         self._location = location
         self._report_progress = report_progress
         self._shard_client = ShardClient(context)
@@ -61,56 +60,52 @@ class BackupWriter:
             return await retry_step(self._attempt_backup, lambda: self.written_row_count)
 
     async def _attempt_backup(self) -> BackupIndex:
+        names = list(await asyncio.to_thread(self._location.list_files))
+        previous_name = find_newest_index(names)
+        try:
+            index = await self._write_files(names, previous_name)
+            await asyncio.to_thread(commit_backup, self._location, index, previous_name)
+        except DraftmarkError:  # Another run may have deleted a file that this one was using.
+            await asyncio.to_thread(check_newest_index, self._location, previous_name)
+            raise
+        return index
+
+    async def _write_files(self, names: list[str], previous_name: str | None) -> BackupIndex:
         location = self._location
-        # Listed before the watermark is chosen, so that no file of a concurrent, later backup is deleted below.
-        file_sizes = await asyncio.to_thread(location.list_files)
-        previous = await asyncio.to_thread(read_index, location, file_sizes)
+        previous = await asyncio.to_thread(read_index, location, previous_name) if previous_name else None
         state = await capture_state(self._context, self._drain_time_s)
         self._drain_time_s = min(2 * self._drain_time_s, _MAX_DRAIN_TIME_S)
-        if previous is not None:
-            self._check_same_cluster(previous, state)
+        await asyncio.to_thread(check_same_cluster, location, names, {schema.table_id for schema in state.schemas})
+        if previous and previous.tick >= state.tick:
+            message = f"{location} holds a backup at {previous.watermark}, which is ahead of this cluster's clock"
+            raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f"{message}; choose another destination")
         shard_ids, self.abandoned_batch_count = state.manifest.shard_ids, 0
         batch_files = await gather_or_cancel(self._export_records(state, shard_id) for shard_id in shard_ids)
         self._drain_time_s = _MIN_DRAIN_TIME_S
-        tables = await self._export_tables(state, [name for name, size_bytes in file_sizes.items() if size_bytes])
+        tables = await self._export_tables(state, _list_exports(names, previous))
         watermark = format_watermark(state.tick)
-        index = BackupIndex(FORMAT_VERSION, watermark, tables, state.users, list(filter(None, batch_files)))
-        advice = "; every node must share this directory with the host of the command"
-        check_files_exist(location, index, await asyncio.to_thread(location.list_files), advice)
-        content = msgspec.json.format(msgspec.json.encode(index))
-        await asyncio.to_thread(location.write_file, get_index_name(state.tick), content)
-        for name in filter(is_backup_file, file_sizes.keys() - set(index.list_file_names())):
-            with suppress(DraftmarkError):  # The backup is committed, and the next one tries again.
-                await asyncio.to_thread(location.delete_file, name)
-        return index
-
-    def _check_same_cluster(self, previous: BackupIndex, state: ClusterState) -> None:
-        """A scheduled backup of a new, empty cluster must not replace the backup that is meant to fill it."""
-        table_ids = {table.schema.table_id for table in previous.tables}
-        has_other_tables = table_ids and table_ids.isdisjoint(schema.table_id for schema in state.schemas)
-        if has_other_tables or parse_watermark(previous.watermark) >= state.tick:
-            message = f"{self._location} holds a backup of tables that this cluster does not have"
-            raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f"{message}; choose another destination")
+        return BackupIndex(FORMAT_VERSION, watermark, tables, state.users, list(filter(None, batch_files)))
 
     async def _export_records(self, state: ClusterState, shard_id: int) -> str | None:
-        name = get_batch_file_name(shard_id, state.tick)
-        request = ExportRecordsRequest(shard_id, state.period, self._location, name)
+        prefix = get_batch_name_prefix(shard_id, state.tick)
+        request = ExportRecordsRequest(shard_id, state.period, self._location, prefix)
         response = await self._shard_client.call_replica(shard_id, EXPORT_RECORDS, request, _CALL_TIMEOUT_S)
         self.written_bytes += response.size_bytes
         self.abandoned_batch_count += response.abandoned_count
-        return name if response.size_bytes else None
+        return response.file_name
 
-    async def _export_tables(self, state: ClusterState, existing_names: list[str]) -> list[TableBackup]:
+    async def _export_tables(self, state: ClusterState, existing: list[_Export]) -> list[TableBackup]:
         row_counts = {
             schema.table_id: sum(model.rows.row_count for model in state.get_table_view(schema.table_id).models)
             for schema in state.schemas
         }
         self._finished_row_count, self._total_row_count = 0, sum(row_counts.values())
-        planner = _FilePlanner(self._shard_client, state, existing_names)
+        planner = _FilePlanner(self._shard_client, state, existing)
         files: dict[str, dict[str, int]] = {table_id: {} for table_id in row_counts}
-        for shard_files in await gather_or_cancel(self._export_shard(planner, key) for key in state.manifest.shard_ids):
-            for file in shard_files:
-                files[file.table_id][file.name] = file.row_count
+        for exports in await gather_or_cancel(self._export_shard(planner, key) for key in state.manifest.shard_ids):
+            for name in (name for export in exports for name in export.file_names):
+                if file := RowFile.from_name(name):
+                    files[file.row_set.table_id][name] = file.row_count
         for schema in state.schemas:
             row_count, expected_count = sum(files[schema.table_id].values()), row_counts[schema.table_id]
             if row_count != expected_count:
@@ -118,30 +113,56 @@ class BackupWriter:
                 raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
         return [TableBackup(each, files[each.table_id], state.streams.get(each.table_id, {})) for each in state.schemas]
 
-    async def _export_shard(self, planner: "_FilePlanner", shard_id: int) -> list[RowFile]:
-        reused_files = await planner.select_reusable_files(shard_id)
-        self._advance_progress(sum(file.row_count for file in reused_files))
-        new_files = await planner.plan_new_files(shard_id, reused_files)
-        for file in new_files:
-            schema = planner.schemas[file.table_id]
+    async def _export_shard(self, planner: "_FilePlanner", shard_id: int) -> list[_Export]:
+        exports: list[_Export] = []
+        for export in await planner.list_current_exports(shard_id):
+            rows, last = export.row_set, exports[-1].row_set if exports else None
+            overlaps = last and last.table_id == rows.table_id and rows.after_tick < last.through_tick
+            if not overlaps and await self._verify_export(export):
+                exports.append(export)
+                self._advance_progress(rows.row_count)
+        for rows in await planner.plan_row_sets(shard_id, [export.row_set for export in exports]):
+            schema, prefix = planner.schemas[rows.table_id], rows.get_name_prefix(planner.tick)
             request = ExportRowsRequest(
-                shard_id, schema, file.after_tick, file.through_tick, file.row_count, self._location, file.name
+                shard_id, schema, rows.after_tick, rows.through_tick, rows.row_count, self._location, prefix
             )
-            size_bytes = await self._shard_client.call_replica(shard_id, EXPORT_ROWS, request, _CALL_TIMEOUT_S)
-            self.written_bytes += size_bytes
-            self.written_row_count += file.row_count
-            self._advance_progress(file.row_count)
-        return sorted(reused_files + new_files)
+            file_sizes = await self._shard_client.call_replica(shard_id, EXPORT_ROWS, request, _CALL_TIMEOUT_S)
+            exports.append(_Export(rows, sorted(file_sizes)))
+            self._file_validity[min(file_sizes)] = True
+            self.written_bytes += sum(file_sizes.values())
+            self.written_row_count += rows.row_count
+            self._advance_progress(rows.row_count)
+        return sorted(exports)
+
+    async def _verify_export(self, export: _Export) -> bool:
+        if (name := export.file_names[0]) not in self._file_validity:
+            request, shard_id = VerifyFilesRequest(self._location, export.file_names), export.row_set.shard_id
+            messages = await self._shard_client.call_replica(shard_id, VERIFY_FILES, request, _CALL_TIMEOUT_S)
+            self.notices += [f"{message}; its rows were written again" for message in messages]
+            self._file_validity[name] = not messages
+        return self._file_validity[name]
 
     def _advance_progress(self, row_count: int) -> None:
         self._finished_row_count += row_count
         self._report_progress(self._finished_row_count, self._total_row_count)
 
 
+def _list_exports(names: list[str], previous: BackupIndex | None) -> list[_Export]:
+    """Return the complete exports whose files have checksums, and which `previous` has not made obsolete."""
+    listed_names, previous_tick = (set(previous.list_file_names()), previous.tick) if previous else (set(), 0)
+    parts: defaultdict[tuple[RowSet, str], dict[str, int]] = defaultdict(dict)
+    for name in names:
+        file = RowFile.from_name(name)
+        if file and file.export_id and (name in listed_names or file.backup_tick > previous_tick):
+            parts[file.row_set, file.export_id][name] = file.row_count
+    return [_Export(rows, sorted(files)) for (rows, _), files in parts.items() if sum(files.values()) == rows.row_count]
+
+
 class _FilePlanner:
     """Divides the rows of each shard at one watermark into files."""
 
-    def __init__(self, shard_client: ShardClient, state: ClusterState, existing_names: list[str]) -> None:
+    def __init__(self, shard_client: ShardClient, state: ClusterState, existing: list[_Export]) -> None:
+        self.tick = state.tick
         self.schemas = {
             schema.table_id: table.get_model_schema(schema)
             for schema in state.schemas
@@ -151,43 +172,39 @@ class _FilePlanner:
         self._state = state
         self._digests = {table_id: list_column_digests(schema) for table_id, schema in self.schemas.items()}
         self._labels = {key: re.sub(r"\W", "_", schema.name, flags=re.ASCII) for key, schema in self.schemas.items()}
-        self._existing_files: defaultdict[int, list[RowFile]] = defaultdict(list)
-        for file in filter(None, map(RowFile.from_name, existing_names)):
-            if self._is_candidate(file):
-                self._existing_files[file.shard_id].append(file)
-                self._labels[file.table_id] = file.label
+        self._candidates: defaultdict[int, list[_Export]] = defaultdict(list)
+        for export in existing:
+            if self._is_candidate(rows := export.row_set):
+                self._candidates[rows.shard_id].append(export)
+                self._labels[rows.table_id] = rows.label
 
-    def _is_candidate(self, file: RowFile) -> bool:
+    def _is_candidate(self, rows: RowSet) -> bool:
         state = self._state
         return (
-            file.column_digest in self._digests.get(file.table_id, ())
-            and file.generation == state.manifest.shard_generations.get(file.shard_id, 0)
-            and state.get_table_view(file.table_id).retained_tick <= file.after_tick < file.through_tick <= state.tick
+            rows.column_digest in self._digests.get(rows.table_id, ())
+            and rows.generation == state.manifest.shard_generations.get(rows.shard_id, 0)
+            and state.get_table_view(rows.table_id).retained_tick <= rows.after_tick < rows.through_tick <= state.tick
         )
 
-    async def select_reusable_files(self, shard_id: int) -> list[RowFile]:
-        """Return disjoint files. A closed range of ticks can only lose rows, so an equal count means equal rows."""
-        candidates = sorted(self._existing_files[shard_id], key=lambda file: (file.table_id, file.after_tick, file))
-        ranges = [(file.table_id, file.after_tick, file.through_tick) for file in candidates]
-        files: list[RowFile] = []
-        for file, row_count in zip(candidates, await self._count_rows(shard_id, ranges), strict=True):
-            overlaps = files and files[-1].table_id == file.table_id and file.after_tick < files[-1].through_tick
-            if row_count == file.row_count and not overlaps:
-                files.append(file)
-        return files
+    async def list_current_exports(self, shard_id: int) -> list[_Export]:
+        """Return them by table and tick. A closed range of ticks only loses rows, so equal counts mean equal rows."""
+        exports = sorted(self._candidates[shard_id], key=lambda each: (each.row_set.table_id, each.row_set.after_tick))
+        ranges = [(rows.table_id, rows.after_tick, rows.through_tick) for rows, _ in exports]
+        row_counts = await self._count_rows(shard_id, ranges)
+        return [each for each, count in zip(exports, row_counts, strict=True) if count == each.row_set.row_count]
 
-    async def plan_new_files(self, shard_id: int, reused_files: list[RowFile]) -> list[RowFile]:
+    async def plan_row_sets(self, shard_id: int, reused: list[RowSet]) -> list[RowSet]:
         covered_ticks = {table_id: self._state.get_table_view(table_id).retained_tick for table_id in self.schemas}
         gaps = []
-        for file in reused_files:
-            gaps.append((file.table_id, covered_ticks[file.table_id], file.after_tick))
-            covered_ticks[file.table_id] = file.through_tick
+        for rows in reused:
+            gaps.append((rows.table_id, covered_ticks[rows.table_id], rows.after_tick))
+            covered_ticks[rows.table_id] = rows.through_tick
         gaps += [(table_id, tick, self._state.tick) for table_id, tick in covered_ticks.items()]
         request = SplitRowsRequest(shard_id, gaps, {key: schema.raw_row_bytes for key, schema in self.schemas.items()})
         ranges = await self._shard_client.call_replica(shard_id, SPLIT_ROWS, request, _CALL_TIMEOUT_S)
         generation = self._state.manifest.shard_generations.get(shard_id, 0)
         return [
-            RowFile(self._labels[key], key, shard_id, generation, start, end, row_count, self._digests[key][-1])
+            RowSet(self._labels[key], key, shard_id, generation, start, end, row_count, self._digests[key][-1])
             for (key, start, end), row_count in zip(ranges, await self._count_rows(shard_id, ranges), strict=True)
             if row_count
         ]

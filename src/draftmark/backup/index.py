@@ -1,48 +1,22 @@
-"""The index of a backup, and the names of its files.
+"""The index of a backup: JSON whose first field is the checksum of the bytes that follow it."""
 
-The name of a row file determines its rows, so a listing shows what an interrupted or earlier backup has written.
-"""
-
-import re
-from typing import NamedTuple
+from collections.abc import Iterable
 
 import msgspec
-import xxhash
 
+from draftmark.backup.file_names import INDEX_SUFFIX, RowFile, is_index_name, list_column_digests, parse_backup_tick
+from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.users import UserRecord
 from draftmark.ingest.streams import StreamPosition
 from draftmark.schema import TableSchema
-from draftmark.storage.backup_location import TEMPORARY_SUFFIX, BackupLocation
+from draftmark.storage.backup_location import BackupLocation, compute_checksum
+from draftmark.ticks import parse_watermark
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # Format 1 has the same fields, but no checksum of the index or in the names of files.
 
-_INDEX_PATTERN = re.compile(r"backup-(\d+)\.json")
-_ROW_FILE_PATTERN = re.compile(r"tables/([\w-]*)-([^/-]+)/shard(\d+)\.(\d+)-(\d+)-(\d+)-(\d+)-(\w+)\.parquet")
-_OTHER_PATTERN = re.compile(rf"batches/shard\d+-\d+\.zst|((batches|tables/[^/]+)/)?\.[0-9a-f]{{16}}\{TEMPORARY_SUFFIX}")
-
-
-class RowFile(NamedTuple):
-    """The `row_count` rows of one table and shard that were stamped in (after_tick, through_tick] and not deleted."""
-
-    label: str  # The table's name at its first backup.
-    table_id: str
-    shard_id: int
-    generation: int  # See `EpochRecord.generation`.
-    after_tick: int
-    through_tick: int
-    row_count: int
-    column_digest: str
-
-    @staticmethod
-    def from_name(name: str) -> "RowFile | None":
-        if (match := _ROW_FILE_PATTERN.fullmatch(name)) is None:
-            return None
-        return msgspec.convert(match.groups(), RowFile, strict=False)
-
-    @property
-    def name(self) -> str:
-        return "tables/{}-{}/shard{}.{}-{}-{}-{}-{}.parquet".format(*self)
+_CHECKSUM_PREFIX = b'{"checksum": "'
+_CHECKSUM_SUFFIX = b'",'
 
 
 class TableBackup(msgspec.Struct, frozen=True):
@@ -59,6 +33,14 @@ class BackupIndex(msgspec.Struct, frozen=True):
     batch_files: list[str]
 
     @property
+    def tick(self) -> int:
+        return parse_watermark(self.watermark)
+
+    @property
+    def table_ids(self) -> set[str]:
+        return {table.schema.table_id for table in self.tables}
+
+    @property
     def row_count(self) -> int:
         return sum(sum(table.files.values()) for table in self.tables)
 
@@ -70,42 +52,71 @@ class _VersionField(msgspec.Struct):
     format_version: int
 
 
-def list_column_digests(schema: TableSchema) -> list[str]:
-    """Return a digest for each prefix of the public columns. A file stays valid when a column is added."""
-    digest, digests = xxhash.xxh3_64(), []
-    for column in schema.columns:
-        if not column.is_dropped:
-            digest.update(msgspec.json.encode([column.name, column.public_name]))
-            digests.append(digest.hexdigest())
-    return digests
+def encode_index(index: BackupIndex) -> bytes:
+    fields = msgspec.json.format(msgspec.json.encode(index)).removeprefix(b"{")
+    return _CHECKSUM_PREFIX + compute_checksum(fields).encode() + _CHECKSUM_SUFFIX + fields
 
 
-def get_index_name(tick: int) -> str:
-    return f"backup-{tick}.json"
+def find_newest_index(names: Iterable[str]) -> str | None:
+    """Return its name, or None if no backup has finished."""
+    return max((name for name in names if is_index_name(name) and name.endswith(INDEX_SUFFIX)), default=None)
 
 
-def get_batch_file_name(shard_id: int, tick: int) -> str:
-    return f"batches/shard{shard_id}-{tick}.zst"
-
-
-def is_backup_file(name: str) -> bool:
-    return any(pattern.fullmatch(name) for pattern in (_INDEX_PATTERN, _ROW_FILE_PATTERN, _OTHER_PATTERN))
-
-
-def read_index(location: BackupLocation, file_sizes: dict[str, int]) -> BackupIndex | None:
-    """Return the newest index, or None if no backup has finished."""
-    ticks = [int(match[1]) for name in file_sizes if (match := _INDEX_PATTERN.fullmatch(name))]
-    if not ticks:
-        return None
-    with location.open_file(name := get_index_name(max(ticks))) as file:
-        content = file.read()
+def read_index(location: BackupLocation, name: str) -> BackupIndex:
+    content = location.read_file(name)
     try:
-        if (version := msgspec.json.decode(content, type=_VersionField).format_version) != FORMAT_VERSION:
-            message = f"{location}/{name} has format version {version}, expected {FORMAT_VERSION}"
-            raise DraftmarkError(ErrorCode.UNSUPPORTED, message)
-        return msgspec.json.decode(content, type=BackupIndex)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        index = _decode_index(content)
+        if index.tick != parse_backup_tick(name):
+            raise ValueError(f"its watermark, {index.watermark}, differs from its name")
+        return index
+    except (ValueError, DraftmarkError) as error:
+        if isinstance(error, DraftmarkError) and error.code is ErrorCode.UNSUPPORTED:
+            raise DraftmarkError(error.code, f"{location}/{name} {error}") from None
         raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"{location}/{name} is damaged: {error}") from None
+
+
+def _decode_index(content: bytes) -> BackupIndex:
+    if has_checksum := content.startswith(_CHECKSUM_PREFIX):
+        checksum, _, fields = content.removeprefix(_CHECKSUM_PREFIX).partition(_CHECKSUM_SUFFIX)
+        if checksum != compute_checksum(fields).encode():
+            raise ValueError("its content does not match its checksum")
+    if (version := msgspec.json.decode(content, type=_VersionField).format_version) not in (1, FORMAT_VERSION):
+        raise DraftmarkError(ErrorCode.UNSUPPORTED, f"has format version {version}, expected 1 to {FORMAT_VERSION}")
+    if version > 1 and not has_checksum:
+        raise ValueError("it does not start with its checksum")
+    index = msgspec.json.decode(content, type=BackupIndex)
+    if not has_checksum:
+        _check_field_names(msgspec.json.decode(content), msgspec.to_builtins(index))
+        for table in index.tables:
+            _check_consistency(table)
+    return index
+
+
+def _check_field_names(stored: object, decoded: object) -> None:
+    """A field with a damaged name would silently get its default value."""
+    if isinstance(stored, dict) and isinstance(decoded, dict):
+        for name, value in stored.items():
+            if name not in decoded:
+                raise ValueError(f"unknown field {name!r}")
+            _check_field_names(value, decoded[name])
+    elif isinstance(stored, list) and isinstance(decoded, list | tuple):
+        for pair in zip(stored, decoded, strict=False):
+            _check_field_names(*pair)
+
+
+def _check_consistency(table: TableBackup) -> None:
+    schema = table.schema
+    names, digests = {column.name for column in schema.columns}, list_column_digests(schema)
+    used_names = {schema.time_column, schema.placement_column, *schema.group_columns} - {None}
+    decimals = [column for column in schema.columns if column.type is ColumnType.NUMERIC]
+    has_valid_types = all(max(each.scale, 1) <= each.precision <= MAX_NUMERIC_PRECISION for each in decimals)
+    if len(names) < len(schema.columns) or not used_names <= names or not has_valid_types:
+        raise ValueError(f'table "{schema.name}" has an invalid definition')
+    for name, row_count in table.files.items():
+        file = RowFile.from_name(name)
+        has_columns = file is not None and file.row_set.column_digest in digests
+        if not (file and has_columns and (file.row_set.table_id, file.row_count) == (schema.table_id, row_count)):
+            raise ValueError(f'table "{schema.name}" does not match its file {name}')
 
 
 def check_files_exist(location: BackupLocation, index: BackupIndex, file_sizes: dict[str, int], advice: str) -> None:

@@ -8,11 +8,12 @@ from contextlib import closing
 from functools import partial
 
 import numpy as np
-import zstandard
 from msgspec.structs import replace
 
+from draftmark.backup.batch_records import read_batch_records
 from draftmark.backup.cluster_state import check_complete, read_issued_tick, wait_for_view
-from draftmark.backup.index import BackupIndex, RowFile, TableBackup, check_files_exist, read_index
+from draftmark.backup.file_names import RowFile
+from draftmark.backup.index import BackupIndex, TableBackup, check_files_exist, find_newest_index, read_index
 from draftmark.backup.retries import ReportProgress, retry_step
 from draftmark.backup.row_loader import RowLoader
 from draftmark.controller.health import fetch_manifest
@@ -30,7 +31,6 @@ from draftmark.storage.backup_location import BackupLocation
 from draftmark.storage.batch_archive import RECORD_TYPE
 from draftmark.storage.commands import ImportRecords, encode_entry
 from draftmark.tasks import gather_bounded
-from draftmark.ticks import parse_watermark
 
 _TIMEOUT_S = 30.0
 _USERS_PER_TRANSACTION = 16  # A user's grants can take 50 KB.
@@ -41,8 +41,9 @@ _MAX_BUFFERED_RECORD_BYTES = 64 << 20
 def open_backup(location: BackupLocation, table_names: Collection[str]) -> BackupIndex:
     """Return the newest index. With `table_names`, it has only those tables, and no user."""
     file_sizes = location.list_files()
-    if (index := read_index(location, file_sizes)) is None:
+    if (index_name := find_newest_index(file_sizes)) is None:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{location} holds no finished backup")
+    index = read_index(location, index_name)
     if table_names:
         tables = {table.schema.name: table for table in index.tables}
         if unknown_names := set(table_names) - tables.keys():
@@ -61,7 +62,7 @@ class BackupRestorer:
         self._context = context
         self._location = location
         self._index = index
-        self._tick = parse_watermark(index.watermark)
+        self._tick = index.tick
         context.require_copies()
         self._catalog = Catalog(context.coordinator, secrets.token_hex(16))
         self._mask_change = secrets.randbits(52)  # JSON clients read it as a double.
@@ -119,21 +120,13 @@ class BackupRestorer:
         while names and targets:
             content = bytearray()
             while names and len(content) < _MAX_BUFFERED_RECORD_BYTES:
-                content += await asyncio.to_thread(self._read_batch_file, names.pop())
+                content += await asyncio.to_thread(read_batch_records, self._location, names.pop())
             for home_shard_ids, mask_change in targets:
                 records = np.frombuffer(content, RECORD_TYPE).copy()
                 records["key"][:, 0] ^= np.uint64(mask_change)
                 homes = np.array(home_shard_ids)[records["key"][:, 1] % len(home_shard_ids)]
                 calls = (_send_records(shard_client, key, records[homes == key]) for key in home_shard_ids)
                 await gather_bounded(calls, 16)
-
-    def _read_batch_file(self, name: str) -> bytes:
-        with self._location.open_file(name) as file:
-            content = file.read()
-        try:
-            return zstandard.decompress(content)
-        except zstandard.ZstdError as error:
-            raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"{self._location}/{name} is damaged: {error}") from None
 
     async def _check_row_counts(self, pending: list[tuple[TableBackup, TableSchema]]) -> None:
         context = self._context
@@ -169,7 +162,7 @@ async def _send_records(shard_client: ShardClient, shard_id: int, records: np.nd
 
 
 def _get_through_tick(file_name: str) -> int:
-    return file.through_tick if (file := RowFile.from_name(file_name)) else 0
+    return file.row_set.through_tick if (file := RowFile.from_name(file_name)) else 0
 
 
 def _get_temporary_name(table_id: str) -> str:

@@ -11,6 +11,7 @@ from draftmark.backup.retries import ReportProgress, retry_step
 from draftmark.controller.health import fetch_manifest
 from draftmark.controller.view import Manifest, TableView
 from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import NodeRecord
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.admission import BACKLOG_LIMIT, IngestAdmission
 from draftmark.node.backup_service import RESTORE_ROWS, RestoreRowsRequest
@@ -37,7 +38,8 @@ class RowLoader:
         self._report_progress = report_progress
         self._total_row_count = sum(row_count for *_, row_count in files)
         self._finished_row_count = 0
-        self._call_counts: Counter[str] = Counter()
+        self._assigned_nodes: dict[str, NodeRecord] = {}  # By file name.
+        self._file_counts: Counter[str] = Counter()
         self._suspects = SuspectNodes()
         self._admission = IngestAdmission()
         self._view_lock = asyncio.Lock()
@@ -48,27 +50,35 @@ class RowLoader:
         await gather_bounded((self._load_file(*file) for file in self._files), len(self._context.topology.nodes))
 
     async def _load_file(self, schema: TableSchema, name: str, row_count: int) -> None:
-        index = 0
-        while row_count > 0:
-            request = RestoreRowsRequest(schema, self._location, name, index)
-            row_count -= await retry_step(partial(self._load_row_group, request), lambda: self._finished_row_count)
-            index += 1
+        start_row = 0
+        while start_row < row_count:
+            request = RestoreRowsRequest(schema, self._location, name, row_count, start_row)
+            start_row += await retry_step(partial(self._load_batch, request), lambda: self._finished_row_count)
+        self._release_node(name)
 
-    async def _load_row_group(self, request: RestoreRowsRequest) -> int:
+    def _assign_node(self, file_name: str) -> NodeRecord:
+        """A file stays with one node, which reads and verifies it once."""
+        if file_name not in self._assigned_nodes:
+            node = self._assigned_nodes[file_name] = min(
+                self._context.topology.nodes.values(),
+                key=lambda each: (each.node_id in self._suspects, self._file_counts[each.node_id], random.random()),
+            )
+            self._file_counts[node.node_id] += 1
+        return self._assigned_nodes[file_name]
+
+    def _release_node(self, file_name: str) -> None:
+        self._file_counts[self._assigned_nodes.pop(file_name).node_id] -= 1
+
+    async def _load_batch(self, request: RestoreRowsRequest) -> int:
         while not await self._has_capacity(request.schema):
             await asyncio.sleep(_VIEW_POLL_INTERVAL_S)
-        node = min(
-            self._context.topology.nodes.values(),
-            key=lambda each: (each.node_id in self._suspects, self._call_counts[each.node_id], random.random()),
-        )
-        self._call_counts[node.node_id] += 1
+        node = self._assign_node(request.file_name)
         try:
             response = await self._context.rpc_client.call(node.address, RESTORE_ROWS, request, _CALL_TIMEOUT_S)
         except DraftmarkError:
             self._suspects.add(node.node_id)
+            self._release_node(request.file_name)
             raise
-        finally:
-            self._call_counts[node.node_id] -= 1
         self._admission.record_acknowledgement(response.last_tick, time.monotonic())
         self._finished_row_count += response.row_count
         self._report_progress(self._finished_row_count, self._total_row_count)

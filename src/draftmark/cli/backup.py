@@ -39,6 +39,8 @@ def backup(config: ProcessConfig, directory: Path | None, destination: str) -> N
             with _show_progress("Backing up") as report_progress:
                 writer = BackupWriter(context, location, report_progress)
                 index = await writer.write_backup()
+        for notice in writer.notices:
+            click.echo(escape_unprintable(notice), err=True)
         if count := writer.abandoned_batch_count:
             advice = "a restored table refuses their retries, so finish them and back up again"
             click.echo(f"{count:,} batches of interrupted loads or streams are unfinished; {advice}", err=True)

@@ -2,10 +2,12 @@
 
 import asyncio
 import os
+import secrets
 import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
+from functools import lru_cache, partial
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -22,14 +24,14 @@ from draftmark.node.replica_host import ReplicaHost
 from draftmark.replication.client import ShardClient
 from draftmark.rpc import Method
 from draftmark.schema import TableSchema
-from draftmark.storage.backup_location import BackupLocation
-from draftmark.storage.backup_rows import encode_parquet, read_row_group
+from draftmark.storage.backup_location import BackupLocation, parse_checksum
+from draftmark.storage.backup_rows import encode_parquet_files, read_batch
 from draftmark.storage.shard_state import ABANDONED_TICK, MAX_TICK
 from draftmark.storage.shard_store import ShardStore
 
 ResultT = TypeVar("ResultT")
 
-MIN_FILE_RAW_BYTES = 128 << 20  # A file ends with the first segment that takes it past this size.
+MIN_FILE_RAW_BYTES = 128 << 20  # An export ends with the first segment that takes it past this size.
 _CATCH_UP_TIMEOUT_S = 5.0
 _OPEN_BATCH_TIMEOUT_S = 10.0
 _ABANDONED_BATCH_AGE_US = 60_000_000  # A backup does not wait for an unfinished batch that is older.
@@ -48,7 +50,7 @@ class ExportRowsRequest(msgspec.Struct, frozen=True):
     through_tick: int
     row_count: int
     location: BackupLocation
-    file_name: str
+    name_prefix: str
 
 
 class QuietPeriod(NamedTuple):
@@ -63,19 +65,26 @@ class ExportRecordsRequest(msgspec.Struct, frozen=True):
     shard_id: int
     period: QuietPeriod
     location: BackupLocation
-    file_name: str
+    name_prefix: str
 
 
 class ExportRecordsResponse(msgspec.Struct, frozen=True):
-    size_bytes: int = 0  # 0 if no file was needed.
+    file_name: str | None = None  # None if no file was needed.
+    size_bytes: int = 0
     abandoned_count: int = 0
+
+
+class VerifyFilesRequest(msgspec.Struct, frozen=True):
+    location: BackupLocation
+    file_names: list[str]
 
 
 class RestoreRowsRequest(msgspec.Struct, frozen=True):
     schema: TableSchema
     location: BackupLocation
     file_name: str
-    row_group_index: int
+    row_count: int  # Of the file.
+    start_row: int
 
 
 class RestoreRowsResponse(msgspec.Struct, frozen=True):
@@ -83,9 +92,10 @@ class RestoreRowsResponse(msgspec.Struct, frozen=True):
     last_tick: int
 
 
-# The response has the ranges of the files, without those that hold no row.
+# The response has the ranges of the exports, without those that hold no row.
 SPLIT_ROWS = Method("split_rows", SplitRowsRequest, list[tuple[str, int, int]])
-EXPORT_ROWS = Method("export_rows", ExportRowsRequest, int)  # The response is the size of the file.
+EXPORT_ROWS = Method("export_rows", ExportRowsRequest, dict[str, int])  # The size of each file, by name.
+VERIFY_FILES = Method("verify_backup_files", VerifyFilesRequest, list[str])  # An error message for each unusable one.
 EXPORT_RECORDS = Method("export_records", ExportRecordsRequest, ExportRecordsResponse)
 RESTORE_ROWS = Method("restore_rows", RestoreRowsRequest, RestoreRowsResponse)
 
@@ -96,6 +106,7 @@ class _BackupService:
         self._host = host
         self._executor = ThreadPoolExecutor(2, "backup", initializer=os.nice, initargs=(10,))
         self._writer: BatchWriter | None = None
+        self._read_restored_file = lru_cache(2)(BackupLocation.read_file)
 
     async def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
@@ -113,21 +124,34 @@ class _BackupService:
                 after_tick = split_tick
         return ranges
 
-    async def export_rows(self, request: ExportRowsRequest) -> int:
+    async def export_rows(self, request: ExportRowsRequest) -> dict[str, int]:
         schema = request.schema
         store = await self._wait_for_store(request.shard_id, max(request.through_tick, schema.tombstone_tick))
         names = [column.name for column in schema.columns if not column.is_dropped]
         chunks = store.read_rows(schema, request.after_tick, request.through_tick, names)
 
-        def write_rows() -> int:
-            content, row_count = encode_parquet(schema, chunks)
-            if row_count != request.row_count:
-                message = f"{request.file_name} would have {row_count} rows, expected {request.row_count}"
+        def write_rows() -> dict[str, int]:
+            export_id, file_sizes, total_count = secrets.token_hex(6), {}, 0
+            for index, (content, row_count) in enumerate(encode_parquet_files(schema, chunks)):
+                if (total_count := total_count + row_count) <= request.row_count:
+                    prefix = f"{request.name_prefix}-{export_id}-{index}-{row_count}"
+                    name = request.location.write_checksummed_file(prefix, ".parquet", memoryview(content))
+                    file_sizes[name] = len(content)
+            if total_count != request.row_count:
+                message = f"{request.name_prefix} would have {total_count} rows, expected {request.row_count}"
                 raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
-            request.location.write_file(request.file_name, content)
-            return len(content)
+            return file_sizes
 
         return await self._run_in_thread(write_rows)
+
+    async def verify_files(self, request: VerifyFilesRequest) -> list[str]:
+        messages = []
+        for name in request.file_names:
+            try:
+                await self._run_in_thread(partial(request.location.read_file, name))
+            except DraftmarkError as error:
+                messages.append(error.message)
+        return messages
 
     async def export_records(self, request: ExportRecordsRequest) -> ExportRecordsResponse:
         period = request.period
@@ -150,21 +174,28 @@ class _BackupService:
             if len(records) == 0:
                 return ExportRecordsResponse()
             content = zstandard.ZstdCompressor(write_checksum=True).compress(records.tobytes())
-            request.location.write_file(request.file_name, content)
-            return ExportRecordsResponse(len(content), int(np.sum(records["last_tick"] == ABANDONED_TICK)))
+            name = request.location.write_checksummed_file(request.name_prefix, ".zst", content)
+            return ExportRecordsResponse(name, len(content), int(np.sum(records["last_tick"] == ABANDONED_TICK)))
 
         return await self._run_in_thread(write_records)
 
     async def restore_rows(self, request: RestoreRowsRequest) -> RestoreRowsResponse:
-        def read_rows() -> pa.Table:
-            with request.location.open_file(request.file_name) as file:
-                return read_row_group(request.schema, file, request.row_group_index)
+        location, file_name = request.location, request.file_name
 
-        rows = await self._run_in_thread(read_rows)
+        def read_rows() -> tuple[str, pa.Table]:
+            if parse_checksum(file_name) is None:  # A file of format 1, whose size is unbounded.
+                with location.open_file(file_name) as file:
+                    return read_batch(request.schema, file, request.start_row)
+            content = self._read_restored_file(location, file_name)
+            return read_batch(request.schema, pa.BufferReader(content), request.start_row)
+
+        batch_id, rows = await self._run_in_thread(read_rows)
+        if request.start_row + rows.num_rows >= request.row_count:
+            self._read_restored_file.cache_clear()
         if self._writer is None:  # The caller paces the batches by the watermark, so this writer does not.
             self._writer = BatchWriter(self._context, ShardClient(self._context), lambda: MAX_TICK)
             await self._writer.start()
-        name = f"{request.schema.table_id}/{request.file_name}/{request.row_group_index}"
+        name = f"{request.schema.table_id}/{file_name}/{batch_id}"
         key = f"{PERMANENT_KEY_PREFIX}restore:{xxhash.xxh3_128_hexdigest(name.encode())}"
         _, last_tick = await self._writer.write_batch(request.schema, rows, key)
         return RestoreRowsResponse(rows.num_rows, last_tick)
@@ -187,6 +218,7 @@ async def open_backup_service(context: ProcessContext, host: ReplicaHost) -> Asy
     service = _BackupService(context, host)
     context.rpc_server.register(SPLIT_ROWS, service.split_rows)
     context.rpc_server.register(EXPORT_ROWS, service.export_rows)
+    context.rpc_server.register(VERIFY_FILES, service.verify_files)
     context.rpc_server.register(EXPORT_RECORDS, service.export_records)
     context.rpc_server.register(RESTORE_ROWS, service.restore_rows)
     try:

@@ -1,0 +1,101 @@
+"""The backups that version 0.3.0 wrote to a directory and to S3; see snapshot.py."""
+
+import tarfile
+from contextlib import suppress
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.fs
+import pyarrow.parquet as pq
+import pytest
+
+from draftmark.backup.batch_records import read_batch_records
+from draftmark.backup.restore import open_backup
+from draftmark.client import connect
+from draftmark.errors import DraftmarkError
+from draftmark.storage.backup_location import BackupLocation
+from tests.backup.snapshot import PASSWORD, PERMANENT_KEY, generate_rows
+from tests.backup.test_backup_and_restore import create_events, run_restore
+from tests.backup.test_backup_files import flip_each_bit, read_batches
+from tests.client.s3_server import serve_s3
+from tests.client.test_consume import read_ids
+
+
+@pytest.fixture
+def backups(tmp_path):
+    with tarfile.open(Path(__file__).with_name("0.3.0.tar.xz")) as archive:
+        archive.extractall(tmp_path / "backups")
+    return tmp_path / "backups"
+
+
+def read_parcels(client, name):
+    sql = f"SELECT id, lane, t, cost, COUNT(*) FROM {name} GROUP BY 1, 2, 3, 4 ORDER BY id"
+    return client.query(sql, mode="exact", timeout_ms=60_000).rows
+
+
+@pytest.mark.parametrize("kind", ["directory", "s3"])
+def test_rows_keys_and_users_are_restored(target_cluster, target, backups, tmp_path, monkeypatch, kind):
+    target.query("DROP USER IF EXISTS released_user")
+    if kind == "s3":
+        with serve_s3(tmp_path, monkeypatch) as file_system:
+            file_system.create_dir("bucket/daily")
+            pyarrow.fs.copy_files(str(backups / kind), "bucket/daily", destination_filesystem=file_system)
+            run_restore(target_cluster, "s3://bucket/daily")
+    else:
+        run_restore(target_cluster, backups / kind)
+    target.query("CREATE TABLE expected (id BIGINT, lane TEXT, t TIMESTAMP, cost NUMERIC(12, 2))")
+    for name in ("parcels", "expected"):
+        target.insert(name, generate_rows(range(100)), PERMANENT_KEY)
+    expected_rows = read_parcels(target, "expected")
+    with connect(target_cluster.gateways[0].http_url, f"released_user:{PASSWORD}") as user:
+        assert read_parcels(user, "parcels") == expected_rows
+
+
+def test_a_damaged_page_header_leaves_the_cluster_running(target_cluster, target, backups):
+    create_events(target, 100)
+    (path,) = (backups / "directory").rglob("*.parquet")
+    content = bytearray(path.read_bytes())
+    header_offset = pq.read_metadata(path).row_group(0).column(1).dictionary_page_offset
+    content[content.index(bytes([0x3C, 0x15, 2 * 50]), header_offset) + 2] ^= 0x20  # 34 dictionary entries, not 50.
+    path.write_bytes(content)
+    assert path.name in run_restore(target_cluster, backups / "directory", expected_status=1)
+    assert read_ids(target, "events") == list(range(100))
+    assert "unreachable" not in {node["state"] for node in target.get_status()["nodes"]}
+
+
+def test_no_flipped_bit_in_a_row_file_changes_its_rows(backups):
+    location = BackupLocation.from_text(str(backups / "directory"))
+    (table,) = open_backup(location, ()).tables
+    ((name, row_count),) = table.files.items()
+    expected = read_batches(table.schema, location.read_file(name), row_count)
+    for content in flip_each_bit(location.read_file(name)):
+        with suppress(OSError, ValueError, pa.ArrowException):
+            assert read_batches(table.schema, content, row_count) == expected
+
+
+@pytest.mark.parametrize("kind", ["directory", "s3"])
+def test_no_flipped_bit_in_a_batch_file_changes_its_records(backups, kind):
+    location = BackupLocation.from_text(str(backups / kind))
+    (name,) = open_backup(location, ()).batch_files
+    expected = read_batch_records(location, name)
+    for content in flip_each_bit(location.read_file(name)):
+        (backups / kind / name).write_bytes(content)
+        with suppress(DraftmarkError):
+            assert read_batch_records(location, name) == expected
+
+
+@pytest.mark.parametrize(
+    ("text", "damaged_text"),
+    [
+        ('"time_column": "t"', '"time_column": "u"'),
+        ('"name": "cost"', '"name": "cosu"'),
+        ('"precision": 12', '"precision": 92'),
+        ('"retention_us"', '"retention_ur"'),
+        ('.parquet": 100', '.parquet": 101'),
+    ],
+)
+def test_an_inconsistent_index_is_refused(backups, text, damaged_text):
+    (path,) = (backups / "directory").glob("*.json")
+    path.write_text(path.read_text().replace(text, damaged_text))
+    with pytest.raises(DraftmarkError, match="is damaged"):
+        open_backup(BackupLocation.from_text(str(path.parent)), ())
