@@ -14,6 +14,9 @@ already have. Format version 2 in the settings keeps them from starting. A new i
 gateway. The transaction also ends the term of the controller, and views have format 2, which old processes refuse. New
 gateways wait for the upgrade, and new commands refuse to run before it.
 
+**Failed attempt.** At first the stored view kept format 1 until the next publication. A running 0.2.0 node, which has no fence,
+could win the election again and stop the watermark. The transaction also rewrites the view.
+
 **Rejected.** A new etcd namespace isolates old processes completely, but needs a migration in many transactions that any of
 500 nodes may start.
 

@@ -15,8 +15,8 @@ drops then apply again, and lost columns become dropped ones.
 **Rejected.** Skipping numbers, as for epochs, applies a half-delivered tombstone on only some shards, and cannot work for
 columns, which are stored by index.
 
-**Cost.** Those statements wait for every shard, and exact queries on the existing tables prune no shard. Still open: a
-routing map version can be reused, so the retry of a batch that was partly stored under a lost map is not exact.
+**Cost.** Those statements wait for every shard, and exact queries on the existing tables prune no shard. Routing map
+versions are skipped, so the retry of a batch that was partly stored under a lost map is refused.
 
 **Test.** `test_rebuild_with_data_loss_reuses_no_deletion_number_or_column_and_prunes_no_shard` in
 `tests/views/test_lost_coordinator_data.py`.

@@ -18,6 +18,7 @@ from draftmark.coordinator.context import open_context
 from draftmark.coordinator.memory import MemoryCoordinator
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.routing_history import RoutingHistory
+from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.node import model_service
 from draftmark.node.backup_service import open_backup_service
 from draftmark.node.data_directory import DataDirectory
@@ -187,6 +188,10 @@ def test_rebuild_with_data_loss_reuses_no_deletion_number_or_column_and_prunes_n
             assert (await wait_until(lambda: run_sql("SELECT COUNT(code) FROM events"))).table[0][0].as_py() == 0
         await (history := RoutingHistory(cluster.coordinator, table_id)).load_maps()
         assert history.find_shards(np.array([7])) == {0, 1, 2}
+        maps = RoutingMaps(cluster.coordinator, table_id)
+        assert await maps.select_version(((0, 1, 2), ())) > 0 and maps.home_shard_ids == (0, 1, 2)
+        with pytest.raises(DraftmarkError, match="cannot be completed"):
+            await maps.load_router(0)
 
     run_scenario(tmp_path, scenario)
 

@@ -142,13 +142,12 @@ def plan_rebuild(copy: Mapping[str, Entry], inventories: Mapping[str, NodeInvent
 
 def _mark_tables_outdated(values: dict[str, bytes]) -> None:
     """Rows may have been stored under lost definitions, and on any shard under lost routing maps."""
-    from draftmark.ingest.routing_history import RetiredMaps, get_retired_key  # Imports numba, which is slow.
+    from draftmark.ingest.routing_history import get_retired_key, retire_lost_maps  # Imports numba, which is slow.
 
     shard_ids = tuple(sorted(each.shard_id for each in _decode_records(values, records.SHARDS_PREFIX, ShardRecord)))
     for schema in _decode_records(values, records.TABLES_PREFIX, TableSchema):
         values[records.get_table_key(schema.name)] = encode_record(replace(schema, may_be_outdated=True))
-        key = get_retired_key(schema.table_id)
-        values[key] = encode_record(decode_record(values.get(key, b"{}"), RetiredMaps).scatter_all_slots(shard_ids))
+        values[get_retired_key(schema.table_id)] = encode_record(retire_lost_maps(values, schema.table_id, shard_ids))
 
 
 def _merge_entries(copy: Mapping[str, Entry], inventories: Collection[NodeInventory]) -> tuple[dict[str, bytes], bytes]:

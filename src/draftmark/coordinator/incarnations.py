@@ -61,11 +61,19 @@ def plan_upgrade(incarnation: bytes, settings: bytes | None) -> dict[str, bytes]
 
 
 async def commit_upgrade(coordinator: Coordinator, incarnation: Entry) -> None:
-    """Do nothing if INCARNATION_KEY has another revision than `incarnation`, or the settings change meanwhile."""
+    """Do nothing if INCARNATION_KEY has another revision than `incarnation`, or a rewritten key changes meanwhile."""
     settings = await coordinator.read_entry(records.SETTINGS_KEY) or Entry(b"", 0)
+    view = await coordinator.read_entry(records.VIEW_KEY) or Entry(b"", 0)
+    writes = plan_upgrade(incarnation.value, settings.value)
+    if view.value:  # Its first byte is its format version. An old node that wins an election then resigns at once.
+        writes[records.VIEW_KEY] = b"\x02" + view.value[1:]
     await coordinator.commit_transaction(
-        {INCARNATION_KEY: incarnation.revision, records.SETTINGS_KEY: settings.revision},
-        {**plan_upgrade(incarnation.value, settings.value), records.CONTROLLER_KEY: None},
+        {
+            INCARNATION_KEY: incarnation.revision,
+            records.SETTINGS_KEY: settings.revision,
+            records.VIEW_KEY: view.revision,
+        },
+        {**writes, records.CONTROLLER_KEY: None},
     )
 
 

@@ -23,6 +23,7 @@ REUSABLE_VERSION_COUNT = 16  # A gateway selects one of the newest versions,
 RESELECTION_INTERVAL_S = 3600.0  # and at least this often.
 RETIREMENT_AGE_US = BATCH_RETENTION_US + 2 * HOUR_US
 _MAX_SHARD_LIST_COUNT = 16
+_SKIPPED_VERSION_COUNT = 1_000_000  # Far more than are ever unretired.
 _ALL_SLOTS = np.arange(SLOT_COUNT, dtype=np.uint16)
 
 
@@ -59,10 +60,6 @@ class RetiredMaps(msgspec.Struct, frozen=True):
             np.packbits(is_scattered).tobytes(),
         )
 
-    def scatter_all_slots(self, shard_ids: tuple[int, ...]) -> "RetiredMaps":
-        plain_maps = (*self.plain_maps, RoutingMap(shard_ids))
-        return msgspec.structs.replace(self, plain_maps=plain_maps, scattered_slots=b"\xff" * (SLOT_COUNT // 8))
-
     def has_scattered_slot(self, slots: np.ndarray) -> bool:
         return bool(self._unpack_scattered_slots()[slots].any())
 
@@ -72,6 +69,18 @@ class RetiredMaps(msgspec.Struct, frozen=True):
 
 def get_retired_key(table_id: str) -> str:
     return f"{ROUTING_PREFIX}{table_id}/retired"
+
+
+def retire_lost_maps(values: Mapping[str, bytes], table_id: str, shard_ids: tuple[int, ...]) -> RetiredMaps:
+    """Return a summary that also covers any later versions than those in `values`, so that none is assigned again."""
+    retired = decode_record(values.get(get_retired_key(table_id), b"{}"), RetiredMaps)
+    first_map = values.get(f"{ROUTING_PREFIX}{table_id}/0")
+    return RetiredMaps(
+        retired.version_count + _SKIPPED_VERSION_COUNT,
+        retired.home_shard_ids or (decode_record(first_map, RoutingMap).shard_ids if first_map else shard_ids),
+        (RoutingMap(shard_ids),),
+        b"\xff" * (SLOT_COUNT // 8),
+    )
 
 
 class RoutingHistory:
