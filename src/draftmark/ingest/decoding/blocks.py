@@ -1,10 +1,14 @@
 """What the readers of all formats yield: blocks of unconverted columns."""
 
+import dataclasses
 from collections.abc import Callable, Sequence
 from enum import Enum
+from typing import Literal
 
 import numpy as np
 import pyarrow as pa
+
+from draftmark.ingest.decoding.notation import Notation
 
 StreamOpener = Callable[[], pa.NativeFile]
 NumberedRows = tuple[pa.Table, Sequence[int] | np.ndarray]
@@ -27,4 +31,13 @@ def create_text_field(name: str, kind: TextKind) -> pa.Field:
 
 def get_text_kind(field: pa.Field) -> TextKind | None:
     """Return None if the input declares the field's type."""
-    return TextKind(field.metadata[_KIND_KEY]) if _KIND_KEY in (field.metadata or {}) else None
+    value = (field.metadata or {}).get(_KIND_KEY)
+    return next((kind for kind in TextKind if kind.value == value), None)
+
+
+def choose_notation(kind: TextKind | None, notation: Notation) -> Notation:
+    """JSON numbers and directory names neither follow nor decide the decimal mark of the input's other values."""
+    if kind not in (TextKind.JSON_LITERAL, TextKind.DIRECTORY_NAME):
+        return notation
+    decimal: Literal["point"] | None = "point" if kind is TextKind.JSON_LITERAL or notation.decimal == "point" else None
+    return dataclasses.replace(notation, decimal=decimal, delimiter=None, is_uniform=False)

@@ -27,6 +27,7 @@ _FORMAT_NAMES = {
     "text/csv": "CSV",
     "application/x-ndjson": "NDJSON",
 }
+_PARAMETER_NAMES = "decimal date-order null epoch-unit delimiter quoting header-line empty-rows repeated-headers"
 
 
 def decode_rows(
@@ -43,6 +44,8 @@ def decode_rows(
     """
     format_name, declared_notation = _parse_content_type(content_type)
     notation = dataclasses.replace(declared_notation)  # Decoding fills in the fields that are None.
+    if schema.time_column is None:
+        notation.empty_rows = notation.empty_rows or "keep"
     if omissions is not None:
         notation.omissions = omissions
     with translate_read_errors(format_name):
@@ -88,9 +91,7 @@ def _parse_content_type(content_type: str) -> tuple[str, Notation]:
 def _parse_notation(header: Message, format_name: str) -> Notation:
     if header.get_content_charset("utf-8") not in ("utf-8", "utf8", "us-ascii"):
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "the charset of Content-Type must be utf-8")
-    defaults = dict.fromkeys(("date-order", "null", "epoch-unit", "delimiter", "quoting", "header-line"))
-    defaults |= {"decimal": None if format_name == "CSV" else "point", "empty-rows": "keep"}
-    options = {name.replace("-", "_"): header.get_param(name, default) for name, default in defaults.items()}
+    options = {name.replace("-", "_"): header.get_param(name) for name in _PARAMETER_NAMES.split()}
     try:
         return msgspec.convert(options, Notation, strict=False)
     except msgspec.ValidationError as error:

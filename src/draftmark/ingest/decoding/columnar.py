@@ -4,6 +4,7 @@ import struct
 from collections.abc import Callable, Iterator
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 
@@ -11,39 +12,87 @@ from draftmark.ingest.decoding.limits import check_decoded_size, check_slow_step
 from draftmark.ingest.decoding.parquet_pages import ParquetLayout
 
 PANDAS_INDEX_NAME = "__index_level_0__"
+VIEW_TYPES = (pa.string_view(), pa.binary_view())
 _PARQUET_BATCH_CELLS = 1 << 20
 _MAX_PARQUET_BATCH_BYTES = 128 << 20
 _MAX_INLINE_MESSAGE_COUNT = 64
 _MAX_INLINE_CELL_COUNT = 1 << 17
+_DICTIONARY_READS_PER_BYTE = 16  # Each batch validates its dictionaries again. This many reads count as a decoded byte.
+_MIN_DECIMAL_SCALE = -18
 
 
 def read_arrow_streams(body: pa.Buffer) -> pa.Table:
     """Return the rows of one or more concatenated streams, as a table that refers to `body` without copying it."""
     source = pa.BufferReader(body)
     tables: list[pa.Table] = []
-    size_bytes = message_count = row_count = 0
+    size_bytes = read_bytes = message_count = row_count = 0
     while not tables or source.tell() < body.size:
         start = source.tell()
+        dictionary_sizes: dict[int, int] = {}
         for message in pa.ipc.MessageReader.open_stream(source):
             message_count += 1
             if message_count > _MAX_INLINE_MESSAGE_COUNT:
                 check_slow_step()
             if message.type in ("record batch", "dictionary"):
-                size_bytes += _measure_decompressed_size(message)
-                check_decoded_size(size_bytes)
+                message_bytes, dictionary_id, is_delta = _inspect_message(message)
+                if dictionary_id is None:
+                    read_bytes += sum(dictionary_sizes.values())
+                else:
+                    # Arrow copies the whole dictionary to append a delta.
+                    message_bytes += dictionary_sizes.get(dictionary_id, 0) if is_delta else 0
+                    dictionary_sizes[dictionary_id] = message_bytes
+                size_bytes += message_bytes
+                check_decoded_size(max(size_bytes, read_bytes // _DICTIONARY_READS_PER_BYTE))
         tables.append(pa.ipc.open_stream(body[start:], options=pa.ipc.IpcReadOptions(use_threads=False)).read_all())
         row_count += tables[-1].num_rows
         check_decoded_size(size_bytes, row_count)
     table = pa.concat_tables(tables) if len(tables) > 1 else tables[0]
     _refuse_nested_columns(table.schema)
+    validate_table(table)
+    return table
+
+
+def validate_table(table: pa.Table) -> None:
+    """Check the scales, offsets and indices of outside data, with which Arrow's kernels index unchecked."""
+    for field in table.schema:
+        _check_scales(field.name, field.type)
+    table.validate()
+    # Views can overlap, and the full validation reads each of them.
+    check_decoded_size(sum(measure_views(chunk) for column in table.columns for chunk in column.chunks))
     try:
-        table.validate(full=True)  # Offsets and indices come from the client.
+        table.validate(full=True)
     except pa.ArrowException:
         # Invalid UTF-8 is refused later, where the row can be named.
         for column in table.columns:
             for chunk in column.chunks:
                 _view_as_binary(chunk).validate(full=True)
-    return table
+
+
+def _check_scales(name: str, data_type: pa.DataType) -> None:
+    if isinstance(data_type, pa.DictionaryType):
+        _check_scales(name, data_type.value_type)
+    elif isinstance(data_type, pa.BaseExtensionType):
+        _check_scales(name, data_type.storage_type)
+    elif pa.types.is_decimal(data_type):
+        max_scale = 76 if data_type.bit_width == 256 else 38
+        if not _MIN_DECIMAL_SCALE <= data_type.scale <= max_scale:
+            raise make_input_error(
+                f"column {quote_value(name)} has the scale {data_type.scale}; "
+                f"expected {_MIN_DECIMAL_SCALE} to {max_scale}"
+            )
+    for index in range(data_type.num_fields):
+        _check_scales(name, data_type.field(index).type)
+
+
+def measure_views(values: pa.Array) -> int:
+    """Return the total length of the views in `values`. They can overlap, so a small buffer expands to any size."""
+    if isinstance(values, pa.DictionaryArray):
+        return measure_views(values.dictionary)
+    if isinstance(values, pa.ExtensionArray):
+        return measure_views(values.storage)
+    if values.type not in VIEW_TYPES or len(values) == 0:
+        return 0
+    return int(np.frombuffer(values.buffers()[1], np.uint32, 4 * len(values), 16 * values.offset)[::4].sum())
 
 
 def is_nested_type(data_type: pa.DataType) -> bool:
@@ -70,8 +119,8 @@ def _view_as_binary(values: pa.Array) -> pa.Array:
     return values.view(binary_types[values.type]) if values.type in binary_types else values
 
 
-def _measure_decompressed_size(message: pa.ipc.Message) -> int:
-    """Sum the length prefixes of a message's compressed buffers, which pyarrow does not expose.
+def _inspect_message(message: pa.ipc.Message) -> tuple[int, int | None, bool]:
+    """Return the decompressed size, the dictionary id and the delta flag of a message, which pyarrow does not expose.
 
     The field indices are those of Message.fbs in the Arrow format. Arrow has already verified the flatbuffer.
     """
@@ -80,28 +129,37 @@ def _measure_decompressed_size(message: pa.ipc.Message) -> int:
     def follow_offset(position: int) -> int:
         return position + struct.unpack_from("<I", metadata, position)[0]
 
-    def find_field(table: int, field_index: int) -> int:
+    def locate_field(table: int, field_index: int) -> int:
         vtable = table - struct.unpack_from("<i", metadata, table)[0]
         entry = 4 + 2 * field_index
         if table == 0 or entry >= struct.unpack_from("<H", metadata, vtable)[0]:
             return 0
         offset = struct.unpack_from("<H", metadata, vtable + entry)[0]
-        return follow_offset(table + offset) if offset else 0
+        return table + offset if offset else 0
 
-    record_batch = find_field(follow_offset(0), 2)
+    def find_field(table: int, field_index: int) -> int:
+        return follow_offset(position) if (position := locate_field(table, field_index)) else 0
+
+    def read_scalar(table: int, field_index: int, layout: str) -> int:
+        position = locate_field(table, field_index)
+        return struct.unpack_from(layout, metadata, position)[0] if position else 0
+
+    record_batch, dictionary_id, is_delta = find_field(follow_offset(0), 2), None, False
     if message.type == "dictionary":
+        dictionary_id, is_delta = read_scalar(record_batch, 0, "<q"), read_scalar(record_batch, 2, "B") != 0
         record_batch = find_field(record_batch, 1)
     buffers, is_compressed = find_field(record_batch, 2), find_field(record_batch, 3) != 0
     if not buffers:
-        return 0
+        return 0, dictionary_id, is_delta
     ranges = struct.unpack_from(f"<{2 * struct.unpack_from('<I', metadata, buffers)[0]}Q", metadata, buffers + 4)
     if not is_compressed:
-        return sum(ranges[1::2])
-    return sum(
+        return sum(ranges[1::2]), dictionary_id, is_delta
+    size_bytes = sum(
         max(length, struct.unpack_from("<q", message.body, offset)[0])
         for offset, length in zip(ranges[::2], ranges[1::2], strict=True)
         if length
     )
+    return size_bytes, dictionary_id, is_delta
 
 
 def _open_parquet(
@@ -186,6 +244,7 @@ def _read_range_indices(file: pyarrow.parquet.ParquetFile) -> dict[str, range]:
 def _read_batches(file: pyarrow.parquet.ParquetFile, batch_row_count: int) -> Iterator[pa.RecordBatch]:
     row_count, range_indices = 0, _read_range_indices(file)
     for batch in file.iter_batches(batch_row_count, use_threads=False):
+        validate_table(pa.Table.from_batches([batch]))
         for name, values in range_indices.items():
             batch = batch.append_column(name, pa.array(values[row_count : row_count + batch.num_rows], pa.int64()))
         row_count += batch.num_rows

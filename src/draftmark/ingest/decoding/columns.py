@@ -1,7 +1,5 @@
 """Conversion of an Arrow table with any column types to a table's canonical, validated rows."""
 
-import math
-import re
 from collections.abc import Sequence
 
 import numpy as np
@@ -10,18 +8,21 @@ import pyarrow.compute as pc
 
 from draftmark.column_types import ColumnType
 from draftmark.errors import ErrorCode
+from draftmark.ingest.decoding.blocks import choose_notation, get_text_kind
+from draftmark.ingest.decoding.columnar import VIEW_TYPES, measure_views
 from draftmark.ingest.decoding.decimals import convert_decimals
 from draftmark.ingest.decoding.limits import AmbiguousInputError, InvalidCellError, check_decoded_size
 from draftmark.ingest.decoding.names import match_columns
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.ingest.decoding.numbers import NON_FINITE_PATTERN, convert_numbers, detect_decimal_mark
+from draftmark.ingest.decoding.null_markers import replace_null_marker, replace_number_marker
+from draftmark.ingest.decoding.numbers import convert_numbers, detect_decimal_mark
 from draftmark.ingest.decoding.texts import STRING_TYPES, convert_booleans, convert_texts, decode_utf8
 from draftmark.ingest.decoding.timestamps import convert_timestamps
 from draftmark.ingest.decoding.values import InvalidValueError, find_first
 from draftmark.schema import Column, TableSchema
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
-_VIEW_TYPES = (pa.string_view(), pa.binary_view())
+_NUMBER_TYPES = (StorageType.DOUBLE, StorageType.BIGINT)
 _SIMPLE_TYPE_IDS = {item.id for item in (pa.string(), pa.int64(), pa.float64(), pa.timestamp("us"))}
 _STRING_TYPE_IDS = {item.id for item in STRING_TYPES}  # Comparing ids is faster, which matters for small batches.
 
@@ -38,15 +39,28 @@ def convert_table(
     if table.num_rows == 0:
         return schema.to_arrow().empty_table()
     arrays: dict[str, pa.Array] = {}
+    fields = dict(zip(inputs, table.schema, strict=True))
+    notations: dict[str, Notation] = {}  # Of the columns whose strings are parsed.
     try:
         for column in schema.columns:
+            if column.name in fields:
+                _refuse_opaque_type(fields[column.name])
             arrays[column.name] = _flatten_column(inputs.get(column.name), column.type, table.num_rows, notation)
-        if notation.decimal is None:
-            number_types = (StorageType.DOUBLE, StorageType.BIGINT)
-            names = (item.name for kind in number_types for item in schema.columns if item.storage_type is kind)
-            detect_decimal_mark((arrays[name] for name in names if arrays[name].type == pa.string()), notation)
-        for column in schema.columns:
-            values = arrays[column.name] = _convert_column(arrays[column.name], column, notation)
+            if column.type is not ColumnType.TEXT and arrays[column.name].type == pa.string():
+                notations[column.name] = choose_notation(get_text_kind(fields[column.name]), notation)
+        if notation.decimal is None and notation.is_uniform and notations:
+            names = (item.name for kind in _NUMBER_TYPES for item in schema.columns if item.storage_type is kind)
+            detect_decimal_mark((arrays[name] for name in names if notations.get(name) is notation), notation)
+        queue = list(schema.columns)
+        for index, column in enumerate(queue):
+            try:
+                values = _convert_column(arrays[column.name], column, notations.get(column.name, notation))
+            except InvalidValueError as error:
+                if not error.is_ambiguous or index >= len(schema.columns):
+                    raise
+                queue.append(column)  # A later column may determine the notation.
+                continue
+            arrays[column.name] = values
             if column.name == schema.time_column and values.null_count:
                 cause = "is NULL" if column.name in inputs else "is missing from the input"
                 raise InvalidValueError(find_first(values.is_null()) or 0, f"the time column {cause}")
@@ -55,6 +69,17 @@ def convert_table(
         error_type = AmbiguousInputError if error.is_ambiguous else InvalidCellError
         raise error_type(ErrorCode.INVALID_ROW, f'row {row_number}, column "{column.name}": {error.cause}') from None
     return pa.Table.from_arrays(list(arrays.values()), schema=schema.to_arrow())
+
+
+def _refuse_opaque_type(field: pa.Field) -> None:
+    """The integers of a library's extension type are codes, such as 684 for the pandas period 2027-01."""
+    data_type = field.type.value_type if isinstance(field.type, pa.DictionaryType) else field.type
+    if isinstance(data_type, pa.BaseExtensionType):
+        name, data_type = data_type.extension_name, data_type.storage_type
+    else:
+        name = (field.metadata or {}).get(b"ARROW:extension:name", b"").decode(errors="replace")
+    if name and not name.startswith("arrow.") and pa.types.is_integer(data_type):
+        raise InvalidValueError(0, f"the type {name[:80]!r} cannot be stored; convert it to text, a number or a time")
 
 
 def _flatten_column(
@@ -82,20 +107,13 @@ def combine_simple_chunks(column: pa.ChunkedArray) -> pa.Array:
     """Return one array, of a type for which Arrow has kernels."""
     data_type = column.type
     if (data_type.value_type if isinstance(data_type, pa.DictionaryType) else data_type).id not in _SIMPLE_TYPE_IDS:
-        check_decoded_size(sum(map(_measure_views, column.chunks)))
+        check_decoded_size(sum(map(measure_views, column.chunks)))
         column = pa.chunked_array(map(_simplify_layout, column.chunks or [pa.nulls(0, data_type)]))
-    return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
-
-
-def _measure_views(values: pa.Array) -> int:
-    """Return the total length of the views in `values`. They can overlap, so a small buffer expands to any size."""
-    if isinstance(values, pa.DictionaryArray):
-        return _measure_views(values.dictionary)
-    if isinstance(values, pa.ExtensionArray):
-        return _measure_views(values.storage)
-    if values.type not in _VIEW_TYPES or len(values) == 0:
-        return 0
-    return int(np.frombuffer(values.buffers()[1], np.uint32, 4 * len(values), 16 * values.offset)[::4].sum())
+    if column.num_chunks == 1:
+        return column.chunk(0)
+    if isinstance(column.type, pa.DictionaryType) and column.type.bit_width < 32:
+        column = column.cast(pa.dictionary(pa.int32(), column.type.value_type))  # The union has more entries.
+    return column.combine_chunks()
 
 
 def _simplify_layout(values: pa.Array) -> pa.Array:
@@ -103,30 +121,22 @@ def _simplify_layout(values: pa.Array) -> pa.Array:
     data_type = values.type
     if isinstance(data_type, pa.DictionaryType):
         return pa.DictionaryArray.from_arrays(values.indices, _simplify_layout(values.dictionary))
+    if isinstance(data_type, pa.RunEndEncodedType):
+        return _simplify_layout(pc.run_end_decode(values))
     if isinstance(data_type, pa.BaseExtensionType) and data_type != pa.uuid():
         return values.storage.cast(pa.bool_()) if data_type == pa.bool8() else _simplify_layout(values.storage)
     if pa.types.is_decimal(data_type) and data_type.bit_width < 128:
         return values.cast(pa.decimal128(data_type.precision, data_type.scale))
-    if data_type in _VIEW_TYPES:
+    if data_type in VIEW_TYPES:
         return values.cast(pa.string() if data_type == pa.string_view() else pa.binary())
     return values.cast(pa.float32()) if pa.types.is_float16(data_type) else values
-
-
-def replace_null_marker(values: pa.Array, marker: str | None) -> pa.Array:
-    """Replace with NULL the strings that spell `marker` in any case, or the NaN or infinity that it names."""
-    if marker is None:
-        return values
-    if values.type == pa.string():
-        return pc.if_else(pc.equal(pc.utf8_lower(values), marker.lower()), None, values)
-    if pa.types.is_floating(values.type) and re.match(NON_FINITE_PATTERN, marker):
-        is_marker = pc.is_nan(values) if math.isnan(float(marker)) else pc.equal(values, float(marker))
-        return pc.if_else(is_marker, None, values)
-    return values
 
 
 def _convert_column(values: pa.Array, column: Column, notation: Notation) -> pa.Array:
     if pa.types.is_null(values.type):
         return pa.nulls(len(values), ARROW_TYPES[column.storage_type])
+    if notation.null and column.storage_type in _NUMBER_TYPES and values.type == pa.string():
+        values = replace_number_marker(values, notation, pa.types.is_integer(column.arrow_type))
     match column.type:
         case ColumnType.TEXT:
             return convert_texts(values, column)

@@ -16,7 +16,7 @@ _WIDE_PRECISION = 38
 def convert_decimals(values: pa.Array, column: Column, notation: Notation) -> pa.Array:
     """Return each value times 10 ** `column.scale`."""
     if pa.types.is_floating(values.type):
-        integers = _scale_floats(values, column)
+        integers = _scale_floats(values, column) if values.type == pa.float64() else None
     elif pa.types.is_integer(values.type) or pa.types.is_decimal(values.type):
         integers = _scale_exactly(values, column)
     elif values.type == pa.string():
@@ -37,7 +37,7 @@ def convert_decimals(values: pa.Array, column: Column, notation: Notation) -> pa
 def _scale_floats(values: pa.Array, column: Column) -> pa.Array | None:
     """Return None unless every value has at most 15 digits, which a double identifies, and needs no rounding."""
     factor = 10.0**column.scale
-    scaled = pc.round(pc.multiply(values.cast(pa.float64()), factor))
+    scaled = pc.round(pc.multiply(values, factor))
     is_in_range = pc.less(pc.abs(scaled), 10.0 ** min(column.precision, 15))
     is_exact = pc.and_(is_in_range, pc.equal(pc.divide(scaled, factor), values))
     return None if is_exact.false_count else scaled.cast(pa.int64())

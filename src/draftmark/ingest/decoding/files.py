@@ -1,6 +1,7 @@
 """Local files, read block by block so that memory does not grow with their size."""
 
 from collections.abc import Callable, Iterator, Mapping
+from itertools import combinations
 from pathlib import Path
 
 import msgspec
@@ -13,13 +14,14 @@ from draftmark.ingest.decoding.columnar import drop_pandas_index, read_parquet_f
 from draftmark.ingest.decoding.columns import convert_table
 from draftmark.ingest.decoding.delimited import read_delimited
 from draftmark.ingest.decoding.limits import make_input_error
-from draftmark.ingest.decoding.names import is_excluded, match_columns, spell_name
+from draftmark.ingest.decoding.names import find_excluded_names, match_columns, spell_name
 from draftmark.ingest.decoding.ndjson import read_ndjson
 from draftmark.ingest.decoding.notation import Notation
+from draftmark.ingest.decoding.paths import detect_compression, parse_partitions
 from draftmark.ingest.decoding.sequence import Result, convert_blocks
 from draftmark.schema import TableSchema
 
-_COMPRESSION_SIGNATURES = {b"\x1f\x8b": "gzip", b"\x28\xb5\x2f\xfd": "zstd"}
+_MAX_PARTITION_COUNT = 10
 _UNSUPPORTED_SIGNATURES = {
     b"PK\x03\x04": "a ZIP archive or an Excel workbook",
     b"\xd0\xcf\x11\xe0": "an Excel workbook",
@@ -34,15 +36,11 @@ class InputFile:
         """`partitions` are the values of further columns, which every row has."""
         self.path = path
         self.notation = notation
-        self._partitions = {
-            name: value for name, value in (partitions or {}).items() if not is_excluded(name, notation)
-        }
+        self._partitions = dict(partitions or {})
         self._added_partitions: dict[str, str | None] = {}  # Those that the file itself lacks.
         with path.open("rb") as file:
             signature = file.read(8)
-        self._compression = next(
-            (name for key, name in _COMPRESSION_SIGNATURES.items() if signature.startswith(key)), None
-        )
+        self._compression = detect_compression(path)
         for prefix, description in _UNSUPPORTED_SIGNATURES.items():
             if signature.startswith(prefix):
                 raise make_input_error(f"the file is {description}; save it as CSV, NDJSON or Parquet")
@@ -55,9 +53,7 @@ class InputFile:
                 is_json = stream.read(4096).lstrip(b"\xef\xbb\xbf \t\r\n[").startswith(b"{")
             is_json = is_json or not {".ndjson", ".jsonl", ".json"}.isdisjoint(suffixes)
             self.format_name = "NDJSON" if is_json else "CSV"
-        if self.format_name != "CSV":
-            notation.decimal = "point"
-        elif not {".tsv", ".tab", ".txt"}.isdisjoint(suffixes):
+        if self.format_name == "CSV" and not {".tsv", ".tab", ".txt"}.isdisjoint(suffixes):
             notation.single_column_delimiter = "tab"
 
     def _open_stream(self) -> pa.NativeFile:
@@ -68,41 +64,44 @@ class InputFile:
         """Yield unconverted blocks. `schema` helps to find the header; it is None while a table is inferred."""
         with translate_read_errors(self.format_name):
             if self.format_name == "Parquet":
-                blocks = self._read_parquet()
+                blocks = self._read_parquet(schema)
             else:
                 read_text = read_delimited if self.format_name == "CSV" else read_ndjson
                 blocks = read_text(self._open_stream, schema, self.notation)
+            excluded = find_excluded_names(self._partitions, schema, self.notation)
+            self._added_partitions.clear()
             for rows, row_numbers in blocks:
                 if len(row_numbers) and not rows.num_columns:
                     raise make_input_error("every column of the file is excluded")
                 for name, value in self._partitions.items():
-                    rows = self._add_partition(rows, name, value, schema)
+                    if name not in excluded:
+                        rows = self._add_partition(rows, name, value, schema)
                 yield rows, row_numbers
 
-    def _read_parquet(self) -> Iterator[NumberedRows]:
+    def _read_parquet(self, schema: TableSchema | None) -> Iterator[NumberedRows]:
         row_count = 0
         with pa.OSFile(str(self.path)) as source:
             for block in read_parquet_file(source):
                 names = block.column_names
-                included = block.select(
-                    [index for index, name in enumerate(names) if not is_excluded(name, self.notation)]
-                )
+                excluded = find_excluded_names(names, schema, self.notation)
+                included = block.select([index for index, name in enumerate(names) if name not in excluded])
                 rows = drop_pandas_index(included, self.notation.omissions)
                 yield rows, range(row_count + 1, row_count + block.num_rows + 1)
                 row_count += block.num_rows
 
     def _add_partition(self, rows: pa.Table, name: str, value: str | None, schema: TableSchema | None) -> pa.Table:
         values = pa.repeat(pa.scalar(value, pa.string()), rows.num_rows)
+        field = create_text_field(name, TextKind.DIRECTORY_NAME)
         own_names = [item for item in rows.column_names if spell_name(item) == spell_name(name)][:1]
         if not own_names or rows[own_names[0]].null_count == rows.num_rows:
             if rows.num_rows and value is not None:
                 self._added_partitions[spell_name(name)] = value
-            return rows.drop_columns(own_names).append_column(create_text_field(name, TextKind.DIRECTORY_NAME), values)
+            return rows.drop_columns(own_names).append_column(field, values)
         if schema is not None:
             column_schema = TableSchema(schema.name, (schema.get_column(match_columns(schema, own_names)[0]),))
             own_values, expected_values = (
-                set(convert_table(column_schema, pa.table([item], own_names), self.notation)[0].unique().to_pylist())
-                for item in (rows[own_names[0]], values[:1])
+                set(convert_table(column_schema, item, self.notation)[0].unique().to_pylist())
+                for item in (rows.select(own_names), pa.table([values[:1]], pa.schema([field.with_name(own_names[0])])))
             )
             if own_values != expected_values:
                 raise make_input_error(
@@ -122,8 +121,21 @@ class InputFile:
 
     def compute_digest(self) -> bytes:
         """Hash the decompressed contents and the values that directory names add to them, after `validate_rows`."""
-        digest = xxhash.xxh3_128(msgspec.json.encode(self._added_partitions, order="sorted"))
+        return self._hash_contents([self._added_partitions])[0]
+
+    def compute_possible_digests(self) -> list[bytes]:
+        """Return the digests that the file has under any choice of the directory names that count as columns."""
+        values = [(spell_name(name), value) for name, value in parse_partitions(self.path).items() if value is not None]
+        if len(values) > _MAX_PARTITION_COUNT:
+            raise make_input_error(f"the file is below more than {_MAX_PARTITION_COUNT} NAME=VALUE directories")
+        return self._hash_contents(
+            [dict(item) for size in range(len(values) + 1) for item in combinations(values, size)]
+        )
+
+    def _hash_contents(self, partition_sets: list[dict[str, str | None]]) -> list[bytes]:
+        digests = [xxhash.xxh3_128(msgspec.json.encode(item, order="sorted")) for item in partition_sets]
         with pa.input_stream(str(self.path), compression=self._compression) as stream:
             while block := stream.read(1 << 20):
-                digest.update(block)
-        return digest.digest()
+                for digest in digests:
+                    digest.update(block)
+        return [digest.digest() for digest in digests]

@@ -12,8 +12,8 @@ import pyarrow.compute as pc
 
 from draftmark.column_roles import is_identifier_name
 from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
-from draftmark.ingest.decoding.blocks import NumberedRows, get_text_kind
-from draftmark.ingest.decoding.columns import combine_simple_chunks, replace_null_marker
+from draftmark.ingest.decoding.blocks import NumberedRows, TextKind, get_text_kind
+from draftmark.ingest.decoding.columns import combine_simple_chunks
 from draftmark.ingest.decoding.group_columns import (
     MAX_CARDINALITY,
     Candidate,
@@ -24,6 +24,7 @@ from draftmark.ingest.decoding.group_columns import (
 from draftmark.ingest.decoding.limits import make_input_error
 from draftmark.ingest.decoding.names import match_columns, normalize_name, spell_name
 from draftmark.ingest.decoding.notation import Notation
+from draftmark.ingest.decoding.null_markers import replace_null_marker
 from draftmark.ingest.decoding.text_evidence import DOUBLE_DIGIT_COUNT, TextEvidence, infer_decimal_mark
 from draftmark.ingest.decoding.texts import STRING_TYPES, decode_utf8
 from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
@@ -160,6 +161,8 @@ class SchemaInference:
             name, values = spell_name(input_field.name), combine_simple_chunks(column)
             evidence = self._evidence.setdefault(name, _ColumnEvidence(input_field.name))
             if (kind := get_text_kind(input_field)) is None:
+                if values.type != pa.string():
+                    values = replace_null_marker(values, notation.null)
                 evidence.add_typed_values(values)
             else:
                 with suppress(InvalidValueError):  # Validation refuses invalid UTF-8 and names the row.
@@ -170,10 +173,12 @@ class SchemaInference:
         self._sample.add_rows(categories, rows.num_rows)
         if notation.decimal is None:
             declared_names = {spell_name(column.name) for column in self._declared_columns}
-            infer_decimal_mark({name: texts[name] for name in texts if name not in declared_names}, notation)
+            names = [name for name in texts if name not in declared_names and kinds[name] is TextKind.UNTYPED]
+            infer_decimal_mark({name: texts[name] for name in names}, notation)
         for name, values in texts.items():
             if len(values):
-                self._evidence[name].texts.add_values(values, kinds[name], notation)
+                column_notation = notation if kinds[name] is TextKind.UNTYPED else Notation(decimal="point")
+                self._evidence[name].texts.add_values(values, kinds[name], column_notation)
 
     def build_schema(self, table_name: str) -> TableSchema:
         """The time column is the first timestamp column without NULLs, or else the first such date column."""

@@ -2,7 +2,8 @@
 
 import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from functools import lru_cache
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.limits import make_input_error, quote_value
@@ -28,12 +29,39 @@ def spell_name(name: str) -> str:
     return spelled or normalize_name(spell_symbols(name[:MAX_NAME_BYTES])) or "unnamed"
 
 
-def is_excluded(name: str, notation: Notation) -> bool:
-    """Return whether `notation` excludes the column, and record it there if so."""
-    if not notation.excluded_names or spell_name(name) not in notation.excluded_names:
+def find_excluded_names(names: Collection[str], schema: TableSchema | None, notation: Notation) -> set[str]:
+    """Return those of an input's column `names` that `notation` excludes, and record there which options applied."""
+    excluded: set[str] = set()
+    for option in notation.excluded_names:
+        matches = [option] if option in names else [name for name in names if _is_respelling(name, option, schema)]
+        if len(set(matches)) > 1:
+            raise make_input_error(
+                f"--exclude-column {option} may mean any of {quote_value(matches)}; spell it exactly"
+            )
+        if matches:
+            notation.found_excluded_names.add(option)
+            if matches[0] != option:
+                notation.omissions.add(f"the column {quote_value(matches[0])}, for --exclude-column {option}")
+        excluded.update(matches)
+    return excluded
+
+
+@lru_cache(maxsize=4096)
+def _split_prefix(name: str) -> tuple[str, str]:
+    """Return the leading punctuation, which tells `_id` from `id`, and the spelled name."""
+    return re.split(r"[^\W_]", name, maxsplit=1)[0].strip(), spell_name(name)
+
+
+def _is_respelling(name: str, option: str, schema: TableSchema | None) -> bool:
+    """An input column that the table takes is excluded only by its own name, or by the name that the table has."""
+    if _split_prefix(name) != _split_prefix(option):
         return False
-    notation.found_excluded_names.add(spell_name(name))
-    return True
+    targets = [column.name for column in (schema.columns if schema else ()) if are_names_alike(column.name, name)]
+    return targets in ([], [option])
+
+
+def are_names_alike(first: str, second: str) -> bool:
+    return any(form(first) == form(second) for form in (spell_name, normalize_name))
 
 
 def match_columns(schema: TableSchema, input_names: Sequence[str]) -> list[str]:

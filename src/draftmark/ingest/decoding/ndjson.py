@@ -8,6 +8,7 @@ from itertools import starmap
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.json
 
 from draftmark.column_types import ColumnType
@@ -21,7 +22,7 @@ from draftmark.ingest.decoding.limits import (
     make_input_error,
     quote_value,
 )
-from draftmark.ingest.decoding.names import is_excluded, match_columns
+from draftmark.ingest.decoding.names import find_excluded_names, match_columns
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.schema import Column, TableSchema
 from draftmark.storage_types import ARROW_TYPES, StorageType
@@ -42,6 +43,7 @@ _ARRAY_START_PATTERN = re.compile(rb"\s*\[")
 _SEPARATOR_PATTERN = re.compile(r"\s*+([\[,])\s*")
 MAX_ARRAY_BYTES = 128 << 20
 _MAX_DEPTH = 100
+_TINY_NUMBER_PATTERN = r":\s*-?([\d.]+[eE]-0*[1-9]\d\d|0\.0{200})"  # Every number that a double rounds to zero.
 
 
 def read_ndjson(open_stream: StreamOpener, schema: TableSchema | None, notation: Notation) -> Iterator[NumberedRows]:
@@ -99,9 +101,9 @@ def _convert_array_to_lines(first_block: bytes, stream: pa.NativeFile) -> bytear
     return lines
 
 
-def _get_json_type(column: Column) -> pa.DataType:
+def _get_json_type(column: Column, numeric_type: pa.DataType) -> pa.DataType:
     if column.type is ColumnType.NUMERIC:
-        return pa.decimal128(38, column.scale)
+        return numeric_type
     if column.storage_type in (StorageType.BIGINT, StorageType.DOUBLE):
         return ARROW_TYPES[column.storage_type]
     return pa.bool_() if column.type is ColumnType.BOOLEAN else pa.string()
@@ -113,16 +115,33 @@ def _parse_uniform_block(block: bytes, schema: TableSchema) -> pa.Table | None:
     if not block.startswith(b"{") or block.count(b"\n{") + 1 != line_count:
         return None
     check_decoded_size(block.count(b"{") * schema.raw_row_bytes)
-    json_schema = pa.schema([(column.name, _get_json_type(column)) for column in schema.columns])
+    # Arrow's parser of decimals reads out of bounds. A double identifies every number of up to 15 digits.
+    keys = "|".join(re.escape(column.name) for column in schema.columns if column.type is ColumnType.NUMERIC)
+    if keys and _has_match(block, rf'({keys}|\\[^"]*)"\s*:\s*-?[\d.]{{16}}'):
+        return None
+    rows = _read_json(block, schema, pa.float64())
+    if rows is None and keys:
+        rows = _read_json(block, schema, pa.string())
+    if rows is None or rows.num_rows != line_count:
+        return None
+    has_zero = any(pc.any(pc.equal(values, 0.0)).as_py() for values in rows.columns if values.type == pa.float64())
+    return None if has_zero and _has_match(block, _TINY_NUMBER_PATTERN) else rows
+
+
+def _has_match(block: bytes, pattern: str) -> bool:
+    return pc.match_substring_regex(pa.scalar(block), pattern).as_py()
+
+
+def _read_json(block: bytes, schema: TableSchema, numeric_type: pa.DataType) -> pa.Table | None:
+    json_schema = pa.schema([(column.name, _get_json_type(column, numeric_type)) for column in schema.columns])
     try:
-        rows = pyarrow.json.read_json(
+        return pyarrow.json.read_json(
             pa.BufferReader(block),
             pyarrow.json.ReadOptions(use_threads=False, block_size=len(block) + 1),
             pyarrow.json.ParseOptions(explicit_schema=json_schema, unexpected_field_behavior="error"),
         )
     except pa.ArrowException:
         return None
-    return rows if rows.num_rows == line_count else None
 
 
 def _parse_lines(block: bytes, schema: TableSchema | None, notation: Notation, row_offset: int) -> pa.Table:
@@ -133,6 +152,7 @@ def _parse_lines(block: bytes, schema: TableSchema | None, notation: Notation, r
     keys: list[str] | None = None
     names: list[str | None] = []
     string_names: set[str] = set()
+    fraction_indices: dict[str, list[int]] = {}
     for index, line in enumerate(lines):
         row_name = f"row {row_offset + index + 1}"
         try:
@@ -160,18 +180,31 @@ def _parse_lines(block: bytes, schema: TableSchema | None, notation: Notation, r
             if value is not None:
                 if type(value) not in (_Number, bool) and value != notation.null:
                     string_names.add(name)
+                elif type(value) is _Number and "." in value and value != notation.null:
+                    fraction_indices.setdefault(name, []).append(index)
                 text = value if isinstance(value, str) else _format_json(value)
                 columns[name][index] = text.encode(errors="surrogatepass")
     if schema is not None and not columns:
         columns[schema.columns[0].name] = [None] * len(lines)
+    for name in string_names.intersection(fraction_indices):
+        if schema is not None and schema.get_column(name).storage_type in (StorageType.BIGINT, StorageType.DOUBLE):
+            for index in fraction_indices[name]:
+                columns[name][index] = _remove_decimal_point(columns[name][index] or b"")
     kinds = {name: TextKind.JSON_STRING if name in string_names else TextKind.JSON_LITERAL for name in columns}
     arrays = [pa.array(values, pa.binary()).view(pa.string()) for values in columns.values()]
     return pa.Table.from_arrays(arrays, schema=pa.schema(starmap(create_text_field, kinds.items())))
 
 
+def _remove_decimal_point(number: bytes) -> bytes:
+    """Return 1789e-3 for 1.789, which has one reading whatever the decimal mark of the strings in its column."""
+    match = re.fullmatch(rb"(-?\d+)\.(\d+)(?:[eE]([-+]?\d{1,100}))?", number)
+    return b"%b%be%d" % (match[1], match[2], int(match[3] or 0) - len(match[2])) if match else number
+
+
 def _match_keys(keys: list[str], schema: TableSchema | None, notation: Notation) -> list[str | None]:
     """Return the column name for each key, or None if it is excluded."""
-    included = [key for key in keys if not is_excluded(key, notation)]
+    excluded = find_excluded_names(keys, schema, notation)
+    included = [key for key in keys if key not in excluded]
     names = (
         [key.encode(errors="replace").decode() for key in included]
         if schema is None

@@ -15,15 +15,19 @@ class Notation:
     decimal: Literal["point", "comma"] | None = None
     date_order: Literal["dmy", "mdy"] | None = None
     empty_rows: Literal["skip", "keep"] | None = None
+    repeated_headers: Literal["skip", "keep"] | None = None
     null: str | None = None
     epoch_unit: Literal["s", "ms", "us"] | None = None
     delimiter: Annotated[str, msgspec.Meta(pattern=rf"^({'|'.join(DELIMITERS)})\Z")] | None = None
     quoting: Literal["csv", "none"] | None = None
     header_line: Annotated[int, msgspec.Meta(ge=1)] | None = None
     encoding: str = "utf-8"
-    excluded_names: frozenset[str] = frozenset()  # As `names.spell_name` returns them.
+    excluded_names: frozenset[str] = frozenset()
     single_column_delimiter: str = "comma"  # Applies if the header has no delimiter.
-    is_quoting_checked: bool = False
+    needs_strict_parser: bool | None = None  # Whether Arrow's CSV parser would misread the input.
+    is_uniform: bool = True  # Whether one value's decimal mark or date order decides those of the others.
+    has_assumed_point: bool = field(default=False, init=False)
+    detected_date_orders: dict[str, str] = field(default_factory=dict, init=False)  # By separator.
     # Reading adds the excluded names that occur, and a description of every other line or column that it leaves out.
     found_excluded_names: set[str] = field(default_factory=set, init=False)
     omissions: set[str] = field(default_factory=set, init=False)

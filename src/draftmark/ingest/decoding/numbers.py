@@ -1,5 +1,6 @@
 """Integers and floats, also written as text with either decimal mark and optional digit grouping."""
 
+import decimal
 from collections.abc import Iterable
 
 import pyarrow as pa
@@ -14,6 +15,7 @@ from draftmark.ingest.decoding.values import (
     find_first_failure,
     has_letters,
     make_type_error,
+    map_distinct_values,
     refuse_values,
     trim_values,
     view_text_bytes,
@@ -79,7 +81,7 @@ def detect_decimal_mark(columns: Iterable[pa.Array], notation: Notation) -> None
             is_point, is_comma = (pc.match_substring_regex(trimmed, pattern) for pattern in NUMBER_PATTERNS.values())
             index = find_first(pc.xor(is_point, is_comma))
             if index is not None:
-                notation.decimal = "point" if is_point[index].as_py() else "comma"
+                notation.decimal = "point" if is_point[index].as_py() or notation.has_assumed_point else "comma"
                 break
 
 
@@ -95,17 +97,37 @@ def _parse_numbers(values: pa.Array, column: Column, notation: Notation) -> pa.A
             pass
         else:
             record_decimal_point(values, notation)
-            return numbers
+            return numbers if is_integer else _refuse_underflow(values, numbers, column)
     normalized = normalize_numbers(values, notation, is_integer)
     if is_integer:
+        if has_letters(normalized):
+            normalized = map_distinct_values(normalized, _expand_exponent, pa.string())
         normalized = pc.replace_substring_regex(normalized, r"\.0*$", "")
     try:
-        return normalized.cast(target_type)
+        numbers = normalized.cast(target_type)
     except pa.ArrowInvalid:
         index = find_first_failure(normalized, lambda part: part.cast(target_type))
         is_too_large = normalized[index].as_py().lstrip("-").isdigit()
         cause = f"is out of range for {column.type_name}" if is_too_large else "is not an integer"
         raise InvalidValueError(index, f"{quote_value(values[index].as_py())} {cause}") from None
+    return numbers if is_integer else _refuse_underflow(values, numbers, column)
+
+
+def _expand_exponent(text: str) -> str:
+    """Return 100000 for 1e+05. Excel's 1.23E+11 has lost digits, so it stays as it is, as a huge exponent does."""
+    if "." in text and "E+" in text:
+        return text
+    number = decimal.Decimal(text, decimal.Context(traps=[]))
+    return format(number, "f") if number.is_finite() and abs(number.adjusted()) < 100 else text
+
+
+def _refuse_underflow(texts: pa.Array, numbers: pa.Array, column: Column) -> pa.Array:
+    """Return `numbers`, unless one is zero and its text is not."""
+    is_zero, pattern = pc.equal(numbers, 0.0), "^[^eE]*[1-9]"
+    if is_zero.true_count and pc.match_substring_regex(pc.unique(texts.filter(is_zero)), pattern).true_count:
+        is_underflow = pc.and_(is_zero, pc.match_substring_regex(texts, pattern))
+        refuse_values(texts, is_underflow, f"is out of range for {column.type_name}")
+    return numbers
 
 
 def normalize_numbers(values: pa.Array, notation: Notation, is_integer: bool) -> pa.Array:
@@ -125,7 +147,7 @@ def remove_grouping(values: pa.Array, notation: Notation) -> pa.Array:
 def record_decimal_point(values: pa.Array, notation: Notation) -> None:
     """Once 1.234 has been read by assumption, a decimal comma in a later block must be refused."""
     if notation.decimal is None and pc.match_substring(values, ".").true_count:
-        notation.decimal = "point"
+        notation.has_assumed_point = True
 
 
 def _check_number_syntax(values: pa.Array, notation: Notation, is_integer: bool) -> None:
@@ -149,6 +171,8 @@ def _check_number_syntax(values: pa.Array, notation: Notation, is_integer: bool)
         cause = "is not a number; remove its currency or percent sign, or declare the column as TEXT"
     elif any(pc.match_substring_regex(value, pattern).true_count for pattern in NUMBER_PATTERNS.values()):
         cause = f"is not a number with a decimal {notation.decimal}, which this input uses elsewhere"
+        if notation.decimal is None:
+            cause = f"is not a number with a decimal point; {describe_option('decimal', 'comma')}"
     else:
         cause = f"is not a number; if it marks a missing value, {describe_option('null', 'TEXT')}"
     raise InvalidValueError(index, f"{quote_value(value[0].as_py())} {cause}")

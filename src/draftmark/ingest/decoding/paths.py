@@ -2,17 +2,21 @@
 
 import glob
 import os
+import re
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import unquote
 
-import pyarrow.fs
+import pyarrow as pa
 
 from draftmark.errors import DraftmarkError, ErrorCode
 
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
-_IGNORED_PREFIXES = (".", "_")
 _MARKER_PREFIXES = ("_SUCCESS", "_metadata", "_common_metadata", "_committed_", "_started_")
 _TABLE_LOG_NAMES = {"_delta_log", ".hoodie"}
+# A zstd file can start with a skippable frame.
+_COMPRESSION_PATTERNS = {"gzip": rb"\x1f\x8b", "zstd": rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18"}
 
 
 def list_files(pattern: str) -> tuple[list[Path], list[Path]]:
@@ -22,23 +26,56 @@ def list_files(pattern: str) -> tuple[list[Path], list[Path]]:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "no such file or directory")
     data_paths: list[Path] = []
     ignored_paths: list[Path] = []
-    for match in map(Path, matches):
-        for path in _list_directory(match) if match.is_dir() else [match]:
-            found_names = set(path.parts) - set(Path(pattern).parts)
-            if found_names & _TABLE_LOG_NAMES:
-                message = "the files of a Delta Lake or Hudi table include deleted rows; export the table as Parquet"
-                raise DraftmarkError(ErrorCode.UNSUPPORTED, message)
-            is_hidden = any(name.startswith(_IGNORED_PREFIXES) and "=" not in name for name in found_names)
-            is_ignored = (
-                is_hidden or path.name.startswith(_MARKER_PREFIXES) or (found_names and not path.stat().st_size)
-            )
-            (ignored_paths if is_ignored else data_paths).append(path)
+    pattern_names = set(Path(pattern).parts)
+    for path in dict.fromkeys(path for match in matches for path in _walk_path(Path(match))):
+        found_names = set(path.parts) - pattern_names
+        # Only a partition directory, such as _id=1, can start with an underscore.
+        is_hidden = any(
+            name.startswith(".") or (name.startswith("_") and (name == path.name or "=" not in name))
+            for name in found_names
+        )
+        is_ignored = is_hidden or path.name.startswith(_MARKER_PREFIXES) or (found_names and _is_empty(path))
+        (ignored_paths if is_ignored else data_paths).append(path)
+    _refuse_table_formats([path for path in data_paths + ignored_paths if path != Path(pattern)])
     return data_paths, ignored_paths
 
 
-def _list_directory(directory: Path) -> list[Path]:
-    entries = pyarrow.fs.LocalFileSystem().get_file_info(pyarrow.fs.FileSelector(str(directory), recursive=True))
-    return sorted(Path(entry.path) for entry in entries if entry.type != pyarrow.fs.FileType.Directory)
+def _walk_path(path: Path, ancestors: tuple[Path, ...] = ()) -> Iterator[Path]:
+    """Yield all but directories, also links without a target. A link to one of the `ancestors` adds no file."""
+    if not path.is_dir():
+        yield path
+    elif (target := path.resolve()) not in ancestors:
+        for child in sorted(path.iterdir()):
+            yield from _walk_path(child, (*ancestors, target))
+
+
+def _is_empty(path: Path) -> bool:
+    if not path.exists():
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{path} is a link to a file that does not exist")
+    if not path.stat().st_size:
+        return True
+    # Validation names a file that cannot be read.
+    with suppress(OSError), pa.input_stream(str(path), compression=detect_compression(path)) as stream:
+        return not stream.read(1)
+    return False
+
+
+def detect_compression(path: Path) -> str | None:
+    with path.open("rb") as file:
+        signature = file.read(4)
+    return next((name for name, pattern in _COMPRESSION_PATTERNS.items() if re.match(pattern, signature)), None)
+
+
+def list_table_logs(paths: Iterable[Path]) -> list[Path]:
+    """Return where the log of a Delta Lake or Hudi table would be, if the table had one of `paths`."""
+    directories = {directory for path in paths for directory in path.parents if directory.name}
+    return [directory / name for directory in sorted(directories) for name in _TABLE_LOG_NAMES]
+
+
+def _refuse_table_formats(paths: list[Path]) -> None:
+    for log in filter(os.path.exists, list_table_logs(Path(os.path.realpath(path)) for path in paths)):
+        message = f"the files of a Delta Lake or Hudi table ({log.parent.name}/{log.name}) include deleted rows"
+        raise DraftmarkError(ErrorCode.UNSUPPORTED, f"{message}; export the table as Parquet")
 
 
 def parse_partitions(path: Path) -> dict[str, str | None]:

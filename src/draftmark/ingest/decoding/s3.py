@@ -2,6 +2,7 @@
 
 import glob
 import os
+from contextlib import suppress
 from fnmatch import fnmatchcase
 from itertools import takewhile
 from pathlib import Path
@@ -9,6 +10,7 @@ from pathlib import Path
 import pyarrow.fs
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.decoding.paths import list_table_logs
 
 S3_SCHEME = "s3://"
 
@@ -24,12 +26,32 @@ def download_objects(url: str, directory: Path) -> str:
     entries = [file_system.get_file_info(prefix)]
     if entries[0].type == pyarrow.fs.FileType.Directory:
         entries = file_system.get_file_info(pyarrow.fs.FileSelector(prefix, recursive=True))
-    for entry in entries:
-        if entry.is_file and fnmatchcase(f"{entry.path}/", f"{pattern}/*"):
-            if ".." in entry.path.split("/"):
-                raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"the key {entry.path!r} has a part '..'")
-            path = directory / entry.path
-            path.parent.mkdir(parents=True, exist_ok=True)
-            with file_system.open_input_file(entry.path) as source:
-                source.download(str(path), buffer_size=16 << 20)
+    keys = [entry.path for entry in entries if entry.is_file and fnmatchcase(f"{entry.path}/", f"{pattern}/*")]
+    for key in keys:
+        if ".." in key.split("/"):
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"the key {key!r} has a part '..'")
+        _download_object(file_system, key, directory / key)
+    # `list_files` refuses a table format by the directory of its log, which may be outside the pattern.
+    listed_paths = {parent for entry in entries for parent in Path(entry.path).parents}
+    for log in list_table_logs([Path(prefix)] if keys != [prefix] else []):
+        with suppress(OSError):  # The credentials may cover only the prefix.
+            if file_system.get_file_info(str(log)).type == pyarrow.fs.FileType.Directory:
+                listed_paths.add(log)
+    for log in listed_paths.intersection(list_table_logs(map(Path, keys))):
+        (directory / log).mkdir(exist_ok=True)
     return str(directory.joinpath(*parts))
+
+
+def _download_object(file_system: pyarrow.fs.S3FileSystem, key: str, path: Path) -> None:
+    """Each range is a request of its own, so the copy is of one version only if the version is the same afterwards."""
+
+    def get_version(source: pyarrow.NativeFile) -> list[bytes | None]:
+        return [source.metadata().get(name) for name in ("ETag", "VersionId", "Last-Modified")]
+
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with file_system.open_input_file(key) as source:
+        version = get_version(source)
+        source.download(str(path), buffer_size=16 << 20)
+    with file_system.open_input_file(key) as source:
+        if get_version(source) != version:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the object {key!r} was replaced during its download")

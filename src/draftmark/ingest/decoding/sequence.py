@@ -35,10 +35,10 @@ def convert_blocks(
 
 
 def _extend_notation(schema: TableSchema, blocks: Iterator[NumberedRows], notation: Notation) -> bool:
-    known = (notation.decimal, notation.date_order)
+    known = (notation.decimal, len(notation.detected_date_orders))
     for rows, row_numbers in blocks:
         with contextlib.suppress(AmbiguousInputError):
             convert_table(schema, rows, notation, row_numbers)
-        if known != (notation.decimal, notation.date_order):
+        if known != (notation.decimal, len(notation.detected_date_orders)):
             return True
     return False

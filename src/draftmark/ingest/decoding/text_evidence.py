@@ -22,7 +22,7 @@ DOUBLE_DIGIT_COUNT = 15  # A double identifies every decimal number with this ma
 _ANY_NUMBER_PATTERN = "|".join(NUMBER_PATTERNS.values())
 _AMOUNT_PATTERN = r"^[-(]?([$€£¥] ?-?[\d.,]*\d\)?|[\d.,]*\d ?[$€£¥%)-])$"
 _MISSING_PATTERN = r"(?i)^(#?n/?a|null|none|[-+]?nan|[-+]?inf|[-+]?infinity|\\N|-|0000-00-00.*)$"
-_IDENTIFIER_PATTERN = r"^(0\d|\+\d{7,}$)"  # Postal codes and telephone numbers, which are also numbers.
+_IDENTIFIER_PATTERN = r"^(0\d|\+(\d ?){7,}$)"  # Postal codes and telephone numbers, which are also numbers.
 _ADDRESS_PATTERN = r"^\d{1,3}(\.(1\d\d|2[0-4]\d|25[0-5])){3}$"  # IP addresses that are also grouped numbers.
 _CODE_PATTERN = r"^[\w/.#-]*\d[\w/.#-]*$"
 _DATE_NOTATIONS = (Notation(date_order="dmy"), Notation(date_order="mdy"))

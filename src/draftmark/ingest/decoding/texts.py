@@ -85,7 +85,7 @@ def convert_texts(values: pa.Array, column: Column) -> pa.Array:
     if _is_short_ascii(entries):
         return pa.DictionaryArray.from_arrays(indices, entries, safe=False)
     if entries.type in _BINARY_TYPES:
-        entries = map_distinct_values(entries, _format_bytes, pa.string())
+        entries = map_distinct_values(entries, format_bytes, pa.string())
     try:
         entries = decode_utf8(entries) if entries.type in STRING_TYPES else entries.cast(pa.string())
         refuse_values(entries, pc.greater(pc.binary_length(entries), MAX_TEXT_BYTES), f"exceeds {MAX_TEXT_BYTES} bytes")
@@ -98,7 +98,7 @@ def convert_texts(values: pa.Array, column: Column) -> pa.Array:
 def _renumber_indices(indices: pa.Array, entry_count: int) -> tuple[pa.Array, pa.Array]:
     """Return the indices and the dictionary of `pc.dictionary_encode(indices)`, without hashing."""
     codes = indices.drop_null().to_numpy()
-    if len(codes) and not 0 <= codes.min() <= codes.max() < entry_count:  # The Parquet reader does not check this.
+    if len(codes) and not 0 <= codes.min() <= codes.max() < entry_count:
         raise pa.ArrowIndexError(f"a dictionary index is outside its {entry_count} entries")
     first_rows = np.full(entry_count, len(codes))
     # A few rows usually have every entry of a small dictionary.
@@ -144,12 +144,12 @@ def _format_values(values: pa.Array, column: Column) -> pa.Array:
         except (ValueError, OverflowError) as error:
             index = find_first_failure(values, lambda part: part.to_pylist())
             raise InvalidValueError(index, f"the nested value cannot be written as JSON: {error}") from None
-        texts = (None if item is None else _JSON_ENCODER.encode(_prepare_json(item)) for item in items)
+        texts = (None if item is None else format_json(item) for item in items)
         return pa.array(texts, pa.large_string())
     raise make_type_error(values, column)
 
 
-def _format_bytes(value: bytes) -> str:
+def format_bytes(value: bytes) -> str:
     """Hive and Impala write text as binary, so only other bytes get PostgreSQL's hexadecimal format."""
     text = value.decode(errors="surrogateescape")
     return f"\\x{value.hex()}" if _NON_TEXT_PATTERN.search(text) else text
@@ -162,6 +162,10 @@ def _format_time(count: int, unit: str) -> str:
     return f"{text}.{fraction:0{digit_count}}".rstrip("0") if fraction else text
 
 
+def format_json(value: Any) -> bytes:
+    return _JSON_ENCODER.encode(_prepare_json(value))
+
+
 def _prepare_json(value: Any) -> Any:
     """Replace the values that msgspec would write as Base64 or cannot write. Arrow gives a map as a list of pairs."""
     if isinstance(value, dict):
@@ -172,7 +176,7 @@ def _prepare_json(value: Any) -> Any:
             return _prepare_json(members)
         return [_prepare_json(item) for item in value]
     if isinstance(value, bytes):
-        return _format_bytes(value)
+        return format_bytes(value)
     if isinstance(value, timedelta):
         return str(value)
     if isinstance(value, float) and not np.isfinite(value):

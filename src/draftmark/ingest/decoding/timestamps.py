@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 
 from draftmark.column_types import MAX_NUMERIC_PRECISION, ColumnType
 from draftmark.ingest.decoding.decimals import convert_decimals
-from draftmark.ingest.decoding.limits import quote_value
+from draftmark.ingest.decoding.limits import check_slow_step, quote_value
 from draftmark.ingest.decoding.notation import Notation, describe_option
 from draftmark.ingest.decoding.values import (
     AmbiguousValueError,
@@ -16,10 +16,12 @@ from draftmark.ingest.decoding.values import (
     find_first,
     make_type_error,
     map_distinct_values,
+    refuse_values,
     trim_values,
     try_cast,
 )
 from draftmark.schema import Column
+from draftmark.sql.time_zones import convert_time_zone, normalize_time_zone
 
 UNIT_EXPONENTS = {"s": 6, "ms": 3, "us": 0}  # A unit has 10 ** exponent microseconds.
 _DAY_US = 86_400_000_000
@@ -51,6 +53,7 @@ _PATTERNS = [
 ]
 _MAX_TIMESTAMP_LENGTH = 80
 _EPOCH_PATTERN = r"^-?\d+(\.\d+)?([eE][-+]?\d+)?$"
+_COMPACT_DATE_PATTERN = r"^(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])(\.0+)?$"
 _EPOCH_ADVICE = f"for Unix time, {describe_option('epoch-unit', 's|ms|us')}"
 
 
@@ -64,7 +67,7 @@ def convert_timestamps(values: pa.Array, column: Column, notation: Notation) -> 
     elif pa.types.is_date64(values.type):
         counts, unit_us = values.view(pa.int64()), 1_000
     elif pa.types.is_timestamp(values.type):
-        counts = (pc.local_timestamp(values) if is_date and values.type.tz else values).view(pa.int64())
+        counts = values.view(pa.int64())
         if values.type.unit == "ns":
             counts, unit_us = _divide_downward(counts, 1_000), 1
         else:
@@ -75,15 +78,33 @@ def convert_timestamps(values: pa.Array, column: Column, notation: Notation) -> 
         raise make_type_error(values, column)
     elif notation.epoch_unit is None:
         raise make_type_error(values, column, f"; {_EPOCH_ADVICE}")
+    elif pc.equal(pc.floor(pc.log10(values.cast(pa.float64(), safe=False))), 7).true_count:  # As many digits as a date.
+        counts, unit_us = _parse_timestamps(values.cast(pa.string()), notation, is_date), 1
     else:
         counts, unit_us = _convert_epochs(values, notation.epoch_unit), 1
-    low, high = _MIN_TIMESTAMP_US // unit_us, _MAX_TIMESTAMP_US // unit_us
-    if any(bound.is_valid and not low <= bound.as_py() <= high for bound in pc.min_max(counts).values()):
-        index = find_first(pc.or_(pc.less(counts, low), pc.greater(counts, high))) or 0
-        raise InvalidValueError(index, f"the {column.type} is outside the years 1 to 9999")
+    if is_date and pa.types.is_timestamp(values.type) and values.type.tz:
+        _check_range(counts, unit_us, column, margin_us=_DAY_US)
+        counts, unit_us = _convert_to_local(pc.multiply(counts, unit_us), values.type.tz), 1
+    _check_range(counts, unit_us, column)
     if is_date and unit_us != _DAY_US:
         counts, unit_us = _divide_downward(counts, _DAY_US // unit_us), _DAY_US
     return (counts if unit_us == 1 else pc.multiply(counts, unit_us)).view(pa.timestamp("us"))
+
+
+def _check_range(counts: pa.Array, unit_us: int, column: Column, margin_us: int = 0) -> None:
+    low, high = (_MIN_TIMESTAMP_US - margin_us) // unit_us, (_MAX_TIMESTAMP_US + margin_us) // unit_us
+    if any(bound.is_valid and not low <= bound.as_py() <= high for bound in pc.min_max(counts).values()):
+        index = find_first(pc.or_(pc.less(counts, low), pc.greater(counts, high))) or 0
+        raise InvalidValueError(index, f"the {column.type} is outside the years 1 to 9999")
+
+
+def _convert_to_local(counts_us: pa.Array, time_zone: str) -> pa.Array:
+    """Arrow converts only fixed offsets, because it applies no daylight saving time after 2037."""
+    if time_zone.startswith(("+", "-")):
+        return pc.local_timestamp(counts_us.view(pa.timestamp("us", time_zone))).view(pa.int64())
+    check_slow_step()
+    local_us = convert_time_zone(counts_us.fill_null(0).to_numpy(), normalize_time_zone(time_zone))
+    return pa.array(local_us, mask=counts_us.is_null().to_numpy(zero_copy_only=False))
 
 
 def _divide_downward(counts: pa.Array, divisor: int) -> pa.Array:
@@ -119,9 +140,16 @@ def _parse_timestamps(values: pa.Array, notation: Notation, is_date: bool) -> pa
     values, epochs = trim_values(values), None
     if notation.epoch_unit is not None:
         is_epoch = pc.match_substring_regex(values, _EPOCH_PATTERN)
+        is_compact = pc.match_substring_regex(values, _COMPACT_DATE_PATTERN)
+        are_all_compact = is_compact.true_count == is_epoch.true_count
+        if is_date and are_all_compact:
+            values = pc.if_else(is_compact, pc.utf8_slice_codeunits(values, 0, 8), values)
+            is_epoch = pc.and_not(is_epoch, is_compact)
+        elif is_date or are_all_compact:
+            refuse_values(values, is_compact, "may be a date or, by --epoch-unit, a time in 1970; write it as ISO 8601")
         epochs = _convert_epochs(pc.if_else(is_epoch, values, None), notation.epoch_unit)
         values = pc.if_else(is_epoch, None, values)
-    if notation.date_order is None:
+    if notation.date_order is None and notation.is_uniform:
         _detect_date_order(pc.unique(values), notation)
 
     def parse_text(text: str) -> int:
@@ -136,29 +164,34 @@ def _parse_timestamps(values: pa.Array, notation: Notation, is_date: bool) -> pa
 
 
 def _detect_date_order(texts: pa.Array, notation: Notation) -> None:
-    over_twelve = r"(1[3-9]|2\d|3[01])"
-    if pc.match_substring_regex(texts, rf"^{over_twelve}[-/.] ?\d{{1,2}}[-/.] ?\d{{4}}").true_count:
-        notation.date_order = "dmy"
-    elif pc.match_substring_regex(texts, rf"^\d{{1,2}}[-/.] ?{over_twelve}[-/.] ?\d{{4}}").true_count:
-        notation.date_order = "mdy"
+    """Dates with different separators have different sources, so each separator has its own order."""
+    over_twelve = r"(?:1[3-9]|2\d|3[01])"
+    for order, first, second in (("dmy", over_twelve, r"\d{1,2}"), ("mdy", r"\d{1,2}", over_twelve)):
+        matches = pc.extract_regex(texts, rf"^{first}(?P<separator>[-/.]) ?{second}[-/.] ?\d{{4}}").drop_null()
+        for separator in pc.unique(matches.field(0)).to_pylist():
+            notation.detected_date_orders.setdefault(separator, order)
 
 
 def _parse_date(fields: dict[str, str], notation: Notation) -> tuple[int, int, int]:
     year = int(fields["year"])
     hint = describe_option("date-order", "dmy|mdy")
     if len(fields["year"]) == 2:
-        if notation.date_order is None:
+        if notation.date_order is None and not notation.detected_date_orders:
             raise AmbiguousValueError(f"a two-digit year makes the field order ambiguous; {hint}")
         year += 2000 if year < 69 else 1900  # The POSIX rule.
     if "first" not in fields:
         return year, _MONTHS.get(fields["month"].lower()) or int(fields["month"]), int(fields["day"])
     first, second = int(fields["first"]), int(fields["next"])
-    # Every locale that separates dates with dots and writes the year last writes the day first.
-    if notation.date_order is None and fields["separator"] == ".":
-        notation.date_order = "dmy"
-    if notation.date_order is None and first != second:
+    order = notation.date_order or notation.detected_date_orders.get(fields["separator"])
+    if order is None and max(first, second) > 12:
+        order = "dmy" if first > 12 else "mdy"
+    elif order is None and fields["separator"] == ".":
+        order = "dmy"  # Every locale that separates dates with dots and writes the year last writes the day first.
+        if notation.is_uniform:
+            notation.detected_date_orders["."] = order
+    if order is None and first != second:
         raise AmbiguousValueError(f"the order of day and month is ambiguous; {hint}")
-    return (year, second, first) if notation.date_order == "dmy" else (year, first, second)
+    return (year, second, first) if order == "dmy" else (year, first, second)
 
 
 def parse_timestamp(text: str, notation: Notation) -> tuple[int, int]:

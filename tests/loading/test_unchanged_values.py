@@ -1,0 +1,157 @@
+"""Each row and value is stored as the input means it, or the input is refused with the option that decides."""
+
+from datetime import date, datetime
+from decimal import Decimal
+
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+from draftmark.column_types import ColumnType
+from draftmark.errors import DraftmarkError
+from draftmark.ingest.decoding import delimited
+from draftmark.ingest.decoding.files import InputFile
+from draftmark.ingest.decoding.notation import Notation
+from draftmark.ingest.decoding.paths import parse_partitions
+from draftmark.sql.parsing.parser import parse_statement
+from tests.loading.samples import encode_parquet
+from tests.loading.test_files import read_file
+
+DAILY = "(day DATE, a BIGINT, b BIGINT) WITH (time_column = 'day')"
+JANUARY_13 = datetime(2027, 1, 13)
+
+
+@pytest.fixture
+def load_rows(tmp_path):
+    def load_rows(definition, contents, directory=".", omissions=None, **options):
+        """`contents` is text, or the columns of a Parquet file."""
+        schema = parse_statement(f"CREATE TABLE t {definition}").schema
+        (path := tmp_path / directory / "input").parent.mkdir(exist_ok=True)
+        path.write_bytes(contents.encode() if isinstance(contents, str) else encode_parquet(pa.table(contents)))
+        file = InputFile(path, Notation(**options), parse_partitions(path))
+        validated = pa.concat_tables(file.validate_rows(schema, list)).to_pylist()
+        assert validated == pa.concat_tables(file.read_rows(schema)).to_pylist()
+        assert omissions in (None, file.notation.omissions)
+        return [tuple(row.values()) for row in validated]
+
+    return load_rows
+
+
+def test_row_whose_only_values_are_directory_names_is_not_dropped(load_rows):
+    arguments = DAILY, "a,b\n1,2\n,\n", "day=2027-01-13"
+    with pytest.raises(DraftmarkError, match=r"row 2 has no values.*--empty-rows"):
+        load_rows(*arguments)
+    assert load_rows(*arguments, empty_rows="keep") == [(JANUARY_13, 1, 2), (JANUARY_13, None, None)]
+    assert len(load_rows(*arguments, empty_rows="skip", omissions={"rows without values (1 in all)"})) == 1
+    assert len(load_rows(DAILY, "Day,a\n,\n2027-01-13,1\n,\n", omissions={"rows without values (2 in all)"})) == 1
+
+
+@pytest.mark.parametrize("name", ["_id", "@id", "ID", "id_"])
+def test_excluded_name_leaves_a_similar_column(load_rows, name):
+    for contents in (f"{name},id\n9,1\n9,2\n", f'{{"{name}":9,"id":1}}\n{{"id":2}}\n', {name: [9, 9], "id": [1, 2]}):
+        assert load_rows("(id BIGINT)", contents, excluded_names={name}) == [(1,), (2,)]
+
+
+def test_respelled_exclusion_is_printed_or_refused(load_rows):
+    omissions = {"the column 'Weight (kg)', for --exclude-column weight_kg"}
+    options = {"excluded_names": {"weight_kg"}, "omissions": omissions}
+    assert load_rows("(id BIGINT, weight_kg BIGINT)", "id,Weight (kg)\n1,2\n", **options) == [(1, None)]
+    with pytest.raises(DraftmarkError, match="spell it exactly"):
+        load_rows("(id BIGINT)", "id,Weight (kg),weight kg\n1,2,3\n", **options)
+
+
+COMMA, EPOCH, MARKER = {"decimal": "comma"}, {"epoch_unit": "ms"}, {"null": "-999"}
+
+
+@pytest.mark.parametrize(
+    ("type_name", "contents", "options", "expected"),
+    [
+        ("FLOAT8", '{"x":"1,789"}', COMMA, [1.789]),
+        ("FLOAT8", '{"x":"1,789"}\n{"x":1.789}\n{"x":-0.5e1}\n', COMMA, [1.789, 1.789, -5]),
+        ("FLOAT8", '{"x":1.789}\n\n{"x":2}\n', COMMA, [1.789, 2]),
+        ("FLOAT8", {"x": ["1,789"]}, COMMA, [1.789]),
+        ("FLOAT8", '{"x":"1,789"}\n{"x":0.5}\n', {}, "--decimal"),
+        ("FLOAT8", {"x": ["1,789"]}, {}, "--decimal"),
+        ("FLOAT8", '{"x":-999}\n{"x":1}\n', MARKER, [None, 1]),
+        ("FLOAT8", "x\n-999.0\n-999.5\n", MARKER, [None, -999.5]),
+        ("BIGINT", {"x": [-999, 1]}, MARKER, [None, 1]),
+        ("BIGINT", {"x": [2**63 - 1, 2**63 - 2]}, {"null": str(2**63 - 1)}, [None, 2**63 - 2]),
+        ("NUMERIC(2, 1)", {"x": [Decimal("-999.0"), Decimal("1.5")]}, MARKER, [None, 15]),
+        ("REAL", {"x": pa.array([-99.9, 1], pa.float32())}, {"null": "-99.9"}, [None, 1]),
+        ("DATE", {"x": [date(9999, 12, 31), JANUARY_13.date()]}, {"null": "9999-12-31"}, [None, JANUARY_13]),
+        ("TEXT", 'x\n"NA"\nNA\n""\n', {"null": "NA", "empty_rows": "keep"}, ["NA", None, None]),
+        ("DATE", "x\n20270113\n", EPOCH, [JANUARY_13]),
+        ("DATE", {"x": [20270113]}, EPOCH, [JANUARY_13]),
+        ("DATE", "x\n20270113\n1799834400000\n", EPOCH, "--epoch-unit"),
+        ("TIMESTAMP", "x\n20270113\n", EPOCH, "--epoch-unit"),
+        ("TEXT", pd.DataFrame({"x": pd.period_range("2027-01", periods=2, freq="M")}), {}, "pandas.period"),
+        ("NUMERIC(12, 3)", {"x": pa.array([1234567.9], pa.float32())}, {}, [1234567900]),
+        ("FLOAT8", "x\n0\n1e-400\n", {}, "row 2.*out of range"),
+        ("REAL", '{"x":1e-400}\n', {}, "out of range"),
+        ("FLOAT8", '{"x":0e-400}\n{"x":5e-324}\n', {}, [0, 5e-324]),
+        ("BIGINT", "x\n1e+05\n9.007199254740993e15\n", {}, [100_000, 2**53 + 1]),
+        ("BIGINT", "x\n15e-1\n", {}, "not an integer"),
+    ],
+)
+def test_value_is_exact_or_refused(load_rows, type_name, contents, options, expected):
+    if isinstance(expected, str):
+        with pytest.raises(DraftmarkError, match=expected):
+            load_rows(f"(x {type_name})", contents, **options)
+    else:
+        assert load_rows(f"(x {type_name})", contents, **options) == [(value,) for value in expected]
+
+
+@pytest.mark.parametrize("definition", ["(x FLOAT8, n BIGINT)", "(n BIGINT, x FLOAT8)"])
+def test_assumed_decimal_point_decides_no_other_column(load_rows, definition):
+    with pytest.raises(DraftmarkError, match=r"'12\.000' is ambiguous"):
+        load_rows(definition, "n\tx\n12.000\t2.500\n")
+
+
+def test_directory_names_do_not_share_the_decimal_mark_of_the_file(load_rows):
+    definition = "(n BIGINT, x FLOAT8, rate FLOAT8)"
+    assert load_rows(definition, "n;x\n1;0,5\n", "rate=1.125") == [(1, 0.5, 1.125)]
+    with pytest.raises(DraftmarkError, match="--decimal"):
+        load_rows(definition, "n;x\n1;1,250\n", "rate=0.5")
+
+
+def test_date_order_is_decided_by_any_column_with_the_same_separator(load_rows):
+    definition, february_1 = "(a DATE, b DATE)", datetime(2027, 2, 1)
+    assert load_rows(definition, "a,b\n01/02/2027,13/01/2027\n") == [(february_1, JANUARY_13)]
+    assert load_rows(definition, "a,b\n01/13/2027,01.02.2027\n") == [(JANUARY_13, february_1)]
+    with pytest.raises(DraftmarkError, match="--date-order"):
+        load_rows(definition, "a,b\n01.02.2027,03/04/2027\n")
+
+
+@pytest.mark.parametrize("first_value", ["n", '5" pipe'])
+def test_quoted_crlf_survives_every_block_boundary(load_rows, monkeypatch, first_value):
+    for block_bytes in range(64, 90):
+        monkeypatch.setattr(delimited, "BLOCK_BYTES", block_bytes)
+        rows = load_rows("(a TEXT, b TEXT)", "a,b\r\n" + f'{first_value},"x\r\ny"\r\n' * 20)
+        assert rows == [(first_value, "x\r\ny")] * 20
+
+
+def test_padding_is_removed_only_outside_quotes(load_rows):
+    text = 'a, b\n" x ", "12"" pipe"\nNA , "NA"\ny, "p , q\n r" \n'
+    expected = [(" x ", '12" pipe'), (None, "NA"), ("y", "p , q\n r")]
+    assert load_rows("(a TEXT, b TEXT)", text, null="NA") == expected
+    assert load_rows("(a TEXT, b TEXT)", "a, b\nx, NA\n", null="NA") == [("x", None)]
+
+
+@pytest.mark.parametrize("part", ["a,b\nx,b\n", '\ufeff"a","b"\r\nx,b\r\n'])
+def test_repeated_header_needs_the_option(load_rows, part):
+    arguments = "(a TEXT, b TEXT)", part * 2
+    with pytest.raises(DraftmarkError, match=r"row 2 equals the header.*--repeated-headers"):
+        load_rows(*arguments)
+    omissions = {"rows that repeat the header (1 in all)"}
+    assert load_rows(*arguments, repeated_headers="skip", omissions=omissions) == [("x", "b")] * 2
+    assert len(load_rows(*arguments, repeated_headers="keep")) == 3
+
+
+def test_telephone_number_with_spaces_is_text(tmp_path):
+    schema, rows = read_file(tmp_path, "phone,n\n+34 612 345 678,1\n")
+    assert (schema.columns[0].type, rows[0]["phone"]) == (ColumnType.TEXT, "+34 612 345 678")
+
+
+def test_zstd_may_start_with_a_skippable_frame(tmp_path):
+    contents = b"\x50\x2a\x4d\x18\x04\0\0\0abcd" + pa.compress(b"id\n1\n", "zstd", asbytes=True)
+    assert read_file(tmp_path, contents)[1] == [{"id": 1}]
