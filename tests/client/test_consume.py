@@ -5,9 +5,11 @@ import io
 import json
 import re
 import signal
+import struct
 import subprocess
 import sys
 import threading
+import time
 import uuid
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -19,7 +21,7 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, Message, Producer, Topic
 
 from draftmark.client import connect
 from draftmark.client.kafka.avro import AvroConverter
-from draftmark.client.kafka.consumer import format_name_prefix
+from draftmark.client.kafka.consumer import Subscription, TopicConsumer, format_name_prefix
 from draftmark.client.kafka.decoding import RecordDecoder
 from draftmark.client.kafka.partition import Partition, PositionConflictError
 from draftmark.errors import DraftmarkError
@@ -239,3 +241,106 @@ def test_avro_values_with_a_schema_file_and_with_a_registry():
         server.shutdown()
     with pytest.raises(DraftmarkError, match="registry gave no answer"):
         decode_values(AvroConverter(None, url), values)
+
+
+@pytest.fixture
+def stream(client, table, producer):
+    """The table's schema, and the name of the stream of partition 0."""
+    return client.get_table(table), f"{format_name_prefix(table, producer.list_topics(table, 30).cluster_id, '')}:0"
+
+
+@pytest.fixture
+def consume_until(client, table, brokers, stream):
+    def consume_until(should_stop, min_offsets=(), dead_letter_topic=None):
+        """`should_stop` gets the position of partition 0 after each round."""
+        deadline_s = time.monotonic() + 120
+
+        def check_position():
+            assert time.monotonic() < deadline_s
+            return should_stop(client.exchange_position(*stream))
+
+        properties, group = {"bootstrap.servers": brokers}, uuid.uuid4().hex
+        subscription = Subscription(properties, table, group, dead_letter_topic, "", dict(min_offsets))
+        TopicConsumer(client, stream[0], subscription, DECODER).run_rounds(check_position)
+
+    return consume_until
+
+
+def produce_ids(producer, topic, ids, padding_bytes=0):
+    for index in ids:
+        producer.produce(topic, b'{"id": %d}' % index + b" " * padding_bytes, partition=0)
+    producer.flush()
+
+
+def test_expiry_is_noticed_before_the_first_stored_record(table, producer, consume_until):
+    consume_until(lambda position: position.changed_at_ms)
+    produce_ids(producer, table, range(12), 900_000)
+    with pytest.raises(DraftmarkError, match="but not 0; --skip-to 0"):
+        consume_until(lambda position: position.end_offset)
+
+
+@pytest.mark.parametrize("min_offsets", [{0: 500}, {0: 1, 1: 500}, {0: 1, 99: 0}])
+def test_refused_skip_changes_no_position(client, table, producer, stream, consume_until, min_offsets):
+    produce_ids(producer, table, range(3))
+    with pytest.raises(DraftmarkError, match="--skip-to"):
+        consume_until(lambda position: position.end_offset, min_offsets)
+    assert client.exchange_position(*stream).end_offset == 0
+
+
+def test_topic_that_was_recreated_after_a_skip_is_refused(client, table, producer, stream, consume_until):
+    Partition(client, *stream, DECODER, None).skip_records(2)
+    time.sleep(0.01)  # Timestamps are in milliseconds.
+    produce_ids(producer, table, range(3))
+    with pytest.raises(DraftmarkError, match="--stream-id"):
+        consume_until(lambda position: position.end_offset == 3, {0: 2})
+
+
+def test_position_passes_a_transaction_marker(client, table, producer, brokers, consume_until):
+    writer = Producer({"bootstrap.servers": brokers, "transactional.id": "writer"})
+    writer.init_transactions(60)
+    writer.begin_transaction()
+    produce_ids(writer, table, [0])
+    writer.commit_transaction()
+    consume_until(lambda position: position.start_offset == 2)
+    produce_ids(producer, table, [1])
+    consume_until(lambda position: position.start_offset == 3)
+    assert read_ids(client, table) == [0, 1]
+
+
+def test_large_dead_letter_and_dropped_column_do_not_stop_the_consumer(
+    client, table, brokers, consume_until, monkeypatch
+):
+    def drop_column_before_insert(*arguments, **options):
+        monkeypatch.undo()
+        client.query(f"ALTER TABLE {table} DROP COLUMN unused")
+        return client.insert_parts(*arguments, **options)
+
+    client.query(f"ALTER TABLE {table} ADD COLUMN unused TEXT")
+    monkeypatch.setattr(client, "insert_parts", drop_column_before_insert)
+    writer = Producer({"bootstrap.servers": brokers, "message.max.bytes": 1 << 20})
+    writer.produce(table, b"x" * 1_020_000, partition=0)
+    produce_ids(writer, table, [1])
+    consume_until(lambda position: position.start_offset == 2, dead_letter_topic="bad")
+    assert read_ids(client, table) == [1]
+
+
+def test_avro_floats_and_bytes_are_read_as_in_parquet():
+    schema = parse_statement("CREATE TABLE t (cost NUMERIC(10, 2), trace TEXT)").schema
+    fields = [{"name": "cost", "type": ["float", "null"]}, {"name": "trace", "type": "bytes"}]
+    converter = AvroConverter(json.dumps({"type": "record", "name": "r", "fields": fields}), "")
+    value = b"\0" + struct.pack("<f", 2.675) + b"\x04\xc3\xff"
+    (rows,), _ = RecordDecoder(DECODER.notation, converter.convert_value).decode_values(schema, [value])
+    assert rows.to_pylist() == [{"cost": 268, "trace": "\\xc3ff"}]
+
+
+def test_record_does_not_depend_on_the_others_of_its_batch():
+    schema = parse_statement("CREATE TABLE t (day DATE, x DOUBLE PRECISION)").schema
+    values = [b'{"day":"13/01/2027","x":"0.5"}', b'{"day":"01/13/2027"}', b'{"day":"01/02/2027"}', b'{"x":"1,789"}']
+    assert list(RecordDecoder(Notation(is_uniform=False)).decode_values(schema, values)[1]) == [2, 3]
+
+
+def test_errors_quote_no_password(start_consumer, tmp_path):
+    (path := tmp_path / "sasl.properties").write_text("sasl.password: secret==")
+    for options in (["--schema-registry", "http://127.0.0.1:secret/@127.0.0.1"], ["--kafka-config", path]):
+        error = start_consumer(*options).communicate(timeout=120)[1]
+        assert options[0] in error and "secret" not in error

@@ -1,6 +1,7 @@
 """`draftmark consume`."""
 
 import gc
+import re
 import signal
 import threading
 from pathlib import Path
@@ -15,7 +16,6 @@ from draftmark.client import Client
 from draftmark.client.kafka.avro import AvroConverter
 from draftmark.client.kafka.consumer import Subscription, TopicConsumer
 from draftmark.client.kafka.decoding import RecordDecoder
-from draftmark.ingest.decoding.names import spell_name
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
 
@@ -31,6 +31,7 @@ from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
 @click.option("--kafka-config", type=EXISTING_FILE, help="NAME=VALUE lines for librdkafka, such as TLS and SASL.")
 @click.option("--exclude-column", "excluded_names", multiple=True, metavar="NAME", help="A field not to store.")
 @click.option("--epoch-unit", type=click.Choice(list(UNIT_EXPONENTS)), help="Read numbers as times since 1970.")
+@click.option("--decimal", type=click.Choice(["point", "comma"]), help="The decimal mark of numbers in strings.")
 @click.option("--date-order", type=click.Choice(["dmy", "mdy"]), help="The order in dates such as 01/02/2027.")
 @click.option("--skip-to", type=(int, int), multiple=True, metavar="PARTITION OFFSET", help="Skip earlier records.")
 @click.option("--stream-id", default="", help="Any new value stores the topic again, from its earliest offset.")
@@ -55,7 +56,7 @@ def consume(
         raise click.UsageError("pass either --schema-registry or --avro-schema")
     if dead_letter_topic == topic:
         raise click.UsageError("--dead-letter-topic must differ from --topic")
-    notation = Notation(decimal="point", excluded_names=frozenset(map(spell_name, excluded_names)), **notation_options)
+    notation = Notation(is_uniform=False, excluded_names=frozenset(excluded_names), **notation_options)
     converter = AvroConverter(avro_schema.read_text() if avro_schema else None, schema_registry)
     decoder = RecordDecoder(notation, converter.convert_value if schema_registry or avro_schema else None)
     properties = (_read_properties(kafka_config) if kafka_config else {}) | {"bootstrap.servers": brokers}
@@ -80,7 +81,7 @@ def _read_properties(path: Path) -> dict[str, str]:
     for number, line in enumerate(map(str.strip, path.read_text().splitlines()), 1):
         if line and not line.startswith("#"):
             name, separator, value = line.partition("=")
-            if not separator:
+            if not separator or not re.fullmatch(r"[\w.-]+\s*", name):  # librdkafka would print a secret in `name`.
                 raise click.BadParameter(f"line {number} is not NAME=VALUE", param_hint="--kafka-config")
             properties[name.strip()] = value.strip()
     return properties

@@ -2,25 +2,35 @@
 
 import io
 import json
+from contextlib import suppress
 from typing import Any
 
 import fastavro
 import httpx
+import numpy as np
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.limits import make_input_error
+from draftmark.ingest.decoding.texts import format_bytes
 
 _HEADER_BYTES = 5  # A zero byte and the schema id.
 _SCHEMA_NOT_FOUND = 40403
 _REGISTRY_TIMEOUT_S = 30.0
+_FLOAT_TYPE = {"type": "float", "logicalType": "draftmark-shortest"}
 
-_encode_json = json.JSONEncoder(default=lambda value: value.decode() if isinstance(value, bytes) else str(value)).encode
+# A float stands for its shortest text, but fastavro widens 2.675 to 2.674999952316284.
+fastavro.read.LOGICAL_READERS["float-draftmark-shortest"] = lambda value, *_: float(str(np.float32(value)))
+_encode_json = json.JSONEncoder(
+    default=lambda value: format_bytes(value) if isinstance(value, bytes) else str(value)
+).encode
 
 
 class AvroConverter:
     """Records have no header if `schema_text` is given, and otherwise name their schema in the registry."""
 
     def __init__(self, schema_text: str | None, registry_url: str) -> None:
+        if registry_url:
+            _check_registry_url(registry_url)
         self._schema = None if schema_text is None else _parse_schema(schema_text)
         self._registry_url = registry_url.rstrip("/")
         self._schemas: dict[int, Any] = {}
@@ -54,11 +64,35 @@ class AvroConverter:
             raise make_input_error(f"the registry has no schema {schema_id}")
         if "schema" not in body:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the schema registry refused schema {schema_id}: {body}")
+        if body.get("schemaType", "AVRO") != "AVRO":
+            raise make_input_error(f"schema {schema_id} is {body['schemaType']}, not Avro")
         return body["schema"]
 
 
 def _parse_schema(text: str) -> Any:
     try:
-        return fastavro.parse_schema(json.loads(text))
+        return fastavro.parse_schema(_mark_floats(json.loads(text)))
     except (ValueError, KeyError, TypeError, fastavro.schema.SchemaParseException) as error:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"the Avro schema is not valid: {error!r}") from None
+
+
+def _mark_floats(schema: Any) -> Any:
+    if isinstance(schema, list):
+        return list(map(_mark_floats, schema))
+    if not isinstance(schema, dict):
+        return _FLOAT_TYPE if schema == "float" else schema
+    if schema.get("type") == "float":
+        return schema | _FLOAT_TYPE
+    if "fields" in schema:
+        return schema | {"fields": [field | {"type": _mark_floats(field["type"])} for field in schema["fields"]]}
+    return schema | {key: _mark_floats(schema[key]) for key in ("items", "values") if key in schema}
+
+
+def _check_registry_url(text: str) -> None:
+    """Errors must not quote `text`: with a stray character, the password is taken for a host, a port or a path."""
+    with suppress(httpx.InvalidURL):
+        url = httpx.URL(text)
+        if url.scheme in ("http", "https") and b"@" not in url.raw_path and "#" not in text:
+            return
+    message = "--schema-registry must be http(s)://[USER:PASSWORD@]HOST[:PORT], with the password percent-encoded"
+    raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)

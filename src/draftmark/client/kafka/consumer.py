@@ -9,12 +9,14 @@ from dataclasses import dataclass
 from typing import Any
 
 import xxhash
-from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 
 from draftmark.client.connection import Client
 from draftmark.client.kafka.decoding import RecordDecoder
+from draftmark.client.kafka.offsets import BROKER_TIMEOUT_S, OffsetChecker
 from draftmark.client.kafka.partition import DeadLetterTopic, Partition, PositionConflictError
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.streams import StreamPosition
 from draftmark.schema import TableSchema
 
 ROUND_DURATION_S = 1.0
@@ -23,15 +25,25 @@ MAX_ROUND_BYTES = 64 << 20
 _RECORD_OVERHEAD_BYTES = 200
 _POLL_RECORD_COUNT = 5000
 _POLL_TIMEOUT_S = 0.1
-_BROKER_TIMEOUT_S = 20.0
 _THREAD_COUNT = 8
+_MAX_DEAD_LETTER_BYTES = 1_000_000_000  # The most that librdkafka allows, which leaves the limit to the brokers.
 _DEFAULT_PROPERTIES = {"session.timeout.ms": 10_000, "fetch.queue.backoff.ms": 10}
 _FIXED_PROPERTIES = {
     "enable.auto.commit": False,
+    "enable.partition.eof": True,
     "auto.offset.reset": "error",
     "group.protocol": "classic",  # `_load_positions` replaces the whole assignment.
     "partition.assignment.strategy": "range",
 }
+_TRANSIENT_CODES = (
+    KafkaError._TIMED_OUT,
+    KafkaError._TIMED_OUT_QUEUE,
+    KafkaError._TRANSPORT,
+    KafkaError._ALL_BROKERS_DOWN,
+    KafkaError._AUTO_OFFSET_RESET,
+    KafkaError.LEADER_NOT_AVAILABLE,
+    KafkaError.NOT_LEADER_FOR_PARTITION,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -59,12 +71,13 @@ class TopicConsumer:
         self._topic = subscription.topic
         self._decoder = decoder
         group = subscription.group or f"draftmark-{schema.table_id}-{self._topic}"
-        self._consumer = Consumer(
-            {**_DEFAULT_PROPERTIES, **subscription.properties, **_FIXED_PROPERTIES, "group.id": group}
-        )
+        properties = {**_DEFAULT_PROPERTIES, **subscription.properties, **_FIXED_PROPERTIES, "group.id": group}
+        self._consumer = Consumer(properties)
+        self._offset_checker = OffsetChecker(properties, self._topic, subscription.min_offsets)
         self._dead_letters = None
         if subscription.dead_letter_topic:
-            self._dead_letters = DeadLetterTopic(Producer(subscription.properties), subscription.dead_letter_topic)
+            producer = Producer({"message.max.bytes": _MAX_DEAD_LETTER_BYTES} | subscription.properties)
+            self._dead_letters = DeadLetterTopic(producer, subscription.dead_letter_topic)
         self._partitions: dict[int, Partition] = {}
         self._new_assignment: list[int] | None = None  # The partitions whose positions must be loaded.
 
@@ -89,9 +102,11 @@ class TopicConsumer:
                     partition.release_batch()
 
     def _identify_topic(self) -> str:
-        metadata = self._consumer.list_topics(self._topic, _BROKER_TIMEOUT_S)
+        metadata = self._consumer.list_topics(self._topic, BROKER_TIMEOUT_S)
         if error := metadata.topics[self._topic].error:
             raise KafkaException(error)
+        for index in self._subscription.min_offsets.keys() - metadata.topics[self._topic].partitions.keys():
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"--skip-to: {self._topic} has no partition {index}")
         return format_name_prefix(self._topic, metadata.cluster_id, self._subscription.stream_id)
 
     def _drop_partitions(self, new_assignment: list[int]) -> None:
@@ -102,33 +117,32 @@ class TopicConsumer:
         self._consumer.assign([])
 
     def _load_positions(self, name_prefix: str, indices: list[int]) -> None:
-        self._new_assignment, assignment = None, []
-        for index in indices:
-            name = f"{name_prefix}:{index}"
-            partition = self._partitions[index] = Partition(
-                self._client, self._schema, name, self._decoder, self._dead_letters
-            )
-            with suppress(PositionConflictError):  # The first batch then conflicts too.
-                partition.skip_records(self._subscription.min_offsets.get(index, 0))
-            assignment.append(TopicPartition(self._topic, index, self._find_first_offset(index)))
+        """Check every partition before any position changes. If no broker answers, the next round retries."""
+        partitions = {
+            index: Partition(self._client, self._schema, f"{name_prefix}:{index}", self._decoder, self._dead_letters)
+            for index in indices
+        }
+        try:
+            starts = self._offset_checker.find_starts({index: item.position for index, item in partitions.items()})
+        except KafkaException as error:
+            if error.args[0].code() not in _TRANSIENT_CODES:
+                raise
+            return logger.warning("Kafka: %s", error.args[0].str())
+        self._partitions, self._new_assignment, assignment = partitions, None, []
+        for index, partition in partitions.items():
+            start, previous = starts[index], partition.position
+            try:
+                partition.skip_records(start.offset, start.timestamp_ms)
+            except PositionConflictError:
+                return self._drop_partitions(indices)
+            first_offset = start.low_offset if previous == StreamPosition() else previous.start_offset
+            if first_offset < start.offset:
+                logger.warning(
+                    "partition %d of %s: skipped offsets %d to %d", index, self._topic, first_offset, start.offset - 1
+                )
+            assignment.append(TopicPartition(self._topic, index, start.offset))
         if assignment:
             self._consumer.assign(assignment)
-
-    def _find_first_offset(self, index: int) -> int:
-        """Include the last stored record if it is retained, because it identifies the topic."""
-        position = self._partitions[index].position
-        if not position.end_offset:
-            return OFFSET_BEGINNING
-        low, high = self._consumer.get_watermark_offsets(TopicPartition(self._topic, index), _BROKER_TIMEOUT_S)
-        if not low <= position.start_offset <= high:
-            message = (
-                f"partition {index} of {self._topic} has offsets {low} to {high}, but not {position.start_offset}; "
-            )
-            if position.start_offset > high:
-                raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{message}a re-created topic needs a --stream-id")
-            advice = f"--skip-to {index} {max(low, position.end_offset)} accepts the loss"
-            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message + advice)
-        return max(low, min(position.start_offset, position.end_offset - 1))
 
     def _fetch_records(self) -> None:
         deadline_s, size_bytes = time.monotonic() + ROUND_DURATION_S, 0
@@ -139,7 +153,9 @@ class TopicConsumer:
             for record in records:
                 if (error := record.error()) is None:
                     self._partitions[record.partition()].records.append(record)
-                elif error.code() == KafkaError._AUTO_OFFSET_RESET:  # `_find_first_offset` reports the missing offsets.
+                elif error.code() == KafkaError._PARTITION_EOF:
+                    self._partitions[record.partition()].fetched_offset = record.offset()
+                elif error.code() == KafkaError._AUTO_OFFSET_RESET:  # `_load_positions` reports the missing offsets.
                     return self._change_assignment(list(self._partitions))
                 elif error.retriable() or error.code() == KafkaError._MAX_POLL_EXCEEDED:
                     logger.warning("Kafka: %s", error.str())
@@ -161,6 +177,8 @@ class TopicConsumer:
         except PositionConflictError:
             return False
         except DraftmarkError as error:
+            if error.code is ErrorCode.UNKNOWN_COLUMN and self._client.refresh_table(self._schema) != partition.schema:
+                return False
             cause, position = error.message, partition.position
             if error.code in (ErrorCode.IDEMPOTENCY_CONFLICT, ErrorCode.ALREADY_EXISTS):
                 cause = (

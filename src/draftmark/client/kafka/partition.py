@@ -1,11 +1,12 @@
 """Stores the records of one partition: reserves a batch's offsets, then inserts it under a key made of them."""
 
 import bisect
+import time
 from dataclasses import dataclass
 from typing import Any
 
 import xxhash
-from confluent_kafka import KafkaError, Producer
+from confluent_kafka import KafkaError, KafkaException, Producer
 from msgspec.structs import replace
 
 from draftmark.client.connection import Client
@@ -15,11 +16,18 @@ from draftmark.ingest.keys import STREAM_KEY_PREFIX
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
 
+RECREATED_TOPIC_ADVICE = "a re-created topic needs a --stream-id"
 _MAX_QUEUED_DEAD_LETTER_COUNT = 1000
 
 
 class PositionConflictError(Exception):
     """Another consumer has changed the partition's position."""
+
+
+def verify_record(position: StreamPosition, record: Any) -> None:
+    if record.offset() == position.end_offset - 1 and position.timestamp_ms not in (0, record.timestamp()[1]):
+        message = f"offset {record.offset()} has another record than before; {RECREATED_TOPIC_ADVICE}"
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
 
 
 @dataclass(frozen=True)
@@ -44,7 +52,7 @@ class DeadLetterTopic:
                 self.producer.flush()
         self.producer.flush()
         for error in filter(None, results):
-            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"topic {self.name} refused a dead letter: {error.str()}")
+            raise KafkaException(error)
 
 
 class Partition:
@@ -58,6 +66,7 @@ class Partition:
     ) -> None:
         self.schema = schema
         self.records: list[Any] = []  # Fetched and not yet stored.
+        self.fetched_offset = 0  # Every record before it has been fetched.
         self.position = client.exchange_position(schema, stream_name)
         self._client = client
         self._stream_name = stream_name
@@ -69,27 +78,32 @@ class Partition:
         """Store `records`, unless the reserved batch is still being fetched. `high_offset` is the partition's end."""
         position = self.position
         for record in self._take_records(position.start_offset):
-            self._verify_record(record)
+            verify_record(position, record)
         if not self._is_batch_stored:
             if not self.records or self.records[-1].offset() < position.end_offset - 1:
                 return
             if records := self._take_records(position.end_offset):
-                self._verify_record(records[-1])
+                verify_record(position, records[-1])
             self._store_batch(records, None)
         if self.records:
             records, self.records = self.records, []
             self._store_batch(records, high_offset)
         else:
             self.release_batch()
+            # Transaction markers are not records, so their expiry must not look like a loss.
+            self.skip_records(self.fetched_offset, self.position.timestamp_ms)
 
     def release_batch(self) -> None:
         """Record that the reserved batch is stored, so that no consumer needs its records again."""
         if self._is_batch_stored and self.position.start_offset < self.position.end_offset:
             self._change_position(replace(self.position, start_offset=self.position.end_offset))
 
-    def skip_records(self, end_offset: int) -> None:
-        if self.position.start_offset < end_offset:
-            self._change_position(StreamPosition(end_offset, end_offset, 0, 0, self.position.dead_letter_count))
+    def skip_records(self, end_offset: int, timestamp_ms: int = 0) -> None:
+        """`timestamp_ms` is that of the record before `end_offset`. An unread partition starts at `end_offset`."""
+        if self.position.start_offset < end_offset or self.position == StreamPosition():
+            self._change_position(
+                StreamPosition(end_offset, end_offset, timestamp_ms, 0, self.position.dead_letter_count)
+            )
             self._is_batch_stored = True
 
     def _take_records(self, end_offset: int) -> list[Any]:
@@ -97,12 +111,6 @@ class Partition:
         taken = self.records[:count]
         del self.records[:count]
         return taken
-
-    def _verify_record(self, record: Any) -> None:
-        position = self.position
-        if record.offset() == position.end_offset - 1 and position.timestamp_ms not in (0, record.timestamp()[1]):
-            message = f"offset {record.offset()} has another record than before; a re-created topic needs a --stream-id"
-            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
 
     def _store_batch(self, records: list[Any], high_offset: int | None) -> None:
         """`high_offset` is None if `records` are already reserved."""
@@ -129,10 +137,20 @@ class Partition:
         key = f"{STREAM_KEY_PREFIX}{name_hash}:{self.position.start_offset}"
         list(self._client.insert_parts(self.schema, tables, key, parallelism=1))
         if self._dead_letters and causes:
-            self._dead_letters.send_records([(records[index], cause) for index, cause in causes.items()])
+            try:
+                self._dead_letters.send_records([(records[index], cause) for index, cause in causes.items()])
+            except KafkaException as error:
+                record = records[min(causes)]
+                raise DraftmarkError(
+                    ErrorCode.UNAVAILABLE,
+                    f"topic {self._dead_letters.name} refused a dead letter from offset {record.offset()} on: "
+                    f"{error.args[0].str()}; --skip-to {record.partition()} {self.position.end_offset} gives up "
+                    "the bad records of this batch",
+                ) from None
         self._is_batch_stored = True
 
     def _change_position(self, position: StreamPosition) -> None:
+        position = replace(position, changed_at_ms=time.time_ns() // 1_000_000)
         change = PositionChange(self.position, position)
         if self._client.exchange_position(self.schema, self._stream_name, change) != position:
             raise PositionConflictError
