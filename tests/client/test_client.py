@@ -4,15 +4,18 @@ import socket
 import subprocess
 import sys
 import threading
+import uuid
 from contextlib import contextmanager
-from datetime import date
+from datetime import date, datetime
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import httpx
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 
 import draftmark
@@ -151,3 +154,98 @@ def test_client_imports_no_server_library():
         "import sys, draftmark; draftmark.connect; print({'numba', 'duckdb', 'sqlglot', 'aiohttp'} & set(sys.modules))"
     )
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "set()\n"
+
+
+def test_conflict_in_a_later_part_stores_nothing(client, monkeypatch):
+    for module in (batching, connection):
+        monkeypatch.setattr(module, "MAX_PART_ROW_COUNT", 10)
+    client.query("CREATE TABLE client_grown (x BIGINT)")
+    client.insert("client_grown", {"x": range(10)}, "key")
+    client.insert("client_grown", {"x": range(20, 25)}, batching.derive_part_key("key", 2))
+    with pytest.raises(draftmark.DraftmarkError) as error:
+        client.insert("client_grown", {"x": range(60)}, "key")
+    assert (error.value.code, count_rows(client, "client_grown")) == ("idempotency_conflict", 15)
+    client.insert("client_grown", {"x": range(25)}, "key")
+    assert count_rows(client, "client_grown") == 25
+
+
+def test_inserts_with_the_keys_of_version_0_2_are_completed(client, monkeypatch):
+    client.query("CREATE TABLE client_upgrade (x BIGINT)")
+    rows = pa.table({"x": range(30)})
+    narrow_rows = rows.cast(pa.schema({"x": pa.int16()}))
+    for key, sent_rows in {"narrow": rows, "large-0": rows[:10], "batches-0": rows[:7], "other-0": rows[:1]}.items():
+        client.insert("client_upgrade", sent_rows, key)
+    for module in (batching, connection):
+        monkeypatch.setattr(module, "MAX_PART_BYTES", 80)
+    for key, sent_rows in {"narrow": narrow_rows, "large": rows, "other": rows}.items():
+        assert client.insert("client_upgrade", sent_rows, key).row_count == 30
+    client.insert_batches("client_upgrade", [rows[:7], rows[7:]], "batches")
+    assert count_rows(client, "client_upgrade") == 4 * 30 + 1
+
+
+def test_key_is_sent_as_utf8_or_refused_at_once(cluster):
+    with draftmark.connect(cluster.gateways[0].http_url, cluster.token, insert_retry_s=30) as client:
+        client.query("CREATE TABLE client_keys (x BIGINT)")
+        for key in ("a\n", "a ", "a" * 513):
+            with pytest.raises(draftmark.DraftmarkError) as error:
+                client.insert("client_keys", {"x": [1]}, key)
+            assert error.value.code == "invalid_request"
+        assert client.insert("client_keys", {"x": [1]}, "köln") == client.insert("client_keys", {"x": [1]}, "köln")
+        assert client.find_used_keys(client.get_table("client_keys"), ["köln", "bonn"]) == {"köln"}
+
+
+@pytest.mark.parametrize("prefix", ["/* a /* b */ SELECT */ ", "-- a\r", ";"])
+def test_only_queries_are_repeated(cluster, prefix):
+    url = cluster.gateways[0].http_url
+    with (
+        serve_lossy_proxy(url) as (proxy_url, _),
+        draftmark.connect([proxy_url, url], cluster.token) as client,
+        pytest.raises(draftmark.DraftmarkError, match="may have been executed"),
+    ):
+        client.query(f"{prefix}TRUNCATE client_absent")
+
+
+@pytest.mark.parametrize(("url", "token"), [("127.0.0.1:1", "secret\r"), ("name:secret@127.0.0.1:x", "token")])
+def test_errors_quote_no_credentials(url, token):
+    with pytest.raises(draftmark.DraftmarkError) as error:
+        draftmark.connect(f"http://{url}", token)
+    assert "secret" not in str(error.value)
+
+
+TIME, SUMMER_DAY = datetime(2027, 1, 2, 10, 30), date(2040, 7, 5)
+OFFSET_TIMES = list(map(datetime.fromisoformat, ["2027-01-02T00:00+01:00", "2040-07-05T00:00+02:00"]))
+CATEGORIES = [[f"{prefix}{n:02}" for n in range(100)] for prefix in "ab"]
+
+
+@pytest.mark.parametrize(
+    ("type_name", "rows", "expected"),
+    [
+        ("TEXT", pl.DataFrame({"x": [uuid.UUID(int=1)]}), [str(uuid.UUID(int=1))]),
+        ("TEXT", {"x": pc.run_end_encode(pa.array(["a", "a", None]))}, ["a", "a", None]),
+        ("TEXT", pd.DataFrame({"x": [{"a": 1}, {"a": 1.5, "b": 2}, np.nan]}), ['{"a":1}', '{"a":1.5,"b":2}', None]),
+        ("TEXT", pd.DataFrame({"x": pd.period_range("2027-01", periods=1, freq="M")}), "pandas.period"),
+        ("TEXT", {"x": pa.chunked_array(map(pd.Categorical, CATEGORIES))}, CATEGORIES[0] + CATEGORIES[1]),
+        ("TIMESTAMP", pd.DataFrame({"x": [TIME.date(), TIME]}), [datetime(2027, 1, 2), TIME]),
+        ("TIMESTAMP", pd.DataFrame({"x": [TIME, 1_799_000_000]}), "datetime, int are mixed"),
+        ("DATE", pd.DataFrame({"x": pd.to_datetime([SUMMER_DAY]).tz_localize("Europe/Berlin")}), [SUMMER_DAY]),
+        ("DATE", pd.DataFrame({"x": OFFSET_TIMES}), [TIME.date(), SUMMER_DAY]),
+        ("DATE", {"x": pd.to_datetime([SUMMER_DAY, None]).date}, [SUMMER_DAY, None]),
+    ],
+)
+def test_inserted_objects_are_unchanged_or_refused(client, type_name, rows, expected):
+    table_name = f"t_{uuid.uuid4().hex}"
+    client.query(f"CREATE TABLE {table_name} (x {type_name})")
+    if isinstance(expected, str):
+        with pytest.raises(draftmark.DraftmarkError, match=expected):
+            client.insert(table_name, rows)
+    else:  # Other values would conflict.
+        assert client.insert(table_name, rows, "key") == client.insert(table_name, pa.table({"x": expected}), "key")
+
+
+def test_data_frame_has_the_values_of_the_answer(client):
+    client.query("CREATE TABLE client_frames (id BIGINT, x DOUBLE PRECISION, lane TEXT)")
+    client.insert("client_frames", {"id": [2**53 + 1, None], "x": [9.5, 100.25], "lane": ["a", "b"]})
+    sql = "SELECT id, MAX(x), MAX(lane) FROM client_frames GROUP BY id ORDER BY id"
+    frame = client.query(sql, mode="exact").to_pandas()
+    assert frame["id"].tolist() == [2**53 + 1, pd.NA]
+    assert frame["max"].to_numpy().tolist() == [[9.5, "a"], [100.25, "b"]]

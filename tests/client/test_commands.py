@@ -12,11 +12,13 @@ import psutil
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
+import xxhash
 from click.testing import CliRunner
 
 from draftmark.cli.main import main
-from draftmark.client import Client, batching
+from draftmark.client import Client, batching, connect
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.decoding.s3 import download_objects
 from tests.client.s3_server import serve_s3
 from tests.loading.samples import CLEAN_CSV, EXPECTED_ROWS
 from tests.loading.test_text_formats import CLEAN_NDJSON
@@ -214,3 +216,76 @@ def test_load_reads_prefixes_globs_and_objects_from_s3(run_command, tmp_path, mo
         assert "s3://exports/c: no such file" in run_command("load", "load_s3", "s3://exports/c", exit_code=1).stderr
         monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "incorrect")
         assert "ACCESS_DENIED" in run_command("load", "load_s3", "s3://exports/a", exit_code=1).stderr
+
+
+def test_replaced_object_and_delta_table_on_s3_are_refused(run_command, tmp_path, monkeypatch):
+    with serve_s3(tmp_path, monkeypatch) as file_system:
+
+        def write_object(key, contents):
+            with file_system.open_output_stream(f"exports/{key}") as stream:
+                stream.write(contents)
+
+        class ReplacingFileSystem(type(file_system)):
+            def open_input_file(self, path):
+                source = super().open_input_file(path)
+                write_object("a.csv", b"x\n2\n")
+                return source
+
+        file_system.create_dir("exports")
+        for key in ("a.csv", "delta/day=1/a.csv", "delta/_delta_log/0.json"):
+            write_object(key, b"x\n1\n")
+        for pattern in ("**/*.csv", "delta/day=1"):
+            error = run_command("load", "--create", "load_delta", f"s3://exports/{pattern}", exit_code=1).stderr
+            assert "deleted rows" in error
+        monkeypatch.setattr("pyarrow.fs.S3FileSystem", ReplacingFileSystem)
+        with pytest.raises(DraftmarkError, match="replaced during its download"):
+            download_objects("s3://exports/a.csv", tmp_path / "copy")
+
+
+def write_partitioned_file(directory, region="east"):
+    path = directory / f"region={region}" / "year=2027" / "a.csv"
+    path.parent.mkdir(parents=True)
+    path.write_text(f"x\n{len(region)}\n")
+    return path
+
+
+PARTITION_OPTIONS = [[], ["--no-partitions"], ["--exclude-column", "region"]]
+RELEASED_KEYS = [
+    "permanent:9e2a7b411d16b99f4b61b4827f810e70#f9d1d1990a232d10",
+    "permanent:d26fe2a3120e63d2e3347acd45c09b17#bf868e57420a6c9e",
+    "permanent:8fa0a70e50594b7b73e9b97efb604f24#dcb3227a93fa8019",
+]
+
+
+@pytest.mark.parametrize("index", range(3))
+def test_rerun_with_other_partition_options_stores_nothing(run_command, tmp_path, monkeypatch, index):
+    """RELEASED_KEYS are those that version 0.3.0 sends."""
+    table_name, keys, send_rows = f"load_choices_{index}", [], Client._send_rows
+    monkeypatch.setattr(Client, "_send_rows", lambda *arguments: keys.append(arguments[-1]) or send_rows(*arguments))
+    run_command("sql", f"CREATE TABLE {table_name} (x BIGINT, region TEXT, year BIGINT)")
+    write_partitioned_file(tmp_path)
+    run_command("load", *PARTITION_OPTIONS[index], table_name, tmp_path)
+    assert keys == [RELEASED_KEYS[index]]
+    write_partitioned_file(tmp_path, "central")
+    for options in (PARTITION_OPTIONS[index - 1], PARTITION_OPTIONS[index - 2]):
+        assert "loaded with other options" in run_command("load", *options, table_name, tmp_path, exit_code=1).stderr
+    assert read_value(run_command, f"SELECT COUNT(*) FROM {table_name}", "--mode", "exact") == 1
+    run_command("sql", f"TRUNCATE {table_name}")
+    assert "Loaded 2 rows" in run_command("load", *PARTITION_OPTIONS[index - 1], table_name, tmp_path).stdout
+
+
+def test_file_that_version_0_2_loaded_is_not_stored_again(run_command, cluster, tmp_path):
+    (path := tmp_path / "a.csv").write_text("x\n1\n")
+    run_command("sql", "CREATE TABLE load_upgrade (x BIGINT)")
+    digest = xxhash.xxh3_128_hexdigest(f"{path.resolve()}\0\0x\n1\n".encode())
+    with connect(cluster.gateways[0].http_url, cluster.token) as client:
+        client.insert("load_upgrade", {"x": [1]}, f"load-1-{digest}-0")
+    assert "version 0.2.0 has loaded" in run_command("load", "load_upgrade", path, exit_code=1).stderr
+
+
+def test_file_is_recognized_after_its_table_became_wide(run_command, monkeypatch):
+    monkeypatch.setattr(batching, "MAX_PART_ROW_COUNT", 8)
+    run_command("sql", f"CREATE TABLE load_wide ({', '.join(f'c{index} BIGINT' for index in range(32))})")
+    run_command("load", "load_wide", "-", standard_input="c0\n1\n2\n")
+    run_command("sql", "ALTER TABLE load_wide ADD COLUMN z BIGINT")
+    assert "skipped 2 of 2 rows" in run_command("load", "load_wide", "-", standard_input="c0\n1\n2\n").stdout

@@ -1,9 +1,12 @@
 """Directories, globs and partition columns."""
 
+import gzip
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
+from draftmark.cli.load_inputs import open_files
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding.files import InputFile
 from draftmark.ingest.decoding.notation import Notation
@@ -59,3 +62,32 @@ def test_column_in_both_the_file_and_its_directory_must_agree():
     assert read_lanes("lane=E/a", text) == read_lanes("moved/a", text)
     with pytest.raises(DraftmarkError, match="--no-partitions"):
         read_lanes("lane=W/a", text)
+
+
+@pytest.mark.parametrize("pattern", ["table/**/*.parquet", "table/*", "table/day=1", "*/day=1/a.parquet"])
+@pytest.mark.parametrize("log_name", ["_delta_log", ".hoodie"])
+def test_part_of_a_table_with_a_log_is_refused(pattern, log_name):
+    write_file(f"table/{log_name}/0.json")
+    write_file("table/day=1/a.parquet")
+    with pytest.raises(DraftmarkError, match="deleted rows"):
+        list_files(pattern)
+
+
+def test_hidden_names_with_an_equals_sign_and_empty_archives_are_ignored():
+    path = write_file("data/day=1.csv")
+    ignored = [write_file(f"data/{name}") for name in (".day=1.csv.Ab12", ".day=2/a.csv", "_day=1.csv", "empty.gz")]
+    ignored[-1].write_bytes(gzip.compress(b""))
+    assert list_files("data") == ([path], ignored)
+
+
+def test_link_repeats_no_file_and_needs_its_target(capsys):
+    write_file("data/run=7/a.csv")
+    Path("data/latest").symlink_to("run=7")
+    Path("data/loop").symlink_to(".")
+    Path("data/run=8").mkdir()
+    Path("data/run=8/a.csv").symlink_to("../run=7/a.csv")
+    assert list(open_files(["data"], Notation(), True, ExitStack())) == ["data/run=7/a.csv", "data/run=8/a.csv"]
+    assert "data/latest/a.csv: skipped" in capsys.readouterr().out
+    Path("data/december.csv").symlink_to("missing.csv")
+    with pytest.raises(DraftmarkError, match=r"december\.csv is a link"):
+        list_files("data")

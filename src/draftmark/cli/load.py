@@ -3,13 +3,13 @@
 import codecs
 import os
 import time
+from collections.abc import Iterator
 from contextlib import ExitStack
 from functools import partial
 from typing import Any
 
 import click
 import msgspec
-import xxhash
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
@@ -22,15 +22,17 @@ from draftmark.cli.load_inputs import (
     print_notice,
     validate_files,
 )
+from draftmark.cli.load_keys import derive_file_key, find_started_files
 from draftmark.client import Client
 from draftmark.client.answer import Answer
+from draftmark.client.batching import is_wide_table
 from draftmark.client.connection import DEFAULT_PARALLELISM
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.decoding.inference import SchemaInference
-from draftmark.ingest.decoding.names import spell_name
 from draftmark.ingest.decoding.notation import DELIMITERS, Notation
 from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
-from draftmark.ingest.keys import FINGERPRINT_SEPARATOR, PERMANENT_KEY_PREFIX
+from draftmark.ingest.insert_result import InsertResult
+from draftmark.ingest.keys import FINGERPRINT_SEPARATOR
 from draftmark.schema import Column, TableSchema
 
 _VISIBILITY_TIMEOUT_S = 300
@@ -72,7 +74,8 @@ def _parse_column_type(text: str) -> Column:
 @click.option("--date-order", type=click.Choice(["dmy", "mdy"]), help="The order in dates such as 01/02/2027.")
 @click.option("--epoch-unit", type=click.Choice(list(UNIT_EXPONENTS)), help="Read numbers as times since 1970.")
 @click.option("--null", help="A value that means NULL, such as NA or NaN. An empty CSV field always does.")
-@click.option("--empty-rows", type=click.Choice(["skip", "keep"]), help="For a table without a time column.")
+@click.option("--empty-rows", type=click.Choice(["skip", "keep"]), help="For CSV rows without values.")
+@click.option("--repeated-headers", type=click.Choice(["skip", "keep"]), help="For CSV rows that equal the header.")
 @click.option("--delimiter", type=click.Choice(list(DELIMITERS)), help="The delimiter, if the file is ambiguous.")
 @click.option("--quoting", type=click.Choice(["csv", "none"]), help="Whether double quotes enclose values.")
 @click.option("--header-line", type=click.IntRange(1), help="The header's line number. Earlier lines are skipped.")
@@ -99,7 +102,7 @@ def load(
     A PATH is a file, a directory, a glob, an s3:// URL, or - for standard input. Nothing is stored unless every row is
     valid. A file is known by its contents, so running the command again resumes it and stores no row twice.
     """
-    notation = Notation(**notation_options, excluded_names=frozenset(map(spell_name, excluded_names)))
+    notation = Notation(**notation_options, excluded_names=frozenset(excluded_names))
     try:
         notation.encoding = codecs.lookup(notation.encoding).name
     except LookupError as error:
@@ -197,13 +200,12 @@ def _store_files(
     earlier_watermark = min(item or "" for item in (answer.watermark, *answer.lagging_shards.values()))
     task = progress.add_task("Loading", total=sum(file.row_count for file in files))
     new_row_count = 0
-    for file in files:
-        idempotency_key = PERMANENT_KEY_PREFIX + xxhash.xxh3_128_hexdigest(file.digest + os.fsencode(load_id))
-        # Options that change only later parts must conflict in part 0, before a row is stored.
-        idempotency_key += FINGERPRINT_SEPARATOR + file.fingerprint
+    started_names = find_started_files(client, schema, files, load_id)
+    # Only started files can conflict, so they come before any new one.
+    for file in sorted(files, key=lambda file: file.name not in started_names):
         repeated_row_count = 0
         with name_file_in_errors(file.name):
-            for result in client.insert_parts(schema, file.read_rows(schema), idempotency_key, parallelism):
+            for result in _insert_file(client, schema, file, load_id, parallelism):
                 progress.advance(task, result.row_count)
                 repeated_row_count += result.row_count if result.watermark <= earlier_watermark else 0
         if repeated_row_count:
@@ -213,6 +215,22 @@ def _store_files(
             )
         new_row_count += file.row_count - repeated_row_count
     return new_row_count
+
+
+def _insert_file(
+    client: Client, schema: TableSchema, file: ValidatedFile, load_id: str, parallelism: int
+) -> Iterator[InsertResult]:
+    # Options that change only later parts must conflict in part 0, before a row is stored.
+    idempotency_key = derive_file_key(file.digest, load_id) + FINGERPRINT_SEPARATOR + file.fingerprint
+    results = client.insert_parts(schema, file.read_rows(schema), idempotency_key, parallelism)
+    try:
+        yield next(results)
+    except DraftmarkError as error:
+        if error.code is not ErrorCode.IDEMPOTENCY_CONFLICT:
+            raise
+        was_wide = not is_wide_table(schema)
+        results = client.insert_parts(schema, file.read_rows(schema), idempotency_key, parallelism, was_wide)
+    yield from results
 
 
 def _read_watermark(client: Client, schema: TableSchema) -> Answer:

@@ -1,6 +1,7 @@
 """The files of `draftmark load`: finding them, inferring their table, and validating them."""
 
 import dataclasses
+import os
 import shutil
 import tempfile
 from collections.abc import Iterable, Iterator
@@ -24,10 +25,12 @@ from draftmark.ingest.decoding.paths import list_files, parse_partitions
 from draftmark.ingest.decoding.s3 import S3_SCHEME, download_objects
 from draftmark.schema import TableSchema
 
-_MAX_LISTED_PATH_COUNT = 5
 _ADVICE = {
     ErrorCode.UNKNOWN_COLUMN: "; add it to the table, or pass --exclude-column",
-    ErrorCode.IDEMPOTENCY_CONFLICT: "; the file was loaded with other options, so repeat them or pass a new --load-id",
+    ErrorCode.IDEMPOTENCY_CONFLICT: (
+        "; the file was loaded with other options or columns, or by a version that read it differently, so repeat "
+        "that load's options or leave the file out (a new --load-id would store its rows a second time)"
+    ),
 }
 
 
@@ -37,6 +40,7 @@ class ValidatedFile:
     file: InputFile
     row_count: int
     digest: bytes
+    possible_digests: list[bytes]
     fingerprint: str
     file_version: tuple[int, int]
 
@@ -92,18 +96,41 @@ def open_files(
                 paths |= {format_name(path): path for path in data_paths}
                 ignored_paths += map(format_name, other_paths)
     if ignored_paths:
-        examples = ", ".join(ignored_paths[:_MAX_LISTED_PATH_COUNT])
-        print_notice(f"Skipping hidden, empty and marker files ({len(ignored_paths):,} in all): {examples}")
+        print_notice(
+            f"Skipping hidden, empty and marker files ({len(ignored_paths):,} in all): {', '.join(ignored_paths)}"
+        )
     if not paths:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "the paths have no data file")
     files = {}
-    for name, path in paths.items():
+    for name, path in _drop_links(paths).items():
         with name_file_in_errors(name):
             if not path.is_file():
                 raise DraftmarkError(ErrorCode.INVALID_REQUEST, "not a regular file; pass - to read standard input")
             partitions = parse_partitions(path) if has_partitions and name != "-" else {}
             files[name] = InputFile(path, dataclasses.replace(notation), partitions)
     return files
+
+
+def _drop_links(paths: dict[str, Path]) -> dict[str, Path]:
+    """Drop further paths of a file, except links to it that add partition values, as a content store makes them."""
+    partitions = {name: set(parse_partitions(path).items()) for name, path in paths.items()}
+    entries = {name: path.parent.resolve() / path.name for name, path in paths.items()}
+    kept_names: dict[str, list[str]] = {}  # By real path.
+    kept_paths = dict(paths)
+
+    def rank_name(name: str) -> tuple[int, int]:
+        return -len(partitions[name]), sum(path.is_symlink() for path in paths[name].parents)
+
+    for name in sorted(paths, key=rank_name):
+        others = kept_names.setdefault(os.path.realpath(paths[name]), [])
+        for other in others:
+            if entries[name] == entries[other] or partitions[name] <= partitions[other]:
+                print_notice(f"{name}: skipped, because it is the same file as {other}")
+                del kept_paths[name]
+                break
+        else:
+            others.append(name)
+    return kept_paths
 
 
 def infer_schema(table_name: str, files: dict[str, InputFile], inference: SchemaInference) -> TableSchema:
@@ -145,9 +172,9 @@ def _validate_file(name: str, file: InputFile, schema: TableSchema, progress: Pr
         except InvalidCellError as error:
             advice = "" if schema.table_id else "; if the inferred type is wrong, pass --column-type NAME=TYPE"
             raise DraftmarkError(error.code, f"{error}{advice}") from None
-        digest = file.compute_digest()
+        digests = file.compute_digest(), file.compute_possible_digests()
     progress.remove_task(task)
-    return ValidatedFile(name, file, fingerprint.row_count, digest, fingerprint.compute_hex_digest(), file_version)
+    return ValidatedFile(name, file, fingerprint.row_count, *digests, fingerprint.compute_hex_digest(), file_version)
 
 
 def _get_file_version(path: Path) -> tuple[int, int]:

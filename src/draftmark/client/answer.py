@@ -40,7 +40,14 @@ class Answer:
         return self.table
 
     def to_pandas(self) -> Any:
-        return self.table.to_pandas()
+        """An integer column with NULLs is float64, unless that would round a value; it is then the nullable Int64."""
+        # Arrow chooses conversions by name, and outputs can share one.
+        frame = self.table.rename_columns(list(map(str, range(self.table.num_columns)))).to_pandas()
+        for name, values in zip(frame.columns, self.table.columns, strict=True):
+            if pa.types.is_integer(values.type) and values.null_count and (frame[name].abs() >= 2**53).any():
+                frame[name] = values.to_pandas(integer_object_nulls=True).astype("Int64")
+        frame.columns = self.columns
+        return frame
 
 
 def decode_answer(body: bytes) -> Answer:

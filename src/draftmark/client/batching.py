@@ -61,10 +61,17 @@ class RowFingerprint:
         return xxhash.xxh3_64_hexdigest(b"".join([self.row_count.to_bytes(8), *digests]))
 
 
-def cut_parts(schema: TableSchema, tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
-    """Yield one or more requests' rows. `tables` have the type `schema.to_arrow()` and one chunk."""
+def is_wide_table(schema: TableSchema) -> bool:
+    return schema.raw_row_bytes > _MAX_NARROW_ROW_BYTES
+
+
+def cut_parts(schema: TableSchema, tables: Iterable[pa.Table], is_wide: bool | None = None) -> Iterator[pa.Table]:
+    """Yield one or more requests' rows. `tables` have the type `schema.to_arrow()` and one chunk.
+
+    `is_wide` replaces `is_wide_table(schema)`, to repeat the cuts from before a change of columns.
+    """
     max_bytes, max_row_count = MAX_PART_BYTES, MAX_PART_ROW_COUNT
-    if schema.raw_row_bytes > _MAX_NARROW_ROW_BYTES:
+    if is_wide_table(schema) if is_wide is None else is_wide:
         # NULLs take memory too. Both limits change, so part 0 conflicts if ADD COLUMN made the table wide since then.
         max_bytes, max_row_count = max_bytes // 2, max_row_count // 8
     slices: list[pa.Table] = []
@@ -74,14 +81,14 @@ def cut_parts(schema: TableSchema, tables: Iterable[pa.Table]) -> Iterator[pa.Ta
         start = 0
         while start < table.num_rows:
             if size_bytes >= max_bytes or row_count >= max_row_count:
-                yield _build_part(schema, slices)
+                yield build_part(schema, slices)
                 slices, row_count, size_bytes = [], 0, 0
             part_offset = (end_offsets[start - 1] if start else 0) - size_bytes
             last = int(np.searchsorted(end_offsets, part_offset + max_bytes))
             stop = min(last + 1, start + max_row_count - row_count, table.num_rows)
             slices.append(_slice_rows(schema, table, start, stop))
             row_count, size_bytes, start = row_count + stop - start, end_offsets[stop - 1] - part_offset, stop
-    yield _build_part(schema, slices or [schema.to_arrow().empty_table()])
+    yield build_part(schema, slices)
 
 
 def _measure_rows(table: pa.Table) -> np.ndarray:
@@ -112,8 +119,8 @@ def _slice_rows(schema: TableSchema, table: pa.Table, start: int, stop: int) -> 
     return rows
 
 
-def _build_part(schema: TableSchema, slices: list[pa.Table]) -> pa.Table:
-    rows = pa.concat_tables(slices).combine_chunks()
+def build_part(schema: TableSchema, slices: list[pa.Table]) -> pa.Table:
+    rows = pa.concat_tables(slices or [schema.to_arrow().empty_table()]).combine_chunks()
     for index, column in enumerate(schema.columns):
         if column.type is ColumnType.NUMERIC:  # The gateway would take a scaled integer for the value.
             decimals = rows[index].combine_chunks().cast(pa.decimal128(19)).view(column.arrow_type)

@@ -6,6 +6,7 @@ import threading
 import uuid
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from itertools import chain
 from typing import Any, Self
 from urllib.parse import quote, urlencode
 
@@ -14,24 +15,32 @@ import pyarrow as pa
 
 from draftmark.arrow_streams import encode_stream_bytes
 from draftmark.client.answer import Answer, decode_answer
-from draftmark.client.batching import MAX_PART_BYTES, MAX_PART_ROW_COUNT, VALUE_BYTES, cut_parts, derive_part_key
+from draftmark.client.batching import (
+    MAX_PART_BYTES,
+    MAX_PART_ROW_COUNT,
+    VALUE_BYTES,
+    build_part,
+    cut_parts,
+    derive_part_key,
+)
+from draftmark.client.conversion import convert_to_arrow
 from draftmark.client.transport import Transport
 from draftmark.errors import DraftmarkError, ErrorCode
-from draftmark.ingest.decoding.columnar import drop_pandas_index, is_nested_type
+from draftmark.ingest.decoding.columnar import is_nested_type
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.sequence import convert_blocks
 from draftmark.ingest.insert_result import InsertResult
+from draftmark.ingest.keys import MAX_LOOKUP_KEY_COUNT, check_idempotency_key
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
+from draftmark.sql.parsing.comments import blank_comments
 
 DEFAULT_PARALLELISM = 4
 
 _ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 _QUERY_HEADERS = {"Accept": _ARROW_CONTENT_TYPE, "Content-Type": "application/json"}
-_DDL_PATTERN = re.compile(
-    r"(?:\s|--[^\n]*\n|/\*.*?\*/)*+(create|drop|alter|optimize|delete|truncate|grant|revoke)\b",
-    re.IGNORECASE | re.DOTALL,
-)
+_QUERY_PATTERN = re.compile(r"[\s(;]*(select|with|explain|show|describe|values|table)\b", re.IGNORECASE)
+_LOOKUP_PARALLELISM = 16
 _RESPONSE_TIMEOUT_S = 15.0
 _INSERT_RESPONSE_TIMEOUT_S = 45.0
 
@@ -75,7 +84,7 @@ class Client:
     def query(self, sql: str, **options: Any) -> Answer:
         """Run one statement. `options` are the fields of POST /v1/query, such as `mode` and `confidence`."""
         request: dict[str, Any] = {"sql": sql} | {name: value for name, value in options.items() if value is not None}
-        is_ddl = _DDL_PATTERN.match(sql) is not None
+        is_ddl = _QUERY_PATTERN.match(blank_comments(sql)) is None
         if self._min_watermark and not is_ddl and "as_of" not in request:
             request["min_watermark"] = max(request.get("min_watermark", ""), self._min_watermark)
         if is_ddl or request.get("mode") == "exact":
@@ -103,27 +112,74 @@ class Client:
 
         To repeat a call safely after it failed or this process died, pass the same `idempotency_key` to both calls.
         """
-        table = _convert_to_arrow(rows)
+        table = convert_to_arrow(rows)
+        is_keyed = bool(idempotency_key)
         idempotency_key = idempotency_key or uuid.uuid4().hex
+        _check_key(idempotency_key)
         if _is_single_request(table):
             return self._send_rows(table_name, "", table, idempotency_key)
-        return self.insert_batches(table_name, [table], idempotency_key)
+        schema = self.get_table(table_name)
+        tables = _convert_rows(schema, table)
+        used_keys = self.find_used_keys(schema, [idempotency_key, f"{idempotency_key}-0"]) if is_keyed else set()
+        if idempotency_key in used_keys:
+            try:
+                self._repeat_used_parts(schema, tables, idempotency_key)
+            except DraftmarkError as error:
+                if error.code is not ErrorCode.IDEMPOTENCY_CONFLICT or table.nbytes > MAX_PART_BYTES:
+                    raise
+                # Version 0.2.0 sent this many rows in one request.
+                return self._send_rows(table_name, schema.table_id, build_part(schema, tables), idempotency_key)
+        elif used_keys:
+            return self._resume_numbered_batches(schema, ([item] for item in tables), idempotency_key)
+        return _combine_results(self.insert_parts(schema, tables, idempotency_key, DEFAULT_PARALLELISM))
+
+    def _repeat_used_parts(self, schema: TableSchema, tables: list[pa.Table], idempotency_key: str) -> None:
+        """Send only the parts that an earlier call has sent, so that a conflict in any of them stores nothing."""
+        for index, rows in enumerate(cut_parts(schema, tables)):
+            for key in self.find_used_keys(schema, [derive_part_key(idempotency_key, index)]):
+                self._send_rows(schema.name, schema.table_id, rows, key)
+
+    def _resume_numbered_batches(
+        self, schema: TableSchema, batches: Iterator[list[pa.Table]], idempotency_key: str
+    ) -> InsertResult:
+        """Complete a call of version 0.2.0, which sent batch N under `idempotency_key`-N, if batch 0 is that call's."""
+
+        def send_batch(index: int, tables: list[pa.Table]) -> InsertResult:
+            return self._send_rows(
+                schema.name, schema.table_id, build_part(schema, tables), f"{idempotency_key}-{index}"
+            )
+
+        first_batch = next(batches, [])
+        try:
+            first_result = send_batch(0, first_batch)
+        except DraftmarkError as error:
+            if error.code is not ErrorCode.IDEMPOTENCY_CONFLICT:
+                raise
+            tables = chain(first_batch, chain.from_iterable(batches))
+            return _combine_results(self.insert_parts(schema, tables, idempotency_key, DEFAULT_PARALLELISM))
+        return _combine_results([first_result, *(send_batch(*item) for item in enumerate(batches, 1))])
 
     def insert_batches(
         self, table_name: str, batches: Iterable[pa.Table], idempotency_key: str, parallelism: int = DEFAULT_PARALLELISM
     ) -> InsertResult:
         """Store the rows of `batches`, each of which is validated whole. A retry may divide the rows differently."""
+        _check_key(idempotency_key)
         schema = self.get_table(table_name)
-        tables = (table for batch in batches for table in _convert_rows(schema, batch))
-        results = list(self.insert_parts(schema, tables, idempotency_key, parallelism))
-        return InsertResult(
-            row_count=sum(result.row_count for result in results),
-            first_watermark=min(result.first_watermark for result in results),
-            watermark=max(result.watermark for result in results),
-        )
+        converted = (_convert_rows(schema, batch) for batch in batches)
+        used_keys = self.find_used_keys(schema, [idempotency_key, f"{idempotency_key}-0"])
+        if idempotency_key in used_keys:
+            parallelism = 1  # No new part is sent beside one that conflicts.
+        elif used_keys:
+            return self._resume_numbered_batches(schema, converted, idempotency_key)
+        return _combine_results(self.insert_parts(schema, chain.from_iterable(converted), idempotency_key, parallelism))
 
     def insert_parts(
-        self, schema: TableSchema, tables: Iterable[pa.Table], idempotency_key: str, parallelism: int
+        self,
+        schema: TableSchema,
+        tables: Iterable[pa.Table],
+        idempotency_key: str,
+        parallelism: int,
+        is_wide: bool | None = None,
     ) -> Iterator[InsertResult]:
         """Store canonical rows in the table with `schema.table_id`, and yield the result of each request."""
 
@@ -133,7 +189,7 @@ class Client:
         pending: set[Future[InsertResult]] = set()
         executor = ThreadPoolExecutor(parallelism, "insert")
         try:
-            for index, rows in enumerate(cut_parts(schema, tables)):
+            for index, rows in enumerate(cut_parts(schema, tables, is_wide)):
                 # Part 0 is sent alone, so that nothing is stored if it conflicts with an earlier use of the key.
                 if len(pending) >= parallelism or index == 1:
                     finished, pending = wait(pending, return_when=FIRST_COMPLETED)
@@ -154,6 +210,16 @@ class Client:
         """Apply `change` if the stream `name` is at `change.expected`, and return its position."""
         body = self._call_table("POST", schema, f"/streams/{quote(name, safe='')}", msgspec.json.encode(change))
         return msgspec.json.decode(body, type=StreamPosition)
+
+    def find_used_keys(self, schema: TableSchema, idempotency_keys: Sequence[str]) -> set[str]:
+        """Return the keys under which a batch was stored or begun."""
+
+        def look_up_keys(start: int) -> list[str]:
+            body = msgspec.json.encode(idempotency_keys[start : start + MAX_LOOKUP_KEY_COUNT])
+            return msgspec.json.decode(self._call_table("POST", schema, "/keys", body))
+
+        with ThreadPoolExecutor(_LOOKUP_PARALLELISM, "lookup") as executor:
+            return set().union(*executor.map(look_up_keys, range(0, len(idempotency_keys), MAX_LOOKUP_KEY_COUNT)))
 
     def _call_table(self, method: str, schema: TableSchema, suffix: str, body: bytes | None = None) -> bytes:
         path = f"/v1/tables/{quote(schema.name, safe='')}{suffix}?table_id={quote(schema.table_id)}"
@@ -190,15 +256,19 @@ class Client:
         return result
 
 
-def _convert_to_arrow(rows: Any) -> pa.Table:
-    try:
-        if hasattr(rows, "reset_index"):
-            # A named pandas index, such as the time, is data. Unnamed row labels are not.
-            named_levels = [name for name in rows.index.names if name is not None and name not in rows.columns]
-            return pa.Table.from_pandas(rows.reset_index(named_levels), preserve_index=False)
-        return drop_pandas_index(pa.table(rows), set())
-    except (pa.ArrowException, ValueError, TypeError, OverflowError) as error:
-        raise DraftmarkError(ErrorCode.INVALID_ROW, f"the rows cannot be converted to Arrow: {error}") from error
+def _check_key(idempotency_key: str) -> None:
+    check_idempotency_key(idempotency_key)
+    if idempotency_key != idempotency_key.strip():
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, "idempotency_key must not start or end with a space")
+
+
+def _combine_results(part_results: Iterable[InsertResult]) -> InsertResult:
+    results = list(part_results)
+    return InsertResult(
+        row_count=sum(result.row_count for result in results),
+        first_watermark=min(result.first_watermark for result in results),
+        watermark=max(result.watermark for result in results),
+    )
 
 
 def _is_single_request(table: pa.Table) -> bool:
@@ -213,4 +283,4 @@ def _convert_rows(schema: TableSchema, table: pa.Table) -> list[pa.Table]:
     step = max(1, table.num_rows * MAX_PART_BYTES // max(1, table.nbytes, table.num_rows * schema.raw_row_bytes))
     starts = range(0, table.num_rows, step)
     blocks = [(table.slice(start, step), range(start + 1, start + step + 1)) for start in starts]
-    return convert_blocks(schema, lambda: iter(blocks), Notation(decimal="point"), list)
+    return convert_blocks(schema, lambda: iter(blocks), Notation(), list)

@@ -19,6 +19,8 @@ class Transport:
     """Thread-safe. Requests go to one gateway until it fails, then to the next."""
 
     def __init__(self, urls: Sequence[str], token: str, ca_file: str | None) -> None:
+        if any("@" in url for url in urls):  # Errors name the URL.
+            raise DraftmarkError(ErrorCode.INVALID_REQUEST, "a URL must not have credentials; pass them as the token")
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"expected one or more http(s):// URLs, got {list(urls)}")
         if not (token.isascii() and token.isprintable()):
@@ -59,7 +61,9 @@ class Transport:
             url = self._urls[url_index]
             timeout = httpx.Timeout(response_timeout_s, connect=_CONNECT_TIMEOUT_S)
             try:
-                response = self._http.request(method, url + path, content=body, headers=headers, timeout=timeout)
+                response = self._http.request(
+                    method, url + path, content=body, headers=httpx.Headers(headers, "utf-8"), timeout=timeout
+                )
             except httpx.TransportError as cause:
                 error = DraftmarkError(
                     ErrorCode.UNAVAILABLE, f"no response from {url}: {cause or type(cause).__name__}"

@@ -123,6 +123,10 @@ class Gateway(Protocol):
         """
         ...
 
+    async def find_used_keys(self, schema: TableSchema, idempotency_keys: list[str]) -> list[str]:
+        """Return the keys under which a batch was stored or begun."""
+        ...
+
     async def exchange_position(self, schema: TableSchema, name: str, change: PositionChange | None) -> StreamPosition:
         """Apply `change` if the stream is at `change.expected`, and return the stream's position."""
         ...

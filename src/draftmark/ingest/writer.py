@@ -141,6 +141,30 @@ class BatchWriter:
         task.add_done_callback(self._discard_task)
         return await asyncio.shield(task)
 
+    async def find_used_keys(self, schema: TableSchema, idempotency_keys: list[str]) -> list[str]:
+        """Return the keys that have a record, without creating one."""
+        maps = self._get_routing_maps(schema)
+        routing = Routing(batch_id=bytes(_BATCH_ID_BYTES), chunk_row_count=1, map_version=0, shard_id=None)
+
+        async def has_record(idempotency_key: str) -> bool:
+            batch_key, shard_id = self._locate_home(schema, split_fingerprint(idempotency_key)[0], maps)
+            # A truncated_tick would change an open record.
+            command = OpenBatch(batch_key, bytes(DIGEST_BYTES), routing, False, 0, schema.table_id, False)
+            result = await self._dispatcher.submit_command(shard_id, command)
+            if isinstance(result, BatchFinished):
+                return not 0 < result.first_tick <= schema.truncated_tick
+            return isinstance(result, BatchOpened)
+
+        try:
+            async with asyncio.timeout(COMMAND_TIMEOUT_S):
+                shard_ids, excluded_shard_ids = self._shards.get_shard_sets()
+                # The table's first routing map names the home shards.
+                await maps.select_version((shard_ids, excluded_shard_ids if schema.placement == "key" else ()))
+                flags = await asyncio.gather(*(has_record(key) for key in idempotency_keys))
+        except TimeoutError:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, "a shard with deduplication records is not answering") from None
+        return [key for key, is_used in zip(idempotency_keys, flags, strict=True) if is_used]
+
     async def find_shards(
         self,
         schema: TableSchema,
@@ -201,7 +225,7 @@ class BatchWriter:
     ) -> tuple[int, int]:
         maps = self._get_routing_maps(batch.schema)
         routing = await self._propose_routing(batch, maps)
-        batch_key, home_shard_id = self._locate_home(batch, maps)
+        batch_key, home_shard_id = self._locate_home(batch.schema, batch.idempotency_key, maps)
         if not self._dispatcher.get_outbox(home_shard_id).is_writable:
             message = f"shard-{home_shard_id}, which holds the batch's deduplication record, is not answering"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
@@ -288,13 +312,13 @@ class BatchWriter:
             return result.first_tick <= command.truncated_tick
         return isinstance(result, BatchOpened) and result.routing != command.routing
 
-    def _locate_home(self, batch: _Batch, maps: RoutingMaps) -> tuple[bytes, int]:
+    def _locate_home(self, schema: TableSchema, idempotency_key: str | None, maps: RoutingMaps) -> tuple[bytes, int]:
         """Return the batch's key and home shard."""
-        if batch.idempotency_key is None:
+        if idempotency_key is None:
             return secrets.token_bytes(BATCH_KEY_BYTES), random.choice(self._shards.list_writable_shards())
-        name = f"{batch.schema.key_namespace}/{batch.idempotency_key}".encode(errors="surrogatepass")
+        name = f"{schema.key_namespace}/{idempotency_key}".encode(errors="surrogatepass")
         key_hash = int.from_bytes(hashlib.blake2b(name, digest_size=BATCH_KEY_BYTES).digest(), "little")
-        batch_key = (key_hash ^ batch.schema.key_mask).to_bytes(BATCH_KEY_BYTES, "little")
+        batch_key = (key_hash ^ schema.key_mask).to_bytes(BATCH_KEY_BYTES, "little")
         shard_id = maps.home_shard_ids[int.from_bytes(batch_key[8:], "little") % len(maps.home_shard_ids)]
         return batch_key, shard_id
 

@@ -3,7 +3,7 @@
 import asyncio
 import ipaddress
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -16,6 +16,7 @@ from draftmark.gateway.api import Gateway, QueryRequest, User
 from draftmark.gateway.users import require_role
 from draftmark.ingest.decoding import MAX_BODY_BYTES, BodyDecoder
 from draftmark.ingest.insert_result import InsertResult
+from draftmark.ingest.keys import MAX_LOOKUP_KEY_COUNT, check_idempotency_key
 from draftmark.ingest.streams import PositionChange
 from draftmark.ingest.upload_queue import UploadQueue
 from draftmark.protocols.http.result_sender import ResultSender
@@ -24,7 +25,6 @@ from draftmark.schema import TableSchema
 
 MAX_QUERY_BODY_BYTES = 2 << 20
 MAX_IN_FLIGHT_INGEST_BYTES = 1 << 30
-MAX_IDEMPOTENCY_KEY_LENGTH = 512
 BODY_TIMEOUT_S = 120
 USER_KEY = web.RequestKey("user", User)
 
@@ -32,6 +32,7 @@ _MIN_BATCH_CHARGE_BYTES = 256 << 10  # Bounds the number of small batches in fli
 
 _query_decoder = msgspec.json.Decoder(QueryRequest)
 _change_decoder = msgspec.json.Decoder(PositionChange | None)
+_keys_decoder = msgspec.json.Decoder(Annotated[list[str], msgspec.Meta(max_length=MAX_LOOKUP_KEY_COUNT)])
 
 BodyT = TypeVar("BodyT")
 
@@ -66,11 +67,8 @@ class Handlers:
 
     async def _store_batch(self, request: web.Request) -> web.Response:
         idempotency_key = request.headers.get("Idempotency-Key")
-        if idempotency_key is not None and not (
-            0 < len(idempotency_key) <= MAX_IDEMPOTENCY_KEY_LENGTH and idempotency_key.isprintable()
-        ):
-            message = f"Idempotency-Key must have 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} printable characters"
-            raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+        if idempotency_key is not None:
+            check_idempotency_key(idempotency_key)
         _check_body_size(request.content_length or 0, MAX_BODY_BYTES)
         schema = await self._get_schema(request, "INSERT")
         if is_local := request.query.get("local") == "true":
@@ -112,6 +110,12 @@ class Handlers:
         schema = await self._get_schema(request, "INSERT")  # The user's rights may have changed during the upload.
         change = _decode_body(_change_decoder, chunks)
         return create_json_response(await self._gateway.exchange_position(schema, request.match_info["name"], change))
+
+    async def find_used_keys(self, request: web.Request) -> web.Response:
+        chunks = await _read_body(request, MAX_UNCOUNTED_REQUEST_BYTES)
+        schema = await self._get_schema(request, "INSERT")
+        with self._ingest_bytes.reserve(_MIN_BATCH_CHARGE_BYTES, request[USER_KEY].name):
+            return create_json_response(await self._gateway.find_used_keys(schema, _decode_body(_keys_decoder, chunks)))
 
     async def _get_schema(self, request: web.Request, privilege: Privilege | None) -> TableSchema:
         schema = await self._gateway.get_table(request.match_info["table"], request[USER_KEY], privilege)

@@ -1,0 +1,82 @@
+"""Converts the rows of `Client.insert` to Arrow, which would give all Python objects the type of the first."""
+
+import math
+from collections.abc import Collection, Mapping
+from datetime import date, datetime, time, timedelta
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from draftmark.ingest.decoding.columnar import drop_pandas_index
+from draftmark.ingest.decoding.limits import make_input_error
+from draftmark.ingest.decoding.texts import format_json
+
+_MISSING_TYPE_NAMES = ("NoneType", "NaTType", "NAType")  # The client does not import pandas.
+_NESTED_TYPES = (dict, list, tuple, np.ndarray)
+
+
+def convert_to_arrow(rows: Any) -> pa.Table:
+    try:
+        if hasattr(rows, "reset_index"):
+            return _convert_pandas(rows)
+        if hasattr(rows, "get_columns") and "Object" in map(str, rows.dtypes):  # Polars exports objects' addresses.
+            rows = {
+                values.name: values.to_list() if str(values.dtype) == "Object" else values.to_arrow()
+                for values in rows.get_columns()
+            }
+        if isinstance(rows, Mapping):
+            rows = {name: _convert_column(name, values) for name, values in rows.items()}
+        return drop_pandas_index(pa.table(rows), set())
+    except (pa.ArrowException, ValueError, TypeError, OverflowError) as error:
+        raise make_input_error(f"the rows cannot be converted to Arrow: {error}") from error
+
+
+def _convert_pandas(frame: Any) -> pa.Table:
+    # A named index, such as the time, is data. Unnamed row labels are not.
+    frame = frame.reset_index([name for name in frame.index.names if name is not None and name not in frame.columns])
+    is_object = (frame.dtypes == np.dtype(object)).to_numpy()
+    typed = iter(pa.Table.from_pandas(frame.loc[:, ~is_object], preserve_index=False).columns)
+    columns = [
+        _convert_column(name, values) if flag else next(typed)
+        for (name, values), flag in zip(frame.items(), is_object, strict=True)
+    ]
+    return pa.table(columns, list(map(str, frame.columns)))
+
+
+def _convert_column(name: object, values: Any) -> Any:
+    """Return an array for a sequence of Python objects, and any other `values` as they are."""
+    if not isinstance(values, list | tuple) and str(getattr(values, "dtype", "")) != "object":
+        return values
+    try:
+        return _convert_objects(values, is_nan_missing=hasattr(values, "isna"))
+    except (pa.ArrowException, ValueError, TypeError, OverflowError) as error:
+        raise ValueError(f"column {name!r}: {error}") from error
+
+
+def _convert_objects(values: Collection[Any], is_nan_missing: bool) -> pa.Array:
+    if not any(issubclass(kind, (date, time, timedelta, *_NESTED_TYPES)) for kind in set(map(type, values))):
+        return pa.array(values, from_pandas=is_nan_missing)
+    values = [_simplify_object(value, is_nan_missing) for value in values]
+    present = [value for value in values if value is not None]
+    for family in (date, time, timedelta, _NESTED_TYPES):
+        if 0 < sum(isinstance(value, family) for value in present) < len(present):
+            raise TypeError(f"the types {', '.join(sorted({type(value).__name__ for value in present}))} are mixed")
+    if present and isinstance(present[0], _NESTED_TYPES):
+        return pa.array([None if value is None else format_json(value) for value in values], pa.large_string())
+    forms = {(isinstance(value, datetime), repr(getattr(value, "tzinfo", None))) for value in present}
+    if len(forms) > 1 or any(isinstance(value, time) and value.tzinfo for value in present[:1]):
+        return pa.array([None if value is None else value.isoformat() for value in values])
+    return pa.array(values)
+
+
+def _simplify_object(value: Any, is_nan_missing: bool) -> Any:
+    """Replace missing values with None, and NumPy's arrays and numbers with Python's, at every depth."""
+    if isinstance(value, dict):
+        return {key: _simplify_object(item, is_nan_missing) for key, item in value.items()}
+    if isinstance(value, _NESTED_TYPES):
+        items = [_simplify_object(item, is_nan_missing) for item in value]
+        return tuple(items) if isinstance(value, tuple) else items
+    value = pa.scalar(value).as_py() if isinstance(value, np.generic) else value
+    is_nan = is_nan_missing and isinstance(value, float) and math.isnan(value)
+    return None if is_nan or type(value).__name__ in _MISSING_TYPE_NAMES else value
