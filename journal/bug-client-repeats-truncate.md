@@ -1,0 +1,13 @@
+# The client resent a TRUNCATE after a nested comment
+
+**Found by.** The independent code review.
+
+**Symptom.** After a lost response, the statement ran twice and deleted later rows.
+
+**Cause.** The client recognized changing statements with a regular expression that did not nest comments.
+
+**Fix.** It uses the server's comment scanner, and repeats only what it recognizes as a query.
+
+**Cost.** None measured.
+
+**Test.** `test_only_queries_are_repeated` in `tests/client/test_client.py`.
