@@ -88,6 +88,17 @@ def test_weight_that_only_a_full_delta_has_does_not_pass_for_sums_by_key(value, 
     assert cell_count == 40 and len(misses) <= 2
 
 
+def test_sum_of_a_sparse_column_allows_for_unsampled_values_beside_certain_ones():
+    random = np.random.default_rng(1)
+    claims = (random.random(1_000_000) < 0.002) * random.pareto(1.3, 1_000_000)
+    schema, rows = infer_table({"lane": random.integers(0, 200, len(claims)), "claim": claims}, "lane")
+    shards, reference = list(enumerate(split_rows(rows, 100))), KeyReference()
+    deltas = [(i, CompactDeltaBuilder().build_delta(schema, [each], 0.02, i, reference.offer)) for i, each in shards]
+    model_set = ModelSet(schema, [open_model(reference.merge_deltas(schema, deltas)[0])])
+    aggregation = Aggregation(And(), (ColumnKey("lane"),), (Measure("sum", "claim"),))
+    assert list_misses(model_set, rows, aggregation) == ([], 200)
+
+
 def test_deltas_list_thousands_of_texts_but_only_sampled_identifiers():
     labels = np.random.default_rng(1).integers(0, 6000, 8000)
     schema, rows = infer_table({"label": encode_text(labels), "id": encode_text(np.arange(8000))})
@@ -103,7 +114,7 @@ def test_frequent_value_is_filtered_in_a_column_with_too_many_to_list():
     model = sample_model(schema, rows, 0.05)
     aggregation = Aggregation(TextCondition("sku", "in", ("9",)), (), (COUNT,))
     ((_, low, high),) = list_groups(ModelSet(schema, [model]).estimate_groups(aggregation, 0.99))[()]
-    assert model.truncated_columns == {"sku"} and 0 < low <= np.count_nonzero(codes == 9) <= high
+    assert model.truncated_columns == {"sku"} and high / 4 < low <= np.count_nonzero(codes == 9) <= high
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ import numba
 import numpy as np
 import pytest
 
-from draftmark.model.cells.calibration import _convert_to_patterns
+from draftmark.model.cells.calibration import _convert_table_patterns, _convert_to_patterns
 from draftmark.model.cells.constants import ErrorConstants
 from draftmark.model.cells.groups import compute_mean_and_variance
 from draftmark.model.model_set import ModelSet, open_model
@@ -56,3 +56,9 @@ def test_pattern_with_impossible_squares_gets_a_variance_from_all_rows():
     table = np.array([[1, 0.8, 0.73, 2.09], [0.045, 0.036, 0.0033, -0.0031]])
     numba.njit(lambda table: _convert_to_patterns(table, table, np.bool_(True), 0.0, 0.0))(table)
     assert compute_mean_and_variance.py_func(table[1])[1] > 0.1
+
+
+def test_pattern_with_impossible_squares_in_a_time_group_gets_a_variance_from_all_time():
+    tables = np.array([[[1, 1, 1, 20], [0.5, 0.5, 0.1, square]] for square in (-0.1, 1.0)], float)
+    numba.njit(lambda tables: _convert_table_patterns(tables, 19.0, 0.0))(tables)
+    assert compute_mean_and_variance.py_func(tables[0, 1])[1] > 0.5

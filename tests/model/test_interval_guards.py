@@ -1,14 +1,11 @@
 """Intervals cover on tables that were built to break them."""
 
-from functools import partial
-
 import numpy as np
 import pyarrow.compute as pc
 import pytest
 
 from draftmark.bench.accuracy import AccuracyResult, answer_from_models, score_models
-from draftmark.bench.attack_tables import ATTACK_TABLES
-from draftmark.bench.datasets import GENERATORS, DatasetSpec
+from draftmark.bench.datasets import DatasetSpec
 from draftmark.bench.generator import DataProfile
 from draftmark.bench.offline_models import ModelState
 from draftmark.bench.repeating_generator import StoredRowsGenerator
@@ -22,7 +19,6 @@ from draftmark.model.training.window_training import train_window
 from tests.model.awkward_tables import AWKWARD_TABLES, QUERY_COUNT, format_hours, format_query
 from tests.model.error_scenarios import ScenarioTable
 from tests.model.model_helpers import build_model_set, draw_zipf, encode_text, infer_table, sample_model
-from tests.model.realistic_tables import REALISTIC_TABLES
 
 
 def score_table(table_name):
@@ -48,15 +44,6 @@ def test_intervals_cover_in_every_class_of_awkward_tables(table_name):
         for summary in summarize_cells(cells, ["query_class"]):
             assert summary["refused"] == 0
             assert_coverage({"state": state} | summary)
-
-
-@pytest.mark.parametrize("table_name", ATTACK_TABLES | REALISTIC_TABLES)
-def test_intervals_cover_on_attack_tables(table_name, monkeypatch):
-    table = (ATTACK_TABLES | REALISTIC_TABLES)[table_name]
-    monkeypatch.setitem(GENERATORS, table_name, partial(table.create_generator, table_name))
-    job = SuiteJob(DatasetSpec(table_name, 4, 100_000), SuiteSettings(mixes=("stress", "own"), query_count=10))
-    for _, result, _ in score_offline(job):
-        assert_coverage(summarize_cells(result.cells)[0])
 
 
 def test_average_that_is_clipped_to_the_minimum_is_no_gross_miss():

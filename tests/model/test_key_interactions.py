@@ -115,3 +115,41 @@ def test_groups_of_a_second_timestamp_count_the_sampled_rows_of_each_window_once
     groups = list_groups(model_set.estimate_groups(aggregation, 0.95))
     for key, (truth,) in compute_truth(model_set.schema, rows, aggregation).items():
         assert groups[key][0] == pytest.approx((truth,) * 3, abs=1000)
+
+
+def test_bound_between_two_codes_covers_while_one_of_them_bursts_elsewhere():
+    """429 and 500 share a coarse bin, and 429 bursts in the first two hours."""
+    table = ScenarioTable(np.random.default_rng(1))
+    codes = table.random.choice([*range(200, 214), *range(614, 618)], ROW_COUNT)
+    conditions = [table.noise < 0.02 + 0.15 * (table.hours < 2), table.noise > 0.996]
+    table.other_columns["status"] = np.select(conditions, [429, 500], codes)
+    table.accounts, table.budget_bytes = table.accounts % 2, 300_000
+    model_set, rows = train_table(table)
+    for first_hour in range(6, 24, 3):
+        condition = f"status < 500 AND {format_hours(first_hour, 3)}"
+        truths, _, lows, highs = compare_cells(model_set, rows, "COUNT(*)", condition)
+        assert ((lows <= truths) & (truths <= highs)).all()
+
+
+def test_counts_that_the_sample_refutes_widen_the_averages():
+    """Each account has its own interaction of two texts. The values are too noisy for the sample to test their mean."""
+    table = ScenarioTable(np.random.default_rng(1))
+    networks = table.random.integers(0, 4, ROW_COUNT)
+    table.x, table.y = table.noise < table.draw_effects(table.accounts, networks), networks
+    table.values = (1 + networks) * table.random.lognormal(0, 1.2, ROW_COUNT)
+    table.other_columns = {f"z{index}": np.sin(5 * index * table.hours) for index in range(1, 7)}
+    table.encode_filters()
+    truths, _, lows, highs = compare_cells(*train_table(table), "AVG(value)", "x = '1' AND y <> '0'")
+    assert ((lows <= truths) & (truths <= highs)).mean() >= 0.95
+
+
+def test_sample_does_not_confirm_the_share_of_a_cut_fine_bin():
+    """All rows of one account have one value, and the bound lies just below it within its fine bin."""
+    table = ScenarioTable(np.random.default_rng(1))
+    is_fixed = table.noise < 0.004
+    table.accounts, table.x = np.where(is_fixed, 20, table.accounts), np.where(is_fixed, 0.5 + 1e-7 * table.y, table.x)
+    table.budget_bytes = 4_000_000
+    model_set, rows = train_table(table)
+    for condition in ("x > 0.4999999", "x < 0.5000002"):
+        truth, _, low, high = compare_cells(model_set, rows, "COUNT(*)", condition)[:, 20]
+        assert low <= truth <= high

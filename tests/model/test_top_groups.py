@@ -80,7 +80,7 @@ def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is
             if expected is None or expected_low == expected_high:
                 assert (estimate, low, high) == pytest.approx((expected,) * 3)
             else:
-                assert max(low, expected_low) <= min(high, expected_high)
+                assert low <= expected <= high and expected_low <= estimate <= expected_high
     if predicate_name not in ("three_filters", "two_boxes", "one_depot") and measure_index == 1:
         assert None in estimates.values()
     if predicate_name == "all" and measure_index in (0, 3):
@@ -88,7 +88,7 @@ def test_pruning_keeps_null_and_largest_groups(predicate_name, measure_index, is
 
 
 @pytest.mark.parametrize("predicate_name", ["one_filter", "three_filters", "mostly_null"])
-def test_filtered_interval_does_not_exceed_that_of_its_time_range(predicate_name):
+def test_filtered_estimate_does_not_exceed_the_interval_of_its_time_range(predicate_name):
     model_set = ModelSet(SCHEMA, build_model_set(is_streaming=True).models[:2])
     measures = (Measure("count"), Measure("sum", "pieces"), Measure("sum", "weight"))
     filtered, unfiltered = (
@@ -97,8 +97,8 @@ def test_filtered_interval_does_not_exceed_that_of_its_time_range(predicate_name
     )
     assert len(filtered) > 100
     for key, cells in filtered.items():
-        for (_, low, _), (_, _, limit) in zip(cells, unfiltered[key], strict=True):
-            assert low is None or low <= limit * (1 + 1e-9)
+        for (estimate, _, _), (_, _, limit) in zip(cells, unfiltered[key], strict=True):
+            assert estimate is None or estimate <= limit * (1 + 1e-9)
 
 
 @pytest.mark.parametrize("measure_index", range(len(MEASURES)))

@@ -186,9 +186,7 @@ def _calibrate_keys(
     lane, has_sums, outputs = 0, False, (work.features, work.rates, work.errors, groups)
     table_variance = compute_mean_and_variance(integrals[0].split_values[0])[1]
     for tree in range(max_tree_count):
-        patterns = work.table_patterns[tree]
-        for time_group in range(len(patterns) - 1, -1, -1):
-            _convert_to_patterns(patterns[time_group], patterns[-1], time_group == len(patterns) - 1, min_variance, 0.0)
+        _convert_table_patterns(work.table_patterns[tree], table_variance, min_variance)
     _measure_dependence_changes(time_slice.means, work)
     for position, key in enumerate(keys):
         if pass_counts[position] < 0:
@@ -339,7 +337,7 @@ def _convert_to_patterns(
     """Convert subsets to patterns in place. Each gets a positive share, so that raking can reach any marginals.
 
     A pattern whose values are mostly rounding error takes them from the patterns `fallbacks`, or if `is_root`, from
-    all rows. Its variance is at least `min_ratio` times the fallback's, since a key's weights can be negative.
+    all rows. Its variance is at least `min_ratio` times the fallback's, since component weights can be negative.
     """
     overall = compute_mean_and_variance(table[0])
     sum_supersets(table, -1)
@@ -356,6 +354,15 @@ def _convert_to_patterns(
         variance = max(variance, min_ratio * compute_mean_and_variance(fallbacks[pattern])[1])
         valid_count = max(moments[VALID], 1e-7)
         set_moments(moments, max(moments[COUNT], valid_count), valid_count, mean, variance + min_variance)
+
+
+@compile_inline
+def _convert_table_patterns(patterns: np.ndarray, table_variance: float, min_variance: float) -> None:
+    """Apply `_convert_to_patterns` to the table's `patterns[time group]`, whose last item covers all time."""
+    for time_group in range(len(patterns) - 1, -1, -1):
+        is_root, variance = time_group == len(patterns) - 1, compute_mean_and_variance(patterns[time_group, 0])[1]
+        min_ratio = 0.0 if is_root else _MIN_VARIANCE_RATIO * min(variance / table_variance, 1)
+        _convert_to_patterns(patterns[time_group], patterns[-1], is_root, min_variance, min_ratio)
 
 
 @compile_inline

@@ -134,7 +134,7 @@ def _compare_sample(aggregate: int, group: Record, estimate: Vector) -> _Compari
     count = max(sums[COUNT] - group.independent_count, 1e-9 * sums[COUNT]) + TINY
     weight, inverse = max(group.sample_variance / count, 1), 1 / (sums[COUNT] + TINY)
     sampled_count = max(sampled[COUNT] - group.independent_count, 0)
-    count_variance = weight * (count + sampled_count + weight) / 2
+    count_variance = weight * (count + sampled_count + weight) / 2 + group.cut_count**2
     if aggregate == COUNT_AGGREGATE:
         return _Comparison(sampled_count - count, count_variance, weight * sampled_count, count / weight, zero)
     mixture_share, center = count * inverse, estimate if aggregate == AVG_AGGREGATE else zero
@@ -146,6 +146,7 @@ def _compare_sample(aggregate: int, group: Record, estimate: Vector) -> _Compari
     size, observed_variance = mixture_share * sums[VALID] / weight, weight * sampled_square
     if aggregate != AVG_AGGREGATE:
         sample_variance = weight * (max(square, sampled_square) + square * weight / count) + TINY
+        sample_variance += (group.cut_count * sums[SUM] * inverse) ** 2
         return _Comparison(sampled[SUM] - sums[SUM], sample_variance, observed_variance, size, zero)
     inverse, row_square = 1 / max(sampled[VALID], weight), square / (sums[VALID] + TINY)
     excess = (sampled_count - count) ** 2 - _CONTRADICTION_CHI_SQUARE * count_variance

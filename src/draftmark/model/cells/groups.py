@@ -31,7 +31,7 @@ GROUP = np.dtype(
         ("sampled", "f8", MOMENT_COUNT),  # As `sums`, with the samples' estimates in place of the mixtures'.
         ("certain_counts", "f8", 2),  # The sampled rows that certainly pass, and those of them that have a value.
         ("independent_count", "f8"),  # The rows that no sample checks.
-        ("padding", "f8"),
+        ("cut_count", "f8"),  # The part of sampled[COUNT] in cut fine bins, which the sample divides as the model does.
     ]
 )
 GROUP_PREFETCH_DISTANCE = 16  # In iterations of a loop that takes about 10 ns per group.

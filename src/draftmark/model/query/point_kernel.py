@@ -157,7 +157,8 @@ def _estimate_ratio(pool: Pool, cells: _Cells, kind: Record, row_count: Vector, 
     share = select_values(total, share, 0)
     estimate = min(max(total * share, low), high)
     prior_size = max(prior[_POINT_SIZE], min(prior_mass, kind.max_contribution) * kind.has_totals)
-    point_size = (sums[SQUARES] + prior_size**2) / (sums[SAMPLED] + prior_size + _TINY)
+    # A point that was certain to be sampled stands for no other row, and so says nothing about their size.
+    point_size = (sums[SQUARES] + prior_size**2) / (abs(sums[SAMPLED] - sums[OBSERVED]) + prior_size + _TINY)
     if kind.has_totals:
         other_squares = abs(divisors[SQUARES] - sums[SQUARES])
         other_size = (other_squares + prior_mass**2) / (abs(divisors[SAMPLED] - sums[SAMPLED]) + prior_mass)
@@ -237,12 +238,14 @@ def _sum_fields(sums: np.ndarray, first: int, stride: int, count: int, totals: n
     totals[:] = 0
     for start in range(0, count, _SUMMED_BLOCK_SIZE):
         for slot in range(len(totals)):
-            sampled = squares = 0.0
+            sampled = squares = observed = 0.0
             for item in range(start, min(start + _SUMMED_BLOCK_SIZE, count)):
                 offset = first + item * stride + slot * FIELD_COUNT
                 prefetch(sums, offset + _SUMMED_BLOCK_SIZE * stride)
                 sampled, squares = sampled + sums.flat[offset + SAMPLED], squares + sums.flat[offset + SQUARES]
+                observed += sums.flat[offset + OBSERVED]
             totals[slot, SAMPLED] += sampled
+            totals[slot, OBSERVED] += observed
             totals[slot, SQUARES] += squares
 
 
@@ -261,10 +264,10 @@ def _measure_priors(pool: Pool, sums: np.ndarray, divisors: np.ndarray, priors: 
             for kind_index, kind in enumerate(pool.kinds):
                 if kind.slot >= (kind_index != ONE):
                     prior, contribution = totals[kind.slot], kind.max_contribution
-                    sampled, squares = prior[SAMPLED], prior[SQUARES]
+                    sampled, squares, unobserved = prior[SAMPLED], prior[SQUARES], abs(prior[SAMPLED] - prior[OBSERVED])
                     divisor = divisors[kind.slot * kind.has_totals, SAMPLED] + _TINY
                     prior[_SHARE], prior[_MAX_SHARE] = sampled / divisor, (sampled + 3 * contribution) / (divisor + 1)
-                    prior[_POINT_SIZE] = (squares + contribution**2) / (sampled + contribution + _TINY)
+                    prior[_POINT_SIZE] = (squares + contribution**2) / (unobserved + contribution + _TINY)
 
 
 @compile_kernel

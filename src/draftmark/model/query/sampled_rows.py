@@ -18,6 +18,7 @@ _BLOCK_SIZE, _SHORT_BLOCK_SIZE = 2048, 64
 _MAX_READ_ROW_COUNT = 1000
 _PREFETCH_DISTANCE = 16
 _FIELD_COUNT = GROUP.itemsize // 8
+_CUT_COUNT = 7  # The offset of a GROUP's `cut_count` from `sampled`.
 
 
 class RowSelection(NamedTuple):
@@ -201,6 +202,7 @@ def _add_sums(
     add_tuple(fields, target * _FIELD_COUNT, scaled)
     certain_counts = np.rint(sums[COUNT] - cut_count), np.rint(sums[VALID] - cut_valid_count)
     add_tuple(fields, target * _FIELD_COUNT + MOMENT_COUNT, certain_counts)
+    add_tuple(fields, target * _FIELD_COUNT + _CUT_COUNT, (cut_count * scales[COUNT],))
 
 
 @compile_inline
@@ -255,6 +257,8 @@ def _add_rows(
             target, weight, fine_bin = targets[position] * _FIELD_COUNT, weights[position], np.int64(bins[position])
             add_scaled_row(fields, target, moments, fine_bin, weight, scales)
             add_scaled_row(fields, target + MOMENT_COUNT, moments, 2 * fine_bin, weight == 1, (1.0, 1.0))
+            if weight < 1:
+                add_tuple(fields, target + _CUT_COUNT, (weight * scales[COUNT],))
     elif len(rows):
         cut_count = cut_valid_count = 0.0
         for position in range(len(rows)):
