@@ -14,7 +14,7 @@ from typing import Any
 import psutil
 
 from tests.faults.conditions import Conditions, ConditionsFile
-from tests.faults.power_loss import discard_unsynced_bytes
+from tests.faults.power_loss import build_sync_logger, discard_unsynced_bytes
 
 ROLES = ("node", "gateway", "coordinator")
 REPLICATION_TIMEOUT_S = 90.0
@@ -82,7 +82,7 @@ class LocalCluster(ClusterCommands):
         self.sync_log_path = output_directory / "syncs.log"
         hook_directory = output_directory / "hooks"
         hook_directory.mkdir()
-        lines = ["from tests.faults.power_loss import log_sync_calls", f"log_sync_calls({str(self.sync_log_path)!r})"]
+        environment, lines = os.environ | build_sync_logger(hook_directory, self.sync_log_path), []
         conditions_path = str(output_directory / "conditions.json")
         self._conditions_file = ConditionsFile(conditions_path)
         if has_conditions:
@@ -91,7 +91,7 @@ class LocalCluster(ClusterCommands):
             lines += ["from tests.faults.planted_bugs import plant_bug", f"plant_bug({planted_bug!r})"]
         (hook_directory / "sitecustomize.py").write_text("\n".join(lines))
         search_paths = filter(None, [str(hook_directory), str(_REPOSITORY_DIRECTORY), os.environ.get("PYTHONPATH")])
-        super().__init__([f"--directory={self.directory}"], os.environ | {"PYTHONPATH": os.pathsep.join(search_paths)})
+        super().__init__([f"--directory={self.directory}"], environment | {"PYTHONPATH": os.pathsep.join(search_paths)})
 
     def read_cluster_file(self) -> dict[str, Any]:
         return json.loads((self.directory / "cluster.json").read_text())
