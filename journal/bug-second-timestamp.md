@@ -13,6 +13,11 @@ correlation ratio per column, which is near 0 if the dependent value is rare.
 bin of its own. The bins are calendar buckets, so that ranges of days cut few of them. The sample keeps its exact values.
 The `lag` term and its code are gone.
 
+The sweep then found a count by day of 231 [143, 344] for 0, on a timestamp that was not close to the time column: one of
+its quantile bins spanned midnight. So every timestamp and date has calendar bins. On eight suite tables, that moved
+the certified shares by 0.1 points at most in each state. A cut fine bin's error is still shared among the cells by
+their size, so a bound within a bin of a column that follows time can understate it for a neighboring time range.
+
 **Tried and dropped.** Answering from the sample alone whenever the query also restricts the time column. On rare slow
 carriers and statuses, settled, streaming, extended and on 64 hosts, both designs missed at most 0.2% of the cells. The
 sample certified fewer large groups (`lineitem`: 81.1% against 86.1%).

@@ -92,6 +92,16 @@ def test_lags_that_grow_with_the_key_cover_without_the_sample():
         table.assert_coverage(*(f"SELECT {aggregate}, account FROM events WHERE {each} GROUP BY 2" for each in ranges))
 
 
+def test_second_timestamp_in_a_window_that_is_shorter_than_its_lags():
+    random, row_count = np.random.default_rng(1), 75_000
+    times = (FIRST_DAY + (np.arange(row_count) >= 60_000)) * DAY_US
+    ends = times + random.integers(2 * HOUR_US, 23 * HOUR_US, row_count)
+    table = JoinedTable("settled", {"ts": convert_times(times), "delivered": convert_times(ends)})
+    cells = table.list_cells("SELECT COUNT(*) FILTER (WHERE ts < '2026-10-11'), delivered::date FROM events GROUP BY 2")
+    cells += table.list_cells("SELECT COUNT(*), extract(hour from delivered) FROM events GROUP BY 2")
+    assert all(cell.low <= cell.expected <= cell.high <= 1.01 * cell.low for cell in cells)
+
+
 def test_days_of_a_second_timestamp_are_precise():
     table = build_deliveries("settled")
     condition = "delivered >= '2026-11-01' AND delivered < '2026-12-01'"

@@ -18,7 +18,7 @@ _RESOLUTION_EXPONENTS = np.array([0.5, 0.6, 0.75, 1, 1, 1])  # The grids with ti
 _FINE_BIN_COUNT = 2048
 _ANOMALY_SHARE, _MAX_ANOMALY_WEIGHT = 0.6, 40  # Of the other rows' weight; of one row.
 _MAX_TIME_LEVEL = 13
-_FIRST_LAGGED_LEVEL = 3  # The time level that gives a lagged column's coarsest bins.
+_FIRST_CALENDAR_LEVEL = 3  # The time level that gives the coarsest bins of any other timestamp or date.
 _BUDGET_BYTES_PER_FINE_BIN, _BUDGET_BYTES_PER_TIME_BIN = 500, 1500
 _MIN_TIME_BIN_SAMPLE_SIZE = 16
 _MAX_SAMPLE_SIZE = 1_000_000
@@ -54,20 +54,20 @@ def learn_encoding(
             columns.append(_create_category(name, summary.dictionaries[name], summary.categories[name].counts))
             rarities.append(np.log1p(summary.sample_columns[name].to_numpy()[: len(contexts[0])].clip(0)))
         elif column.storage_type is not StorageType.TEXT and name != schema.time_column:
-            values, is_valid = read_numbers(sample[name])
+            (values, is_valid), is_nullable = read_numbers(sample[name]), name in summary.nullable_columns
             if column.storage_type is not StorageType.TIMESTAMP:
                 measure_units[name] = 2.0 ** min(int(np.frexp(np.abs(values / (len(values) + 1)).sum())[1]), 1023)
             elif name in known_lagged_columns or (
                 is_valid.any() and _compute_spread((values - times)[is_valid]) < _compute_spread(times) / 4
             ):
                 lagged_columns.append(name)
-                columns.append(_learn_lagged_bins(name, values[is_valid], name in summary.nullable_columns, fine_count))
-                continue
-            all_ranks.append(compute_ranks(values[: len(contexts[0])]))
-            resolution = _choose_resolution(all_ranks[-1], contexts)
-            columns.append(
-                _learn_number_bins(name, values[is_valid], name in summary.nullable_columns, resolution, fine_count)
-            )
+            if name not in lagged_columns:
+                all_ranks.append(compute_ranks(values[: len(contexts[0])]))
+            if column.storage_type is StorageType.TIMESTAMP:
+                columns.append(_learn_calendar_bins(name, values[is_valid], is_nullable, fine_count))
+            else:
+                resolution = _choose_resolution(all_ranks[-1], contexts)
+                columns.append(_learn_number_bins(name, values[is_valid], is_nullable, resolution, fine_count))
     max_level = int(np.clip(np.log2(budget_bytes / _BUDGET_BYTES_PER_TIME_BIN), 7, _MAX_TIME_LEVEL))
     anomalies = find_anomalies(times[: len(contexts[0])], all_ranks + rarities)
     time_bounds, time_levels = _learn_time_bins(np.sort(times), anomalies, max_level)
@@ -175,12 +175,13 @@ def _learn_number_bins(
     return ColumnEncoding(name, create_levels(level_edges), bounds=bounds)
 
 
-def _learn_lagged_bins(name: str, sample: np.ndarray, is_nullable: bool, fine_count: int) -> ColumnEncoding:
+def _learn_calendar_bins(name: str, sample: np.ndarray, is_nullable: bool, fine_count: int) -> ColumnEncoding:
     """Bins are calendar buckets, as those of the time column are, so that ranges of days or hours cut few of them."""
-    bounds, levels = _learn_time_bins(np.sort(sample), np.empty(0), int(np.ceil(np.log2(fine_count))))
+    times = np.sort(sample) if len(sample) else np.zeros(1, np.int64)
+    bounds, levels = _learn_time_bins(times, np.empty(0), int(np.ceil(np.log2(fine_count))))
     level_edges = [
         np.union1d([0, int(is_nullable)], 1 + levels.get_edges(min(level, len(levels.sizes) - 1))[1:])
-        for level in range(_FIRST_LAGGED_LEVEL, _FIRST_LAGGED_LEVEL + BIN_LEVEL_COUNT)
+        for level in range(_FIRST_CALENDAR_LEVEL, _FIRST_CALENDAR_LEVEL + BIN_LEVEL_COUNT)
     ]
     return ColumnEncoding(name, create_levels(level_edges), bounds=bounds)
 
