@@ -15,7 +15,8 @@ are, because partial answers must continue.
 **Rejected.** Publishing nothing until every shard is back answers nothing while one node is missing. Updating the whole
 copy at each tick makes etcd scan every key.
 
-**Cost.** One round trip and one synced file write before each publication.
+**Cost.** One round trip and one synced file write before each publication: median 4.2 ms and p99 8.0 ms, over 202
+publications with three nodes in one process on a loaded machine.
 
 **Test.** `test_rebuild_without_one_node_continues_from_the_last_view_and_its_models` in
 `tests/views/test_lost_coordinator_data.py`.

@@ -27,7 +27,7 @@ def test_flipped_bit_is_refused_or_changes_nothing(tmp_path):
     for offset in (index for index, value in enumerate(content) if value):
         damaged = bytearray(content)
         damaged[offset] ^= 1 << offset % 8
-        path.write_bytes(damaged)
+        (path := tmp_path / str(offset)).write_bytes(damaged)
         try:
             snapshot = read_snapshot(path)
             assert (snapshot, snapshot.revision) == (ENTRIES, 71)
