@@ -407,3 +407,23 @@ def test_only_the_candidates_of_a_large_cluster_stay_connected_to_every_node(mon
             assert len(standby_ids) == CANDIDATE_COUNT - 1 and not connections["node-6"]
 
     asyncio.run(run())
+
+
+@run_with_fleet(initial_node_count=3, min_rebalance_bytes=1000)
+async def test_stopped_node_causes_no_new_shard(fleet):
+    survey_count = 0
+
+    def get_shard_bytes(_):
+        nonlocal survey_count
+        survey_count += 1
+        return {0: 2500}  # Enough for the second shards of two nodes, but not of three.
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(membership, "_MIN_SURVEY_INTERVAL_S", 0.25)
+        patch.setattr(membership.Survey, "get_shard_bytes", get_shard_bytes)
+        await fleet.start_with_shards(3)
+        fleet.elections["node-2"].cancel()
+        await fleet.contexts["node-2"].rpc_server.close()
+        survey_count = 0
+        await wait_until(lambda: survey_count > 30)
+    assert len(fleet.topology.shards) == 3

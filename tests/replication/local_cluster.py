@@ -85,7 +85,8 @@ class LocalCluster:
                 try:
                     await host.wait_for_failure()
                 finally:
-                    del self.hosts[node_id]
+                    if self.hosts.get(node_id) is host:
+                        del self.hosts[node_id]
 
     async def stop_nodes(self, *node_ids: str) -> None:
         tasks = [self.tasks.pop(node_id) for node_id in node_ids]

@@ -143,8 +143,9 @@ async def _win_election(context: ProcessContext, is_healthy: Callable[[], bool])
             delay_s = timeout_s * ((not is_vacant) + (not is_healthy()))
             if unchanged_s >= delay_s * 0.99 and node_id in topology.nodes:
                 record = encode_record(ControllerRecord(node_id, context.address))
+                expected = {HEARTBEAT_KEY: revision} | context.get_registration_condition()
                 term_revision = await context.coordinator.commit_transaction(
-                    {HEARTBEAT_KEY: revision}, {CONTROLLER_KEY: record, HEARTBEAT_KEY: node_id.encode()}
+                    expected, {CONTROLLER_KEY: record, HEARTBEAT_KEY: node_id.encode()}
                 )
                 if term_revision is not None:
                     silent_node_id = heartbeat.value.decode() if heartbeat and not is_vacant else ""

@@ -12,7 +12,7 @@ import msgspec
 
 from draftmark.controller.election import Term
 from draftmark.controller.liveness import LivenessMonitor
-from draftmark.controller.replica_placement import ReplicaPlanner, compute_shard_count
+from draftmark.controller.replica_placement import REPLICA_COUNT, ReplicaPlanner, compute_shard_count
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, ShardRecord, decode_record, encode_record, get_shard_key
 from draftmark.coordinator.topology import Topology
@@ -94,10 +94,15 @@ class _Membership:
         replicas = {shard_id: shard.replicas for shard_id, shard in topology.shards.items()}
         removed = {node_id for members in replicas.values() for node_id in members} - topology.nodes.keys()
         planner = ReplicaPlanner(dict(topology.nodes), replicas, available, evicted | removed)
-        shard_count = compute_shard_count(
-            len(available), topology.count_hosts(), self._stored_bytes, topology.settings.min_rebalance_bytes
+        # Fewer nodes need fewer bytes for their second shards, but a node that stops must not cause new shards.
+        active_count = sum(not node.is_draining for node in topology.nodes.values())
+        min_bytes = topology.settings.min_rebalance_bytes
+        shard_count = min(
+            compute_shard_count(node_count, topology.count_hosts(), self._stored_bytes, min_bytes)
+            for node_count in (len(available), active_count)
         )
-        if shard_count > len(replicas):
+        has_enough_nodes = not replicas or len(available) >= min(REPLICA_COUNT, active_count)
+        if shard_count > len(replicas) and has_enough_nodes:
             # The first placement waits for nodes that have registered and not yet answered, to stay balanced.
             if replicas or len(available | evicted) >= topology.settings.initial_node_count:
                 await self._create_shards(planner, shard_count - len(replicas))

@@ -76,6 +76,10 @@ class ReplicaPlanner:
                 self._moved_shard_ids.add(shard_id)
                 yield shard_id
 
+    def can_spread(self, members: Replicas) -> bool:
+        """Return whether the available nodes allow more zones or hosts than `members` have."""
+        return self._measure_spread(members) < tuple(min(len(members), count) for count in self._available_spread)
+
     def plan_rebalancing(self, shard_ids: Collection[int]) -> Iterator[int]:
         """Move one replica per shard to a further zone or host, or a node with fewer. Yield the changed shard ids."""
         by_count = sorted(self._available, key=self._replica_counts.__getitem__, reverse=True)
@@ -84,7 +88,7 @@ class ReplicaPlanner:
         for shard_id in filter(self._is_movable, shard_ids):
             members = self.replicas[shard_id]
             spread = self._measure_spread(members)
-            can_spread = spread < tuple(min(len(members), count) for count in self._available_spread)
+            can_spread = self.can_spread(members)
             for removed in sorted(members, key=self._replica_counts.__getitem__, reverse=True):
                 kept = [node_id for node_id in members if node_id != removed]
                 kept_zones = {self._zones[node_id] for node_id in kept}

@@ -15,11 +15,11 @@ from draftmark.coordinator.base import Coordinator, Fence
 from draftmark.coordinator.copies import CopiedCoordinator, CopyClient
 from draftmark.coordinator.embedded import EmbeddedCoordinator
 from draftmark.coordinator.etcd import EtcdCoordinator
-from draftmark.coordinator.records import NodeRecord, encode_record, get_node_key
+from draftmark.coordinator.records import NO_REGISTRATION, NodeRecord, Registration, encode_record, get_node_key
 from draftmark.coordinator.relay import watch_relay
 from draftmark.coordinator.silent_nodes import LIST_AWAITED_NODES, REPORT_SILENT_NODES, SilentNodes
 from draftmark.coordinator.topology import Topology
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.rpc import Empty, Method, RpcClient, RpcServer, format_address
 
 logger = logging.getLogger(__name__)
@@ -38,6 +38,7 @@ class ProcessContext:
     rpc_server: RpcServer
     address: str = ""  # Where `rpc_server` listens; empty on a gateway.
     silent_nodes: SilentNodes = field(default_factory=SilentNodes)
+    registration: Registration = NO_REGISTRATION  # Of a node, once it has written its record.
 
     @cached_property
     def copies(self) -> CopyClient:
@@ -46,6 +47,13 @@ class ProcessContext:
     def require_copies(self) -> None:
         """Make the writes of `coordinator` wait until nodes have copied them."""
         self.coordinator = cast(Coordinator, CopiedCoordinator(self.coordinator, self.copies))
+
+    def get_registration_condition(self) -> dict[str, int]:
+        """Return the expected revision that makes a transaction fail if another process has registered as this node."""
+        node_id = self.node_config.node_id
+        if (node := self.topology.nodes.get(node_id)) and node.registration > self.registration:
+            raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f"another process has registered as {node_id}")
+        return {get_node_key(node_id): self.topology.get_revision(get_node_key(node_id))}
 
     @property
     def process_name(self) -> str:
@@ -114,23 +122,28 @@ def _enable_detours(context: ProcessContext) -> None:
         detours.serve_forwarding(context.rpc_server, lambda address: topology.find_node(address) is not None)
 
 
-async def register_node(context: ProcessContext) -> None:
-    """Write this node's NodeRecord, keeping `is_draining`, then answer PING_NODE. Retries while unavailable."""
+async def write_node_record(context: ProcessContext, rebuild_count: int = 0) -> None:
+    """Write this node's NodeRecord with a new registration, once per process. Retries while unavailable."""
     config, topology = context.node_config, context.topology
     key = get_node_key(config.node_id)
-    while True:
-        existing = topology.nodes.get(config.node_id)
+    while context.registration == NO_REGISTRATION:
+        existing, registration = topology.nodes.get(config.node_id), (rebuild_count, topology.revision + 1)
         is_draining = bool(existing and existing.is_draining)
-        record = NodeRecord(config.node_id, config.host_id, context.address, is_draining, config.zone)
-        if record == existing:
-            break
+        record = NodeRecord(config.node_id, config.host_id, context.address, is_draining, config.zone, registration)
         try:
-            await topology.commit_transaction({key: topology.get_revision(key)}, {key: encode_record(record)})
+            if await topology.commit_transaction({key: topology.get_revision(key)}, {key: encode_record(record)}):
+                context.registration = registration
         except DraftmarkError as error:
             if not error.retryable:
                 raise
             logger.warning("retrying the registration of %s: %s", config.node_id, error)
             await asyncio.sleep(0.5)
+
+
+async def register_node(context: ProcessContext) -> None:
+    """Write this node's NodeRecord unless this process has done so, then answer PING_NODE."""
+    config, topology = context.node_config, context.topology
+    await write_node_record(context)
 
     async def answer_ping(_: Empty) -> str:
         return config.node_id

@@ -12,6 +12,9 @@ from draftmark.errors import DraftmarkError, ErrorCode
 RecordT = TypeVar("RecordT")
 PositiveInt = Annotated[int, msgspec.Meta(ge=1)]
 Duration = Annotated[float, msgspec.Meta(ge=0.1, le=1e9)]
+# Orders the processes of one node id: the coordinator's rebuild count and revision when the process registered.
+Registration = tuple[int, int]
+NO_REGISTRATION: Registration = (0, 0)
 
 FORMAT_VERSION = 2  # A node upgrades the records of version 1; see incarnations.py.
 TOPOLOGY_PREFIX = "topology/"
@@ -55,6 +58,8 @@ class NodeRecord(msgspec.Struct, frozen=True):
     address: str
     is_draining: bool = False
     zone: str = ""  # Empty if the host is a zone of its own.
+    registration: Registration = NO_REGISTRATION  # See node/registration.py.
+    is_probed: bool = False  # Set by a process with a replaced directory, and cleared by the registered one if it runs.
 
 
 class ShardRecord(msgspec.Struct, frozen=True):

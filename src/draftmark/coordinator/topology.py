@@ -54,6 +54,10 @@ class Topology:
             (records.TABLES_PREFIX, self.tables, str, TableSchema),
         ]
 
+    @property
+    def revision(self) -> int:
+        return self._snapshot.revision
+
     async def start(self) -> None:
         """Load the records, waiting for the coordinator if it is unavailable, then follow changes."""
         backoff_s = 0.2

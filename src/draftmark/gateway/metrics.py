@@ -15,7 +15,7 @@ _CLUSTER_GAUGES = {
     "ready": "1 if /ready answers with 200",
     "node_count": "Registered nodes",
     "shard_count": "Shards",
-    "under_replicated_shard_count": "Shards with a replica that is down or not caught up",
+    "under_replicated_shard_count": "Shards with a replica that is missing, down, misplaced or not caught up",
     "lagging_shard_count": "Shards that the served watermark covers only in part",
     "watermark_lag_seconds": "Upper bound on the age of the oldest acknowledged row that is not visible",
     "model_bytes": "Size of one copy of the models of all tables",

@@ -16,6 +16,7 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import EpochRecord, encode_record, get_epoch_key, get_shard_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.data_directory import ReplicaMarker
+from draftmark.node.registration import RegistrationFence
 from draftmark.node.replica_storage import ReplicaStorage
 from draftmark.node.snapshots import download_snapshot
 from draftmark.replication.membership import can_replace_record
@@ -47,6 +48,7 @@ class NodeResources:
     wal: WriteAheadLog
     max_wal_bytes: int
     failure: asyncio.Future[None]  # Its exception stops the node.
+    fence: RegistrationFence
     max_repair_wal_bytes: int = 0  # Replaces `max_wal_bytes` during a repair, which would otherwise start over.
 
     def report_failure(self, error: BaseException) -> None:
@@ -176,7 +178,8 @@ class HostedReplica:
         context, state = self._node.context, self.state
         if (node := context.topology.nodes.get(peer)) is not None:
             method = DELIVER_ENTRIES if isinstance(message, Append | FenceReply) else DELIVER_MESSAGE
-            envelope = Envelope(self.shard_id, state.record.generation, state.node_id, message)
+            endpoints = (state.node_id, context.registration, peer, self._node.fence.observe_registration(peer))
+            envelope = Envelope(self.shard_id, state.record.generation, *endpoints, message)
             context.rpc_client.send(node.address, method, envelope)
 
     def write_entry(self, previous: Position, entry: Entry) -> WalRecord:
@@ -353,6 +356,7 @@ class HostedReplica:
                 expected = {
                     read_key: topology.get_revision(read_key) for read_key in (key, get_shard_key(self.shard_id))
                 }
+                expected |= self._node.context.get_registration_condition()
                 await topology.commit_transaction(expected, {key: encode_record(record)})
             else:
                 await topology.refresh()

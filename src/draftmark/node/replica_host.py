@@ -13,12 +13,13 @@ from dataclasses import dataclass, field
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.incarnations import parse_incarnation
 from draftmark.coordinator.member_monitor import MemberMonitor
-from draftmark.coordinator.records import EpochRecord
+from draftmark.coordinator.records import NO_REGISTRATION, EpochRecord, Registration
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.coordinator_copy import ShardRecordFile
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.hosted_replica import HostedReplica, NodeResources
 from draftmark.node.joining import create_or_join_cluster
+from draftmark.node.registration import RegistrationFence, answer_probes, register_directory
 from draftmark.node.replica_storage import DamagedStoreError, open_replica_storage
 from draftmark.node.snapshots import SnapshotServer
 from draftmark.replication import methods, settings
@@ -34,6 +35,7 @@ from draftmark.storage.files import run_disk_io
 from draftmark.storage.shard_store import ShardStore
 from draftmark.storage.wal import WriteAheadLog
 from draftmark.storage.wal_segment import WalRecord, recover_segments
+from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
@@ -97,6 +99,8 @@ class ReplicaHost:
 
     @contextlib.asynccontextmanager
     async def run_replicas(self, wal_records: list[WalRecord]) -> AsyncIterator[None]:
+        self._topology.add_listener(self._check_registration)
+        self._node.fence.check_own_registration()
         await self._recover_replicas(wal_records)
         self._register_handlers()
         coroutines = (
@@ -135,7 +139,21 @@ class ReplicaHost:
         self._topology.add_listener(self._handle_topology_change)
         self._handle_topology_change()
 
+    def _check_registration(self, observed: Registration = NO_REGISTRATION) -> bool:
+        """Stop the node and return False if this process has been replaced."""
+        try:
+            self._node.fence.check_own_registration(observed)
+        except DraftmarkError as error:
+            self._node.report_failure(error)
+            return False
+        return True
+
     async def _deliver_message(self, envelope: Envelope) -> Empty:
+        if envelope.recipient != self._node_id or not self._check_registration(envelope.recipient_registration):
+            return Empty()
+        registration = envelope.sender_registration
+        if self._node.fence.observe_registration(envelope.sender, registration) > registration:
+            return Empty()
         hosted = self._replicas.get(envelope.shard_id)
         if hosted is not None and envelope.generation == hosted.state.record.generation:
             hosted.dispatch(hosted.replica.handle_message, envelope.sender, envelope.message)
@@ -145,7 +163,10 @@ class ReplicaHost:
         for hosted in self._replicas.values():
             hosted.dispatch(hosted.replica.handle_silence_report, node_id)
 
-    async def _build_report(self, _: Empty) -> NodeReport:
+    async def _build_report(self, request: tuple[str, Registration]) -> NodeReport:
+        node_id, registration = request
+        if node_id != self._node_id or not self._check_registration(registration):
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"this process is not the one registered as {node_id}")
         context = self._node.context
         usage = shutil.disk_usage(context.node_config.data_directory)
         return NodeReport(
@@ -381,14 +402,18 @@ async def open_replica_host(context: ProcessContext, directory: DataDirectory) -
     That order makes the epochs in the topology at least as high as any that an earlier process promised.
     """
     incarnation = await create_or_join_cluster(context.coordinator)
-    await run_disk_io(directory.check_identity, parse_incarnation(incarnation)[0], context.node_config.node_id)
+    (cluster_id, rebuild_count), is_empty = parse_incarnation(incarnation), directory.read_identity() is None
+    await run_disk_io(directory.check_identity, cluster_id, context.node_config.node_id)
     await run_disk_io(directory.create_layout)
     segments, wal_records = await run_disk_io(recover_segments, directory.wal_path, directory.mark_replicas_damaged)
     async with contextlib.AsyncExitStack() as stack:
         wal = await run_disk_io(WriteAheadLog, directory.wal_path, segments)
         stack.callback(wal.close)
         max_wal_bytes = min(MAX_WAL_BYTES, shutil.disk_usage(directory.path).total // 10)
-        node = NodeResources(context, wal, max_wal_bytes, asyncio.get_running_loop().create_future())
+        await register_directory(context, directory, rebuild_count, is_empty)
+        stack.push_async_callback(cancel_tasks, [asyncio.create_task(answer_probes(context))])
+        failure = asyncio.get_running_loop().create_future()
+        node = NodeResources(context, wal, max_wal_bytes, failure, RegistrationFence(context))
         host = ReplicaHost(
             node, directory, ShardRecordFile(directory.shard_records_path, context.topology, incarnation)
         )

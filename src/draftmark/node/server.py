@@ -1,6 +1,5 @@
 """The entry point of a node process."""
 
-import asyncio
 import copy
 import logging
 import sys
@@ -16,7 +15,6 @@ from draftmark.controller.reconciliation import reconcile_tables
 from draftmark.coordinator.base import Coordinator
 from draftmark.coordinator.context import ProcessContext, open_context, register_node
 from draftmark.coordinator.incarnations import serve_incarnation
-from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.backup_service import open_backup_service
 from draftmark.node.coordinator_copy import open_copy_service, store_node_records
 from draftmark.node.data_directory import DataDirectory
@@ -95,18 +93,6 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
                 copy_service.wait_for_failure(),
                 store_node_records(context),
                 context.topology.watch_refusal(),
-                _watch_registration(context),
                 run_election(),
             ]
         )
-
-
-async def _watch_registration(context: ProcessContext) -> None:
-    """Raise once another process, such as a replacement machine, has registered under this node id."""
-    node_id = context.node_config.node_id
-    changed = asyncio.Event()
-    context.topology.add_listener(changed.set)
-    while (record := context.topology.nodes.get(node_id)) is None or record.address == context.address:
-        await changed.wait()
-        changed.clear()
-    raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f"another process at {record.address} has registered as {node_id}")

@@ -3,6 +3,7 @@
 import msgspec
 
 from draftmark.coordinator.base import Inspection
+from draftmark.coordinator.records import Registration
 from draftmark.replication.messages import Message
 from draftmark.rpc import Empty, Method
 
@@ -11,6 +12,9 @@ class Envelope(msgspec.Struct, frozen=True, array_like=True):
     shard_id: int
     generation: int
     sender: str
+    sender_registration: Registration
+    recipient: str
+    recipient_registration: Registration  # The latest that the sender knows of.
     message: Message
 
 
@@ -75,7 +79,8 @@ class Chunk(msgspec.Struct, frozen=True):
 DELIVER_MESSAGE = Method("replication.deliver_message.v2", Envelope, Empty, "replication")
 # Messages of one method stay in order. With a method of their own, entries do not delay heartbeats.
 DELIVER_ENTRIES = Method("replication.deliver_entries.v1", Envelope, Empty, "replication")
-REPORT_NODE = Method("replication.report_node.v3", Empty, NodeReport)
+# Takes the node id, and its latest registration that the caller knows of.
+REPORT_NODE = Method("replication.report_node.v3", tuple[str, Registration], NodeReport)
 OPEN_SNAPSHOT = Method("replication.open_snapshot.v1", SnapshotRequest, SnapshotManifest, "replication")
 READ_CHUNK = Method("replication.read_chunk.v1", ChunkRequest, Chunk, "replication")
 CLOSE_SNAPSHOT = Method("replication.close_snapshot.v1", SnapshotRequest, Empty, "replication")

@@ -6,13 +6,13 @@ from typing import Literal
 
 import msgspec
 
+from draftmark.controller.replica_placement import REPLICA_COUNT, ReplicaPlanner
 from draftmark.coordinator.base import MemberHealth
 from draftmark.coordinator.context import ProcessContext
-from draftmark.coordinator.records import NodeRecord
+from draftmark.coordinator.records import EpochRecord, NodeRecord, ShardRecord
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
 from draftmark.replication.methods import REPORT_NODE, NodeReport, ReplicaStatus
-from draftmark.rpc import Empty
 from draftmark.tasks import gather_bounded
 
 # With more at once, calls time out while this process is still opening its connections.
@@ -48,12 +48,16 @@ class Survey:
         return {each.shard_id: each.stored_bytes for each in self.get_replica_statuses().values() if each.is_primary}
 
     def list_under_replicated_shards(self, topology: Topology) -> list[int]:
-        """Return the shards with a replica that is down or not caught up."""
-        statuses = self.get_replica_statuses()
+        """Return the shards with a replica that is missing, down, not caught up, or in the wrong zone or host."""
+        statuses, nodes = self.get_replica_statuses(), topology.nodes
+        available_ids = [key for key, node in nodes.items() if self.reports.get(key) and not node.is_draining]
+        planner = ReplicaPlanner(nodes, {}, available_ids, ())
         return sorted(
-            shard.shard_id
-            for shard in topology.shards.values()
-            if not _is_fully_replicated([statuses.get((shard.shard_id, node_id)) for node_id in shard.replicas])
+            shard_id
+            for shard_id, shard in topology.shards.items()
+            if len(shard.replicas) < min(REPLICA_COUNT, len(nodes))
+            or not _is_fully_replicated(shard, topology.epochs.get(shard_id, EpochRecord(shard_id)), statuses)
+            or planner.can_spread(shard.replicas)
         )
 
     def list_problems(self, member_health: MemberHealth) -> list[Problem]:
@@ -92,11 +96,11 @@ async def survey_nodes(context: ProcessContext, nodes: Collection[NodeRecord] | 
     """Ask `nodes`, by default all, for their reports now."""
 
     async def fetch_report(node: NodeRecord) -> tuple[str, NodeReport | None]:
+        request = (node.node_id, node.registration)
         try:
-            report = await context.rpc_client.call(node.address, REPORT_NODE, Empty(), _REPORT_TIMEOUT_S)
+            return node.node_id, await context.rpc_client.call(node.address, REPORT_NODE, request, _REPORT_TIMEOUT_S)
         except DraftmarkError:
             return node.node_id, None
-        return node.node_id, report if report.node_id == node.node_id else None
 
     nodes = list(context.topology.nodes.values()) if nodes is None else nodes
     return Survey(context.process_name, dict(await gather_bounded(map(fetch_report, nodes), MAX_STATUS_CALL_COUNT)))
@@ -115,10 +119,14 @@ def _describe_members(process_name: str, members: Collection[str]) -> Iterator[P
         yield Problem("coordinator_link", process_name, f"{process_name} cannot reach the coordinator member {member}")
 
 
-def _is_fully_replicated(statuses: list[ReplicaStatus | None]) -> bool:
-    trusted = [status for status in statuses if status is not None and status.is_trusted]
+def _is_fully_replicated(
+    shard: ShardRecord, record: EpochRecord, statuses: dict[tuple[int, str], ReplicaStatus]
+) -> bool:
+    trusted = [each for key in shard.replicas if (each := statuses.get((shard.shard_id, key))) and each.is_trusted]
     return (
-        len(trusted) == len(statuses)
+        len(trusted) == len(shard.replicas)
+        and set(record.members) == set(shard.replicas)
         and len({status.epoch for status in trusted}) == 1
+        and trusted[0].epoch >= record.generation
         and any(status.is_fully_replicated for status in trusted)
     )

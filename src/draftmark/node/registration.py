@@ -1,0 +1,91 @@
+"""Keeps two processes, such as a replaced machine and its replacement, from acting as the same node.
+
+Each process registers before it opens its replicas, and its peers ignore every earlier registration of that node id.
+A primary learns of a replacement from its first message, and so before it has caught it up. A candidate has read all
+registrations that precede its epoch, and a process that registers later refuses earlier epochs by itself.
+"""
+
+import asyncio
+import logging
+
+from msgspec.structs import replace
+
+from draftmark.coordinator.context import ProcessContext, write_node_record
+from draftmark.coordinator.records import NO_REGISTRATION, Registration, encode_record, get_node_key
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node.data_directory import DataDirectory
+from draftmark.storage.files import run_disk_io, write_file_atomically
+
+logger = logging.getLogger(__name__)
+
+_PROBE_TIMEOUT_S = 3.0
+_RETRY_DELAY_S = 0.5
+
+
+class RegistrationFence:
+    """The latest registration of each node, from the topology or from messages, whichever shows it first."""
+
+    def __init__(self, context: ProcessContext) -> None:
+        self._context = context
+        self._latest: dict[str, Registration] = {}
+
+    def observe_registration(self, node_id: str, registration: Registration = NO_REGISTRATION) -> Registration:
+        """Return the latest registration of `node_id`."""
+        if node := self._context.topology.nodes.get(node_id):
+            registration = max(registration, node.registration)
+        latest = self._latest[node_id] = max(registration, self._latest.get(node_id, NO_REGISTRATION))
+        return latest
+
+    def check_own_registration(self, observed: Registration = NO_REGISTRATION) -> None:
+        """Raise if this process has been replaced. `observed` is the latest registration that a peer knows of."""
+        node_id = self._context.process_name
+        if self.observe_registration(node_id, observed) > self._context.registration:
+            raise DraftmarkError(ErrorCode.ALREADY_EXISTS, f"another process has registered as {node_id}")
+
+
+async def register_directory(
+    context: ProcessContext, directory: DataDirectory, rebuild_count: int, is_empty: bool
+) -> None:
+    """Register this process. A directory that has been replaced is refused while its replacement runs."""
+    existing, path = context.topology.nodes.get(context.process_name), directory.path / "registration.json"
+    if existing and existing.registration != NO_REGISTRATION and not is_empty:
+        is_replaced = not path.exists() or path.read_bytes() != encode_record(existing.registration)
+        if is_replaced and await _probe_registered_process(context):
+            raise DraftmarkError(
+                ErrorCode.ALREADY_EXISTS,
+                f"data_directory {directory.path} has been replaced by the process that runs as {existing.node_id} at "
+                f"{existing.address}; to use this directory again, stop that process first",
+            )
+    await write_node_record(context, rebuild_count)
+    await run_disk_io(write_file_atomically, path, encode_record(context.registration))
+
+
+async def answer_probes(context: ProcessContext) -> None:
+    has_changed = asyncio.Event()
+    context.topology.add_listener(has_changed.set)
+    while True:
+        has_changed.clear()
+        await _write_probe_flag(context, context.registration, False)
+        await has_changed.wait()
+
+
+async def _probe_registered_process(context: ProcessContext) -> bool:
+    """Return whether it runs. The probe goes through the coordinator, because both may advertise the same address."""
+    nodes, node_id = context.topology.nodes, context.process_name
+    await _write_probe_flag(context, nodes[node_id].registration, True)
+    await asyncio.sleep(_PROBE_TIMEOUT_S)
+    return node_id in nodes and not nodes[node_id].is_probed
+
+
+async def _write_probe_flag(context: ProcessContext, registration: Registration, is_probed: bool) -> None:
+    topology, node_id = context.topology, context.process_name
+    key = get_node_key(node_id)
+    while (node := topology.nodes.get(node_id)) and node.registration == registration and node.is_probed != is_probed:
+        record = encode_record(replace(node, is_probed=is_probed))
+        try:
+            await topology.commit_transaction({key: topology.get_revision(key)}, {key: record})
+        except DraftmarkError as error:
+            if not error.retryable:
+                raise
+            logger.warning("retrying the write of key %s: %s", key, error)
+            await asyncio.sleep(_RETRY_DELAY_S)

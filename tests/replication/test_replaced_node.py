@@ -1,0 +1,94 @@
+"""A node is started on an empty directory while its earlier process still runs."""
+
+import asyncio
+
+import pytest
+
+from draftmark.controller.election import run_controller_election
+from draftmark.coordinator.records import CONTROLLER_KEY
+from draftmark.errors import DraftmarkError
+from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
+from draftmark.replication.survey import survey_nodes
+from draftmark.rpc import RpcClient
+from tests.replication.local_cluster import wait_until, with_cluster
+
+
+def get_context(host):
+    return host._node.context
+
+
+async def start_replacement(cluster, node_id):
+    """Return the earlier host, whose task is then `cluster.tasks["old"]`."""
+    old_host, cluster.tasks["old"] = cluster.hosts[node_id], cluster.tasks[node_id]
+    cluster.tasks[node_id] = asyncio.create_task(cluster.run_node(node_id, cluster.directory / "replacement"))
+    await wait_until(lambda: cluster.hosts.get(node_id, old_host) is not old_host)
+    return old_host
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+@with_cluster
+async def test_replaced_process_exits_although_both_advertise_one_address(cluster, monkeypatch, is_cut_off):
+    await cluster.create_shard("abc")
+    old_context = get_context(cluster.hosts["c"])
+    if is_cut_off:
+        await old_context.topology.close()
+    monkeypatch.setattr("draftmark.coordinator.context.format_address", lambda *_: old_context.address)
+    await start_replacement(cluster, "c")
+    with pytest.raises(DraftmarkError, match="another process has registered as c"):
+        await asyncio.wait_for(cluster.tasks["old"], 30)
+
+
+@with_cluster
+async def test_survey_stops_a_replaced_process_without_peers(cluster, monkeypatch):
+    await cluster.create_shard("a")
+    old_context = get_context(cluster.hosts["a"])
+    await old_context.topology.close()
+    monkeypatch.setattr("draftmark.coordinator.context.format_address", lambda *_: old_context.address)
+    await start_replacement(cluster, "a")
+    await cluster.context.topology.refresh()
+    assert (await survey_nodes(cluster.context)).reports == {"a": None}
+    with pytest.raises(DraftmarkError, match="another process has registered as a"):
+        await asyncio.wait_for(cluster.tasks["old"], 30)
+
+
+@with_cluster
+async def test_replaced_primary_that_is_cut_off_commits_nothing_and_wins_no_election(cluster, monkeypatch):
+    await cluster.create_shard("abc")
+    await cluster.write_rows()
+    node_id = cluster.record.primary
+    old_context = get_context(cluster.hosts[node_id])
+    await old_context.topology.close()
+    send = RpcClient.send
+
+    def send_to_old_process(client, address, *arguments):
+        node = cluster.context.topology.find_node(address)
+        send(client, old_context.address if node and node.node_id == node_id else address, *arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(RpcClient, "send", send_to_old_process)
+        patch.setattr(cluster.hosts[node_id], "_check_registration", lambda *_: True, raising=False)
+        await start_replacement(cluster, node_id)
+        for host in cluster.hosts.values():
+            await get_context(host).topology.refresh()
+        with pytest.raises(DraftmarkError):
+            await cluster.context.rpc_client.call(old_context.address, CLOSE_TICK, CloseTickRequest(0, 1, 1), 2.0)
+        with pytest.raises(TimeoutError):
+            election = run_controller_election(old_context, lambda _: pytest.fail("it is the controller"), lambda: True)
+            await asyncio.wait_for(election, 1.0)
+        assert await cluster.coordinator.read_entry(CONTROLLER_KEY) is None
+    await cluster.write_rows()
+    await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_replaced_directory_is_refused_only_while_its_replacement_runs(cluster):
+    await cluster.create_shard("abc")
+    await cluster.write_rows()
+    await start_replacement(cluster, "c")
+    await cluster.stop_nodes("old")
+    with pytest.raises(DraftmarkError, match="has been replaced"):
+        await asyncio.wait_for(cluster.run_node("c", cluster.directory / "c"), 30)
+    await cluster.verify_replicas()
+    await cluster.stop_nodes("c")
+    await cluster.start_nodes("c")
+    await cluster.verify_replicas()
