@@ -4,8 +4,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from draftmark.cluster.admin import open_admin_context
 from draftmark.cluster.directory import ClusterDirectory
-from draftmark.coordinator.context import open_context
 from draftmark.gateway.service import GatewayService
 from draftmark.gateway.shared_read import SharedReads
 from tests.gateway.session import Session
@@ -55,7 +55,7 @@ def open_gateway(cluster, tmp_path):
     async def open_gateway():
         directory = ClusterDirectory(cluster.directory)
         config = directory.get_gateway_config(directory.read_layout(), cluster.gateways[0].gateway_id)
-        async with open_context(replace(config, gateway_id=tmp_path.name, cache_directory=tmp_path)) as context:
+        async with open_admin_context(replace(config, gateway_id=tmp_path.name, cache_directory=tmp_path)) as context:
             gateway = GatewayService(context, SharedReads())
             async with gateway.serve():
                 yield gateway
