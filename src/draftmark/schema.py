@@ -11,6 +11,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.storage_types import ARROW_TYPES, StorageType
 
 MAX_NAME_BYTES = 63
+RESTORING_NAME_PREFIX = "restoring_"
 
 
 class Column(msgspec.Struct, frozen=True):
@@ -53,6 +54,10 @@ class TableOrigin(msgspec.Struct, frozen=True):
     tick: int
     key_namespace: str  # See the properties of TableSchema.
     key_mask: int
+    restore_id: str = ""  # Owns the imported batch records that name no table. Empty if version 0.3.0 restored it.
+    content_digest: str = ""  # Of the definition and the files in the backup at `tick`. Empty likewise.
+    # Ascending (tick, ingest_tick): the rows that were restored through `tick` were first stored by `ingest_tick`.
+    ingest_ticks: tuple[tuple[int, int], ...] = ()
 
 
 class TableSchema(msgspec.Struct, frozen=True):
@@ -93,6 +98,26 @@ class TableSchema(msgspec.Struct, frozen=True):
     def key_mask(self) -> int:
         """XORed into those hashes, which separates the keys of a restored table from those of its source."""
         return self.origin.key_mask if self.origin else 0
+
+    @property
+    def is_restoring(self) -> bool:
+        """Whether a restore has yet to finish the table, and give it its name."""
+        return self.origin is not None and self.name == RESTORING_NAME_PREFIX + self.table_id
+
+    @property
+    def record_owner_ids(self) -> tuple[str, str]:
+        """The owners of the records that can be of the table's permanent batches. See `compute_owner_tag`."""
+        return self.table_id, self.origin.restore_id if self.origin else ""
+
+    @property
+    def ingest_ticks(self) -> tuple[tuple[int, int], ...]:
+        """See `TableOrigin.ingest_ticks`."""
+        return self.origin.ingest_ticks if self.origin else ()
+
+    def extend_expiry_tick(self, expiry_tick: int) -> int:
+        """Return the last tick whose rows were first stored by `expiry_tick`. An unfinished restore keeps its rows."""
+        ticks = [tick for tick, ingest_tick in self.ingest_ticks if ingest_tick <= expiry_tick]
+        return expiry_tick if self.is_restoring else max([expiry_tick, *ticks])
 
     @property
     def placement_column(self) -> str | None:

@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -90,40 +89,6 @@ def test_users_and_grants_are_restored_from_s3(source_cluster, target_cluster, s
         with pytest.raises(DraftmarkError, match="permission denied"):
             read_ids(ann, "private")
     assert read_ids(target, "private") == []
-
-
-def test_permanent_keys_are_restored_from_s3(source_cluster, target_cluster, source, target, tmp_path, monkeypatch):
-    create_events(source)
-    insert_events(source, range(100), "permanent:first")
-    with serve_s3(tmp_path, monkeypatch) as file_system:
-        file_system.create_dir("bucket")
-        run_backup(source_cluster, "s3://bucket/daily")
-        run_restore(target_cluster, "--table", "events", "s3://bucket/daily")
-    insert_events(target, range(100), "permanent:first")
-    assert read_ids(target, "events") == list(range(100))
-
-
-def test_a_damaged_file_is_refused_and_the_next_backup_replaces_it(
-    source_cluster, target_cluster, source, target, tmp_path
-):
-    create_events(source, 1000)
-    run_backup(source_cluster, tmp_path)
-    path = max(list_row_files(tmp_path))
-    path.write_bytes(path.read_bytes().replace(b"parquet-cpp", b"parquet-cpq"))
-    assert f"{path.name} is damaged" in run_restore(target_cluster, tmp_path, expected_status=1)
-    assert f"{path.name} is damaged" in run_backup(source_cluster, tmp_path)
-    assert not path.exists()
-    run_restore(target_cluster, tmp_path)
-    assert read_rows(target) == read_rows(source)
-
-
-def test_simultaneous_backups_all_succeed(source_cluster, target_cluster, source, target, tmp_path):
-    create_events(source, 1000)
-    with ThreadPoolExecutor() as executor:
-        outputs = list(executor.map(lambda _: run_backup(source_cluster, tmp_path), range(3)))
-    assert len({re.search(r"at watermark (\S+)", output)[1] for output in outputs}) == 3
-    run_restore(target_cluster, tmp_path)
-    assert read_rows(target) == read_rows(source)
 
 
 def test_a_stream_that_ran_during_the_backup_continues_with_each_record_once(

@@ -25,6 +25,22 @@ def test_fullest_shard_holds_under_twice_the_mean(shard_count, exponent):
     assert balance_map(routing_map, sample) == routing_map
 
 
+def test_balancing_many_equal_slots_of_one_shard_takes_linear_work():
+    class CountingArray(np.ndarray):
+        read_count = 0
+
+        def __getitem__(self, index):
+            self.read_count += 1
+            return super().__getitem__(index)
+
+    routing_map = RoutingMap((0, 1, 2))
+    slots = ALL_SLOTS[routing_map.find_default_shards(ALL_SLOTS) == 0][:2000]  # As in one file of a backup.
+    row_counts = np.bincount(slots, minlength=SLOT_COUNT).view(CountingArray)
+    router = Router(balance_map(routing_map, row_counts))
+    assert row_counts.read_count < 20 * len(slots)
+    assert np.bincount(router.route_rows(slots, b"piece")).max() < 1.5 * len(slots) / 3
+
+
 def test_single_key_is_spread_but_not_to_excluded_shards():
     slots = np.full(10_000, 5, np.uint16)
     routing_map = balance_map(RoutingMap(tuple(range(8)), (2,)), np.bincount(slots, minlength=SLOT_COUNT))

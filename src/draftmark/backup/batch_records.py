@@ -1,9 +1,69 @@
 """Restores the records of permanent idempotency keys."""
 
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import closing
+
+import numpy as np
 import zstandard
 
+from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.messages import WRITE, WriteRequest
+from draftmark.ingest.routing_maps import RoutingMaps
+from draftmark.replication.client import ShardClient
+from draftmark.schema import TableSchema
 from draftmark.storage.backup_location import BackupLocation
+from draftmark.storage.batch_archive import RECORD_TYPE
+from draftmark.storage.commands import ImportRecords, encode_entry
+from draftmark.storage.shard_state import compute_owner_tag
+from draftmark.tasks import gather_bounded
+
+_WRITE_TIMEOUT_S = 30.0
+_RECORDS_PER_ENTRY = 50_000
+_MAX_BUFFERED_RECORD_BYTES = 64 << 20
+
+
+async def import_batch_records(
+    context: ProcessContext,
+    location: BackupLocation,
+    file_names: Iterable[str],
+    tables: Iterable[tuple[TableSchema, TableSchema]],
+) -> None:
+    """Each of `tables` is (source, target). Records that name no table are imported once per way of locating them."""
+    shard_sets = (tuple(sorted(context.topology.shards)), ())
+    new_tags: defaultdict[tuple[tuple[int, ...], int], dict[int, int]] = defaultdict(dict)
+    for source, target in tables:
+        maps = RoutingMaps(context.coordinator, target.table_id)
+        await maps.select_version(shard_sets)
+        tags = (map(compute_owner_tag, schema.record_owner_ids) for schema in (source, target))
+        new_tags[maps.home_shard_ids, source.key_mask ^ target.key_mask].update(zip(*tags, strict=True))
+    names = list(file_names)
+    with closing(ShardClient(context)) as shard_client:
+        while names and new_tags:
+            content = bytearray()
+            while names and len(content) < _MAX_BUFFERED_RECORD_BYTES:
+                content += await asyncio.to_thread(read_batch_records, location, names.pop())
+            for (home_shard_ids, mask_change), tag_changes in new_tags.items():
+                records = _select_and_retag(np.frombuffer(content, RECORD_TYPE), tag_changes)
+                records["key"][:, 0] ^= np.uint64(mask_change)
+                homes = np.array(home_shard_ids)[records["key"][:, 1] % len(home_shard_ids)]
+                calls = (_send_records(shard_client, key, records[homes == key]) for key in home_shard_ids)
+                await gather_bounded(calls, 16)
+
+
+def _select_and_retag(records: np.ndarray, tag_changes: dict[int, int]) -> np.ndarray:
+    old_tags, new_tags = np.array(sorted(tag_changes.items()), np.int64).T
+    records = records[np.isin(records["expiry_age_us"], old_tags)]
+    records["expiry_age_us"] = new_tags[np.searchsorted(old_tags, records["expiry_age_us"])]
+    return records
+
+
+async def _send_records(shard_client: ShardClient, shard_id: int, records: np.ndarray) -> None:
+    for start in range(0, len(records), _RECORDS_PER_ENTRY):
+        entry = encode_entry([ImportRecords(records[start : start + _RECORDS_PER_ENTRY].tobytes())])
+        await shard_client.call_primary(shard_id, WRITE, WriteRequest(shard_id, memoryview(entry)), _WRITE_TIMEOUT_S)
 
 
 def read_batch_records(location: BackupLocation, name: str) -> bytes:

@@ -6,11 +6,15 @@ quiet period. journal/backup.md has the argument.
 """
 
 import asyncio
+import secrets
 import time
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 
 from draftmark.controller.deletions import get_deletion_key
 from draftmark.controller.health import fetch_manifest
+from draftmark.controller.retention import PURGE_HOLDS_PREFIX, PurgeHold
 from draftmark.controller.view import VIEW_KEY, Manifest, TableView, ViewRecord, decode_view
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record
@@ -24,8 +28,11 @@ from draftmark.node.backup_service import QuietPeriod
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import And
 from draftmark.storage.commands import AddTombstone, decode_entry
+from draftmark.tasks import cancel_tasks
 
 _WATERMARK_TIMEOUT_S = 30.0
+_HOLD_RENEWAL_INTERVAL_S = 15.0
+_HOLD_DURATION_US = 60_000_000
 _LAST_WATERMARK_KEY = "backup_watermark"
 
 
@@ -34,6 +41,7 @@ class ClusterState:
     period: QuietPeriod
     manifest: Manifest  # Of the view at `tick`.
     schemas: list[TableSchema]
+    restoring_names: list[str]  # Of the tables that are omitted, because a restore has not finished them.
     users: list[UserRecord]
     streams: dict[str, dict[str, StreamPosition]]  # By table id and name.
 
@@ -68,6 +76,38 @@ def check_complete(context: ProcessContext, manifest: Manifest) -> None:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"shard-{shard_id} is being recovered")
 
 
+async def read_complete_view(context: ProcessContext) -> tuple[int, Manifest]:
+    """Return the tick and the manifest of a view that covers every acknowledged row."""
+    view = await wait_for_view(context, await read_issued_tick(context) + 1)
+    check_complete(context, manifest := await fetch_manifest(context, view))
+    return view.tick, manifest
+
+
+@asynccontextmanager
+async def hold_purges(context: ProcessContext) -> AsyncIterator[None]:
+    """Keep the rows of any later watermark readable, although DELETE removes them from newer views."""
+    key, tick = PURGE_HOLDS_PREFIX + secrets.token_hex(8), await read_issued_tick(context)
+
+    async def write_hold() -> None:
+        hold = PurgeHold(tick, await read_issued_tick(context) + _HOLD_DURATION_US)
+        await context.coordinator.commit_transaction({}, {key: encode_record(hold)})
+
+    async def renew_hold() -> None:
+        while True:
+            await asyncio.sleep(_HOLD_RENEWAL_INTERVAL_S)
+            with suppress(DraftmarkError):
+                await write_hold()
+
+    await write_hold()
+    renewal = asyncio.create_task(renew_hold())
+    try:
+        yield
+    finally:
+        await cancel_tasks([renewal])
+        with suppress(DraftmarkError):  # It expires.
+            await context.coordinator.commit_transaction({}, {key: None})
+
+
 async def capture_state(context: ProcessContext, drain_time_s: float) -> ClusterState:
     """Return a state that covers every acknowledged row. Batches in progress get `drain_time_s` to finish."""
     coordinator = context.coordinator
@@ -77,6 +117,8 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
     try:
         await asyncio.sleep(drain_time_s)
         first_view = await wait_for_view(context, await read_issued_tick(context) + 1)
+        await context.topology.refresh()
+        finished_ids = {schema.table_id for schema in context.topology.tables.values() if not schema.is_restoring}
         stream_entries = await coordinator.read_prefix(STREAMS_PREFIX)
         view = await _reserve_next_view(context)
         period = QuietPeriod(first_view.tick, view.tick, await read_issued_tick(context) + 1)
@@ -85,7 +127,8 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
     manifest = await fetch_manifest(context, view)
     await context.topology.refresh()
     check_complete(context, manifest)
-    schemas = [schema for _, schema in sorted(context.topology.tables.items())]
+    schemas = select_tables(context.topology.tables, manifest, finished_ids)
+    restoring_names = sorted(context.topology.tables.keys() - {schema.name for schema in schemas})
     for schema in schemas:
         if table := manifest.tables.get(schema.table_id):
             await _check_no_pending_truncation(context, schema, table)
@@ -94,7 +137,15 @@ async def capture_state(context: ProcessContext, drain_time_s: float) -> Cluster
     for key, entry in stream_entries.items():
         _, table_id, name = key.split("/")
         streams.setdefault(table_id, {})[name] = decode_record(entry.value, StreamPosition)
-    return ClusterState(period, manifest, schemas, users, streams)
+    return ClusterState(period, manifest, schemas, restoring_names, users, streams)
+
+
+def select_tables(tables: Mapping[str, TableSchema], manifest: Manifest, finished_ids: set[str]) -> list[TableSchema]:
+    """`tables` is newer than `manifest`. `finished_ids` is older, and omits the tables that a restore was filling."""
+    table_ids = {schema.table_id for schema in tables.values()}
+    if any(table.models and table_id not in table_ids for table_id, table in manifest.tables.items()):
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, "a table was dropped just after the watermark")
+    return [schema for _, schema in sorted(tables.items()) if schema.origin is None or schema.table_id in finished_ids]
 
 
 async def _reserve_next_view(context: ProcessContext) -> ViewRecord:

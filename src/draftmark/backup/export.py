@@ -6,11 +6,12 @@ from collections import defaultdict
 from contextlib import closing
 from typing import NamedTuple
 
-from draftmark.backup.cluster_state import ClusterState, capture_state
+from draftmark.backup.cluster_state import ClusterState, capture_state, hold_purges
 from draftmark.backup.commit import check_newest_index, check_same_cluster, commit_backup
 from draftmark.backup.file_names import RowFile, RowSet, get_batch_name_prefix, list_column_digests
 from draftmark.backup.index import FORMAT_VERSION, BackupIndex, TableBackup, find_newest_index, read_index
 from draftmark.backup.retries import ReportProgress, retry_step
+from draftmark.backup.row_ages import split_by_age
 from draftmark.controller.model_messages import COUNT_ROWS, CountRowsRequest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
@@ -44,6 +45,7 @@ class BackupWriter:
         self.written_row_count = 0
         self.written_bytes = 0
         self.abandoned_batch_count = 0
+        self.restoring_names: list[str] = []
         self.notices: list[str] = []
         self._context = context
         self._file_validity: dict[str, bool] = {}  # By the first file name of each export that was read or written.
@@ -52,21 +54,25 @@ class BackupWriter:
         self._shard_client = ShardClient(context)
         self._drain_time_s = _MIN_DRAIN_TIME_S
         self._finished_row_count = self._total_row_count = 0
+        self._max_finished_row_count = 0  # Of any attempt. Writing the same rows again is no progress.
 
     async def write_backup(self) -> BackupIndex:
-        """A retry takes a new watermark, since a deletion or retention may have removed rows of the previous one."""
+        """A retry takes a new watermark, since DROP TABLE or retention may have removed rows of the previous one."""
         with closing(self._shard_client):
             await asyncio.to_thread(self._location.create_root)
-            return await retry_step(self._attempt_backup, lambda: self.written_row_count)
+            return await retry_step(self._attempt_backup, lambda: self._max_finished_row_count)
 
     async def _attempt_backup(self) -> BackupIndex:
         names = list(await asyncio.to_thread(self._location.list_files))
         previous_name = find_newest_index(names)
         try:
-            index = await self._write_files(names, previous_name)
+            async with hold_purges(self._context):
+                index = await self._write_files(names, previous_name)
             await asyncio.to_thread(commit_backup, self._location, index, previous_name)
-        except DraftmarkError:  # Another run may have deleted a file that this one was using.
+        except DraftmarkError as error:  # Another run may have deleted a file that this one was using.
             await asyncio.to_thread(check_newest_index, self._location, previous_name)
+            if error.code is ErrorCode.UNKNOWN_TABLE:
+                raise DraftmarkError(ErrorCode.UNAVAILABLE, error.message) from None
             raise
         return index
 
@@ -83,12 +89,13 @@ class BackupWriter:
         batch_files = await gather_or_cancel(self._export_records(state, shard_id) for shard_id in shard_ids)
         self._drain_time_s = _MIN_DRAIN_TIME_S
         tables = await self._export_tables(state, _list_exports(names, previous))
-        watermark = format_watermark(state.tick)
+        watermark, self.restoring_names = format_watermark(state.tick), state.restoring_names
         return BackupIndex(FORMAT_VERSION, watermark, tables, state.users, list(filter(None, batch_files)))
 
     async def _export_records(self, state: ClusterState, shard_id: int) -> str | None:
         prefix = get_batch_name_prefix(shard_id, state.tick)
-        request = ExportRecordsRequest(shard_id, state.period, self._location, prefix)
+        owner_ids = {owner_id for schema in state.schemas for owner_id in schema.record_owner_ids}
+        request = ExportRecordsRequest(shard_id, state.period, owner_ids, self._location, prefix)
         response = await self._shard_client.call_replica(shard_id, EXPORT_RECORDS, request, _CALL_TIMEOUT_S)
         self.written_bytes += response.size_bytes
         self.abandoned_batch_count += response.abandoned_count
@@ -144,6 +151,7 @@ class BackupWriter:
 
     def _advance_progress(self, row_count: int) -> None:
         self._finished_row_count += row_count
+        self._max_finished_row_count = max(self._max_finished_row_count, self._finished_row_count)
         self._report_progress(self._finished_row_count, self._total_row_count)
 
 
@@ -164,9 +172,7 @@ class _FilePlanner:
     def __init__(self, shard_client: ShardClient, state: ClusterState, existing: list[_Export]) -> None:
         self.tick = state.tick
         self.schemas = {
-            schema.table_id: table.get_model_schema(schema)
-            for schema in state.schemas
-            if (table := state.get_table_view(schema.table_id)).models
+            schema.table_id: state.get_table_view(schema.table_id).get_model_schema(schema) for schema in state.schemas
         }
         self._shard_client = shard_client
         self._state = state
@@ -184,6 +190,7 @@ class _FilePlanner:
             rows.column_digest in self._digests.get(rows.table_id, ())
             and rows.generation == state.manifest.shard_generations.get(rows.shard_id, 0)
             and state.get_table_view(rows.table_id).retained_tick <= rows.after_tick < rows.through_tick <= state.tick
+            and len(split_by_age(self.schemas[rows.table_id], state.tick, rows.after_tick, rows.through_tick)) == 1
         )
 
     async def list_current_exports(self, shard_id: int) -> list[_Export]:
@@ -200,6 +207,7 @@ class _FilePlanner:
             gaps.append((rows.table_id, covered_ticks[rows.table_id], rows.after_tick))
             covered_ticks[rows.table_id] = rows.through_tick
         gaps += [(table_id, tick, self._state.tick) for table_id, tick in covered_ticks.items()]
+        gaps = [(key, *step) for key, *gap in gaps for step in split_by_age(self.schemas[key], self.tick, *gap)]
         request = SplitRowsRequest(shard_id, gaps, {key: schema.raw_row_bytes for key, schema in self.schemas.items()})
         ranges = await self._shard_client.call_replica(shard_id, SPLIT_ROWS, request, _CALL_TIMEOUT_S)
         generation = self._state.manifest.shard_generations.get(shard_id, 0)

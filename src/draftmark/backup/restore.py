@@ -4,38 +4,30 @@ import asyncio
 import secrets
 import uuid
 from collections.abc import Callable, Collection, Mapping
-from contextlib import closing
 from functools import partial
+from itertools import zip_longest
 
-import numpy as np
+import msgspec
 from msgspec.structs import replace
 
-from draftmark.backup.batch_records import read_batch_records
-from draftmark.backup.cluster_state import check_complete, read_issued_tick, wait_for_view
-from draftmark.backup.file_names import RowFile
+from draftmark.backup.batch_records import import_batch_records
+from draftmark.backup.cluster_state import read_complete_view, read_issued_tick, wait_for_view
+from draftmark.backup.file_names import parse_backup_tick
 from draftmark.backup.index import BackupIndex, TableBackup, check_files_exist, find_newest_index, read_index
 from draftmark.backup.retries import ReportProgress, retry_step
+from draftmark.backup.row_ages import get_ingest_tick, group_by_age
 from draftmark.backup.row_loader import RowLoader
-from draftmark.controller.health import fetch_manifest
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import encode_record, get_table_key
 from draftmark.coordinator.table_records import STREAMS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.gateway.catalog import LEASE_S, USERS_PREFIX, Catalog
 from draftmark.gateway.users import UserRecord
-from draftmark.ingest.messages import WRITE, WriteRequest
-from draftmark.ingest.routing_maps import RoutingMaps
-from draftmark.replication.client import ShardClient
-from draftmark.schema import TableOrigin, TableSchema
-from draftmark.storage.backup_location import BackupLocation
-from draftmark.storage.batch_archive import RECORD_TYPE
-from draftmark.storage.commands import ImportRecords, encode_entry
-from draftmark.tasks import gather_bounded
+from draftmark.schema import RESTORING_NAME_PREFIX, TableOrigin, TableSchema
+from draftmark.storage.backup_location import BackupLocation, compute_checksum
 
 _TIMEOUT_S = 30.0
 _USERS_PER_TRANSACTION = 16  # A user's grants can take 50 KB.
-_RECORDS_PER_ENTRY = 50_000
-_MAX_BUFFERED_RECORD_BYTES = 64 << 20
 
 
 def open_backup(location: BackupLocation, table_names: Collection[str]) -> BackupIndex:
@@ -67,35 +59,37 @@ class BackupRestorer:
         self._catalog = Catalog(context.coordinator, secrets.token_hex(16))
         self._mask_change = secrets.randbits(52)  # JSON clients read it as a double.
 
-    async def restore_backup(self, report_progress: ReportProgress) -> None:
+    async def restore_backup(self, report_progress: ReportProgress) -> list[TableBackup]:
+        """Return the tables that this run has finished."""
         await retry_step(self._check_preconditions)
         pending = []
         for table in self._index.tables:
             await self._commit_change(partial(_plan_creation, table, self._tick, self._mask_change))
             schema = _get_copy(self._catalog, table, self._tick)
-            if schema.name == _get_temporary_name(schema.table_id):
+            if schema.is_restoring:
                 pending.append((table, schema))
             else:
-                self.notices.append(f'table "{schema.name}" was already restored from this backup, and is unchanged')
-        with closing(ShardClient(self._context)) as shard_client:
-            await retry_step(partial(self._import_batch_records, shard_client, pending))
-        files = [(schema, name, row_count) for table, schema in pending for name, row_count in table.files.items()]
-        files.sort(key=lambda file: _get_through_tick(file[1]))  # Windows then span short ranges of event time.
-        await RowLoader(self._context, self._location, files, report_progress).load_files()
+                self.notices.append(f'table "{schema.name}" was already restored from this backup, and is skipped')
+        schemas = [(table.schema, schema) for table, schema in pending]
+        await retry_step(partial(import_batch_records, self._context, self._location, self._index.batch_files, schemas))
+        await self._load_rows(pending, report_progress)
         await retry_step(partial(self._check_row_counts, pending))
         for table, schema in pending:
-            for name, position in table.streams.items():
-                key = f"{STREAMS_PREFIX}{schema.table_id}/{name}"
-                writes = {key: encode_record(position)}
-                await retry_step(partial(self._context.coordinator.commit_transaction, {key: 0}, writes))
+            await retry_step(partial(self._restore_streams, table, schema))
             await self._commit_change(partial(_plan_rename, table, self._tick))
+        for table in self._index.tables:
+            for schema in _list_copies(self._catalog, table):
+                if schema.is_restoring:
+                    message = f'table "{schema.name}" is an unfinished restore of another backup'
+                    self.notices.append(f'{message} of "{table.schema.name}"; drop it to free its space')
         await self._restore_users()
         await asyncio.sleep(LEASE_S)
+        return [table for table, _ in pending]
 
     async def _check_preconditions(self) -> None:
         await self._catalog.refresh(_TIMEOUT_S)
         for table in self._index.tables:
-            if _find_copy(self._catalog, table, self._tick) is None:
+            if (schema := _find_copy(self._catalog, table, self._tick)) is None or schema.is_restoring:
                 _check_name_is_free(self._catalog, table)
         # The ticks in batch records and `truncated_tick` must precede those of all new rows.
         if (await wait_for_view(self._context, await read_issued_tick(self._context) + 1)).tick < self._tick:
@@ -106,38 +100,46 @@ class BackupRestorer:
         await retry_step(partial(self._catalog.commit_change, partial(plan_writes, self._catalog), _TIMEOUT_S))
         await retry_step(partial(self._catalog.refresh, _TIMEOUT_S))
 
-    async def _import_batch_records(
-        self, shard_client: ShardClient, pending: list[tuple[TableBackup, TableSchema]]
-    ) -> None:
-        """A record does not name its table, so all are imported once for each distinct way of locating them."""
-        shard_sets = (tuple(sorted(self._context.topology.shards)), ())
-        targets = set()
-        for table, schema in pending:
-            maps = RoutingMaps(self._context.coordinator, schema.table_id)
-            await maps.select_version(shard_sets)
-            targets.add((maps.home_shard_ids, schema.key_mask ^ table.schema.key_mask))
-        names = list(self._index.batch_files)
-        while names and targets:
-            content = bytearray()
-            while names and len(content) < _MAX_BUFFERED_RECORD_BYTES:
-                content += await asyncio.to_thread(read_batch_records, self._location, names.pop())
-            for home_shard_ids, mask_change in targets:
-                records = np.frombuffer(content, RECORD_TYPE).copy()
-                records["key"][:, 0] ^= np.uint64(mask_change)
-                homes = np.array(home_shard_ids)[records["key"][:, 1] % len(home_shard_ids)]
-                calls = (_send_records(shard_client, key, records[homes == key]) for key in home_shard_ids)
-                await gather_bounded(calls, 16)
+    async def _load_rows(self, pending: list[tuple[TableBackup, TableSchema]], report_progress: ReportProgress) -> None:
+        row_count = sum(sum(table.files.values()) for table, _ in pending)
+        loader = RowLoader(self._context, self._location, row_count, report_progress)
+        for groups in zip_longest(*(group_by_age(table.schema, table.files) for table, _ in pending)):
+            steps = [(table, schema, names) for (table, schema), names in zip(pending, groups, strict=True) if names]
+            ingest_ticks = {
+                (schema, name, table.files[name]): get_ingest_tick(table.schema, name)
+                for table, schema, names in steps
+                for name in names
+            }
+            # In this order, windows span short ranges of event time.
+            await loader.load_files(sorted(ingest_ticks, key=ingest_ticks.__getitem__))
+            if ends := [(table, names[-1]) for table, _, names in steps if table.schema.retention_us]:
+                end_tick, _ = await retry_step(partial(read_complete_view, self._context))
+                for table, name in ends:
+                    ticks = (end_tick, get_ingest_tick(table.schema, name))
+                    await self._commit_change(partial(_plan_ingest_ticks, table, self._tick, ticks))
+
+    async def _restore_streams(self, table: TableBackup, schema: TableSchema) -> None:
+        """Write nothing once a concurrent run has renamed the table, since its streams may have advanced."""
+        coordinator, table_key = self._context.coordinator, get_table_key(schema.name)
+        for name, position in table.streams.items():
+            writes = {f"{STREAMS_PREFIX}{schema.table_id}/{name}": encode_record(position)}
+            while entry := await coordinator.read_entry(table_key):
+                if await coordinator.commit_transaction({table_key: entry.revision}, writes):
+                    break
 
     async def _check_row_counts(self, pending: list[tuple[TableBackup, TableSchema]]) -> None:
-        context = self._context
-        manifest = await fetch_manifest(context, await wait_for_view(context, await read_issued_tick(context) + 1))
-        check_complete(context, manifest)
+        tick, manifest = await read_complete_view(self._context)
         for table, schema in pending:
             view = manifest.tables.get(schema.table_id)
             row_count = sum(model.rows.row_count for model in view.models) if view else 0
             if row_count != (expected_count := sum(table.files.values())) and not (view and view.retained_tick):
                 message = f'table "{schema.name}" has {row_count} rows, expected {expected_count}'
                 raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"{message}; drop it and restore again")
+            expiry_tick = tick - (schema.retention_us or tick)
+            names = [name for name in table.files if get_ingest_tick(table.schema, name) <= expiry_tick]
+            if expired_count := sum(table.files[name] for name in names):
+                message = f'{expired_count:,} rows of table "{table.schema.name}" are older than its retention'
+                self.notices.append(f"{message}, and expire now")
 
     async def _restore_users(self) -> None:
         table_ids = {
@@ -155,32 +157,38 @@ class BackupRestorer:
             await self._commit_change(partial(_plan_users, users[start : start + _USERS_PER_TRANSACTION]))
 
 
-async def _send_records(shard_client: ShardClient, shard_id: int, records: np.ndarray) -> None:
-    for start in range(0, len(records), _RECORDS_PER_ENTRY):
-        entry = encode_entry([ImportRecords(records[start : start + _RECORDS_PER_ENTRY].tobytes())])
-        await shard_client.call_primary(shard_id, WRITE, WriteRequest(shard_id, memoryview(entry)), _TIMEOUT_S)
+def _list_copies(catalog: Catalog, table: TableBackup) -> list[TableSchema]:
+    return [each for each in catalog.tables.values() if each.origin and each.origin.table_id == table.schema.table_id]
 
 
-def _get_through_tick(file_name: str) -> int:
-    return file.row_set.through_tick if (file := RowFile.from_name(file_name)) else 0
-
-
-def _get_temporary_name(table_id: str) -> str:
-    return f"restoring_{table_id}"
+def _compute_content_digest(table: TableBackup, tick: int) -> str:
+    """The result for the `tick` of one backup is the same in a later one that has only added files."""
+    names = sorted(name for name in table.files if (parse_backup_tick(name) or 0) <= tick)
+    return compute_checksum(msgspec.json.encode([table.schema, names]))
 
 
 def _find_copy(catalog: Catalog, table: TableBackup, tick: int) -> TableSchema | None:
-    """A copy that a user has renamed does not count."""
-    for schema in catalog.tables.values():
-        is_copy = schema.origin and (schema.origin.table_id, schema.origin.tick) == (table.schema.table_id, tick)
-        if is_copy and schema.name in (table.schema.name, _get_temporary_name(schema.table_id)):
+    """Return a finished copy that has lost no row or column to a statement, or else one that can be finished."""
+    for schema in sorted(_list_copies(catalog, table), key=lambda each: (each.is_restoring, each.table_id)):
+        origin, source = schema.origin, table.schema
+        assert origin is not None
+        if not schema.is_restoring:
+            is_whole = schema.columns == source.columns and schema.deletion_count == 0
+            is_usable = origin.tick == tick and schema.name == source.name and is_whole
+        elif origin.content_digest:
+            is_usable = origin.tick <= tick and origin.content_digest == _compute_content_digest(table, origin.tick)
+        else:
+            is_usable = origin.tick == tick
+        if is_usable:
             return schema
     return None
 
 
 def _get_copy(catalog: Catalog, table: TableBackup, tick: int) -> TableSchema:
     if (schema := _find_copy(catalog, table, tick)) is None:
-        raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{table.schema.name}" was dropped during the restore')
+        raise DraftmarkError(
+            ErrorCode.UNKNOWN_TABLE, f'table "{table.schema.name}" was dropped or changed during the restore'
+        )
     return schema
 
 
@@ -191,13 +199,25 @@ def _check_name_is_free(catalog: Catalog, table: TableBackup) -> None:
 
 
 def _plan_creation(table: TableBackup, tick: int, mask_change: int, catalog: Catalog) -> dict[str, bytes]:
-    if _find_copy(catalog, table, tick):
-        return {}
-    source, table_id = table.schema, uuid.uuid4().hex[:16]
-    origin = TableOrigin(source.table_id, tick, source.key_namespace, source.key_mask ^ mask_change)
-    name = _get_temporary_name(table_id)
-    schema = replace(source, name=name, table_id=table_id, origin=origin, deletion_count=0, tombstone_tick=0)
+    source, table_id, digest = table.schema, uuid.uuid4().hex[:16], _compute_content_digest(table, tick)
+    if (schema := _find_copy(catalog, table, tick)) and schema.origin:
+        updated = replace(schema, origin=replace(schema.origin, tick=tick, content_digest=digest))
+        return {} if schema.origin.tick == tick else {get_table_key(schema.name): encode_record(updated)}
+    key_mask = source.key_mask ^ mask_change
+    origin = TableOrigin(source.table_id, tick, source.key_namespace, key_mask, str(mask_change), digest)
+    name = RESTORING_NAME_PREFIX + table_id
+    schema = replace(source, name=name, table_id=table_id, origin=origin)
+    schema = replace(schema, deletion_count=0, truncation_number=0, tombstone_tick=0)
     return {get_table_key(name): encode_record(schema)}
+
+
+def _plan_ingest_ticks(table: TableBackup, tick: int, ticks: tuple[int, int], catalog: Catalog) -> dict[str, bytes]:
+    """Record nothing if an earlier run may have loaded younger rows: it passed this step, or was of version 0.3.0."""
+    schema = _get_copy(catalog, table, tick)
+    if not (schema.origin and schema.origin.restore_id) or any(each >= ticks[1] for _, each in schema.ingest_ticks):
+        return {}
+    origin = replace(schema.origin, ingest_ticks=(*schema.ingest_ticks, ticks))
+    return {get_table_key(schema.name): encode_record(replace(schema, origin=origin))}
 
 
 def _plan_rename(table: TableBackup, tick: int, catalog: Catalog) -> dict[str, bytes | None]:

@@ -12,7 +12,7 @@ from draftmark.controller.health import fetch_manifest
 from draftmark.controller.view import Manifest, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import NodeRecord
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.admission import BACKLOG_LIMIT, IngestAdmission
 from draftmark.node.backup_service import RESTORE_ROWS, RestoreRowsRequest
 from draftmark.schema import TableSchema
@@ -29,14 +29,13 @@ class RowLoader:
         self,
         context: ProcessContext,
         location: BackupLocation,
-        files: list[tuple[TableSchema, str, int]],  # (target table, file name, row count)
+        total_row_count: int,
         report_progress: ReportProgress,
     ) -> None:
         self._context = context
         self._location = location
-        self._files = files
         self._report_progress = report_progress
-        self._total_row_count = sum(row_count for *_, row_count in files)
+        self._total_row_count = total_row_count
         self._finished_row_count = 0
         self._assigned_nodes: dict[str, NodeRecord] = {}  # By file name.
         self._file_counts: Counter[str] = Counter()
@@ -46,8 +45,9 @@ class RowLoader:
         self._view_read_at_s = -_VIEW_POLL_INTERVAL_S
         self._tick, self._manifest = 0, Manifest()
 
-    async def load_files(self) -> None:
-        await gather_bounded((self._load_file(*file) for file in self._files), len(self._context.topology.nodes))
+    async def load_files(self, files: list[tuple[TableSchema, str, int]]) -> None:
+        """Each of `files` is (target table, file name, row count)."""
+        await gather_bounded((self._load_file(*file) for file in files), len(self._context.topology.nodes))
 
     async def _load_file(self, schema: TableSchema, name: str, row_count: int) -> None:
         start_row = 0
@@ -72,6 +72,7 @@ class RowLoader:
     async def _load_batch(self, request: RestoreRowsRequest) -> int:
         while not await self._has_capacity(request.schema):
             await asyncio.sleep(_VIEW_POLL_INTERVAL_S)
+        await self._check_table_exists(request.schema)
         node = self._assign_node(request.file_name)
         try:
             response = await self._context.rpc_client.call(node.address, RESTORE_ROWS, request, _CALL_TIMEOUT_S)
@@ -83,6 +84,14 @@ class RowLoader:
         self._finished_row_count += response.row_count
         self._report_progress(self._finished_row_count, self._total_row_count)
         return response.row_count
+
+    async def _check_table_exists(self, schema: TableSchema) -> None:
+        """The manifest omits a dropped table as it does an empty one, and the shards accept its rows."""
+        topology = self._context.topology
+        if schema.name not in topology.tables:
+            await topology.refresh()
+            if all(each.table_id != schema.table_id for each in topology.tables.values()):
+                raise DraftmarkError(ErrorCode.UNKNOWN_TABLE, f'table "{schema.name}" was dropped during the restore')
 
     async def _has_capacity(self, schema: TableSchema) -> bool:
         """Apply the limits of a local load."""

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 from rich.console import Console
 from rich.progress import Progress, TextColumn
 
@@ -41,6 +42,8 @@ def backup(config: ProcessConfig, directory: Path | None, destination: str) -> N
                 index = await writer.write_backup()
         for notice in writer.notices:
             click.echo(escape_unprintable(notice), err=True)
+        for name in writer.restoring_names:
+            click.echo(escape_unprintable(f'table "{name}" is omitted, because its restore is unfinished'), err=True)
         if count := writer.abandoned_batch_count:
             advice = "a restored table refuses their retries, so finish them and back up again"
             click.echo(f"{count:,} batches of interrupted loads or streams are unfinished; {advice}", err=True)
@@ -67,10 +70,10 @@ def restore(config: ProcessConfig, directory: Path | None, table_names: tuple[st
         async with open_admin_context(config) as context:
             restorer = BackupRestorer(context, location, index)
             with _show_progress("Restoring") as report_progress:
-                await restorer.restore_backup(report_progress)
+                tables = await restorer.restore_backup(report_progress)
         for notice in restorer.notices:
             click.echo(escape_unprintable(notice), err=True)
-        click.echo(f"Restored {_describe_backup(index)}")
+        click.echo(f"Restored {_describe_backup(replace(index, tables=tables))}")
 
     asyncio.run(restore_backup())
 

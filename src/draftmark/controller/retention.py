@@ -3,10 +3,12 @@
 import asyncio
 import logging
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from draftmark.controller.view import Manifest
 from draftmark.coordinator.base import delete_keys
 from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.records import decode_record
 from draftmark.coordinator.table_records import DROPPED_TABLES_PREFIX, delete_table_records, read_drop_times
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.messages import CLOSE_TICK, DROP_ROWS, WRITE, CloseTickRequest, DropRowsRequest, WriteRequest
@@ -20,7 +22,15 @@ logger = logging.getLogger(__name__)
 
 GRACE_PERIOD_S = 60.0
 TOMBSTONE_LIFETIME_S = 7 * 86_400  # A paused gateway may still write rows or records of a dropped table.
+PURGE_HOLDS_PREFIX = "purge_holds/"  # The PurgeHold of each running backup.
 _CALL_TIMEOUT_S = 10.0
+
+
+class PurgeHold(NamedTuple):
+    """Until `expiry_tick`, keeps on disk the rows whose deletion is published after `tick`."""
+
+    tick: int
+    expiry_tick: int
 
 
 class RowReclaimer:
@@ -29,6 +39,7 @@ class RowReclaimer:
         self._shard_client = shard_client
         self._deleted_ticks: dict[str, int] = {}
         self._purges: dict[str, tuple[int, dict[int, int]]] = {}  # By table id: the deletion count, shard generations.
+        self._held_view: tuple[int, Manifest] | None = None  # The oldest one whose deletions await a PurgeHold.
 
     async def run(self, get_published: Callable[[], tuple[int, Manifest]]) -> None:
         """Act on each view only after a grace period, so that queries on the views before it can finish."""
@@ -37,7 +48,8 @@ class RowReclaimer:
             await asyncio.sleep(GRACE_PERIOD_S)
             try:
                 await self._delete_expired_rows(manifest)
-                await self._purge_deleted_rows(manifest)
+                if purgeable := await self._select_purgeable_view(tick, manifest):
+                    await self._purge_deleted_rows(purgeable)
                 await self._delete_dropped_tables(tick, manifest)
             except DraftmarkError as error:
                 logger.warning("deleting rows will be retried: %s", error)
@@ -51,6 +63,16 @@ class RowReclaimer:
                 ]
                 if await self._drop_rows(shard_ids, table_id, tick):
                     self._deleted_ticks[table_id] = tick
+
+    async def _select_purgeable_view(self, tick: int, manifest: Manifest) -> Manifest | None:
+        """A held view waits only for earlier holds, so a series of overlapping backups cannot postpone it forever."""
+        entries = await self._context.coordinator.read_prefix(PURGE_HOLDS_PREFIX)
+        holds = {key: decode_record(entry.value, PurgeHold) for key, entry in entries.items()}
+        await delete_keys(self._context.coordinator, [key for key, hold in holds.items() if hold.expiry_tick <= tick])
+        max_tick = min((hold.tick for hold in holds.values() if hold.expiry_tick > tick), default=tick)
+        view = self._held_view if self._held_view and tick > max_tick else (tick, manifest)
+        self._held_view = view if view[0] > max_tick else None
+        return None if self._held_view else view[1]
 
     async def _purge_deleted_rows(self, manifest: Manifest) -> None:
         purges = {

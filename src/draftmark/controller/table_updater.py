@@ -49,7 +49,9 @@ class _Pipeline:
         return self.trainer.apply_results(schema, table, cut)
 
     def compute_expiry_tick(self, schema: TableSchema, cut: Cut) -> int:
-        return self.clock.record.compute_expiry_tick(cut.tick, schema.retention_us) if schema.retention_us else 0
+        if not schema.retention_us:
+            return 0
+        return schema.extend_expiry_tick(self.clock.record.compute_expiry_tick(cut.tick, schema.retention_us))
 
     def cancel_jobs(self, table_id: str) -> None:
         self.deltas.cancel_late_jobs(table_id)

@@ -296,6 +296,7 @@ class Trainer:
             oversize_bytes,
             row_limits,
             self._host_count,
+            restored_ticks=[tick for tick, _ in schema.ingest_ticks],
         )
 
     def _awaits_first_level(self, job: TrainingJob) -> bool:

@@ -133,6 +133,7 @@ class TrainingPolicy:
     max_row_counts: Mapping[JobKind, float] = field(default_factory=dict)  # Of the kinds whose larger jobs failed.
     host_count: int = 1
     running_jobs: Sequence[TrainingJob] = ()
+    restored_ticks: Sequence[int] = ()  # They divide restored rows of different ages.
 
     def plan_optimize(self, optimize_tick: int) -> list[TrainingJob]:
         """Return the jobs that remain until the published rows through `optimize_tick` are in settled windows."""
@@ -334,6 +335,8 @@ class TrainingPolicy:
         return [tuple(group) for group in groups]
 
     def _fits_retention(self, first: ModelRecord, last: ModelRecord) -> bool:
+        if self.retention_us and any(first.rows.end.tick <= tick < last.rows.end.tick for tick in self.restored_ticks):
+            return False
         span_us = last.rows.end.tick - first.rows.start.tick
         return self.retention_us is None or span_us * WINDOWS_PER_RETENTION <= self.retention_us
 

@@ -4,6 +4,8 @@ A key hashes to one of SLOT_COUNT slots. A slot belongs to one shard by jump con
 2014), so a new shard takes only its share of the slots. A hot slot is instead spread over listed shards.
 """
 
+import heapq
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -82,15 +84,27 @@ def balance_map(routing_map: RoutingMap, slot_row_counts: np.ndarray) -> Routing
     if loads.max() <= MAX_IMBALANCE * mean_load:
         return routing_map
 
+    def rank_slot(slot: int, index: int) -> tuple[float, int, int]:
+        """The slot with the most rows on a shard comes first, and among equal ones that with the lowest `index`."""
+        return -int(slot_row_counts[slot]) / len(targets[slot]), index, slot
+
     spread_slots = dict(routing_map.spread_slots)
+    heaps = {key: sorted(map(rank_slot, slots_by_shard[key], itertools.count())) for key in shard_ids.tolist()}
     while loads.max() > TARGET_IMBALANCE * mean_load:
         # The fullest shard is above the mean, so one of its slots is not on every shard yet.
-        candidates = (slot for slot in slots_by_shard[int(loads.argmax())] if len(targets[slot]) < len(shard_ids))
-        slot = max(candidates, key=lambda slot: slot_row_counts[slot] / len(targets[slot]))
+        heap = heaps[int(loads.argmax())]
+        _, index, slot = heap[0]
+        if len(targets[slot]) == len(shard_ids):
+            heapq.heappop(heap)
+            continue
+        if heap[0] != (rank := rank_slot(slot, index)):  # The slot was spread since it was ranked.
+            heapq.heapreplace(heap, rank)
+            continue
         added_shard = _find_emptiest_shard(loads, shard_ids, targets[slot])
         loads[targets[slot]] -= slot_row_counts[slot] / len(targets[slot])
         targets[slot].append(added_shard)
         loads[targets[slot]] += slot_row_counts[slot] / len(targets[slot])
+        heapq.heappush(heaps[added_shard], rank_slot(slot, len(slots_by_shard[added_shard])))
         slots_by_shard[added_shard].append(slot)
         spread_slots[slot] = tuple(sorted({*spread_slots.get(slot, ()), *targets[slot]}))
     return msgspec.structs.replace(routing_map, spread_slots=spread_slots)

@@ -64,6 +64,7 @@ class QuietPeriod(NamedTuple):
 class ExportRecordsRequest(msgspec.Struct, frozen=True):
     shard_id: int
     period: QuietPeriod
+    owner_ids: set[str]  # See `TableSchema.record_owner_ids`.
     location: BackupLocation
     name_prefix: str
 
@@ -117,7 +118,8 @@ class _BackupService:
         store = await self._wait_for_store(request.shard_id, max((tick for *_, tick in request.ranges), default=0))
         ranges = []
         for table_id, after_tick, through_tick in request.ranges:
-            row_count = MIN_FILE_RAW_BYTES // request.raw_row_bytes[table_id]
+            measured_bytes = store.measure_row_bytes(table_id, after_tick, through_tick)
+            row_count = MIN_FILE_RAW_BYTES // max(request.raw_row_bytes[table_id], measured_bytes)
             while store.has_rows(table_id, after_tick, through_tick):
                 split_tick = store.find_split_tick(table_id, after_tick, through_tick, row_count)
                 ranges.append((table_id, after_tick, split_tick))
@@ -156,15 +158,16 @@ class _BackupService:
     async def export_records(self, request: ExportRecordsRequest) -> ExportRecordsResponse:
         period = request.period
         conflict = DraftmarkError(ErrorCode.UNAVAILABLE, "a load or a stream was storing a batch at the watermark")
+        abandoned_tick = period.after_tick - _ABANDONED_BATCH_AGE_US
         deadline_s = time.monotonic() + _OPEN_BATCH_TIMEOUT_S
         while True:
             store = await self._wait_for_store(request.shard_id, period.max_opened_tick)
-            if not store.has_open_permanent_batch(period.after_tick - _ABANDONED_BATCH_AGE_US, period.max_opened_tick):
+            if not store.has_open_permanent_batch(request.owner_ids, abandoned_tick, period.max_opened_tick):
                 break
             if time.monotonic() > deadline_s:
                 raise conflict
             await asyncio.sleep(0.05)
-        read_records = store.open_permanent_records()
+        read_records = store.open_permanent_records(request.owner_ids)
 
         def write_records() -> ExportRecordsResponse:
             records = read_records()

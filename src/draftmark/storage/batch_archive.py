@@ -14,7 +14,7 @@ import numpy as np
 import xxhash
 
 from draftmark.storage.data_files import DataFile, FileInfo, write_data_file
-from draftmark.storage.shard_state import MAX_TICK, PACKED_RECORD, FinishedRecord
+from draftmark.storage.shard_state import MAX_TICK, MIN_OWNER_TAG, PACKED_RECORD, FinishedRecord
 
 RECORD_TYPE = np.dtype(
     [("key", "<u8", 2), ("digest", "V16"), ("first_tick", "<i8"), ("last_tick", "<i8"), ("expiry_age_us", "<i8")]
@@ -92,6 +92,6 @@ def _write_records(directory: Path, records: np.ndarray) -> BatchArchive:
         struct.pack("<QQ", stop, xxhash.xxh3_64_intdigest(body[start:stop])) for start, stop in pairwise([0, *stops])
     )
     file = write_data_file(directory, ".batches", body, footer)
-    expiry_ages_us = records["expiry_age_us"][records["expiry_age_us"] < MAX_TICK]
+    expiry_ages_us = records["expiry_age_us"][records["expiry_age_us"] < MIN_OWNER_TAG]
     expiry_age_us = int(expiry_ages_us.max()) if len(expiry_ages_us) else MAX_TICK
     return BatchArchive(file, ArchiveInfo(file.info, len(records), expiry_age_us, len(expiry_ages_us) < len(records)))

@@ -17,6 +17,7 @@ from itertools import takewhile
 from typing import NamedTuple
 
 import msgspec
+import xxhash
 
 from draftmark.storage.commands import (
     AddTombstone,
@@ -47,8 +48,17 @@ LEASE_US = 10_000_000
 MAX_AGE_STEP_US = 10_000_000
 MAX_OPEN_BATCH_COUNT = 100_000
 MAX_TICK = 2**63 - 1
+MIN_OWNER_TAG = 2**62  # No shard reaches this age.
 ABANDONED_TICK = 0  # The last tick of a permanent batch that expired unfinished. Any of its pieces may be stored.
 PACKED_RECORD = struct.Struct("<16s16sqqq")  # A batch key and its FinishedRecord.
+
+
+def compute_owner_tag(owner_id: str) -> int:
+    """Return the `expiry_age_us` of the permanent records of a table, by which a backup selects them.
+
+    `owner_id` is the table's id. Up to format 2 it is empty, and a restore of such records gives them its own id.
+    """
+    return MIN_OWNER_TAG | xxhash.xxh3_64_intdigest(owner_id.encode()) >> 2 if owner_id else MAX_TICK
 
 
 class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -61,7 +71,7 @@ class OpenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     table_id: str = ""  # Empty in format 2 and earlier.
 
     def to_abandoned(self) -> "FinishedRecord":
-        return FinishedRecord(self.digest, self.opened_tick, ABANDONED_TICK, MAX_TICK)
+        return FinishedRecord(self.digest, self.opened_tick, ABANDONED_TICK, compute_owner_tag(self.table_id))
 
 
 class FinishedRecord(NamedTuple):
@@ -218,7 +228,9 @@ class ShardState(msgspec.Struct):
             return BatchOpened(record.digest, record.routing, self.open_tick)
         del self.open_records[command.batch_key]
         if command.is_retained:
-            expiry_age_us = MAX_TICK if command.is_permanent else self.age_us + BATCH_RETENTION_US
+            expiry_age_us = (
+                compute_owner_tag(record.table_id) if command.is_permanent else self.age_us + BATCH_RETENTION_US
+            )
             self.finished_records[command.batch_key] = FinishedRecord(
                 record.digest, command.first_tick, command.last_tick, expiry_age_us
             )

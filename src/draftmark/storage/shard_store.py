@@ -2,9 +2,10 @@
 
 import asyncio
 from collections import Counter, deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -43,7 +44,7 @@ from draftmark.storage.row_blocks import decode_blocks, expand_block_ticks
 from draftmark.storage.scrubber import Scrubber
 from draftmark.storage.segment_statistics import SegmentStatistics, summarize_segments
 from draftmark.storage.segments import Segment
-from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock, ShardState
+from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock, ShardState, compute_owner_tag
 from draftmark.storage.tombstones import add_tombstone_columns, find_live_rows, widen_schema
 
 # Flushed blocks stay in memory this long, so that delta models never have to read a segment.
@@ -215,19 +216,20 @@ class ShardStore:
         """Return whether a segment or a block overlaps (after_tick, through_tick]."""
         return after_tick < through_tick and any(self._select_rows(table_id, after_tick, through_tick))
 
-    def has_open_permanent_batch(self, after_tick: int, through_tick: int) -> bool:
-        records = self._state.open_records.values()
+    def has_open_permanent_batch(self, owner_ids: Collection[str], after_tick: int, through_tick: int) -> bool:
+        records = (record for record in self._state.open_records.values() if record.table_id in owner_ids)
         return any(record.is_permanent and after_tick < record.opened_tick <= through_tick for record in records)
 
-    def open_permanent_records(self) -> Callable[[], np.ndarray]:
+    def open_permanent_records(self, owner_ids: Collection[str]) -> Callable[[], np.ndarray]:
         """Return a function that reads, in any thread, the records of permanent batches. An open one is abandoned."""
         opened = {key: each.to_abandoned() for key, each in self._state.open_records.items() if each.is_permanent}
         recent, archives = self._state.finished_records | opened, self._checkpoint.archives
 
         def read_records() -> np.ndarray:
+            tags = np.array([compute_owner_tag(owner_id) for owner_id in owner_ids], np.int64)
+            parts = chain([pack_records(recent)], (archive.read_records() for archive in archives))
             with self._detect_damage():
-                records = np.concatenate([pack_records(recent), *(archive.read_records() for archive in archives)])
-            return records[records["expiry_age_us"] == MAX_TICK]
+                return np.concatenate([records[np.isin(records["expiry_age_us"], tags)] for records in parts])
 
         return read_records
 
@@ -235,6 +237,11 @@ class ShardStore:
         blocks = self._buffers[table_id].unflushed if table_id in self._buffers else []
         spans = summarize_segments(self._checkpoint.segments.get(table_id, []))
         return SegmentStatistics(spans, sum(block.row_count for block in blocks))
+
+    def measure_row_bytes(self, table_id: str, after_tick: int, through_tick: int) -> int:
+        """Return the mean decoded size of a row in the segments that overlap (after_tick, through_tick], or 0."""
+        segments, _ = self._select_rows(table_id, after_tick, through_tick)
+        return sum(each.info.decoded_bytes for each in segments) // max(sum(each.row_count for each in segments), 1)
 
     def find_split_tick(self, table_id: str, after_tick: int, through_tick: int, row_count: int) -> int:
         """Return the first end of a segment or block `row_count` or more rows past `after_tick`, or `through_tick`."""

@@ -1,0 +1,106 @@
+"""Statements and other runs between the steps of a backup or a restore."""
+
+import asyncio
+
+import pytest
+
+from draftmark.backup import cluster_state, retries
+from draftmark.backup.export import BackupWriter
+from draftmark.backup.row_loader import RowLoader
+from draftmark.controller import retention
+from draftmark.errors import DraftmarkError
+from draftmark.node import backup_service
+from draftmark.storage import shard_state
+from tests.backup.harness import run_before, run_operator
+from tests.views.harness import wait_until
+
+
+async def wait_for_reclaimer_rounds():
+    """Return once the controller has acted on a view that was published after this call."""
+    for _ in range(3):
+        rounds = asyncio.Queue()
+        with run_before(retention.RowReclaimer, "_delete_dropped_tables", lambda queue=rounds: queue.put(None)):
+            await rounds.get()
+
+
+def test_a_deletion_is_purged_only_after_a_running_backup(tmp_path, monkeypatch):
+    monkeypatch.setattr(retention, "GRACE_PERIOD_S", 0.3)
+    purged_counts, apply_command = [], shard_state.ShardState.apply_command
+
+    def record_purges(state, *arguments):
+        purged_counts[:] = state.purged_counts.values()
+        return apply_command(state, *arguments)
+
+    async def scenario(operator):
+        async def delete_rows():
+            await operator.run_sql("DELETE FROM events WHERE cost > 1")
+            await wait_for_reclaimer_rounds()
+
+        with run_before(BackupWriter, "_export_tables", delete_rows):
+            assert (await operator.write_backup()).row_count == operator.writer.written_row_count == 1000
+        await wait_until(lambda: asyncio.sleep(0, purged_counts == [1]))
+
+    monkeypatch.setattr(shard_state.ShardState, "apply_command", record_purges)
+    run_operator(tmp_path, scenario)
+
+
+def test_a_table_that_is_replaced_after_the_watermark_is_not_backed_up_empty(tmp_path, monkeypatch):
+    async def scenario(operator):
+        reserve_view = cluster_state._reserve_next_view
+
+        async def reserve_view_and_replace_table(context):
+            monkeypatch.undo()
+            view = await reserve_view(context)
+            await operator.run_sql("DROP TABLE events")
+            await operator.cluster.insert_rows(await operator.cluster.create_table(), 70)
+            return view
+
+        monkeypatch.setattr(cluster_state, "_reserve_next_view", reserve_view_and_replace_table)
+        assert (await operator.write_backup()).row_count == 70
+
+    run_operator(tmp_path, scenario)
+
+
+def test_a_backup_outlasts_the_deletion_of_a_dropped_table(tmp_path, monkeypatch):
+    monkeypatch.setattr(retention, "GRACE_PERIOD_S", 0.3)
+    operators = []
+
+    async def drop_table():
+        await operators[0].run_sql("DROP TABLE events")
+        await operators[0].cluster.acquire_view(await cluster_state.read_issued_tick(operators[0].cluster.context) + 1)
+        await wait_for_reclaimer_rounds()
+
+    async def scenario(operator):
+        operators.append(operator)
+        await operator.cluster.create_table("other")
+        assert [table.schema.name for table in (await operator.write_backup()).tables] == ["other"]
+
+    with run_before(backup_service._BackupService, "export_rows", drop_table):
+        run_operator(tmp_path, scenario)
+
+
+def test_a_restore_stops_when_its_table_is_dropped(tmp_path):
+    async def scenario(operator):
+        async def drop_table():
+            await operator.run_sql(f"DROP TABLE {min(await operator.read_tables())}")
+
+        await operator.write_backup()
+        await drop_table()
+        with run_before(RowLoader, "load_files", drop_table), pytest.raises(DraftmarkError, match="dropped during"):
+            await operator.restore_backup()
+
+    run_operator(tmp_path, scenario)
+
+
+def test_a_backup_omits_a_table_that_is_restored_at_its_watermark(tmp_path, monkeypatch):
+    async def scenario(operator):
+        await operator.cluster.create_table("other")
+        await operator.write_backup()
+        await operator.run_sql("DROP TABLE events")
+        monkeypatch.setattr(retries, "STALL_TIMEOUT_S", -1)
+        with run_before(cluster_state, "_reserve_next_view", lambda: operator.interrupt_restore("events")):
+            index = await operator.write_backup()
+        assert ([table.schema.name for table in index.tables], index.batch_files) == (["other"], [])
+        assert operator.writer.restoring_names == [max(await operator.read_tables())]
+
+    run_operator(tmp_path, scenario)

@@ -1,0 +1,94 @@
+"""Restores that follow other restores, and backups of restored tables."""
+
+import pytest
+
+from draftmark.backup import cluster_state, row_ages
+from draftmark.controller.clock import ClockRecord
+from draftmark.errors import DraftmarkError
+from draftmark.storage import backup_rows, shard_state
+from draftmark.storage.backup_location import BackupLocation
+from tests.backup.harness import run_operator
+from tests.views.harness import count_modelled_rows
+from tests.views.test_successors import count_exactly
+
+
+def test_a_second_restore_reports_no_rows_and_refuses_a_table_that_lost_some(tmp_path):
+    async def scenario(operator):
+        await operator.write_backup()
+        await operator.run_sql("DROP TABLE events")
+        assert [len(await operator.restore_backup()) for _ in range(2)] == [1, 0]
+        await operator.run_sql("TRUNCATE events")
+        with pytest.raises(DraftmarkError, match="already exists"):
+            await operator.restore_backup()
+
+    run_operator(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("has_deletion", [False, True])
+def test_a_restore_resumes_from_a_later_backup_or_names_its_first_attempt(tmp_path, monkeypatch, has_deletion):
+    monkeypatch.setattr(backup_rows, "ROW_GROUP_BYTES", 2000)
+    monkeypatch.setattr(backup_rows, "MAX_FILE_BYTES", 3000)
+
+    async def scenario(operator):
+        assert len((await operator.write_backup()).list_file_names()) > 2
+        await operator.run_sql("ALTER TABLE events RENAME TO original")
+        await operator.interrupt_restore()
+        await operator.run_sql("ALTER TABLE original RENAME TO events")
+        await operator.cluster.insert_rows((await operator.read_tables())["events"], 50)
+        if has_deletion:
+            await operator.run_sql("DELETE FROM events WHERE cost > 1")
+        row_count = (await operator.write_backup()).row_count
+        assert await count_exactly(operator.run_sql) == row_count
+        await operator.run_sql("DROP TABLE events")
+        await operator.restore_backup()
+        assert await count_exactly(operator.run_sql) == row_count
+        leftover_names = (await operator.read_tables()).keys() - {"events"}
+        assert [name in str(operator.restorer.notices) for name in leftover_names] == [True] * has_deletion
+
+    run_operator(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("has_table_ids", [True, False])
+def test_repeated_restores_do_not_multiply_batch_records(tmp_path, monkeypatch, has_table_ids):
+    async def scenario(operator):
+        await operator.cluster.create_table("other")
+        with monkeypatch.context() as patch:
+            if not has_table_ids:  # As version 0.3.0 stored them.
+                patch.setattr(shard_state, "compute_owner_tag", lambda _: shard_state.MAX_TICK)
+            await operator.insert_permanent_batches("other", 100)
+            await operator.insert_permanent_batches("events", 2)
+        await operator.write_backup()
+        for _ in range(2):
+            await operator.run_sql("DROP TABLE events")
+            await operator.restore_backup("events")
+            record_count = operator.count_batch_records(await operator.write_backup())
+        assert record_count == (102 if has_table_ids else 204) + 2  # Each restore is one batch.
+        await operator.insert_permanent_batches("events", 3)
+        assert await count_exactly(operator.run_sql) == 1003
+
+    run_operator(tmp_path, scenario)
+
+
+def test_restored_rows_expire_when_the_original_ones_do(tmp_path, monkeypatch):
+    expiry_ticks = [0]
+    monkeypatch.setattr(ClockRecord, "compute_expiry_tick", lambda *_: expiry_ticks[-1])
+
+    async def scenario(operator):
+        cluster = operator.cluster
+        boundary_tick = (await cluster.acquire_view()).tick
+        monkeypatch.setattr(row_ages, "_get_step_us", lambda _: boundary_tick)
+        await cluster.insert_rows((await operator.read_tables())["events"], 70)
+        backup_ticks = []
+        for name in ("first", "second"):
+            operator.location = BackupLocation.from_text(str(tmp_path / name))
+            backup_ticks.append((await operator.write_backup()).tick)
+            await operator.run_sql("DROP TABLE events")
+            await operator.restore_backup()
+        await operator.run_sql("OPTIMIZE TABLE events")
+        schema = (await operator.read_tables())["events"]
+        for tick, row_count in ((boundary_tick - 1, 1070), (boundary_tick, 70), (backup_ticks[0], 0)):
+            expiry_ticks.append(tick)
+            view = await cluster.acquire_view(await cluster_state.read_issued_tick(cluster.context) + 1)
+            assert count_modelled_rows(view, schema) == row_count
+
+    run_operator(tmp_path, scenario, retention_us=10**17)
