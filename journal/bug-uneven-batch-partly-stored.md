@@ -15,8 +15,8 @@ dictionaries are reduced to the used entries first.
 
 **Cost.** Together with the [renewal of leases](bug-slow-batch-never-completes.md), writing 50,000 freight rows to 12
 in-process shards takes 13.6 to 15.5 ms of CPU instead of 11.4 to 12.7, in three alternating runs on a busy machine.
-Log entries and shard manifests have format 3. A batch that 0.3.0 left in this state keeps its recorded cuts,
-and still gets 413.
+Log entries and shard manifests have format 3. [A batch that 0.3.0 left in this state](bug-uneven-batch-across-upgrade.md)
+needed a further fix.
 
 **Test.** `test_batch_with_uneven_rows_is_stored_beside_small_ones` and
 `test_batch_that_cannot_be_encoded_fails_no_other` in `tests/store/test_writer.py`.

@@ -12,13 +12,14 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest import admission, chunk_sizes, dispatcher, outbox, pacing, routing_maps
 from draftmark.ingest import writer as writer_module
 from draftmark.ingest.admission import IngestAdmission
+from draftmark.ingest.messages import WriteRequest
 from draftmark.ingest.pacing import RoundPacer
 from draftmark.ingest.routing import RoutingMap
 from draftmark.ingest.routing_history import RoutingHistory
 from draftmark.replication.settings import MAX_PAYLOAD_BYTES
 from draftmark.schema import Column, TableSchema
 from draftmark.storage import shard_state
-from draftmark.storage.commands import AppendRows, CloseTick, FinishBatch, decode_entry
+from draftmark.storage.commands import AppendRows, CloseTick, FinishBatch, OpenBatch, decode_entry, encode_entry
 from draftmark.storage.shard_state import HOUR_US, LEASE_US
 from tests.store.helpers import SCHEMA, apply_command, generate_rows, normalize_rows, open_cluster, wait_until
 
@@ -419,6 +420,90 @@ def test_batch_whose_repeated_texts_are_too_large_is_refused_before_any_row(run_
         assert sum(cluster.count_shard_rows()) == 100_000
 
     run_with_cluster(scenario)
+
+
+def test_texts_that_repeat_on_every_shard_are_sent_once_per_chunk(run_with_cluster):
+    schema, sizes = msgspec.structs.replace(NOTE_SCHEMA, group_columns=("row_id",), placement="key"), []
+    rows = create_notes([f"{index:>2000}" for index in range(4000)], np.arange(1_000_000) % 4000)
+
+    async def scenario(cluster, writer):
+        async def record_sizes(request):
+            sizes.extend(command.measure_columns() for command in list_appends(request))
+            return cluster.deliver_request(request)
+
+        cluster.intercept_call = record_sizes
+        await writer.write_batch(schema, rows, "key")
+        assert sum(cluster.count_shard_rows()) == rows.num_rows
+        assert sum(sizes) < 3 * 3 * 9_000_000  # Three chunks on three shards, with 8 MB of texts each.
+
+    run_with_cluster(scenario, 3)
+
+
+def test_retry_is_not_refused_because_added_shards_would_make_the_batch_too_large(run_with_cluster, monkeypatch):
+    rows = generate_rows(0, 20_000)
+    monkeypatch.setattr(chunk_sizes, "MAX_ENCODED_BATCH_BYTES", chunk_sizes.measure_chunk(rows, 3))
+
+    async def scenario(cluster, writer):
+        await store_partly(cluster, writer, rows, "key")
+        await cluster.write_shard(3)
+        assert await writer.write_batch(SCHEMA, rows, "key") == await writer.write_batch(SCHEMA, rows, "key")
+        for key in ("other", None):
+            with pytest.raises(DraftmarkError, match="no row was stored"):
+                await writer.write_batch(SCHEMA, rows, key)
+        assert cluster.read_rows() == normalize_rows([rows])
+
+    run_with_cluster(scenario, 3)
+
+
+async def store_partly_with_format_2_record(cluster, writer, rows, key):
+    async def remove_table_id(shard_id, method, request, timeout_s, call_primary=cluster.call_primary):
+        commands = [
+            msgspec.structs.replace(each, table_id="") if isinstance(each, OpenBatch) else each
+            for each in decode_entry(request.entry)
+        ]
+        return await call_primary(shard_id, method, WriteRequest(shard_id, encode_entry(commands)), timeout_s)
+
+    cluster.call_primary = remove_table_id
+    await store_partly(cluster, writer, rows, key)
+    del cluster.call_primary
+
+
+@pytest.mark.xfail(strict=True, reason="the home shard does not call Routing.adopt_chunks")
+def test_retries_divide_the_oversized_chunk_of_a_format_2_record_alike(run_with_cluster, monkeypatch):
+    rows, row_counts = generate_rows(0, 20_000), []
+
+    async def scenario(cluster, writer):
+        async def refuse_second_entry(request):
+            if row_count := sum(piece.row_count for command in list_appends(request) for piece in command.pieces):
+                row_counts.append(row_count)
+                if len(row_counts) == 2:
+                    raise DraftmarkError(ErrorCode.INTERNAL, "injected")
+            return cluster.deliver_request(request)
+
+        await store_partly_with_format_2_record(cluster, writer, rows, "key")
+        cluster.intercept_call = refuse_second_entry
+        monkeypatch.setattr(outbox, "MAX_ENTRY_BYTES", 1)
+        monkeypatch.setattr(pacing, "MAX_ROUND_BYTES", 1)
+        monkeypatch.setattr(writer_module, "CHUNK_BYTES", 50_000)
+        with pytest.raises(DraftmarkError, match="injected"):
+            await (await cluster.start_writer()).write_batch(SCHEMA, rows, "key")
+        await cluster.restart_stores()
+        monkeypatch.setattr(writer_module, "CHUNK_BYTES", 70_000)
+        await (await cluster.start_writer()).write_batch(SCHEMA, rows, "key")
+        assert cluster.read_rows() == normalize_rows([rows]) and max(row_counts) < 2000
+
+    run_with_cluster(scenario, 3)
+
+
+def test_format_2_record_of_a_batch_over_the_limit_is_reported_as_partly_stored(run_with_cluster, monkeypatch):
+    async def scenario(cluster, writer):
+        await store_partly_with_format_2_record(cluster, writer, rows := generate_rows(0, 1000), "key")
+        monkeypatch.setattr(chunk_sizes, "MAX_ENCODED_BATCH_BYTES", 1000)
+        with pytest.raises(DraftmarkError, match="may be partly stored"):
+            await writer.write_batch(SCHEMA, rows, "key")
+        assert cluster.count_shard_rows()[0] == 0
+
+    run_with_cluster(scenario, 3)
 
 
 def test_batch_that_outlasts_its_first_lease_sends_each_row_once(run_with_cluster, monkeypatch):

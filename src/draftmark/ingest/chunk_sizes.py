@@ -8,9 +8,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.splitting import Chunk
 from draftmark.storage.commands import Routing
 
 MAX_ENCODED_BATCH_BYTES = 1 << 30
+MAX_PIECE_BYTES = 48 << 20  # A log entry has at most 64 MiB.
+_MAX_SPLIT_GROWTH = 1.1
 
 
 def measure_chunk(rows: pa.Table, shard_count: int) -> int:
@@ -29,30 +32,55 @@ def measure_chunk(rows: pa.Table, shard_count: int) -> int:
     return size_bytes
 
 
-def plan_chunks(rows: pa.Table, chunk_row_count: int, max_bytes: int, shard_count: int) -> dict[range, int]:
-    """Halve chunks of `chunk_row_count` rows until each has at most `max_bytes` or one row, and return their sizes."""
+def plan_chunks(rows: pa.Table, chunk_row_count: int, target_bytes: int, shard_count: int) -> dict[range, int] | None:
+    """Halve the chunks of `chunk_row_count` rows that exceed `target_bytes`, and return the sizes of all chunks.
 
-    def split_chunk(chunk: range) -> Iterator[tuple[range, int]]:
-        size_bytes = measure_chunk(rows.slice(chunk.start, len(chunk)), shard_count)
-        if size_bytes <= max_bytes or len(chunk) == 1:
-            yield chunk, size_bytes
-        else:
-            yield from split_chunk(chunk[: len(chunk) // 2])
-            yield from split_chunk(chunk[len(chunk) // 2 :])
+    A chunk whose halves would repeat its texts stays whole if each piece fits in a log entry. Return None if the total
+    exceeds MAX_ENCODED_BATCH_BYTES.
+    """
+
+    def measure_range(chunk: range, copy_count: int = shard_count) -> int:
+        return measure_chunk(rows.slice(chunk.start, len(chunk)), copy_count)
+
+    def split_chunk(chunk: range, size_bytes: int) -> Iterator[tuple[range, int]]:
+        if size_bytes > target_bytes and len(chunk) > 1:
+            halves = {half: measure_range(half) for half in (chunk[: len(chunk) // 2], chunk[len(chunk) // 2 :])}
+            if sum(halves.values()) <= _MAX_SPLIT_GROWTH * size_bytes or measure_range(chunk, 1) > MAX_PIECE_BYTES:
+                for half, half_bytes in halves.items():
+                    yield from split_chunk(half, half_bytes)
+                return
+        yield chunk, size_bytes
 
     sizes, total_bytes = {}, 0
     for start in range(0, rows.num_rows, chunk_row_count):
-        for chunk, size_bytes in split_chunk(range(start, min(start + chunk_row_count, rows.num_rows))):
+        whole = range(start, min(start + chunk_row_count, rows.num_rows))
+        for chunk, size_bytes in split_chunk(whole, measure_range(whole)):
             sizes[chunk] = size_bytes
             if (total_bytes := total_bytes + size_bytes) > MAX_ENCODED_BATCH_BYTES:
-                raise DraftmarkError(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    f"with a copy of its repeated texts in each log entry, the batch exceeds the limit of "
-                    f"{MAX_ENCODED_BATCH_BYTES >> 20} MiB; no row was stored, so send smaller batches",
-                )
+                return None
     return sizes
 
 
+def build_size_error() -> DraftmarkError:
+    return DraftmarkError(
+        ErrorCode.LIMIT_EXCEEDED,
+        f"with a copy of its repeated texts in each log entry, the batch exceeds the limit of "
+        f"{MAX_ENCODED_BATCH_BYTES >> 20} MiB; no row was stored, so send smaller batches",
+    )
+
+
+def check_recorded_chunks(chunks: list[Chunk]) -> None:
+    """Apply the limits to the shards that an unfinished batch uses, which may be fewer than a new batch would."""
+    total_bytes = sum(measure_chunk(chunk.rows, len(np.unique(chunk.route_rows()))) for chunk in chunks)
+    if total_bytes > MAX_ENCODED_BATCH_BYTES or any(measure_chunk(each.rows, 1) > MAX_PIECE_BYTES for each in chunks):
+        raise DraftmarkError(
+            ErrorCode.ALREADY_EXISTS,
+            "the batch may be partly stored, and its repeated texts are too large to complete it; "
+            "DELETE its rows, then send smaller batches",
+        )
+
+
 def list_chunks(routing: Routing, row_count: int) -> list[range]:
-    starts = sorted({*range(0, row_count, routing.chunk_row_count), *routing.extra_chunk_starts})
+    original_starts = range(0, row_count, routing.original_chunk_row_count or routing.chunk_row_count)
+    starts = sorted({*range(0, row_count, routing.chunk_row_count), *routing.extra_chunk_starts, *original_starts})
     return [range(start, stop) for start, stop in pairwise([*starts, row_count])]

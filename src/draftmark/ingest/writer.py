@@ -19,7 +19,13 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TOPOLOGY_PREFIX, decode_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.admission import IngestAdmission
-from draftmark.ingest.chunk_sizes import list_chunks, measure_chunk, plan_chunks
+from draftmark.ingest.chunk_sizes import (
+    build_size_error,
+    check_recorded_chunks,
+    list_chunks,
+    measure_chunk,
+    plan_chunks,
+)
 from draftmark.ingest.dispatcher import Dispatcher, PieceTicks
 from draftmark.ingest.hashing import compute_digest, compute_slots
 from draftmark.ingest.keys import PERMANENT_KEY_PREFIX, STREAM_KEY_PREFIX, split_fingerprint
@@ -64,6 +70,7 @@ MAX_BARRIER_DURATION_S = 25.0
 _MAX_BARRIER_WAIT_S = 8.0
 _CAPACITY_POLL_S = 0.1
 _BATCH_ID_BYTES = 12
+_FIRST_ADOPTED_CHUNK_INDEX = 1 << 31  # Above the index of any original chunk; see `Routing.adopt_chunks`.
 _MAP_VERSIONS_TIMEOUT_S = 5.0
 
 
@@ -78,6 +85,7 @@ class _Batch:
     shard_count: int  # That a chunk can have pieces on.
     chunk_row_count: int
     chunk_sizes: dict[range, int]
+    is_too_large: bool  # It is then accepted only as a retry.
 
 
 class BatchWriter:
@@ -230,8 +238,9 @@ class BatchWriter:
             message = f"shard-{home_shard_id}, which holds the batch's deduplication record, is not answering"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
         schema, is_permanent = batch.schema, routing.has_permanent_pieces
+        creates_record = not (is_retry_only or batch.is_too_large)
         open_command = OpenBatch(
-            batch_key, batch.digest, routing, is_permanent, schema.truncated_tick, schema.table_id, not is_retry_only
+            batch_key, batch.digest, routing, is_permanent, schema.truncated_tick, schema.table_id, creates_record
         )
         if wait_for_truncation and await self._may_reuse_key(batch, home_shard_id, open_command):
             await wait_for_truncation()
@@ -242,6 +251,8 @@ class BatchWriter:
                 code = ErrorCode.UNAVAILABLE if is_retry else ErrorCode.OVERLOADED
                 raise DraftmarkError(code, f"shard-{home_shard_id} has too many unfinished batches")
             if isinstance(result, Applied):
+                if batch.is_too_large:
+                    raise build_size_error()
                 raise DraftmarkError(
                     ErrorCode.IDEMPOTENCY_CONFLICT, f"Idempotency-Key {batch.idempotency_key!r} is new"
                 )
@@ -343,9 +354,16 @@ class BatchWriter:
 
         renewal = asyncio.create_task(renew_lease())
         try:
-            chunks, stored = await self._cut_chunks(batch, maps, record), {}
+            stored: dict[bytes, PieceTicks] = {}
+            if record.routing.original_chunk_row_count:
+                chunks, stored = await self._cut_missing_rows(batch, maps, record)
+            else:
+                chunks = await self._cut_chunks(batch, maps, record)
+            if batch.is_too_large:
+                await asyncio.to_thread(check_recorded_chunks, chunks)
             if is_retry and sum(chunk.size_bytes for chunk in chunks) > MAX_INLINE_BYTES:
-                stored = await self._find_stored_chunks(batch.schema, chunks)
+                piece_ticks = await self._fetch_piece_ticks(batch.schema, chunks)
+                stored |= {piece_id: ticks for piece_id, ticks in piece_ticks.items() if None not in ticks.values()}
             futures = {
                 chunk.piece_id: self._dispatcher.submit_chunk(batch.schema, chunk, lambda: lease_tick)
                 for chunk in chunks
@@ -371,7 +389,32 @@ class BatchWriter:
             )
         return chunks
 
-    async def _find_stored_chunks(self, schema: TableSchema, chunks: list[Chunk]) -> dict[bytes, PieceTicks]:
+    async def _cut_missing_rows(
+        self, batch: _Batch, maps: RoutingMaps, record: BatchOpened
+    ) -> tuple[list[Chunk], dict[bytes, PieceTicks]]:
+        """Return the chunks without the rows of stored original pieces, and the ticks of those pieces.
+
+        No original piece is sent once the record has adopted other chunks, so every attempt omits the same rows.
+        """
+        routing, chunks, stored, routes = record.routing, [], {}, []
+        original_routing = replace(routing, chunk_row_count=routing.original_chunk_row_count, extra_chunk_starts=())
+        originals = await self._cut_chunks(batch, maps, replace(record, routing=original_routing))
+        piece_ticks = await self._fetch_piece_ticks(batch.schema, originals)
+        for original in originals:
+            ticks: PieceTicks = {key: tick for key, tick in piece_ticks[original.piece_id].items() if tick is not None}
+            stored[original.piece_id], route = ticks, original.route_rows()
+            routes.append(np.where(np.isin(route, list(ticks)), -1, route))
+        shard_ids = np.concatenate([np.empty(0, np.int32), *routes])
+        for index, row_range in enumerate(list_chunks(routing, batch.rows.num_rows), _FIRST_ADOPTED_CHUNK_INDEX):
+            route = shard_ids[row_range.start : row_range.stop]
+            if (is_missing := route >= 0).any():
+                rows = batch.rows.slice(row_range.start, len(row_range)).filter(is_missing)
+                piece_id = routing.batch_id + index.to_bytes(4, "little")
+                size_bytes = measure_chunk(rows, batch.shard_count)
+                chunks.append(Chunk(piece_id, record.lease_tick, rows, size_bytes, route[is_missing].copy))
+        return chunks, stored
+
+    async def _fetch_piece_ticks(self, schema: TableSchema, chunks: list[Chunk]) -> dict[bytes, PieceTicks]:
         """A piece without rows and with an expired lease stores nothing, and gets the tick of its stored copy."""
         pieces: dict[int, list[Piece]] = defaultdict(list)
         shard_ids = await asyncio.to_thread(lambda: [np.flatnonzero(np.bincount(each.route_rows())) for each in chunks])
@@ -434,4 +477,15 @@ def _prepare_batch(
     shard_count = max(shard_count, 1) if is_routed else 1
     chunk_row_count = max(1, CHUNK_BYTES * rows.num_rows // max(1, size_bytes))
     chunk_sizes = plan_chunks(rows, chunk_row_count, 2 * CHUNK_BYTES, shard_count)
-    return _Batch(schema, rows, size_bytes, idempotency_key, digest, slots, shard_count, chunk_row_count, chunk_sizes)
+    return _Batch(
+        schema,
+        rows,
+        size_bytes,
+        idempotency_key,
+        digest,
+        slots,
+        shard_count,
+        chunk_row_count,
+        chunk_sizes or {},
+        chunk_sizes is None,
+    )

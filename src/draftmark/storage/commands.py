@@ -24,6 +24,18 @@ class Routing(msgspec.Struct, frozen=True, array_like=True, gc=False):
     shard_id: int | None = None  # The shard of every row, for placement 'arrival'.
     extra_chunk_starts: tuple[int, ...] = ()  # Row indices that divide the chunks that would be too large.
     has_permanent_pieces: bool = False
+    original_chunk_row_count: int = 0  # If positive, earlier attempts may have stored pieces of chunks of this size.
+
+    def adopt_chunks(self, proposal: "Routing") -> "Routing":
+        """For a routing of format 2 or earlier, whose chunks were not measured and may exceed a log entry."""
+        if proposal.chunk_row_count == self.chunk_row_count and not proposal.extra_chunk_starts:
+            return self
+        return msgspec.structs.replace(
+            self,
+            chunk_row_count=proposal.chunk_row_count,
+            extra_chunk_starts=proposal.extra_chunk_starts,
+            original_chunk_row_count=self.chunk_row_count,
+        )
 
 
 class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
