@@ -58,6 +58,7 @@ class TableOrigin(msgspec.Struct, frozen=True):
     content_digest: str = ""  # Of the definition and the files in the backup at `tick`. Empty likewise.
     # Ascending (tick, ingest_tick): the rows that were restored through `tick` were first stored by `ingest_tick`.
     ingest_ticks: tuple[tuple[int, int], ...] = ()
+    finished_tick: int = 0  # When the restore gave the table its name.
 
 
 class TableSchema(msgspec.Struct, frozen=True):
@@ -113,11 +114,6 @@ class TableSchema(msgspec.Struct, frozen=True):
     def ingest_ticks(self) -> tuple[tuple[int, int], ...]:
         """See `TableOrigin.ingest_ticks`."""
         return self.origin.ingest_ticks if self.origin else ()
-
-    def extend_expiry_tick(self, expiry_tick: int) -> int:
-        """Return the last tick whose rows were first stored by `expiry_tick`. An unfinished restore keeps its rows."""
-        ticks = [tick for tick, ingest_tick in self.ingest_ticks if ingest_tick <= expiry_tick]
-        return expiry_tick if self.is_restoring else max([expiry_tick, *ticks])
 
     @property
     def placement_column(self) -> str | None:

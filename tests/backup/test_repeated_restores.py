@@ -70,8 +70,8 @@ def test_repeated_restores_do_not_multiply_batch_records(tmp_path, monkeypatch, 
 
 
 def test_restored_rows_expire_when_the_original_ones_do(tmp_path, monkeypatch):
-    expiry_ticks = [0]
-    monkeypatch.setattr(ClockRecord, "compute_expiry_tick", lambda *_: expiry_ticks[-1])
+    retention_us, expiry_ticks = 10**17, {}  # By age.
+    monkeypatch.setattr(ClockRecord, "compute_expiry_tick", lambda _, tick, age_us: expiry_ticks.get(age_us, 0))
 
     async def scenario(operator):
         cluster = operator.cluster
@@ -86,9 +86,14 @@ def test_restored_rows_expire_when_the_original_ones_do(tmp_path, monkeypatch):
             await operator.restore_backup()
         await operator.run_sql("OPTIMIZE TABLE events")
         schema = (await operator.read_tables())["events"]
-        for tick, row_count in ((boundary_tick - 1, 1070), (boundary_tick, 70), (backup_ticks[0], 0)):
-            expiry_ticks.append(tick)
+        for expiry_tick, grace_tick, row_count in (
+            (backup_ticks[0], schema.origin.finished_tick - 1, 1070),
+            (boundary_tick - 1, schema.origin.finished_tick, 1070),
+            (boundary_tick, schema.origin.finished_tick, 70),
+            (backup_ticks[0], schema.origin.finished_tick, 0),
+        ):
+            expiry_ticks.update({retention_us: expiry_tick, retention_us // 8: grace_tick})
             view = await cluster.acquire_view(await cluster_state.read_issued_tick(cluster.context) + 1)
             assert count_modelled_rows(view, schema) == row_count
 
-    run_operator(tmp_path, scenario, retention_us=10**17)
+    run_operator(tmp_path, scenario, retention_us=retention_us)

@@ -76,7 +76,8 @@ class BackupRestorer:
         await retry_step(partial(self._check_row_counts, pending))
         for table, schema in pending:
             await retry_step(partial(self._restore_streams, table, schema))
-            await self._commit_change(partial(_plan_rename, table, self._tick))
+            finished_tick = await retry_step(partial(read_issued_tick, self._context))
+            await self._commit_change(partial(_plan_rename, table, self._tick, finished_tick))
         for table in self._index.tables:
             for schema in _list_copies(self._catalog, table):
                 if schema.is_restoring:
@@ -139,7 +140,7 @@ class BackupRestorer:
             names = [name for name in table.files if get_ingest_tick(table.schema, name) <= expiry_tick]
             if expired_count := sum(table.files[name] for name in names):
                 message = f'{expired_count:,} rows of table "{table.schema.name}" are older than its retention'
-                self.notices.append(f"{message}, and expire now")
+                self.notices.append(f"{message}, and expire after an eighth of it unless you raise it")
 
     async def _restore_users(self) -> None:
         table_ids = {
@@ -220,12 +221,13 @@ def _plan_ingest_ticks(table: TableBackup, tick: int, ticks: tuple[int, int], ca
     return {get_table_key(schema.name): encode_record(replace(schema, origin=origin))}
 
 
-def _plan_rename(table: TableBackup, tick: int, catalog: Catalog) -> dict[str, bytes | None]:
+def _plan_rename(table: TableBackup, tick: int, finished_tick: int, catalog: Catalog) -> dict[str, bytes | None]:
     schema, name = _get_copy(catalog, table, tick), table.schema.name
     if schema.name == name:
         return {}
     _check_name_is_free(catalog, table)
-    return {get_table_key(schema.name): None, get_table_key(name): encode_record(replace(schema, name=name))}
+    renamed = replace(schema, name=name, origin=schema.origin and replace(schema.origin, finished_tick=finished_tick))
+    return {get_table_key(schema.name): None, get_table_key(name): encode_record(renamed)}
 
 
 def _plan_users(users: list[UserRecord], catalog: Catalog) -> dict[str, bytes]:

@@ -18,6 +18,7 @@ from draftmark.controller.host_memory import read_host_memory
 from draftmark.controller.key_limit import choose_coarsening, compute_default_key_limit, estimate_key_counts
 from draftmark.controller.row_changes import RowChange, has_shorter_retention, plan_row_change
 from draftmark.controller.training import Trainer
+from draftmark.controller.training_policy import WINDOWS_PER_RETENTION
 from draftmark.controller.view import Cut, Manifest, ModelRecord, TableView
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
@@ -51,7 +52,13 @@ class _Pipeline:
     def compute_expiry_tick(self, schema: TableSchema, cut: Cut) -> int:
         if not schema.retention_us:
             return 0
-        return schema.extend_expiry_tick(self.clock.record.compute_expiry_tick(cut.tick, schema.retention_us))
+        clock, origin = self.clock.record, schema.origin
+        expiry_tick = clock.compute_expiry_tick(cut.tick, schema.retention_us)
+        # A restored table keeps its overdue rows for one window's span, in which its retention can be raised.
+        grace_tick = clock.compute_expiry_tick(cut.tick, schema.retention_us // WINDOWS_PER_RETENTION)
+        if origin is None or not 0 < origin.finished_tick <= grace_tick:
+            return expiry_tick
+        return max([expiry_tick, *(tick for tick, ingest_tick in origin.ingest_ticks if ingest_tick <= expiry_tick)])
 
     def cancel_jobs(self, table_id: str) -> None:
         self.deltas.cancel_late_jobs(table_id)
