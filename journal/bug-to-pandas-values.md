@@ -11,3 +11,6 @@
 **Cost.** None measured.
 
 **Test.** `test_data_frame_has_the_values_of_the_answer` in `tests/client/test_client.py`.
+
+`draftmark sql` had a like fault: it printed the REAL 0.7 as 0.699999988079071. It converts through text, as the gateway
+does (`test_real_is_printed_as_its_shortest_text`).

@@ -243,9 +243,9 @@ def test_inserted_objects_are_unchanged_or_refused(client, type_name, rows, expe
 
 
 def test_data_frame_has_the_values_of_the_answer(client):
-    client.query("CREATE TABLE client_frames (id BIGINT, x DOUBLE PRECISION, lane TEXT)")
-    client.insert("client_frames", {"id": [2**53 + 1, None], "x": [9.5, 100.25], "lane": ["a", "b"]})
-    sql = "SELECT id, MAX(x), MAX(lane) FROM client_frames GROUP BY id ORDER BY id"
+    client.query("CREATE TABLE client_answers (id BIGINT, x DOUBLE PRECISION, lane TEXT)")
+    client.insert("client_answers", {"id": [2**53 + 1, None], "x": [9.5, 100.25], "lane": ["a", "b"]})
+    sql = "SELECT id, MAX(x), MAX(lane) FROM client_answers GROUP BY id ORDER BY id"
     frame = client.query(sql, mode="exact").to_pandas()
     assert frame["id"].tolist() == [2**53 + 1, pd.NA]
     assert frame["max"].to_numpy().tolist() == [[9.5, "a"], [100.25, "b"]]

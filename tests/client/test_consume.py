@@ -17,12 +17,13 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import fastavro
 import pytest
-from confluent_kafka import OFFSET_BEGINNING, Consumer, Message, Producer, TopicPartition
+from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
 
 from draftmark.client import connect
 from draftmark.client.kafka.avro import AvroConverter
 from draftmark.client.kafka.consumer import Subscription, TopicConsumer, format_name_prefix
 from draftmark.client.kafka.decoding import RecordDecoder
+from draftmark.client.kafka.offsets import OffsetChecker
 from draftmark.client.kafka.partition import Partition, PositionConflictError
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding.notation import Notation
@@ -293,6 +294,16 @@ def test_topic_that_was_recreated_after_a_skip_is_refused(client, table, produce
     produce_ids(producer, table, range(3))
     with pytest.raises(DraftmarkError, match="--stream-id"):
         consume_until(lambda position: position.end_offset == 3, {0: 2})
+
+
+def test_assignment_is_repeated_while_no_broker_answers(table, producer, consume_until, monkeypatch):
+    def fail_once(*_):
+        monkeypatch.undo()
+        raise KafkaException(KafkaError(KafkaError._ALL_BROKERS_DOWN))
+
+    monkeypatch.setattr(OffsetChecker, "find_starts", fail_once)
+    produce_ids(producer, table, [0])
+    consume_until(lambda position: position.start_offset == 1)
 
 
 def test_position_passes_a_transaction_marker(client, table, producer, brokers, consume_until):

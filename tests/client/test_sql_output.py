@@ -51,3 +51,9 @@ def test_json_table_and_errors_have_no_control_character(run_sql):
     assert len(table.splitlines()) == len(TEXTS) + 3
     for output in (document, table, message):
         assert "Zürich" in output and output.replace("\n", "").isprintable()
+
+
+def test_real_is_printed_as_its_shortest_text(run_sql):
+    values = pa.array([0.7], pa.float32())
+    assert run_sql("csv", values).endswith("\n0.7\n")
+    assert json.loads(run_sql("json", values))["rows"] == [[0.7]]

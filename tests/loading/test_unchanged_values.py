@@ -118,8 +118,9 @@ def test_date_order_is_decided_by_any_column_with_the_same_separator(load_rows):
     definition, february_1 = "(a DATE, b DATE)", datetime(2027, 2, 1)
     assert load_rows(definition, "a,b\n01/02/2027,13/01/2027\n") == [(february_1, JANUARY_13)]
     assert load_rows(definition, "a,b\n01/13/2027,01.02.2027\n") == [(JANUARY_13, february_1)]
-    with pytest.raises(DraftmarkError, match="--date-order"):
-        load_rows(definition, "a,b\n01.02.2027,03/04/2027\n")
+    for row in ("01.02.2027,03/04/2027", "13/01/2027,27-01-12"):
+        with pytest.raises(DraftmarkError, match="--date-order"):
+            load_rows(definition, f"a,b\n{row}\n")
 
 
 @pytest.mark.parametrize("first_value", ["n", '5" pipe'])

@@ -2,12 +2,13 @@
 
 import re
 import sys
-from dataclasses import fields
+from dataclasses import fields, replace
 from datetime import date
 from decimal import Decimal
 
 import click
 import msgspec
+import pyarrow as pa
 
 from draftmark.cli.connection import pass_client
 from draftmark.cli.terminal import escape_unprintable
@@ -34,6 +35,12 @@ _JSON_CONTROL = re.compile(r"[\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 def sql(client: Client, output_format: str, statement: str, **options: object) -> None:
     """Run one SQL STATEMENT, or with "-" the one on standard input."""
     answer = client.query(sys.stdin.read() if statement == "-" else statement, **options)
+    # Through text, so that the REAL 0.7 does not become 0.699999988079071.
+    columns = [
+        item.cast(pa.string()).cast(pa.float64()) if item.type == pa.float32() else item
+        for item in answer.table.columns
+    ]
+    answer = replace(answer, table=pa.table(columns, answer.columns))
     if output_format == "json":
         click.echo(_encode_json(answer))
     elif not answer.columns:

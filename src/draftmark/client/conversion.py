@@ -21,10 +21,7 @@ def convert_to_arrow(rows: Any) -> pa.Table:
         if hasattr(rows, "reset_index"):
             return _convert_pandas(rows)
         if hasattr(rows, "get_columns") and "Object" in map(str, rows.dtypes):  # Polars exports objects' addresses.
-            rows = {
-                values.name: values.to_list() if str(values.dtype) == "Object" else values.to_arrow()
-                for values in rows.get_columns()
-            }
+            rows = {item.name: item if str(item.dtype) == "Object" else item.to_arrow() for item in rows.get_columns()}
         if isinstance(rows, Mapping):
             rows = {name: _convert_column(name, values) for name, values in rows.items()}
         return drop_pandas_index(pa.table(rows), set())
@@ -46,10 +43,10 @@ def _convert_pandas(frame: Any) -> pa.Table:
 
 def _convert_column(name: object, values: Any) -> Any:
     """Return an array for a sequence of Python objects, and any other `values` as they are."""
-    if not isinstance(values, list | tuple) and str(getattr(values, "dtype", "")) != "object":
+    if not isinstance(values, list | tuple) and str(getattr(values, "dtype", "")).lower() != "object":
         return values
     try:
-        return _convert_objects(values, is_nan_missing=hasattr(values, "isna"))
+        return _convert_objects(list(values), is_nan_missing=hasattr(values, "isna"))
     except (pa.ArrowException, ValueError, TypeError, OverflowError) as error:
         raise ValueError(f"column {name!r}: {error}") from error
 

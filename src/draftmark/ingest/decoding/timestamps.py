@@ -176,7 +176,8 @@ def _parse_date(fields: dict[str, str], notation: Notation) -> tuple[int, int, i
     year = int(fields["year"])
     hint = describe_option("date-order", "dmy|mdy")
     if len(fields["year"]) == 2:
-        if notation.date_order is None and not notation.detected_date_orders:
+        detected = notation.detected_date_orders
+        if notation.date_order is None and not (fields["separator"] in detected if "first" in fields else detected):
             raise AmbiguousValueError(f"a two-digit year makes the field order ambiguous; {hint}")
         year += 2000 if year < 69 else 1900  # The POSIX rule.
     if "first" not in fields:
