@@ -468,7 +468,6 @@ async def store_partly_with_format_2_record(cluster, writer, rows, key):
     del cluster.call_primary
 
 
-@pytest.mark.xfail(strict=True, reason="the home shard does not call Routing.adopt_chunks")
 def test_retries_divide_the_oversized_chunk_of_a_format_2_record_alike(run_with_cluster, monkeypatch):
     rows, row_counts = generate_rows(0, 20_000), []
 

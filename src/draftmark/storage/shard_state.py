@@ -208,6 +208,10 @@ class ShardState(msgspec.Struct):
                 table_id=command.table_id,
             )
             self.open_records[command.batch_key] = record
+        elif command.table_id and not record.table_id and record.digest == command.digest:
+            routing = record.routing.adopt_chunks(command.routing)
+            record = msgspec.structs.replace(record, routing=routing, table_id=command.table_id)
+            self.open_records[command.batch_key] = record
         return BatchOpened(record.digest, record.routing, self.open_tick)
 
     def _truncate_open_record(self, command: OpenBatch, record: OpenRecord) -> OpenRecord | None:
