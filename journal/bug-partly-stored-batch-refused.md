@@ -13,8 +13,9 @@ It must also have known the later maps for two hours of its monotonic clock, sin
 selecting the old one. A body that names a dropped column is decoded with it, and accepted only if its key has a record
 with that digest.
 
-**Cost.** Maps are retired only while every shard answers. A retry still gets 409 if a column of the dropped name was
-added again.
+**Cost.** Maps are retired only while every shard answers. The independent review of the storage fixes found that a
+retry still got 409 or 400 once a column of the dropped name was added again. Such a body is also decoded with the
+columns from before the last reuse of a name, so a table with dropped columns keeps each body until it is stored.
 
 **Test.** `test_unfinished_batch_keeps_its_routing_map_after_a_clock_step` in `tests/store/test_writer.py`, and
-`test_only_a_retry_may_name_a_dropped_column` in `tests/gateway/test_table_changes.py`.
+`test_only_a_retry_may_name_a_dropped_column` and the test before it in `tests/gateway/test_table_changes.py`.

@@ -150,11 +150,19 @@ class TableSchema(msgspec.Struct, frozen=True):
             fixed_placement_column=self.fixed_placement_column and names.get(self.fixed_placement_column, ""),
         )
 
-    def restore_dropped_columns(self) -> "TableSchema":
-        """Return this schema with the newest column of each public name, whether or not it was dropped."""
-        newest = {column.public_name: column for column in sorted(self.columns, key=lambda each: not each.is_dropped)}
-        columns = (replace(column, is_dropped=newest[column.public_name] is not column) for column in self.columns)
-        return replace(self, columns=tuple(columns))
+    def list_retry_schemas(self) -> list["TableSchema"]:
+        """Return this schema with its dropped columns, also as it was before the name of one was last used again."""
+        first_indices = {each.public_name: index for index, each in reversed(list(enumerate(self.columns)))}
+        reuse_indices = [index for index, each in enumerate(self.columns) if index > first_indices[each.public_name]]
+        schemas = (self._restore_dropped_columns(count) for count in (len(self.columns), *reuse_indices[-1:]))
+        return [schema for schema in schemas if schema != self]
+
+    def _restore_dropped_columns(self, column_count: int) -> "TableSchema":
+        """Keep the newest column of each public name among the first `column_count`, whether or not it was dropped."""
+        ordered = sorted(self.columns[:column_count], key=lambda each: not each.is_dropped)
+        names = set({column.public_name: column.name for column in ordered}.values())
+        schema = replace(self, columns=tuple(replace(each, is_dropped=each.name not in names) for each in self.columns))
+        return schema.replace_group_columns(tuple(name for name in self.group_columns if name in names))
 
     def convert_public_rows(self, rows: pa.Table) -> pa.Table:
         """Return `rows`, which have the columns of `to_public()`, with the columns of this schema."""

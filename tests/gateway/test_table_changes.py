@@ -163,6 +163,19 @@ def test_invalid_changes_are_refused(cluster, session, table):
     assert query_exactly(session, f"SELECT COUNT(x) FROM {table}") == ROW_COUNT
 
 
+@pytest.mark.parametrize("new_type", ["TEXT", "BIGINT"])
+def test_retry_is_recognized_after_its_dropped_column_was_added_again(session, other_session, new_type):
+    table, body = session.create_table("id BIGINT, note TEXT"), "id,note\n1,a\n"
+    acknowledgement = session.post_rows(table, body, idempotency_key="first").json()
+    for change in ("DROP COLUMN note", f"ADD COLUMN note {new_type}", "SET (group_columns = 'note')"):
+        session.run_query(f"ALTER TABLE {table} {change}")
+    assert other_session.post_rows(table, body, idempotency_key="first").json() == acknowledgement
+    assert_error(other_session.post_rows(table, "id,note\n1,2\n", idempotency_key="first"), 409, "idempotency_conflict")
+    assert other_session.post_rows(table, "id,note\n1,2\n", idempotency_key="second").status_code == 200
+    assert query_exactly(session, f"SELECT COUNT(*) FROM {table}") == 2
+    assert query_exactly(session, f"SELECT COUNT(note) FROM {table}") == 1
+
+
 def test_only_a_retry_may_name_a_dropped_column(session, other_session):
     table, body = session.create_table("id BIGINT, note TEXT"), "id,note\n1,a\n"
     acknowledgement = session.post_rows(table, body, idempotency_key="first").json()

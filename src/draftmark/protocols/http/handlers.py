@@ -28,6 +28,7 @@ MAX_IN_FLIGHT_INGEST_BYTES = 1 << 30
 BODY_TIMEOUT_S = 120
 USER_KEY = web.RequestKey("user", User)
 
+_DROPPED_COLUMN_CODES = (ErrorCode.UNKNOWN_COLUMN, ErrorCode.INVALID_ROW, ErrorCode.IDEMPOTENCY_CONFLICT)
 _MIN_BATCH_CHARGE_BYTES = 256 << 10  # Bounds the number of small batches in flight.
 
 _query_decoder = msgspec.json.Decoder(QueryRequest)
@@ -90,7 +91,8 @@ class Handlers:
                     rows = await self._decoder.decode_body(
                         table.to_public(), chunks, content_type, content_encoding, omissions
                     )
-                    chunks.clear()
+                    if not any(column.is_dropped for column in schema.columns):
+                        chunks.clear()  # Otherwise `_insert_or_complete` may decode them again.
                     record_size(rows.get_total_buffer_size())
                     user = request[USER_KEY]
                     return await self._gateway.insert_rows(table, rows, idempotency_key, user, is_local, is_retry_only)
@@ -144,13 +146,14 @@ async def _insert_or_complete(
     try:
         return await insert(schema, False)
     except DraftmarkError as error:
-        may_be_retry = error.code is ErrorCode.UNKNOWN_COLUMN and idempotency_key is not None
-        if not may_be_retry or (restored := schema.restore_dropped_columns()) == schema:
-            raise
-        try:
-            return await insert(restored, True)
-        except DraftmarkError as retry_error:
-            raise (retry_error if retry_error.retryable else error) from None
+        if idempotency_key is not None and error.code in _DROPPED_COLUMN_CODES:
+            for retry_schema in schema.list_retry_schemas():
+                try:
+                    return await insert(retry_schema, True)
+                except DraftmarkError as retry_error:
+                    if retry_error.retryable:
+                        raise
+        raise
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
