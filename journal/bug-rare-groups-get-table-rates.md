@@ -28,17 +28,27 @@ The same mistake needed no sum and no filter: the rows of new rare lanes in an e
 
 Deltas needed no change: their intervals come from the sample, and covered 99.6% per query on such a table in 0.3.0.
 
-**Result.** 360 queries on 4M rows whose rare lanes are more expensive, cheaper, signed, mostly NULL or new, on 48 simulated hosts,
-with the seed that the fix was developed on:
+**Result.** The test's 324 queries on `attack_rare_groups`, whose rare lanes are more expensive, cheaper, signed, mostly NULL or
+new. Hosts are simulated, with 4M rows, or 10M on 500. The fix was developed on seed 1. Each cell has 0.3.0, then the fixed
+version, which also has the other fixes of the models; shares are in % per query, and traffic in % of the raw bytes.
 
-| Settled | 0.3.0 | Fixed |
-|---|---|---|
-| Coverage per query at 0.95, % | 91.9 | 99.6 |
-| Gross misses per query, % | 3.8 | 0 |
-| Training traffic, % of the raw bytes | 12.78 | 12.85 |
+| Hosts, state, seed | Coverage at 0.95 | Gross misses | Certified | Training traffic |
+|---|---|---|---|---|
+| 1, settled, 62 | 95.1, 100.0 | 0, 0 | 34.5, 33.8 | 1.61, 1.61 |
+| 32, streaming, 63 | 96.7, 100.0 | 0, 0 | 32.8, 32.2 | 16.59, 16.60 |
+| 33, settled, 64 | 91.0, 99.8 | 4.6, 0 | 23.6, 27.8 | 6.57, 6.63 |
+| 40, streaming, 65 | 92.2, 100.0 | 5.5, 0 | 21.1, 26.1 | 13.88, 14.03 |
+| 41, streaming, 66 | 92.2, 99.8 | 5.5, 0 | 19.1, 24.7 | 13.81, 13.84 |
+| 41, deltas, 66 | 99.8, 99.8 | 0, 0 | 12.0, 11.8 | 1.49, 1.50 |
+| 500, settled, 61 | 91.1, 99.8 | 5.2, 0 | 25.4, 28.4 | 12.76, 12.86 |
+| 500, streaming, 61 | 94.7, 99.8 | 1.1, 0 | 29.1, 27.5 | 28.39, 28.40 |
 
-**Cost.** On `freight`, `shipments_3` and `cdn_requests` (64 hosts, seed 91, both states, three mixes), the certified share of
-cells with 10,000+ rows fell by at most 0.5 points, models grew by at most 3%, and no query was newly refused. A query with assumed
+No query was refused. On `freight` (seed 58), traffic went from 12.96 to 13.66% for 20M settled rows on 500 hosts, whose model
+grew by 4.6%, and from 5.08 to 5.06% for 30M scheduled rows on 100.
+
+**Cost.** With this fix alone, on `freight`, `shipments_3` and `cdn_requests` (64 hosts, seed 91, both states, three mixes), the certified share of
+cells with 10,000+ rows fell by at most 0.5 points, models grew by at most 3%, and no query was newly refused. Mean CPU per query rose by
+7 to 26% in four of those six runs, and by 62 and 110% in two, in single runs on an overloaded host. A query with assumed
 keys holds a second array of its groups for a moment. A few rare keys under a filter get their hard limits.
 
 **Still open.** The reverse filter, which *rejects* new rare lanes that share a coarse bin with large ones, gives them the bin's

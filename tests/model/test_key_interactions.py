@@ -153,3 +153,16 @@ def test_sample_does_not_confirm_the_share_of_a_cut_fine_bin():
     for condition in ("x > 0.4999999", "x < 0.5000002"):
         truth, _, low, high = compare_cells(model_set, rows, "COUNT(*)", condition)[:, 20]
         assert low <= truth <= high
+
+
+@pytest.mark.xfail(
+    strict=True, reason="no sum shows one key's own interaction of two texts, and its sample is too small"
+)
+def test_interaction_of_a_single_key_is_covered():
+    table = ScenarioTable(np.random.default_rng(1))
+    table.x = table.x < 0.5
+    table.y = table.y < 0.5 + 0.05 * (table.accounts == 7) * (2 * table.x - 1)
+    table.other_columns = {f"z{index}": np.sin(5 * index * table.values) for index in range(1, 7)}
+    table.encode_filters()
+    truth, _, low, high = compare_cells(*train_table(table), "COUNT(*)", "x = '1' AND y = '1'")[:, 7]
+    assert low <= truth <= high

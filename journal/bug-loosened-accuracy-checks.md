@@ -1,0 +1,15 @@
+# Checks of accuracy were loosened, or could not fail
+
+**Found by** a review of the history.
+
+| Check | What was wrong | Fix |
+|---|---|---|
+| `is_verified` of `bench suite` | It needed only pooled coverage, and tests of classes that small runs do not have. | It also limits gross misses, allows no false certain claim, and needs 100 answered queries and 95% in each mix. `test_pooled_coverage_hides_no_failure` breaks each rule alone. |
+| The suite's cluster test | It had dropped `empty_unmarked == 0` and the verdict. | Both are back. |
+| The attack tables' guard | It had shrunk to 100,000 rows and 10 queries. | 200,000 and 25, in `test_attack_tables.py`. It takes about 150 s on two loaded cores. |
+| A frequent value in a delta | `high / 4 < low` had become `0 < low`. | Restored |
+| Pruned groups | Their intervals only had to overlap the complete ones. | Each estimate is inside the other's interval again. They are not equal, since the listed groups share the sample's evidence. |
+| A filter cannot raise an estimate | It had become low ≤ high. | The filtered estimate is at most the unfiltered upper bound. |
+
+The last one does not hold in its first form. The two queries are estimated separately, and 91 of 903 filtered estimates exceeded
+the unfiltered ones (101 in 0.3.0), such as 67 against 33, both in [0, 111]. Enforcing it would run each query again without each filter.
