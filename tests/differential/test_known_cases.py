@@ -71,6 +71,7 @@ def table(databases):
         "SELECT price::text, count(*) FROM cases GROUP BY ROLLUP (price)",
         "SELECT -n AS n FROM cases GROUP BY n ORDER BY +n LIMIT 1",
         'WITH "Cases" AS (SELECT 1 AS n) SELECT count(*) FROM cases',
+        "SELECT 3 / (sum(wide) * max(wide)) FROM cases UNION ALL SELECT 1",
         "SELECT -2 ^ 2, 2 * 3 ^ 2, 7 - 2 - 1, 2 * 7 %% 4, 1 + 7 %% 4, 'a' || 1 + 2, NOT 1 = 2, 1 = NULL IS NULL",
         "SELECT 1 / 3.0, floor(1 / 3.0 * 3), -2147483648, round(sqrt(6.25)), round(2.5::real), 5 %% -1.5",
     ],

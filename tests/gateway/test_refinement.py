@@ -32,6 +32,13 @@ def test_answer_within_max_error_reads_no_rows(session, shipments_table):
     assert answer["max_error_met"] and answer["rows_scanned"] == 0
 
 
+def test_small_table_has_exact_sums_beyond_a_float(session):
+    name = session.create_table("id INTEGER, amount BIGINT")
+    watermark = session.insert_columns(name, id=np.arange(100), amount=(10**15 + 1) * np.arange(100))
+    answer = session.run_query(f"SELECT SUM(amount) FROM {name} WHERE id < 50", min_watermark=watermark)
+    assert list(map(int, answer["rows"][0])) == [1225 * (10**15 + 1)] * 3
+
+
 def test_long_timeout_tightens_any_answer_and_a_short_one_keeps_the_model(session, shipments_table):
     sql = f"SELECT date_trunc('hour', t), SUM(cost) FROM {shipments_table} WHERE {FILTER} GROUP BY 1"
     hurried = session.run_query(sql, max_error=1e-6, timeout_ms=0.01)

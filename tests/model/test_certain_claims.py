@@ -98,6 +98,17 @@ def test_group_of_a_case_or_a_join_needs_a_certain_row(key):
     assert empty_group_count
 
 
+def test_count_under_a_row_expression_is_not_clipped_to_zero_width():
+    """With such narrow error terms, some intervals lie outside the hard limits."""
+    table = build_table()
+    sql = "SELECT lane, COUNT(*) AS n FROM events WHERE cost <> weight AND weight > 2000 GROUP BY 1"
+    estimate = partial(table.model_set.estimate_groups, confidence=0.95, widening=0.001)
+    result = table.execute_plan(table.plan_query(sql), estimate)
+    expected_counts = {row["lane"]: row["n"] for row in table.answer_from_rows(sql).table.to_pylist()}
+    for row in result.table.to_pylist():
+        assert row["n_low"] < row["n_high"] or row["n"] == expected_counts.get(row["lane"], 0)
+
+
 @pytest.mark.parametrize("direction", ["ASC", "DESC"])
 @pytest.mark.parametrize("fraction", [0, 0.1, 0.5, 0.99, 1])
 def test_discrete_percentile_of_a_small_table_is_exact(direction, fraction):
@@ -147,6 +158,12 @@ def test_points_of_a_whole_text_column(state, output):
 def test_refused_top_groups_of_a_case_need_a_scan():
     sql = "SELECT cost > 500, COUNT(*), MAX(weight - cost) FROM events GROUP BY 1 ORDER BY 2 DESC LIMIT 9"
     assert_needs_exact(build_table(), sql)
+
+
+def test_key_that_an_estimated_scalar_subquery_decides_is_constant():
+    key = "(SELECT COUNT(*) FROM events WHERE cost > 500 AND weight > 90)"
+    build_table().assert_exact_answer(f"SELECT COUNT(*) FROM events GROUP BY {key} > 2")
+    assert_needs_exact(build_table(), f"SELECT COUNT(*) FROM events GROUP BY {key}")
 
 
 def build_invoices(seed, large_row_count):

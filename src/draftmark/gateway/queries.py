@@ -22,6 +22,7 @@ from draftmark.gateway.select_driver import run_array_work, run_select
 from draftmark.gateway.served_view import ServedView
 from draftmark.gateway.sources import Engines, ExactSource, FallbackSource, ModelSource
 from draftmark.gateway.view_cache import ViewCache
+from draftmark.model.delta import choose_sample_rate
 from draftmark.query_budget import MIN_MODEL_TIMEOUT_S, set_deadline
 from draftmark.schema import TableSchema
 from draftmark.sql.execution.group_ids import request_group_ids
@@ -144,6 +145,8 @@ class QueryRunner:
         scope = RowScope.from_view(view, schema)
         confidence = query.plan.adjust_confidence(request.confidence)
         max_error = request.max_error if request.mode == "auto" else None
+        if max_error and choose_sample_rate(scope.row_count) == 1:  # Its models keep every row, but add them as floats.
+            max_error = 0.0
         source = ModelSource(
             self._engines,
             scope,

@@ -130,7 +130,10 @@ class _SampledMeasure:
         has_value = np.array([self._sum_by_group(each) > 0 for each in counts])
         has_value[POSSIBLE] |= self._multiplicities > 0
         if self._measure.function == "count":
-            result = result.clip(self._sum_by_group(counts[CERTAIN]), self._counts.get_moment("highs", COUNT))
+            limits = self._sum_by_group(counts[CERTAIN]), self._counts.get_moment("highs", COUNT)
+            result = result.clip(*limits)
+            # An interval outside the limits must not become an exact value.
+            result[1:] = np.where((result[1] == result[2]) & (self._multiplicities > 0), limits, result[1:])
             result[1] *= has_value[CERTAIN] | (not self._measure.tests_existence)
         else:
             magnitudes = self._sum_by_group(points.row_counts * np.abs(terms))

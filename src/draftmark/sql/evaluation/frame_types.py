@@ -98,6 +98,8 @@ def _convert_to_decimals(arrays: list[pa.Array], scale: int) -> list[pa.Array]:
     """Convert to the narrower decimal type that holds every value. An infinite bound becomes NULL."""
     arrays = [_remove_infinities(values) if pa.types.is_floating(values.type) else values for values in arrays]
     for data_type in (pa.decimal128(_DECIMAL128_PRECISION, scale), pa.decimal256(_DECIMAL256_PRECISION, scale)):
+        if scale > data_type.precision:  # Arrow cannot format the values of such a type.
+            continue
         with suppress(pa.ArrowInvalid):
             return [values.cast(data_type) for values in arrays]
     raise build_range_error(SqlType.NUMERIC)

@@ -24,6 +24,8 @@ from draftmark.sql.binding.operators import (
     build_not,
     build_or,
 )
+from draftmark.sql.evaluation.evaluator import evaluate_expression
+from draftmark.sql.evaluation.frames import Frame
 from draftmark.sql.evaluation.row_expressions import encode_expression
 from draftmark.sql.evaluation.time_buckets import get_grid
 from draftmark.sql.evaluation.vectors import list_values, require_exact
@@ -238,6 +240,11 @@ def _plan_joined_key(condition: Expression, expression: Expression, lookup: Call
         raise build_unsupported_error("grouping by a column of a JOIN on several columns", "group by those too")
     if table is None:  # A placeholder, until the subquery has run.
         return (KeyCase(condition, None, Constant(None, expression.type)),)
+    if not columns:  # A scalar subquery that is an estimate.
+        (constant,) = list_values(
+            require_exact(evaluate_expression(expression, Frame([], 1)), "a group key"), expression.type
+        )
+        return (KeyCase(condition, None, Constant(constant, expression.type)),)
     values = require_exact(tabulate_expression(expression, table, raises_errors=False), "a group key")
     codes, row_indices = encode_groups([values], len(values))
     if len(row_indices) == len(values) and table.key_count == 1:  # The groups are those of the join key.
