@@ -101,7 +101,7 @@ class SimulatedTable:
     async def aggregate_rows(self, scope, aggregation, *arguments):
         return self._scan_sample(aggregation)
 
-    async def find_shards(self, schema, keys, tick):
+    async def find_shards(self, schema, keys, tick, lagging_shards):
         return set(range(len(keys)))
 
     def get_statistics(self, scope):

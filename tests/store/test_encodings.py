@@ -11,7 +11,7 @@ from draftmark.column_types import ColumnType
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import RangeCondition
 from draftmark.sql.time_zones import DAY_US
-from draftmark.storage.backup_rows import encode_parquet, read_row_group
+from draftmark.storage.backup_rows import encode_parquet_files, read_batch
 from draftmark.storage.commands import AddTombstone, PurgeRows
 from draftmark.storage.run_kernels import compute_max_bytes, read_run, write_run
 from tests.store.helpers import append_rows, apply_command, close_tick, normalize_rows
@@ -124,6 +124,7 @@ def test_any_rows_survive_every_rewrite(tmp_path, seed):
         asyncio.run(store.checkpoint())
     assert not store.list_failures()
     check_rows(open_store(tmp_path))
-    contents = [encode_parquet(schema, [chunk])[0] for chunk in store.read_rows(schema, 0, store.closed_tick)]
-    restored = [read_row_group(schema, pa.BufferReader(content), 0) for content in contents]
+    chunks = store.read_rows(schema, 0, store.closed_tick)
+    contents = [content for chunk in chunks for content, _ in encode_parquet_files(schema, [chunk])]
+    restored = [read_batch(schema, pa.BufferReader(content), 0)[1] for content in contents]
     assert list_bit_patterns(restored, schema) == list_bit_patterns(batches, schema)
