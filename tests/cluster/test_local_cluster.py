@@ -224,3 +224,9 @@ def test_foreground_nodes_join_are_restarted_and_die_with_their_supervisor(direc
         finally:
             supervisor.kill()
     wait_for_status(directory, lambda _: not list_processes(tmp_path / "b"))
+
+
+def test_existing_cluster_starts_with_a_raised_initial_node_count(directory):
+    start_cluster(directory, node_count=1)
+    start_cluster(directory, settings={"initial_node_count": 5})
+    assert read_status(directory)["shard_count"] == 1

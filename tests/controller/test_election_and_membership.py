@@ -427,3 +427,25 @@ async def test_stopped_node_causes_no_new_shard(fleet):
         survey_count = 0
         await wait_until(lambda: survey_count > 30)
     assert len(fleet.topology.shards) == 3
+
+
+@run_with_fleet()
+async def test_concurrent_drains_leave_three_nodes(fleet):
+    await fleet.add_nodes(4)
+    for context in fleet.contexts.values():
+        await context.topology.refresh()
+    await fleet.contexts["node-1"].topology.close()  # It does not see the first drain.
+    await admin.set_draining(fleet.contexts["node-0"], "node-0", True)
+    with pytest.raises(DraftmarkError, match="leaves 2 nodes"):
+        await admin.set_draining(fleet.contexts["node-1"], "node-1", True)
+
+
+@run_with_fleet(controller_timeout_s=3000)
+async def test_lowered_controller_timeout_applies_at_once(fleet):
+    await fleet.add_nodes(3)
+    await wait_until(lambda: fleet.terms)
+    (node_id,) = fleet.terms
+    await asyncio.sleep(0.1)
+    await admin.update_settings(fleet.contexts[node_id], {"controller_timeout_s": 0.3})
+    fleet.contexts[node_id].coordinator.is_cut_off = True
+    await wait_until(lambda: fleet.terms.keys() - {node_id})

@@ -178,7 +178,7 @@ def test_slots_limit_concurrency_but_ignore_a_paused_holder(tmp_path):
 
 def test_file_is_offered_to_a_second_host_even_if_all_others_are_suspected():
     node_ids = ["a0", "a1", "a2", "b0", "b1", "c0"]
-    nodes = {key: SimpleNamespace(node_id=key, host_id=key[0], address=key, is_draining=False) for key in node_ids}
+    nodes = {key: NodeRecord(key, key[0], key) for key in node_ids}
 
     async def call(address, *arguments):
         await asyncio.sleep(0 if address[0] == "a" else 600)
@@ -191,3 +191,10 @@ def test_file_is_offered_to_a_second_host_even_if_all_others_are_suspected():
         distributor.suspects.add(node_id)
     reference = asyncio.run(asyncio.wait_for(distributor.store_file(b"content"), 30))
     assert [node_id[0] == "a" for node_id in reference.holders] == [True, True, False]
+
+
+def test_copies_are_in_different_zones():
+    nodes = [NodeRecord(f"{zone}{host}", f"{zone}{host}", "", zone=zone) for zone in "abc" for host in range(5)]
+    for origin in nodes:
+        assert {holder[0] for holder in order_holders(nodes, origin.node_id)[:3]} == set("abc")
+    assert order_holders(nodes, "a0", ["a1", "b1"], ["a", "b"])[0][0] == "c"

@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 
-from draftmark.controller.deletions import get_deletion_key
+from draftmark.controller.deletions import read_deletion_record
 from draftmark.controller.health import fetch_manifest
 from draftmark.controller.retention import PURGE_HOLDS_PREFIX, PurgeHold
 from draftmark.controller.view import VIEW_KEY, Manifest, TableView, ViewRecord, decode_view
@@ -163,7 +163,7 @@ async def _reserve_next_view(context: ProcessContext) -> ViewRecord:
 async def _check_no_pending_truncation(context: ProcessContext, schema: TableSchema, table: TableView) -> None:
     """Such a schema has already invalidated the idempotency keys of rows that the view still covers."""
     for number in range(table.deletions.count + 1, schema.deletion_count + 1):
-        entry = await context.coordinator.read_entry(get_deletion_key(schema.table_id, number))
+        entry = await read_deletion_record(context.coordinator, schema.table_id, number)
         for command in decode_entry(entry.value) if entry else ():
             if isinstance(command, AddTombstone) and command.predicate == And():
                 raise DraftmarkError(ErrorCode.UNAVAILABLE, f'table "{schema.name}" is being truncated')

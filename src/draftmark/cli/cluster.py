@@ -15,7 +15,7 @@ from rich.console import Console
 from rich.table import Table
 
 from draftmark.cli.options import DIRECTORY, Command, add_connection_options
-from draftmark.cluster import admin, local, rebuild
+from draftmark.cluster import admin, local, rebuild, shard_recovery
 from draftmark.cluster.certificates import issue_certificate
 from draftmark.cluster.credentials import create_secret_file
 from draftmark.cluster.directory import ClusterDirectory
@@ -23,8 +23,6 @@ from draftmark.cluster.status import ClusterStatus, collect_local_status, collec
 from draftmark.config import CoordinatorKind, ProcessConfig
 from draftmark.coordinator.context import ProcessContext
 from draftmark.cores import count_usable_cores
-from draftmark.replication.override import force_recovery
-from draftmark.replication.survey import survey_nodes
 
 ResultT = TypeVar("ResultT")
 
@@ -169,14 +167,14 @@ def recover_shard(
 ) -> None:
     """Restart a shard that has permanently lost its quorum from one remaining replica."""
     if not accept_data_loss:
-        statuses = _run_with_context(config, survey_nodes).get_replica_statuses()
+        _, copies = _run_with_context(config, lambda context: shard_recovery.fetch_copies(context, shard_id))
         click.echo(f"Reachable replicas of shard {shard_id} (the highest epoch, then index, is the most recent):")
-        for (status_shard_id, node_id), status in sorted(statuses.items()):
-            if status_shard_id == shard_id:
-                condition = "intact" if status.is_intact else "not intact"
-                click.echo(f"{node_id}: epoch {status.last_entry_epoch}, index {status.last_index}, {condition}")
+        for node_id, copy in copies.items():
+            is_intact = not copy.has_damaged_file and (copy.vote.is_intact if copy.vote else copy.last.log_index > 0)
+            condition = "intact" if is_intact else "not intact"
+            click.echo(f"{node_id}: epoch {copy.last.epoch}, index {copy.last.log_index}, {condition}")
         raise click.UsageError(f"acknowledged rows that {from_node} lacks will be lost; pass --accept-data-loss")
-    _run_with_context(config, lambda context: force_recovery(context.coordinator, shard_id, from_node))
+    _run_with_context(config, lambda context: shard_recovery.recover_shard(context, shard_id, from_node))
     click.echo(f"Shard {shard_id} is recovering from {from_node}.")
 
 

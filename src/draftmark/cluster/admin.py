@@ -13,7 +13,14 @@ from draftmark.controller.replica_placement import REPLICA_COUNT
 from draftmark.coordinator.base import INCARNATION_KEY, Coordinator, Fence
 from draftmark.coordinator.context import ProcessContext, connect_coordinator, open_context, ping_node
 from draftmark.coordinator.incarnations import IncarnationEndedError, confirm_mismatches, needs_upgrade
-from draftmark.coordinator.records import SETTINGS_KEY, ClusterSettings, NodeRecord, encode_record, get_node_key
+from draftmark.coordinator.records import (
+    LAST_DRAIN_KEY,
+    SETTINGS_KEY,
+    ClusterSettings,
+    NodeRecord,
+    encode_record,
+    get_node_key,
+)
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.survey import MAX_STATUS_CALL_COUNT
@@ -138,7 +145,7 @@ async def update_settings(context: ProcessContext, changes: Mapping[str, object]
     while (settings := apply_setting_changes(topology.settings, changes)) != topology.settings:
         expected = {SETTINGS_KEY: topology.get_revision(SETTINGS_KEY)}
         await topology.commit_transaction(expected, {SETTINGS_KEY: encode_record(settings)})
-        await _request_copies(context)
+        await request_copies(context)
     return settings
 
 
@@ -152,8 +159,9 @@ async def set_draining(context: ProcessContext, node_id: str, is_draining: bool)
                 f"draining {node_id} leaves {remaining_count} nodes for {REPLICA_COUNT} replicas; add a node first",
             )
         record = encode_record(msgspec.structs.replace(node, is_draining=is_draining))
-        await topology.commit_transaction({key: topology.get_revision(key)}, {key: record})
-        await _request_copies(context)
+        writes = {key: record, LAST_DRAIN_KEY: encode_record(node_id)}
+        await topology.commit_transaction({each: topology.get_revision(each) for each in writes}, writes)
+        await request_copies(context)
 
 
 async def drain_node(context: ProcessContext, node_id: str, report_progress: Callable[[int], object]) -> None:
@@ -185,10 +193,10 @@ async def unregister_node(context: ProcessContext, node_id: str) -> None:
     if replica_count := count_replicas(context.topology)[node_id]:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{node_id} still holds {replica_count} replicas")
     await context.coordinator.commit_transaction({}, {get_node_key(node_id): None})
-    await _request_copies(context)
+    await request_copies(context)
 
 
-async def _request_copies(context: ProcessContext) -> None:
+async def request_copies(context: ProcessContext) -> None:
     """Administration must work while nodes are down. The controller then has the change copied later."""
     with suppress(DraftmarkError, TimeoutError):
         await asyncio.wait_for(context.copies.refresh_copies(), _PING_TIMEOUT_S)

@@ -201,6 +201,7 @@ class _Startup:
         self._required_names: list[str] = []
         self._timeout_s = _READY_TIMEOUT_S + _READY_TIMEOUT_PER_NODE_S * len(layout.nodes)
         self._awaited_condition = ""
+        self._is_empty = False  # Whether the cluster had no shards when its coordinator started.
 
     def start_missing(self, names: Collection[str]) -> None:
         self._required_names += names
@@ -212,7 +213,8 @@ class _Startup:
             if has_data and await context.coordinator.read_entry(INCARNATION_KEY) is None:
                 message = "the coordinator has lost its data; run `draftmark cluster rebuild-coordinator`"
                 raise DraftmarkError(ErrorCode.CORRUPT_DATA, message)
-            initial_settings = {} if context.topology.shards else {"initial_node_count": len(self._layout.nodes)}
+            self._is_empty = not context.topology.shards
+            initial_settings = {"initial_node_count": len(self._layout.nodes)} if self._is_empty else {}
             await admin.update_settings(context, {**initial_settings, **settings})
 
         self.start_missing(self._layout.coordinators)
@@ -251,7 +253,7 @@ class _Startup:
     async def wait_for_cluster(self, context: ProcessContext, is_new: bool) -> None:
         await self.wait_for_processes(context, self._layout.nodes)
         self._awaited_condition = "the controller to create the shards"
-        while len(context.topology.shards) < context.topology.settings.initial_node_count:
+        while len(context.topology.shards) < (context.topology.settings.initial_node_count if self._is_empty else 1):
             await asyncio.sleep(0.05)
         await self.wait_for_processes(context, self._layout.gateways)
         self._awaited_condition = "all replicas to catch up"

@@ -1,25 +1,70 @@
 """The records of DELETE and TRUNCATE statements in the coordinator, and their delivery to the shards."""
 
+import asyncio
+import logging
 from collections.abc import Collection
 
-from draftmark.coordinator.base import Coordinator
+from draftmark.coordinator.base import Coordinator, Entry, delete_keys
+from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.table_records import DELETIONS_PREFIX
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import WRITE, WriteRequest
 from draftmark.replication.client import ShardClient
+from draftmark.replication.survey import survey_nodes
 from draftmark.schema import TableSchema
-from draftmark.storage.commands import Applied, decode_results
+from draftmark.storage.commands import AddTombstone, Applied, decode_entry, decode_results
 from draftmark.tasks import gather_or_cancel
 
-# A record outlives its statement, so that `recover-shard` cannot bring deleted rows back from an old replica.
-MAX_DELETION_RECORD_COUNT = 100  # Per table.
+logger = logging.getLogger(__name__)
+
+MAX_DELETION_RECORD_COUNT = 100  # In progress, per table. So every earlier deletion has reached all shards.
+PRUNE_INTERVAL_S = 60.0
 MAX_DELETION_RECORD_BYTES = 256 << 10
 _WRITE_TIMEOUT_S = 10.0
 
 
 def get_deletion_key(table_id: str, number: int) -> str:
     """Its value is a log entry with one AddTombstone command."""
-    return f"{DELETIONS_PREFIX}{table_id}/{number % MAX_DELETION_RECORD_COUNT}"
+    return f"{DELETIONS_PREFIX}{table_id}/{number}"
+
+
+async def read_deletion_record(coordinator: Coordinator, table_id: str, number: int) -> Entry | None:
+    """`number` is among the last MAX_DELETION_RECORD_COUNT, for which format version 1 had a ring of keys."""
+    entry = await coordinator.read_entry(get_deletion_key(table_id, number))
+    return entry or await coordinator.read_entry(get_deletion_key(table_id, number % MAX_DELETION_RECORD_COUNT))
+
+
+async def read_tombstones(coordinator: Coordinator, prefix: str = DELETIONS_PREFIX) -> dict[str, AddTombstone]:
+    """Return the records by key."""
+    return {
+        key: command
+        for key, entry in (await coordinator.read_prefix(prefix)).items()
+        for command in decode_entry(entry.value)
+        if isinstance(command, AddTombstone)
+    }
+
+
+async def prune_deletion_records(context: ProcessContext) -> None:
+    """Keep each record until every replica has it, since `recover-shard` from one that lacks it must deliver it."""
+    topology, pruned_numbers = context.topology, dict[str, int]()
+    while True:
+        numbers = {
+            schema.table_id: number
+            for schema in topology.tables.values()
+            if (number := schema.deletion_count - MAX_DELETION_RECORD_COUNT) > pruned_numbers.get(schema.table_id, 0)
+        }
+        await asyncio.sleep(PRUNE_INTERVAL_S)
+        shard_ids = set(topology.shards) if numbers else set()
+        while shard_ids:
+            shard_ids.intersection_update((await survey_nodes(context)).list_under_replicated_shards(topology))
+            await asyncio.sleep(PRUNE_INTERVAL_S if shard_ids else 0)
+        try:
+            for table_id, number in numbers.items():
+                records = await read_tombstones(context.coordinator, f"{DELETIONS_PREFIX}{table_id}/")
+                await delete_keys(context.coordinator, [key for key, each in records.items() if each.number <= number])
+                pruned_numbers[table_id] = number
+        except DraftmarkError as error:
+            logger.warning("pruning the deletion records will be retried: %s", error)
 
 
 async def deliver_tombstones(
@@ -32,7 +77,7 @@ async def deliver_tombstones(
     """Append the tombstones in (after_number, schema.deletion_count] to each log, and return their `tombstone_tick`."""
     tombstone_tick = 0
     for number in range(after_number + 1, schema.deletion_count + 1)[-MAX_DELETION_RECORD_COUNT:]:
-        entry = await coordinator.read_entry(get_deletion_key(schema.table_id, number))
+        entry = await read_deletion_record(coordinator, schema.table_id, number)
         if entry is None:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f'deletion {number} of table "{schema.name}" has no record')
         responses = await gather_or_cancel(

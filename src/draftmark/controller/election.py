@@ -26,6 +26,7 @@ logger = logging.getLogger(__name__)
 HEARTBEAT_KEY = "controller_heartbeat"
 CANDIDATE_COUNT = 5
 _POLLS_PER_TIMEOUT = 6
+_MAX_INTERVAL_S = 1.0  # Of heartbeats and of candidates' polls, so that a lowered timeout applies at once.
 _EARLY_TIMEOUT_SHARE = 1 / 3  # Two heartbeats. It applies while a gateway reports the controller as silent.
 _NODES_PER_TIMEOUT = 500  # The controller calls every shard at once, so its event loop lags more in a larger cluster.
 _STANDBY_POLLS_PER_S = 25  # Over all nodes that are not candidates.
@@ -83,7 +84,7 @@ async def run_controller_election(
                     heartbeat = successor_id.encode() or None
                     await term.commit_transaction({}, {CONTROLLER_KEY: None, HEARTBEAT_KEY: heartbeat})
         logger.info("term %d ended", term.revision)
-        await asyncio.sleep(context.topology.settings.controller_timeout_s / 3)
+        await asyncio.sleep(min(context.topology.settings.controller_timeout_s / 3, 2 * _MAX_INTERVAL_S))
 
 
 def select_candidates(topology: Topology) -> set[str]:
@@ -129,10 +130,11 @@ async def _win_election(context: ProcessContext, is_healthy: Callable[[], bool])
                 timeout_s *= _EARLY_TIMEOUT_SHARE
             else:
                 watched_id = controller_id
-            interval_s = timeout_s / _POLLS_PER_TIMEOUT
+            interval_s = min(timeout_s / _POLLS_PER_TIMEOUT, _MAX_INTERVAL_S)
         else:
-            interval_s = random.uniform(1, 2) * max(timeout_s, len(topology.nodes) / _STANDBY_POLLS_PER_S)
-            interval_s = interval_s if observed_revision >= 0 else timeout_s
+            interval_s = min(timeout_s, _POLLS_PER_TIMEOUT * _MAX_INTERVAL_S)
+            if observed_revision >= 0:
+                interval_s = random.uniform(1, 2) * max(interval_s, len(topology.nodes) / _STANDBY_POLLS_PER_S)
         try:
             heartbeat = await context.coordinator.read_entry(HEARTBEAT_KEY)
             revision = heartbeat.revision if heartbeat else 0
@@ -169,7 +171,7 @@ async def _sleep_until_report(context: ProcessContext, node_id: str, timeout_s: 
 async def _send_heartbeats(context: ProcessContext, term: Term) -> None:
     """Return once another term has begun. While the coordinator is unreachable, the term's writes fail anyway."""
     while True:
-        await asyncio.sleep(context.topology.settings.controller_timeout_s / _POLLS_PER_TIMEOUT)
+        await asyncio.sleep(min(context.topology.settings.controller_timeout_s / _POLLS_PER_TIMEOUT, _MAX_INTERVAL_S))
         try:
             if await term.commit_transaction({}, {HEARTBEAT_KEY: context.node_config.node_id.encode()}) is None:
                 return

@@ -96,12 +96,15 @@ class FileAuditor:
         reachable_ids = active_ids - self._unreachable_since_s.keys()
         min_node_count = min(MIN_COPY_COUNT, len(reachable_ids))
         min_host_count = min(MIN_COPY_COUNT, len({nodes[node_id].host_id for node_id in reachable_ids}))
+        zones = {node_id: node.zone or node.host_id for node_id, node in nodes.items()}
+        min_zone_count = min(MIN_COPY_COUNT, len({zones[node_id] for node_id in reachable_ids}))
         now_s = time.monotonic()
         active_ids -= {key for key, since_s in self._unreachable_since_s.items() if now_s - since_s > ABSENCE_TIMEOUT_S}
 
         def has_enough_copies(holders: Collection[str]) -> bool:
             host_ids = [nodes[node_id].host_id for node_id in active_ids.intersection(holders)]
-            return len(host_ids) >= min_node_count and len(set(host_ids)) >= min_host_count
+            has_zones = len({zones[node_id] for node_id in active_ids.intersection(holders)}) >= min_zone_count
+            return has_zones and len(host_ids) >= min_node_count and len(set(host_ids)) >= min_host_count
 
         for file in files:
             holders = [

@@ -26,6 +26,8 @@ CONTROLLER_KEY = TOPOLOGY_PREFIX + "controller"
 SETTINGS_KEY = TOPOLOGY_PREFIX + "settings"
 # The reason why a process has refused this coordinator, whose data is older than the nodes'. No process uses it then.
 REFUSAL_KEY = TOPOLOGY_PREFIX + "refusal"
+LAST_DRAIN_KEY = TOPOLOGY_PREFIX + "last_drain"  # Every drain rewrites it, so that concurrent ones conflict.
+LOST_TICKS_KEY = TOPOLOGY_PREFIX + "lost_ticks"  # See replication/override.py.
 USERS_PREFIX = "users/"  # UserRecord, by user name.
 # Not a user: a gateway of format version 1 cannot decode its value, so it gets no lease on the catalog.
 VERSION_FENCE_KEY = USERS_PREFIX + ":format_version"
@@ -80,7 +82,8 @@ class EpochRecord(msgspec.Struct, frozen=True):
     members: tuple[str, ...] = ()  # The voters. Empty in a new shard, which commits nothing until they are set.
     version: int = 0  # Incremented by every write.
     generation: int = 0  # The epoch of the last operator override, which discards the other replicas' data.
-    recovered_tick: int = 0  # The last tick issued before that override. Rows that arrive later are stamped after it.
+    recovered_tick: int = 0  # The last tick that lost rows can have. Rows that arrive later are stamped after it.
+    former_members: tuple[str, ...] = ()  # The voters that it displaced, except those known to have an empty copy.
 
 
 class ControllerRecord(msgspec.Struct, frozen=True):

@@ -35,6 +35,7 @@ from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.ingest.shard_directory import ShardDirectory
 from draftmark.ingest.splitting import Chunk
 from draftmark.replication.client import ShardClient
+from draftmark.replication.override import list_lost_ticks
 from draftmark.schema import TableSchema
 from draftmark.storage.column_buffers import combine_column
 from draftmark.storage.commands import (
@@ -277,6 +278,7 @@ class BatchWriter:
                         f"a concurrent TRUNCATE deleted only a part of the batch with Idempotency-Key "
                         f"{batch.idempotency_key!r}, so a retry would store rows twice; TRUNCATE the table again first",
                     )
+                self._check_not_lost(batch, result)
                 return result.first_tick, result.last_tick
             renew = partial(self._dispatcher.submit_command, home_shard_id, replace(open_command, creates_record=False))
             piece_ticks = await self._append_chunks(batch, maps, result, renew, is_retry or result.routing != routing)
@@ -298,6 +300,18 @@ class BatchWriter:
             self._dispatcher.get_outbox(home_shard_id).flush_commands()
             await asyncio.shield(finished)
         return finish.first_tick, finish.last_tick
+
+    def _check_not_lost(self, batch: _Batch, record: BatchFinished) -> None:
+        """A stream is exempt: it retries only its last batch, and must continue after the accepted loss."""
+        if (batch.idempotency_key or "").startswith(STREAM_KEY_PREFIX):
+            return
+        for lost in list_lost_ticks(self._context.topology):
+            if lost.after_tick < record.last_tick <= lost.through_tick:
+                raise DraftmarkError(
+                    ErrorCode.ALREADY_EXISTS,
+                    f"the recovery of shard-{lost.shard_id} may have lost a part of the batch with Idempotency-Key "
+                    f"{batch.idempotency_key!r}; delete its rows and use a new key, or TRUNCATE the table first",
+                )
 
     async def _propose_routing(self, batch: _Batch, maps: RoutingMaps) -> Routing:
         """Return the routing that the batch gets unless an earlier attempt has recorded one."""

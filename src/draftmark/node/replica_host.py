@@ -19,17 +19,18 @@ from draftmark.node.coordinator_copy import ShardRecordFile
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.hosted_replica import HostedReplica, NodeResources
 from draftmark.node.joining import create_or_join_cluster
+from draftmark.node.recovered_shards import catch_up_source, repeat_lost_overrides
 from draftmark.node.registration import RegistrationFence, answer_probes, register_directory
-from draftmark.node.replica_storage import DamagedStoreError, open_replica_storage
+from draftmark.node.replica_storage import DamagedStoreError, open_replica_storage, read_last_position
 from draftmark.node.snapshots import SnapshotServer
 from draftmark.replication import methods, settings
-from draftmark.replication.methods import Envelope, NodeReport, ReplicaStatus
+from draftmark.replication.follower import build_poll_reply
+from draftmark.replication.methods import Envelope, NodeReport, ReplicaStatus, ShardCopy
 from draftmark.replication.override import is_override_source
 from draftmark.replication.quorum import compute_write_quorum
 from draftmark.replication.state import ReplicaState
 from draftmark.replication.survey import survey_nodes
 from draftmark.rpc import Empty
-from draftmark.storage.commands import CloseTick, encode_entry
 from draftmark.storage.data_files import DamagedFileError
 from draftmark.storage.files import run_disk_io
 from draftmark.storage.shard_store import ShardStore
@@ -68,6 +69,7 @@ class ReplicaHost:
         self._closed: dict[int, _ClosedReplica] = {}
         self._damaged_since_s: dict[int, float] = {}
         self._unassigned_since_s: dict[int, float] = {}
+        self._catch_up_locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._topology_changed = asyncio.Event()
         self._incarnation = secrets.randbits(62)
         self._members = MemberMonitor(node.context, _MEMBER_CHECK_S_PER_NODE)
@@ -88,9 +90,9 @@ class ReplicaHost:
         After OVERLOADED nothing was written. After NOT_PRIMARY or UNAVAILABLE the entry may still commit.
         """
         hosted = self._get_replica(shard_id)
-        # The copy that an override kept may have missed ticks, which are published and must gain no rows.
-        if self.stores[shard_id].closed_tick < (recovered_tick := hosted.state.record.recovered_tick):
-            await hosted.propose(encode_entry([CloseTick(recovered_tick)]))
+        if (store := self.stores[shard_id]).closed_tick < hosted.state.record.recovered_tick:
+            async with self._catch_up_locks[shard_id]:
+                await catch_up_source(self._node.context, hosted, store)
         return await hosted.propose(payload)
 
     async def wait_for_failure(self) -> None:
@@ -132,6 +134,7 @@ class ReplicaHost:
         server.register(methods.DELIVER_MESSAGE, self._deliver_message)
         server.register(methods.DELIVER_ENTRIES, self._deliver_message)
         server.register(methods.REPORT_NODE, self._build_report)
+        server.register(methods.DESCRIBE_COPY, self._describe_copy)
         server.register(methods.OPEN_SNAPSHOT, self._snapshots.open_snapshot)
         server.register(methods.READ_CHUNK, self._snapshots.read_chunk)
         server.register(methods.CLOSE_SNAPSHOT, self._snapshots.close_snapshot)
@@ -182,6 +185,18 @@ class ReplicaHost:
             disk_total_bytes=usage.total,
             storage_problems=self._list_problems(),
         )
+
+    async def _describe_copy(self, request: tuple[str, int]) -> ShardCopy:
+        node_id, shard_id = request
+        if node_id != self._node_id or self._node.failure.done():
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"this process does not serve as {node_id}")
+        if hosted := self._replicas.get(shard_id):
+            status, vote = hosted.get_status(), build_poll_reply(hosted.state)
+            return ShardCopy(vote.last, status.has_damaged_file, vote, status.is_primary)
+        closed = self._closed.get(shard_id, _ClosedReplica())
+        directory = self._directory.get_replica_directory(shard_id)
+        last = await run_disk_io(read_last_position, directory, closed.wal_records, shard_id)
+        return ShardCopy(last, closed.damage is not None)
 
     def _list_problems(self) -> list[tuple[str, str]]:
         damages = {key: each.damage for key, each in self.stores.items()}
@@ -410,6 +425,7 @@ async def open_replica_host(context: ProcessContext, directory: DataDirectory) -
         wal = await run_disk_io(WriteAheadLog, directory.wal_path, segments)
         stack.callback(wal.close)
         max_wal_bytes = min(MAX_WAL_BYTES, shutil.disk_usage(directory.path).total // 10)
+        await repeat_lost_overrides(context, directory, rebuild_count)
         await register_directory(context, directory, rebuild_count, is_empty)
         stack.push_async_callback(cancel_tasks, [asyncio.create_task(answer_probes(context))])
         failure = asyncio.get_running_loop().create_future()

@@ -45,6 +45,9 @@ def open_replica_storage(
     is_source = is_superseded and is_override_source(record, node_id)
     is_only_copy = record.members == (node_id,)
     if is_source:
+        if record.former_members and not read_last_position(directory, wal_records, record.shard_id).log_index:
+            message = f"the copy is empty; run recover-shard from {' or '.join(record.former_members)} instead"
+            raise DamagedStoreError(ErrorCode.CORRUPT_DATA, message)
         _salvage_store(directory, record.shard_id)
     elif is_superseded and not is_only_copy:
         if record.epoch == record.generation:
@@ -64,9 +67,7 @@ def open_replica_storage(
             raise
         raise DamagedStoreError(error.code, error.message) from None
 
-    log = ReplicaLog()
-    for wal_record in wal_records:
-        log.replay_write(wal_record.previous, wal_record.epoch, wal_record)
+    log = _replay_log(wal_records)
     if not log.finish_replay(Position.unpack(store.durable_index)):
         logger.error("the log of shard %d does not reach back to its checkpoint", record.shard_id)
         is_intact = False
@@ -75,15 +76,33 @@ def open_replica_storage(
     return ReplicaStorage(directory, store, log, is_intact)
 
 
+def read_last_position(directory: ReplicaDirectory, wal_records: list[WalRecord], shard_id: int) -> Position:
+    """Blocks. Return the last entry that a closed replica would keep as the source of an override."""
+    log = _replay_log(wal_records)
+    log.finish_replay(_read_checkpoint_position(directory, shard_id))
+    return log.last
+
+
+def _replay_log(wal_records: list[WalRecord]) -> ReplicaLog:
+    log = ReplicaLog()
+    for wal_record in wal_records:
+        log.replay_write(wal_record.previous, wal_record.epoch, wal_record)
+    return log
+
+
+def _read_checkpoint_position(directory: ReplicaDirectory, shard_id: int) -> Position:
+    with suppress(DraftmarkError):  # Opening the store reports it.
+        return Position.unpack(read_manifest(directory.store_path / MANIFEST_NAME, shard_id).index)
+    return Position(0, 0)
+
+
 def _is_superseded(directory: ReplicaDirectory, wal_records: list[WalRecord], record: EpochRecord) -> bool:
     """Return whether the replica predates the last override. Raise CORRUPT_DATA if it contradicts `record`.
 
     A generation is the epoch of its override, so the epochs of the entries are evidence independent of the marker.
     """
-    last_epoch = max((each.epoch for each in wal_records), default=0)
-    with suppress(DraftmarkError):  # Opening the store reports it.
-        manifest = read_manifest(directory.store_path / MANIFEST_NAME, record.shard_id)
-        last_epoch = max(last_epoch, Position.unpack(manifest.index).epoch)
+    checkpoint = _read_checkpoint_position(directory, record.shard_id)
+    last_epoch = max([checkpoint.epoch, *(each.epoch for each in wal_records)])
     if last_epoch > record.epoch:
         raise DraftmarkError(
             ErrorCode.CORRUPT_DATA,

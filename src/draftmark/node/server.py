@@ -6,6 +6,7 @@ import sys
 from functools import partial
 
 from draftmark.config import NodeConfig
+from draftmark.controller.deletions import prune_deletion_records
 from draftmark.controller.election import Term, run_controller_election
 from draftmark.controller.handover import HandoverMonitor
 from draftmark.controller.liveness import LivenessMonitor
@@ -76,6 +77,7 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
                     context.copies.run_refreshes(),
                     handover.monitor_term(liveness),
                     reconcile_tables(context, term),
+                    prune_deletion_records(context),
                     run_membership(context, term, liveness),
                     Publisher(context, term, distributor, liveness).run(),
                 ]

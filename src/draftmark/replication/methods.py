@@ -4,7 +4,7 @@ import msgspec
 
 from draftmark.coordinator.base import Inspection
 from draftmark.coordinator.records import Registration
-from draftmark.replication.messages import Message
+from draftmark.replication.messages import Message, PollReply, Position
 from draftmark.rpc import Empty, Method
 
 
@@ -31,6 +31,15 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     commit_index: int
     stored_bytes: int
     has_damaged_file: bool = False
+
+
+class ShardCopy(msgspec.Struct, frozen=True):
+    """What a node could contribute to the recovery of a shard."""
+
+    last: Position  # Its index is 0 if the copy is empty.
+    has_damaged_file: bool = False
+    vote: PollReply | None = None  # None if the replica does not run.
+    is_primary: bool = False
 
 
 class NodeReport(msgspec.Struct, frozen=True):
@@ -81,6 +90,7 @@ DELIVER_MESSAGE = Method("replication.deliver_message.v2", Envelope, Empty, "rep
 DELIVER_ENTRIES = Method("replication.deliver_entries.v1", Envelope, Empty, "replication")
 # Takes the node id, and its latest registration that the caller knows of.
 REPORT_NODE = Method("replication.report_node.v3", tuple[str, Registration], NodeReport)
+DESCRIBE_COPY = Method("replication.describe_copy.v1", tuple[str, int], ShardCopy)  # Takes the node and shard ids.
 OPEN_SNAPSHOT = Method("replication.open_snapshot.v1", SnapshotRequest, SnapshotManifest, "replication")
 READ_CHUNK = Method("replication.read_chunk.v1", ChunkRequest, Chunk, "replication")
 CLOSE_SNAPSHOT = Method("replication.close_snapshot.v1", SnapshotRequest, Empty, "replication")

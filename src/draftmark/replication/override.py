@@ -1,23 +1,65 @@
 """The operator's override for a shard that cannot form a recovery quorum."""
 
+from collections.abc import Collection
+
+import msgspec
 from msgspec.structs import replace
 
 from draftmark.coordinator.base import Coordinator
-from draftmark.coordinator.records import TICK_KEY, EpochRecord, decode_record, encode_record, get_epoch_key
+from draftmark.coordinator.records import (
+    LOST_TICKS_KEY,
+    TICK_KEY,
+    EpochRecord,
+    decode_record,
+    encode_record,
+    get_epoch_key,
+)
+from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
 
 
-async def force_recovery(coordinator: Coordinator, shard_id: int, node_id: str) -> None:
+class LostTicks(msgspec.Struct, frozen=True):
+    """An override may have lost the shard's rows in (after_tick, through_tick]."""
+
+    shard_id: int
+    after_tick: int
+    through_tick: int
+
+
+def list_lost_ticks(topology: Topology) -> list[LostTicks]:
+    entry = topology.get_entry(LOST_TICKS_KEY)
+    return decode_record(entry.value, list[LostTicks]) if entry else []
+
+
+async def record_lost_ticks(topology: Topology, lost: LostTicks) -> None:
+    while lost not in (recorded := list_lost_ticks(topology)):
+        expected = {LOST_TICKS_KEY: topology.get_revision(LOST_TICKS_KEY)}
+        await topology.commit_transaction(expected, {LOST_TICKS_KEY: encode_record([*recorded, lost])})
+
+
+def list_sources(record: EpochRecord) -> tuple[str, ...]:
+    """Return the voters, and the displaced ones while the source of an override has not taken over."""
+    return record.members + (record.former_members if record.epoch == record.generation else ())
+
+
+async def force_recovery(
+    coordinator: Coordinator,
+    shard_id: int,
+    node_id: str,
+    expected_record: EpochRecord | None = None,
+    empty_node_ids: Collection[str] = (),
+) -> None:
     """Make `node_id`'s copy the shard's only one. Acknowledged rows that it lacks are lost.
 
-    Every other replica discards its data when it sees the new generation, and the shard grows back from this one.
+    Every other replica sets its data aside once this one has taken over, and the shard grows back from this one.
     """
     key = get_epoch_key(shard_id)
     entry = await coordinator.read_entry(key)
     record = decode_record(entry.value, EpochRecord) if entry else EpochRecord(shard_id)
-    if entry is None or node_id not in record.members:
+    sources = list(list_sources(record))
+    if entry is None or node_id not in sources:
         raise DraftmarkError(
-            ErrorCode.INVALID_REQUEST, f"node {node_id!r} is not among shard {shard_id}'s voters {list(record.members)}"
+            ErrorCode.INVALID_REQUEST, f"node {node_id!r} is not among shard {shard_id}'s voters {sources}"
         )
     forced = replace(
         record,
@@ -26,11 +68,12 @@ async def force_recovery(coordinator: Coordinator, shard_id: int, node_id: str) 
         members=(node_id,),
         version=record.version + 1,
         generation=record.epoch + 1,
+        former_members=tuple(each for each in sources if each != node_id and each not in empty_node_ids),
     )
-    while await coordinator.read_entry(key) == entry:
+    while expected_record in (None, record) and await coordinator.read_entry(key) == entry:
         # Comparing the tick ensures that no later one is closed on the copies that are being discarded.
         tick_entry = await coordinator.read_entry(TICK_KEY)
-        forced = replace(forced, recovered_tick=decode_record(tick_entry.value, int) if tick_entry else 0)
+        forced = replace(forced, recovered_tick=decode_record(tick_entry.value, int) + 1 if tick_entry else 0)
         expected = {key: entry.revision, TICK_KEY: tick_entry.revision if tick_entry else 0}
         if await coordinator.commit_transaction(expected, {key: encode_record(forced)}) is not None:
             return

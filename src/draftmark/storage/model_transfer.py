@@ -179,8 +179,10 @@ class ChunkEncoder:
         return await asyncio.shield(task)
 
 
-def order_holders(nodes: Collection[NodeRecord], origin: str, used_host_ids: Collection[str] = ()) -> list[str]:
-    """Order `nodes` so that each prefix spans the most hosts, starting with `origin` if it is among them.
+def order_holders(
+    nodes: Collection[NodeRecord], origin: str, used_host_ids: Collection[str] = (), used_zones: Collection[str] = ()
+) -> list[str]:
+    """Order `nodes` so that each prefix spans the most zones and hosts, starting with `origin` if it is among them.
 
     The order is stable for one origin, so that its files, and their readers' connections, stay on few nodes.
     """
@@ -188,9 +190,11 @@ def order_holders(nodes: Collection[NodeRecord], origin: str, used_host_ids: Col
         nodes, key=lambda node: (node.node_id != origin, xxhash.xxh3_64_intdigest((origin + node.node_id).encode()))
     )
     host_counts = dict.fromkeys(used_host_ids, 1)
-    ranks = {}
+    zones, ranks = set(used_zones) - {""}, {}
     for node in shuffled:
-        ranks[node.node_id] = host_counts[node.host_id] = host_counts.get(node.host_id, 0) + 1
+        host_counts[node.host_id] = host_counts.get(node.host_id, 0) + 1
+        ranks[node.node_id] = (host_counts[node.host_id], node.zone in zones)
+        zones |= {node.zone} - {""}
     return sorted(ranks, key=ranks.__getitem__)
 
 
@@ -211,9 +215,10 @@ class FileDistributor:
         return await self._create_copies(source, [], memoryview(content), copy_count)
 
     async def repair_file(self, reference: FileReference, active_ids: Collection[str]) -> FileReference:
-        """Add copies of a file. Of its holders, only one per host among `active_ids` counts and remains."""
+        """Add copies of a file. Of its holders, only one per zone among `active_ids` counts and remains."""
         nodes = self._context.topology.nodes
-        kept = {nodes[key].host_id: key for key in reference.holders if key in active_ids and key in nodes}
+        holders = [nodes[key] for key in reference.holders if key in active_ids and key in nodes]
+        kept = {node.zone or node.host_id: node.node_id for node in holders}
         return await self._create_copies(reference, list(kept.values()), None, TARGET_COPY_COUNT)
 
     async def _create_copies(
@@ -246,7 +251,7 @@ class FileDistributor:
         healthy = [node for node in eligible if node.node_id not in self.suspects]
         host_ids = [nodes[holder].host_id for holder in holders]
         origin = self._context.node_config.node_id
-        candidates = order_holders(healthy or eligible, origin, host_ids)
+        candidates = order_holders(healthy or eligible, origin, host_ids, [nodes[holder].zone for holder in holders])
         healthy_host_ids, missing_count = (
             {*host_ids, *(node.host_id for node in healthy)},
             MIN_COPY_COUNT - len(holders),

@@ -1,0 +1,110 @@
+"""Deletions and idempotency keys after `recover-shard` from a replica that was behind."""
+
+import asyncio
+import contextlib
+import itertools
+from functools import partial
+
+import pyarrow as pa
+import pytest
+
+from draftmark.controller import deletions
+from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.coordinator.table_records import DELETIONS_PREFIX
+from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.ingest.messages import WRITE, WriteRequest
+from draftmark.replication.client import ShardClient
+from draftmark.replication.override import force_recovery
+from draftmark.storage.commands import PurgeRows, encode_entry
+from tests.views.harness import TIMEOUT_S, run_scenario, wait_for_row_count, wait_until
+from tests.views.test_successors import count_exactly, open_sql_runner
+
+
+async def wait_for_complete_view(cluster):
+    async def is_complete():
+        return not (await cluster.views.acquire_current_view(TIMEOUT_S)).lagging_shards
+
+    await wait_until(is_complete)
+
+
+@contextlib.asynccontextmanager
+async def lose_changes(cluster, shard_ids):
+    """Recover `shard_ids` from a node that is down during the body."""
+    client = ShardClient(cluster.context)
+
+    async def is_replicated():
+        return not await client.count_under_replicated_shards()
+
+    await wait_until(is_replicated)
+    await wait_for_complete_view(cluster)
+    await cluster.stop_nodes("node-2")
+    await wait_for_complete_view(cluster)
+    yield client
+    for shard_id in shard_ids:
+        await force_recovery(cluster.coordinator, shard_id, "node-2")
+    cluster.start_node("node-2")
+
+
+@pytest.mark.parametrize(("deletion_count", "is_purged_first"), [(1, True), (4, False)])
+def test_missed_deletions_stay_in_effect(tmp_path, monkeypatch, deletion_count, is_purged_first):
+    monkeypatch.setattr(deletions, "MAX_DELETION_RECORD_COUNT", 2)
+    monkeypatch.setattr(deletions, "PRUNE_INTERVAL_S", 0.1, raising=False)
+
+    async def scenario(cluster):
+        async def are_records_pruned():
+            return len(await cluster.coordinator.list_keys(DELETIONS_PREFIX)) <= 2
+
+        schema = await cluster.create_table()
+        await cluster.insert_rows(schema, 1000)
+        async with open_sql_runner(cluster) as run_sql:
+            async with lose_changes(cluster, [0]) as client:
+                for low, high in itertools.pairwise([*range(deletion_count), 1000]):
+                    await wait_until(partial(run_sql, f"DELETE FROM events WHERE cost > {low} AND cost <= {high}"))
+                if is_purged_first:
+                    await cluster.stop_nodes("node-0", "node-1")
+            if is_purged_first:
+                purge = memoryview(encode_entry([PurgeRows(schema.table_id, deletion_count)]))
+                await client.call_primary(0, WRITE, WriteRequest(0, purge), TIMEOUT_S)
+                cluster.start_node("node-0")
+                cluster.start_node("node-1")
+            await cluster.insert_rows(schema, 5)
+            await wait_for_complete_view(cluster)
+            assert await count_exactly(run_sql) == 5
+            await wait_for_row_count(cluster.views, schema, 5)
+        await wait_until(are_records_pruned)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_deletion_record_of_format_version_1_is_found():
+    async def read_record():
+        coordinator = MemoryCoordinator()
+        await coordinator.commit_transaction({}, {DELETIONS_PREFIX + "table/7": b"entry"})
+        return await deletions.read_deletion_record(coordinator, "table", 207)
+
+    assert asyncio.run(read_record()).value == b"entry"
+
+
+LOST_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key whose record is lost counts as new")
+
+
+@pytest.mark.parametrize("is_record_lost", [False, pytest.param(True, marks=LOST_RECORD)])
+def test_retry_of_a_partly_lost_batch_is_refused_or_stores_each_row_once(tmp_path, monkeypatch, is_record_lost):
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        await cluster.insert_rows(schema, 1)
+        rows = pa.table([pa.array(map(str, range(999))).dictionary_encode(), [1.0] * 999], schema=schema.to_arrow())
+        monkeypatch.setattr(cluster._writer, "_locate_home", lambda *_: (bytes(16), 0 if is_record_lost else 1))
+        async with lose_changes(cluster, [0]):
+            await wait_until(lambda: cluster._writer.write_batch(schema, rows, "permanent:key"))
+        await wait_for_complete_view(cluster)
+        try:
+            await wait_until(lambda: cluster._writer.write_batch(schema, rows, "permanent:key"))
+        except DraftmarkError as error:
+            assert error.code == ErrorCode.ALREADY_EXISTS and "recovery of shard-0" in error.message
+            return
+        async with open_sql_runner(cluster) as run_sql:
+            row_count = await count_exactly(run_sql)
+        assert row_count == 1000
+
+    run_scenario(tmp_path, scenario)
