@@ -441,7 +441,7 @@ class BatchWriter:
             assert isinstance(result, RowsAppended)
             for piece, tick in zip(pieces[shard_id], result.ticks, strict=True):
                 piece_ticks[piece.piece_id][shard_id] = tick
-        return {piece_id: ticks for piece_id, ticks in piece_ticks.items() if None not in ticks.values()}
+        return piece_ticks
 
     async def _fetch_used_versions(self, table_id: str) -> set[int]:
         command = ListMapVersions(table_id)
