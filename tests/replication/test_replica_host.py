@@ -370,6 +370,19 @@ async def test_copy_and_its_log_outlast_an_override_whose_source_never_takes_ove
 
 
 @with_cluster
+async def test_superseded_store_outlasts_the_removal_of_its_replica(cluster):
+    await cluster.create_shard("ab")
+    await fill_and_compact(cluster)
+    await cluster.stop_nodes("b")
+    await force_recovery(cluster.coordinator, 0, "a")
+    await cluster.set_target("a")
+    await wait_until(lambda: cluster.record.epoch > cluster.record.generation > 0)
+    await cluster.start_nodes("b")
+    await wait_until(lambda: not (cluster.directory / "b/shards/0").exists())
+    assert list(cluster.directory.glob("b/shards/0.superseded-*/*.segment"))
+
+
+@with_cluster
 async def test_replica_that_the_coordinator_omits_stays_while_no_voter_has_its_rows(cluster):
     await cluster.create_shard("a")
     await fill_and_compact(cluster)

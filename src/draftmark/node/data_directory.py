@@ -79,9 +79,11 @@ class ReplicaDirectory:
         shutil.rmtree(self.staging_path, ignore_errors=True)
 
     def delete(self) -> None:
-        """Rename first, so that a crash cannot leave half of a replica."""
+        """Rename first, so that a crash cannot leave half of a replica. Superseded stores are kept beside it."""
         if not self.path.exists():
             return
+        for path in list(self.path.glob("superseded-*")):
+            path.rename(self.path.with_suffix(f".{path.name}"))
         deleted_path = self.path.with_suffix(".deleted")
         shutil.rmtree(deleted_path, ignore_errors=True)
         self.path.rename(deleted_path)
