@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pyarrow as pa
 import pytest
 
 from draftmark.backup import cluster_state, retries
@@ -57,6 +58,23 @@ def test_a_table_that_is_replaced_after_the_watermark_is_not_backed_up_empty(tmp
 
         monkeypatch.setattr(cluster_state, "_reserve_next_view", reserve_view_and_replace_table)
         assert (await operator.write_backup()).row_count == 70
+
+    run_operator(tmp_path, scenario)
+
+
+def test_no_file_is_written_under_a_definition_that_lacks_a_column(tmp_path, monkeypatch):
+    async def scenario(operator):
+        cluster, outdated_schemas = operator.cluster, list((await operator.read_tables()).values())
+        await operator.run_sql("ALTER TABLE events ADD COLUMN amount BIGINT")
+        schema = (await operator.read_tables())["events"]
+        rows = pa.table([pa.array(["a"]).dictionary_encode(), [1.0], [5]], schema=schema.to_arrow())
+        await wait_until(lambda: cluster._writer.write_batch(schema, rows, "added"))
+        monkeypatch.setattr(cluster_state, "select_tables", lambda *_: monkeypatch.undo() or outdated_schemas)
+        for _ in range(2):
+            await operator.write_backup()
+        await operator.run_sql("DROP TABLE events")
+        await operator.restore_backup()
+        assert (await wait_until(lambda: operator.run_sql("SELECT SUM(amount) FROM events"))).table[0][0].as_py() == 5
 
     run_operator(tmp_path, scenario)
 
