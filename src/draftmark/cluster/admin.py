@@ -9,7 +9,6 @@ import msgspec
 
 from draftmark.config import ProcessConfig
 from draftmark.controller.health import count_dependent_files
-from draftmark.controller.replica_placement import REPLICA_COUNT
 from draftmark.coordinator.base import INCARNATION_KEY, Coordinator, Fence
 from draftmark.coordinator.context import ProcessContext, connect_coordinator, open_context, ping_node
 from draftmark.coordinator.incarnations import IncarnationEndedError, confirm_mismatches, needs_upgrade
@@ -23,6 +22,7 @@ from draftmark.coordinator.records import (
 )
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.replication.placement_rules import REPLICA_COUNT
 from draftmark.replication.survey import MAX_STATUS_CALL_COUNT
 from draftmark.tasks import cancel_tasks, gather_bounded
 

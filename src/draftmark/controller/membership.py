@@ -12,11 +12,12 @@ import msgspec
 
 from draftmark.controller.election import Term
 from draftmark.controller.liveness import LivenessMonitor
-from draftmark.controller.replica_placement import REPLICA_COUNT, ReplicaPlanner, compute_shard_count
+from draftmark.controller.replica_placement import ReplicaPlanner, compute_shard_count
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import TICK_KEY, ShardRecord, decode_record, encode_record, get_shard_key
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
+from draftmark.replication.placement_rules import REPLICA_COUNT
 from draftmark.replication.survey import Survey, survey_nodes
 from draftmark.tasks import gather_or_cancel
 

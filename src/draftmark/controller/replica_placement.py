@@ -7,8 +7,8 @@ from collections.abc import Collection, Iterator, Mapping
 from functools import partial
 
 from draftmark.coordinator.records import NodeRecord
+from draftmark.replication.placement_rules import REPLICA_COUNT, PlacementRules
 
-REPLICA_COUNT = 3
 # Two nodes swap replicas if their bytes differ by the first fraction of the mean, and the swap evens out the second.
 MIN_GAP_FRACTION = 0.2
 MIN_GAIN_FRACTION = 0.05
@@ -29,7 +29,7 @@ def compute_shard_count(node_count: int, host_count: int, stored_bytes: int, min
     return node_count * (2 if stored_bytes >= node_count * min_rebalance_bytes else 1)
 
 
-class ReplicaPlanner:
+class ReplicaPlanner(PlacementRules):
     """Plans against `replicas` (target node ids by shard id), which it updates as it goes.
 
     Replicas are only added to `available_node_ids`. Replicas on `evicted_node_ids` (draining, or unreachable past the
@@ -43,15 +43,13 @@ class ReplicaPlanner:
         available_node_ids: Collection[str],
         evicted_node_ids: Collection[str],
     ) -> None:
+        super().__init__(nodes, available_node_ids)
         self.replicas = dict(replicas)
-        self._hosts: dict[str, str] = defaultdict(str, {node_id: node.host_id for node_id, node in nodes.items()})
-        self._zones: dict[str, str] = defaultdict(str, {key: node.zone or node.host_id for key, node in nodes.items()})
         self._available = dict.fromkeys(sorted(available_node_ids))
         self._evicted = set(evicted_node_ids)
         self._moved_shard_ids: set[int] = set()
         self._replica_counts = Counter(node_id for members in replicas.values() for node_id in members)
         self._primary_counts = Counter(members[0] for members in replicas.values())
-        self._available_spread = self._measure_spread(tuple(self._available))
 
     def add_shards(self, shard_ids: Collection[int]) -> None:
         """Place new shards: all primaries first, so that followers balance the rest. Requires an available node."""
@@ -75,10 +73,6 @@ class ReplicaPlanner:
                 self._set_replicas(shard_id, _replace_node(members, evicted, added) if evicted else (*members, added))
                 self._moved_shard_ids.add(shard_id)
                 yield shard_id
-
-    def can_spread(self, members: Replicas) -> bool:
-        """Return whether the available nodes allow more zones or hosts than `members` have."""
-        return self._measure_spread(members) < tuple(min(len(members), count) for count in self._available_spread)
 
     def plan_rebalancing(self, shard_ids: Collection[int]) -> Iterator[int]:
         """Move one replica per shard to a further zone or host, or a node with fewer. Yield the changed shard ids."""
@@ -203,10 +197,6 @@ class ReplicaPlanner:
         if shard_id in self._moved_shard_ids or added in members:
             return False
         return self._measure_spread(_replace_node(members, removed, added)) >= self._measure_spread(members)
-
-    def _measure_spread(self, members: Replicas) -> tuple[int, int]:
-        """Return the numbers of zones and hosts."""
-        return len({self._zones[node_id] for node_id in members}), len({self._hosts[node_id] for node_id in members})
 
     def _set_replicas(self, shard_id: int, members: Replicas) -> None:
         previous = self.replicas.get(shard_id, ())

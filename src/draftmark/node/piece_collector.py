@@ -25,11 +25,11 @@ from draftmark.controller.model_messages import (
     TrainPieceRequest,
 )
 from draftmark.controller.remote_tasks import OutputReceiver, run_remote_task
-from draftmark.controller.replica_placement import REPLICA_COUNT
 from draftmark.coordinator.context import ProcessContext, ping_node
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.report_partitions import fetch_partition
 from draftmark.node.shard_groups import Group, group_sources, list_primary_nodes
+from draftmark.replication.placement_rules import REPLICA_COUNT
 from draftmark.rpc import Empty, Method
 from draftmark.storage.model_transfer import SuspectNodes, get_node_address
 from draftmark.tasks import gather_bounded, gather_or_cancel

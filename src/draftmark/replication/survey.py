@@ -6,13 +6,13 @@ from typing import Literal
 
 import msgspec
 
-from draftmark.controller.replica_placement import REPLICA_COUNT, ReplicaPlanner
 from draftmark.coordinator.base import MemberHealth
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import EpochRecord, NodeRecord, ShardRecord
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError
 from draftmark.replication.methods import REPORT_NODE, NodeReport, ReplicaStatus
+from draftmark.replication.placement_rules import REPLICA_COUNT, PlacementRules
 from draftmark.tasks import gather_bounded
 
 # With more at once, calls time out while this process is still opening its connections.
@@ -51,13 +51,13 @@ class Survey:
         """Return the shards with a replica that is missing, down, not caught up, or in the wrong zone or host."""
         statuses, nodes = self.get_replica_statuses(), topology.nodes
         available_ids = [key for key, node in nodes.items() if self.reports.get(key) and not node.is_draining]
-        planner = ReplicaPlanner(nodes, {}, available_ids, ())
+        rules = PlacementRules(nodes, available_ids)
         return sorted(
             shard_id
             for shard_id, shard in topology.shards.items()
             if len(shard.replicas) < min(REPLICA_COUNT, len(nodes))
             or not _is_fully_replicated(shard, topology.epochs.get(shard_id, EpochRecord(shard_id)), statuses)
-            or planner.can_spread(shard.replicas)
+            or rules.can_spread(shard.replicas)
         )
 
     def list_problems(self, member_health: MemberHealth) -> list[Problem]:
