@@ -13,7 +13,7 @@ finished in those ticks is refused with `already_exists`. Streams are exempt, so
 **Open.** If the record itself was lost, the key looks new, and the surviving rows are stored twice. No other shard knows the
 key: pieces have random ids, and are forgotten after 10 s. Refusing unknown keys would stop all inserts. A second record on
 another shard would double the records, and can be lost with the first; it was not built. Rows lost with a damaged file of
-the source are not covered either.
+the source are not covered either. In the case above, 25 of the 30 retries are refused; the other 5 still duplicate 385 rows.
 
 **Cost.** The refusal also hits batches of that time that had no row on the shard.
 
