@@ -22,6 +22,16 @@ class RowChange:
     deletions: AppliedDeletions
     retention_us: int | None
     replacements: list[tuple[RowRange, list[RowRange]]]  # The rows of each obsolete model, and their new ranges.
+    split_ticks: list[int]
+    max_span_us: float
+
+    def is_outdated(self, table: TableView) -> bool:
+        """Return whether a job from before the retention has since built a window that must be split."""
+        planned = [rows for rows, _ in self.replacements]
+        return any(
+            rows.end.tick - rows.start.tick > self.max_span_us and len(_split_range(rows, self.split_ticks)) > 1
+            for rows in (model.rows for model in table.models if model.rows not in planned)
+        )
 
     def apply_to(self, table: TableView) -> TableView:
         """`table` may have merged, dropped and appended models since the change was planned, but has split none."""
@@ -61,9 +71,9 @@ async def plan_row_change(
         tombstone_tick = await deliver_tombstones(context.coordinator, shard_client, schema, deletions.count, shard_ids)
         deletions = AppliedDeletions(schema.deletion_count, tombstone_tick)
         expedite_tick()  # The shards count their rows once they have closed `tombstone_tick`.
-    split_ticks = []
+    split_ticks, max_span_us = [], math.inf
     if schema.retention_us and has_shorter_retention(schema, table):
-        step_us = -(-schema.retention_us // WINDOWS_PER_RETENTION)
+        max_span_us = step_us = -(-schema.retention_us // WINDOWS_PER_RETENTION)
         ages_us = range(schema.retention_us, 0, -step_us)
         split_ticks = sorted({clock.compute_split_tick(tick, age_us) for age_us in ages_us})
     splits = [(model.rows, _split_range(model.rows, split_ticks)) for model in table.models]
@@ -71,7 +81,8 @@ async def plan_row_change(
     ranges = [(schema.table_id, part) for _, parts in splits for part in parts]
     row_counts = iter(await count_rows(context, schemas, ranges, shard_ids))
     counted = [(rows, [replace(part, row_count=next(row_counts)) for part in parts]) for rows, parts in splits]
-    return RowChange(deletions, schema.retention_us, [(rows, parts) for rows, parts in counted if parts != [rows]])
+    replacements = [(rows, parts) for rows, parts in counted if parts != [rows]]
+    return RowChange(deletions, schema.retention_us, replacements, split_ticks, max_span_us)
 
 
 def _split_range(rows: RowRange, ticks: list[int]) -> list[RowRange]:

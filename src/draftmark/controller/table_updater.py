@@ -177,7 +177,7 @@ class TableUpdater:
         if task is None and schema.retention_us != table.retention_us and not has_shorter_retention(schema, table):
             return replace(table, retention_us=schema.retention_us)
         if task and task.done() and (change := self._row_changes.pop(schema.table_id).result()):
-            return change.apply_to(table)
+            return table if change.is_outdated(table) else change.apply_to(table)
         return table
 
     def _revise_group_columns(self, schema: TableSchema, table: TableView) -> TableView:
@@ -208,7 +208,8 @@ class TableUpdater:
         return sum(estimate_key_counts(model.key_sketch for model in table.models)) > _MAX_KEY_LIMIT_RATIO * limit
 
     def _promote_successor(self, schema: TableSchema, table: TableView, successor: TableView, cut: Cut) -> TableView:
-        if successor.models != table.models or successor.get_model_schema(schema) != table.get_model_schema(schema):
+        has_changed = (successor.models, successor.retention_us) != (table.models, table.retention_us)
+        if has_changed or successor.get_model_schema(schema) != table.get_model_schema(schema):
             self._served.cancel_jobs(schema.table_id)
         self._successors.cancel_jobs(schema.table_id)
         if successor.deletions.count > table.deletions.count:

@@ -1,0 +1,19 @@
+# Rows outlived a retention that was set during OPTIMIZE
+
+**Found by** the independent test of table changes (known bug 1.21).
+
+**Symptom.** Under a retention of 64 s, a load was still there at an age of 95 s.
+
+**Cause.** The running job joined old and new rows into one window, and only the models from before it had been split.
+
+**Fix.** A change of the retention cancels the table's jobs. If such a job ends while the change is being planned, the
+plan is made again.
+
+**Cost.** The cancelled training.
+
+**Test.** `test_retention_that_is_set_during_optimize_limits_the_span_of_its_window` in
+`tests/views/test_retention_limits.py`.
+
+**Still open.** While a shard lags, no later rows expire on any shard, because a table has one retained tick. A fix
+needs one for each lagging shard, also in answers. It has not been attempted;
+`test_rows_of_other_shards_expire_while_one_lags` shows it.

@@ -1,0 +1,99 @@
+"""Rows leave when their retention ends, and a watermark keeps naming the same rows."""
+
+import asyncio
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from draftmark.controller import table_updater, training
+from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
+from draftmark.errors import DraftmarkError
+from draftmark.gateway.api import QueryRequest
+from draftmark.gateway.service import GatewayService
+from draftmark.gateway.shared_read import SharedReads
+from tests.views.harness import TIMEOUT_S, run_scenario, wait_for_row_count, wait_until
+from tests.views.test_successors import open_sql_runner
+
+HOUR_US = 3600 * 10**6
+
+
+async def advance_clocks(cluster, monkeypatch, hour_count):
+    for name in ("monotonic_ns", "time_ns"):
+        read_clock = getattr(time, name)
+        monkeypatch.setattr(time, name, lambda read_clock=read_clock: read_clock() + 1000 * HOUR_US * hour_count)
+    for _ in range(2):
+        await cluster.views.acquire_current_view(TIMEOUT_S)
+
+
+def suspend_calls(monkeypatch, module, name):
+    """Return the event that the first call sets, and the one for which all calls wait."""
+    function, has_started, may_continue = getattr(module, name), asyncio.Event(), asyncio.Event()
+
+    async def wait_and_call(*arguments):
+        has_started.set()
+        await may_continue.wait()
+        return await function(*arguments)
+
+    monkeypatch.setattr(module, name, wait_and_call)
+    return has_started, may_continue
+
+
+@pytest.mark.parametrize("does_job_end_first", [False, True])
+def test_retention_that_is_set_during_optimize_keeps_old_and_new_rows_apart(tmp_path, monkeypatch, does_job_end_first):
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        await cluster.acquire_view(await cluster.insert_rows(schema, 1000))
+        await advance_clocks(cluster, monkeypatch, 24)
+        await cluster.acquire_view(await cluster.insert_rows(schema, 1000))
+        is_training, may_train = suspend_calls(monkeypatch, training, "build_remote_model")
+        is_planning, may_plan = suspend_calls(monkeypatch, table_updater, "plan_row_change")
+
+        async def read_table():
+            table = (await cluster.read_manifest()).tables[schema.table_id]
+            return table.retention_us and table
+
+        async with open_sql_runner(cluster) as run_sql:
+            optimization = asyncio.create_task(run_sql("OPTIMIZE TABLE events"))
+            await is_training.wait()
+            await run_sql("ALTER TABLE events SET (retention = '48 hours')")
+            await is_planning.wait()
+            (may_train if does_job_end_first else may_plan).set()
+            await (optimization if does_job_end_first else wait_until(read_table))
+            may_train.set()
+            may_plan.set()
+            await optimization
+        assert max(model.rows.row_count for model in (await wait_until(read_table)).models) <= 1000
+
+    for name in ("_plan_idle", "_plan_first_level"):  # Only OPTIMIZE joins the two batches.
+        monkeypatch.setattr(training.TrainingPolicy, name, lambda *_: [])
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one retained tick applies to all shards")
+def test_rows_of_other_shards_expire_while_one_lags():
+    cuts = [Cut(tick, {0: 10}) for tick in (20, 30, 1000)]
+    table = TableView((ModelRecord(RowRange(cuts[0], cuts[1], 5), ModelKind.DELTA, None),))
+    assert table.drop_models(900, cuts[2]).models == ()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="as_of uses the current view's retained tick")
+def test_as_of_gives_the_same_rows_or_is_refused_after_some_have_expired(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        schema = await cluster.create_table(retention_us=30 * HOUR_US)
+        await cluster.acquire_view(await cluster.insert_rows(schema, 1000))
+        await advance_clocks(cluster, monkeypatch, 24)
+        await cluster.insert_rows(schema, 1000)
+        gateway = GatewayService((await cluster.start_gateway("host-b"))[0], SharedReads())
+        async with gateway.serve():
+            user, request = await gateway.authenticate_token(""), QueryRequest("SELECT COUNT(*) FROM events", "exact")
+            answer = await gateway.execute_statement(request, user)
+            await advance_clocks(cluster, monkeypatch, 24)
+            await wait_for_row_count(cluster.views, schema, 1000)
+            try:
+                check = await gateway.execute_statement(replace(request, as_of=answer.watermark), user)
+            except DraftmarkError:
+                return
+        assert check.table == answer.table
+
+    run_scenario(tmp_path, scenario, node_count=1)
