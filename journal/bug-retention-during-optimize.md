@@ -11,7 +11,7 @@ plan is made again.
 
 **Cost.** The cancelled training.
 
-**Test.** `test_retention_that_is_set_during_optimize_limits_the_span_of_its_window` in
+**Test.** `test_retention_that_is_set_during_optimize_keeps_old_and_new_rows_apart` in
 `tests/views/test_retention_limits.py`.
 
 **Still open.** While a shard lags, no later rows expire on any shard, because a table has one retained tick. A fix
