@@ -12,6 +12,7 @@ STATEMENTS = {
     "interval": "SELECT " + "interval NOT 'a' x (" * 40 + "x" + ")" * 40,
     "type": "SELECT 1::" + "array<" * 16_500,
     "from": "SELECT " + "FROM " * 9_900 + "x",
+    "commands": "SELECT 1 " + "begin show " * 90_000,
     "join": "SELECT 1 FROM " + "x JOIN " * 9_900 + "x",
     "end_as_name": "SELECT " + "f(t.end, " * 3_000 + "1" + ")" * 3_000,
     "common_tables": f"WITH c0 AS (SELECT 1 AS n), {CHAINED_TABLES} SELECT 1 GROUP BY ROLLUP((SELECT n FROM c30))",

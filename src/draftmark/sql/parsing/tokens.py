@@ -1,6 +1,7 @@
 """The only calls of sqlglot's tokenizer and parser on users' SQL, within the limits on its length and nesting."""
 
 from itertools import pairwise
+from typing import ClassVar
 
 import pgparse
 from sqlglot import exp
@@ -39,6 +40,11 @@ _CLOSING_TYPES = {
 _LIST_START_TYPES = frozenset({TokenType.L_PAREN, TokenType.L_BRACKET})
 _LIST_END_TYPES = frozenset({TokenType.COMMA, TokenType.R_PAREN, TokenType.FROM, TokenType.SEMICOLON})
 _ASCII_LOWERCASE = str.maketrans("ABCDEFGHIJKLMNOPQRSTUVWXYZ", "abcdefghijklmnopqrstuvwxyz")
+
+
+class _Tokenizer(Postgres.Tokenizer):
+    # After BEGIN or a semicolon, sqlglot recurses at each word such as SHOW, until its stack overflows.
+    COMMAND_PREFIX_TOKENS: ClassVar[set[TokenType]] = set()
 
 
 def fold_identifier(text: str, is_quoted: bool) -> str:
@@ -91,7 +97,8 @@ def tokenize_statement(text: str) -> list[Token]:
     if "\0" in text or not (text.isascii() or text.encode(errors="replace").decode() == text):
         raise DraftmarkError(ErrorCode.SYNTAX_ERROR, "the SQL text contains a NUL character or invalid Unicode")
     try:
-        tokens = DIALECT.tokenize(blank_comments(text))  # sqlglot ends some nested comments too early or too late.
+        # sqlglot ends some nested comments too early or too late.
+        tokens = _Tokenizer(DIALECT).tokenize(blank_comments(text))
     except TokenError:
         # sqlglot's message quotes the text, which may hold a password.
         message = "syntax error: a quoted string, quoted identifier or comment is malformed or unterminated"
@@ -127,14 +134,14 @@ def _count_token_visits(tokens: list[Token]) -> int:
     return visit_count
 
 
-def parse_tokens(tokens: list[Token], text: str) -> exp.Expr:
-    """Parse the result of `tokenize_statement(text)`."""
+def parse_tokens(tokens: list[Token], text: str, original_text: str = "") -> exp.Expr:
+    """Parse the result of `tokenize_statement(text)`. Pass `original_text` if `text` was rewritten for sqlglot."""
     operator_types = [token.token_type for token in tokens if token.token_type not in _OPERAND_TYPES]
     check_limit("the number of joins", operator_types.count(TokenType.JOIN), _MAX_JOIN_COUNT)
     if _count_token_visits(tokens) > _MAX_TOKEN_VISIT_COUNT:
         raise build_nesting_error()
     if len(operator_types) > _MAX_UNCHECKED_OPERATOR_COUNT or _measure_depth(operator_types) > _MAX_UNCHECKED_DEPTH:
-        check_postgres_syntax(text)
+        check_postgres_syntax(original_text or text)
     parser = DIALECT.parser(max_nodes=_MAX_NODES_PER_OPERATOR * len(operator_types) + 2 * len(tokens) + 64)
     try:
         tree = parser.parse(tokens, text)[0]

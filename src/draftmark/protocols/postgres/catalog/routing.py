@@ -33,9 +33,9 @@ def _remove_strings(statement: Statement) -> str:
 
 
 def parse_query(sql: str) -> exp.Expr:
-    sql = _OID_ARRAY.sub(lambda match: match[1] or "ARRAY<oid>", sql)  # sqlglot cannot parse oid[].
+    text = _OID_ARRAY.sub(lambda match: match[1] or "ARRAY<oid>", sql)  # sqlglot cannot parse oid[].
     try:
-        return parse_tokens(tokenize_statement(sql), sql)
+        return parse_tokens(tokenize_statement(text), text, sql)
     except DraftmarkError as error:
         raise convert_error(error) from None
 
