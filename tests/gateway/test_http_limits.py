@@ -1,6 +1,7 @@
 """Limits and TLS of the HTTP server, on a gateway in the test's process whose limits are lowered."""
 
 import asyncio
+import re
 import ssl
 
 import httpx
@@ -142,3 +143,17 @@ def test_stalled_uploads_of_one_user_do_not_exclude_another(cluster, session, op
                 writer.close()
 
     run_with_server(open_gateway, "second_producer:secret", check)
+
+
+def test_refusal_of_a_pipelined_upload_follows_the_earlier_responses(cluster, session, open_gateway):
+    table = session.create_table("x BIGINT")
+    head = f"POST /v1/tables/{table}/rows HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {cluster.token}\r\n"
+    template = head.encode() + b"Content-Type: text/csv\r\nContent-Length: %d\r\n\r\n%s"
+    bodies = [b"x\n" + b"1\n" * row_count for row_count in (1, 10, 20_000)]
+
+    async def check(client):
+        response = await exchange_bytes(client, b"".join(template % (len(body), body) for body in bodies))
+        assert re.findall(rb"HTTP/1.1 (\d+)", response) == [b"200", b"200", b"413"]
+
+    run_with_server(open_gateway, cluster.token, check)
+    assert session.run_query(f"SELECT COUNT(*) FROM {table}", mode="exact")["rows"][0][0] == 11

@@ -27,6 +27,7 @@ class HttpConnection(web.RequestHandler):
         self._head_refusal = head_refusal
         self._body: StreamReader = EMPTY_PAYLOAD  # Of the last request that the parser has emitted.
         self._head_bytes = 0  # Of unfinished headers and trailers, and of pipelined requests.
+        self._response_count = 0
 
     def data_received(self, data: bytes) -> None:
         offset = 0
@@ -45,7 +46,21 @@ class HttpConnection(web.RequestHandler):
         is_in_body = body.total_bytes > body_bytes or (self._reading_paused and not body.is_eof())
         has_progress = len(self._messages) <= 1 and (is_in_body or (self._messages and not had_requests))
         self._head_bytes = 0 if has_progress else self._head_bytes + len(data)
-        if self._head_bytes >= MAX_HEAD_BYTES and self.transport:
+        if self._head_bytes >= MAX_HEAD_BYTES:
+            if self._messages and not self._body.is_eof():
+                self._messages.pop()
+            self._send_pending_refusal()
+
+    async def finish_response(self, *arguments: Any, **options: Any) -> tuple[web.StreamResponse, bool]:
+        result = await super().finish_response(*arguments, **options)
+        self._response_count += 1
+        self._send_pending_refusal()
+        return result
+
+    def _send_pending_refusal(self) -> None:
+        """A client matches responses to requests by their order, so all complete requests are answered first."""
+        complete_count = self._request_count - (not self._body.is_eof())
+        if self._head_bytes >= MAX_HEAD_BYTES and self._response_count >= complete_count and self.transport:
             refuse_connection(self.transport, self._head_refusal)
 
     def log_exception(self, *arguments: Any, **options: Any) -> None:

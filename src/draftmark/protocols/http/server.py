@@ -64,7 +64,7 @@ class HttpServer:
             ]
         )
         self._runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=5)
-        message = f"the request line and headers exceed the limit of {MAX_HEAD_BYTES} bytes"
+        message = f"the request line and headers, or the pipelined requests, exceed the limit of {MAX_HEAD_BYTES} bytes"
         self._head_refusal = _encode_refusal(DraftmarkError(ErrorCode.LIMIT_EXCEEDED, message))
 
     async def start(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> int:
