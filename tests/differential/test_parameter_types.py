@@ -26,8 +26,11 @@ CONDITIONS = [
     "$1 - created > INTERVAL '1 day'",
     "round(price, $1) > abs($2)",
     "lane LIKE $1 || '%' ESCAPE $2",
+    "lane LIKE $1 ESCAPE $2",
     "weight > $1 AND pieces > $1",
     "$1 IN (SELECT created FROM typed_lanes)",
+    "created > ($1 || '-01')::date AND created < ('2027-' || $2 || '-' || $3)::timestamp",
+    "date_bin($1, created::date, $2) > now()",
 ]
 STATEMENTS = [
     *(f"{verb} FROM Typed_Shipments WHERE {each}" for verb in ("SELECT count(*)", "DELETE") for each in CONDITIONS),
@@ -41,6 +44,12 @@ STATEMENTS = [
     "EXPLAIN SELECT count(*) FROM typed_shipments WHERE weight BETWEEN 0 AND $1",
     "SELECT sqrt(2.0::float8) BETWEEN 0 AND $1, $2",
     "SELECT relname FROM pg_class WHERE oid = ANY($1::oid[]) LIMIT $2",
+    "SELECT count(*) FROM pg_class WHERE $1 OR NOT $2 OR oid::int8 = $3 HAVING count(*) > $4",
+    "SELECT version(), $1 + 1",
+    *(
+        pytest.param(f"SELECT count(*) FROM typed_shipments WHERE {each}", marks=pytest.mark.xfail(strict=True))
+        for each in ("created > to_date($1, 'DD/MM/YYYY')", "width_bucket(weight, $1, $2, 9) = 1", "created - $1 > $2")
+    ),
 ]
 
 

@@ -8,6 +8,7 @@ from draftmark.protocols.postgres.catalog.routing import parse_template
 from draftmark.protocols.postgres.parameters import OIDS_BY_SQL_TYPE, UNSPECIFIED_OIDS, format_placeholder
 from draftmark.protocols.postgres.statements import Statement
 from draftmark.protocols.postgres.types import TYPES, Oid
+from draftmark.sql.binding.literals import parse_number
 from draftmark.sql.binding.parameters import SAMPLE_TEXTS, UntypedParameter
 from draftmark.sql.expressions import SqlType
 
@@ -16,6 +17,8 @@ _OIDS_BY_TYPE = {
     for oid in Oid
     if oid not in (Oid.CHAR, Oid.OID, Oid.NAME)
 } | {"OID": Oid.OID}
+_RESULT_OIDS: dict[type, int] = {exp.Count: Oid.INT8, exp.CurrentTimestamp: Oid.TIMESTAMPTZ, exp.CurrentDate: Oid.DATE}
+_COMPARISONS = (exp.EQ, exp.NEQ, exp.LT, exp.LTE, exp.GT, exp.GTE)
 
 
 def bind_placeholders(statement: Statement, oids: Sequence[int]) -> tuple[str, dict[str, UntypedParameter]]:
@@ -43,16 +46,31 @@ def complete_oids(
 
 
 def find_explicit_oids(statement: Statement) -> dict[str, int]:
-    """Return the types that a cast or LIMIT gives to parameters of a catalog query, which the binder cannot read."""
-    oids: dict[str, int] = {}
-    for parameter in parse_template(statement).find_all(exp.Parameter):
-        parent = parameter.parent
-        while isinstance(parent, exp.Paren):
-            parent = parent.parent
-        if isinstance(parent, exp.Limit | exp.Offset | exp.Fetch):
-            oids[parameter.name] = Oid.INT8
-        elif isinstance(parent, exp.Cast):
-            is_array = parent.to.is_type("array") and parent.to.expressions
-            if oid := _OIDS_BY_TYPE.get((parent.to.expressions[0] if is_array else parent.to).this):
-                oids[parameter.name] = TYPES[oid].array_oid if is_array else oid
-    return oids
+    """Return the types that the syntax alone gives to parameters of a catalog query, which the binder cannot read."""
+    parameters = parse_template(statement).find_all(exp.Parameter)
+    return {parameter.name: oid for parameter in parameters if (oid := _find_context_oid(parameter))}
+
+
+def _find_context_oid(node: exp.Expr) -> int | None:
+    parent = node.parent
+    if isinstance(parent, exp.Paren):
+        return _find_context_oid(parent)
+    if isinstance(parent, exp.Limit | exp.Offset | exp.Fetch):
+        return Oid.INT8
+    if isinstance(parent, exp.Connector | exp.Not | exp.Where):
+        return Oid.BOOL
+    if isinstance(parent, (*_COMPARISONS, exp.Add, exp.Sub, exp.Mul, exp.Div, exp.Mod)):
+        oid = _find_result_oid((parent.expression if node is parent.this else parent.this).unnest())
+        return oid if oid and (isinstance(parent, _COMPARISONS) or TYPES[oid].category == "N") else None
+    return _find_result_oid(parent) if isinstance(parent, exp.Cast) else None
+
+
+def _find_result_oid(node: exp.Expr) -> int | None:
+    if isinstance(node, exp.Cast):
+        is_array = node.to.is_type("array") and node.to.expressions
+        oid = _OIDS_BY_TYPE.get((node.to.expressions[0] if is_array else node.to).this)
+        return TYPES[oid].array_oid if oid and is_array else oid
+    if isinstance(node, exp.Literal) and node.is_number:
+        value = parse_number(node.name)
+        return Oid.NUMERIC if type(value) is not int or value >= 2**63 else Oid.INT4 if value < 2**31 else Oid.INT8
+    return _RESULT_OIDS.get(type(node))

@@ -14,6 +14,7 @@ from draftmark.sql.binding.operators import (
     require_constant,
     require_type,
 )
+from draftmark.sql.binding.parameters import UntypedParameter
 from draftmark.sql.evaluation.kernels import COMPARISONS
 from draftmark.sql.expressions import (
     FLOAT_TYPES,
@@ -129,7 +130,12 @@ def _build_text_function(name: str, time_zone: str, operand: Expression) -> Expr
 
 
 def _build_concatenation(time_zone: str, left: Expression, right: Expression) -> Expression:
-    return build_call("||", (build_cast(left, SqlType.TEXT), build_cast(right, SqlType.TEXT)), SqlType.TEXT)
+    operands = build_cast(left, SqlType.TEXT), build_cast(right, SqlType.TEXT)
+    result = build_call("||", operands, SqlType.TEXT)
+    has_parameter = any(type(each) is Constant and type(each.value) is UntypedParameter for each in operands)
+    if has_parameter and type(result) is Constant and result.value is not None:
+        return Constant(UntypedParameter(result.value), SqlType.TEXT)  # A cast of it needs a valid sample value.
+    return result
 
 
 def _build_between(time_zone: str, operand: Expression, low: Expression, high: Expression) -> Expression:

@@ -14,6 +14,7 @@ _ARGUMENT_TEXTS: dict[str, tuple[str | None, ...]] = {
     "date_trunc": ("day", None, "UTC"),
     "date_part": ("day",),
     "timezone": ("UTC",),
+    **dict.fromkeys(("like", "ilike"), (None, None, "!")),
     "to_date": ("2000", "YYYY"),
     "to_timestamp": ("2000", "YYYY"),
 }
@@ -52,4 +53,6 @@ def find_argument_hint(name: str, arguments: Sequence[Expression], index: int) -
     other_type = arguments[index - 1].type
     if index == 0 and name == "-" and other_type in TIME_TYPES:
         return other_type
+    if (name, index, other_type) == ("date_bin", 2, SqlType.DATE):
+        return SqlType.TIMESTAMPTZ
     return None if (name, index) == ("round", 0) else _OPERAND_TYPES.get((name, other_type))
