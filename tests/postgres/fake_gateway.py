@@ -31,7 +31,12 @@ SHIPMENTS = TableSchema(
     time_column="event_time",
 )
 COUNTS = pa.table({"lane": ["CHI-DAL", None], "n": [10, 20], "n_low": [9, 18], "n_high": [11, 22]})
-USERS = [User("draftmark", "admin"), User("analyst", "reader"), User("charts", "reader", answer_columns=False)]
+USERS = [
+    User("draftmark", "admin"),
+    User("analyst", "reader"),
+    User("charts", "reader", answer_columns=False),
+    User("producer", "restricted", grants=frozenset({("1", "INSERT"), ("2", "SELECT")})),
+]
 
 
 class FakeGateway:

@@ -181,3 +181,39 @@ def test_slow_queries_of_one_user_do_not_delay_another(fake_gateway, connection)
             stack.callback(slow.cancel_safe)
         connection.execute("SET statement_timeout = '60s'")
         assert connection.execute("SELECT 1 FROM pg_database").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "has_table_privilege({}, 'select')",
+        "has_table_privilege(current_user, {}, 'select')",
+        "has_any_column_privilege({}, 'select')",
+        "has_column_privilege({}, 'lane', 'select')",
+    ],
+)
+def test_privilege_functions_follow_the_grants(fake_gateway, connection, call):
+    sql = f"SELECT {call.format('oid')} FROM pg_class WHERE relkind = 'r' ORDER BY relname"
+    assert connection.execute(sql).fetchall() == [(True,), (True,)]
+    names = ("'\"Mixed Case\"'", "'public.shipments'", "'hidden'", "'pg_settings'", "'information_schema.tables'")
+    with psycopg.connect(fake_gateway.get_url("producer")) as producer:
+        assert producer.execute(sql).fetchall() == [(True,), (False,)]
+        row = producer.execute(f"SELECT {', '.join(map(call.format, names))}").fetchone()
+        assert row == (True, False, False, True, True)
+
+
+def test_privileges_of_another_user_are_not_guessed(connection):
+    with pytest.raises(errors.DataException, match="another user"):
+        connection.execute("SELECT has_table_privilege('producer', 'shipments', 'select')")
+
+
+def test_lateral_allows_only_the_supported_table_functions(connection):
+    with pytest.raises(errors.FeatureNotSupported, match="table function query"):
+        connection.execute("SELECT * FROM pg_database, LATERAL query('SELECT 42')")
+    for source in ("generate_series(1, 2)", "unnest(ARRAY[1, 2])", "(SELECT 1 UNION SELECT oid)"):
+        assert connection.execute(f"SELECT count(*) FROM pg_database, LATERAL {source} s").fetchone() == (2,)
+
+
+def test_deeply_nested_query_may_cast_to_an_oid_array(connection):
+    condition = "(" * 9 + "oid = ANY('{1}'::oid[])" + ")" * 9
+    assert connection.execute(f"SELECT 1 FROM pg_class WHERE {condition}").fetchall() == []

@@ -90,6 +90,19 @@ def test_adbc_returns_typed_arrow_columns(url):
         assert "driver_rows" in str(connection.adbc_get_objects().read_all().to_pylist())
 
 
+@pytest.mark.parametrize(
+    "value",
+    [
+        "2020-01-01 00:00+00",
+        pytest.param(datetime(2020, 1, 1, tzinfo=UTC), marks=pytest.mark.xfail(strict=True, reason="ADBC sends BEGIN")),
+    ],
+)
+def test_adbc_deletes_by_a_timestamp_with_autocommit(url, value):
+    with adbc_driver_postgresql.dbapi.connect(url, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.executemany("DELETE FROM driver_rows WHERE ts < $1::timestamptz", [(value,)])
+        assert cursor.rowcount == 0
+
+
 @pytest.mark.parametrize("engine", ["connectorx", "adbc"])
 def test_polars_reads_rows_and_aggregates(url, engine):
     frame = pl.read_database_uri(PREVIEW_SQL, url, engine=engine)

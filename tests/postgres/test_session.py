@@ -260,3 +260,13 @@ def test_large_messages_of_one_user_leave_room_for_another(monkeypatch):
         with pytest.raises(errors.InsufficientResources, match="the user is at its limit"):
             second.execute(sql)
         assert other.execute(sql).fetchone() == second.execute(sql.strip()).fetchone() == ("UTC",)
+
+
+def test_sessions_of_one_user_leave_room_for_another(monkeypatch):
+    monkeypatch.setattr("draftmark.protocols.postgres.server.MAX_CONNECTION_COUNT", 16)
+    with serve_fake_gateway() as gateway, ExitStack() as stack:
+        for _ in range(14):
+            stack.enter_context(psycopg.connect(gateway.get_url("analyst")))
+        with pytest.raises(psycopg.OperationalError, match="the user is at its limit of 14"):
+            psycopg.connect(gateway.get_url("analyst"))
+        assert stack.enter_context(psycopg.connect(gateway.get_url())).execute(QUERY).rowcount == 2

@@ -80,3 +80,31 @@ def test_read_only_mode_lasts_for_one_transaction(fake_gateway, connection, requ
         with pytest.raises(errors.ReadOnlySqlTransaction):
             other.execute(CREATE_TABLE)
     assert len(requests) == 2
+
+
+@pytest.mark.parametrize("template", ["{}; DELETE FROM t", "TRUNCATE t; COMMIT; {}", "EXPLAIN {}; DROP TABLE t"])
+def test_query_that_only_postgres_rejects_prevents_a_deletion(connection, requests, template):
+    with pytest.raises(errors.SyntaxError):
+        connection.execute(template.format("SELECT count(*) FROM t LIMIT 1 WHERE x = 1"))
+    assert requests == []
+
+
+@pytest.mark.parametrize("template", ["x !={}-1", "x %{}-2 = 0", "x ^{}+2 > 0"])
+def test_sign_that_postgres_reads_as_part_of_an_operator_prevents_a_deletion(connection, requests, template):
+    with pytest.raises(errors.FeatureNotSupported):
+        connection.execute("DELETE FROM t WHERE " + template.format(""))
+    connection.execute("DELETE FROM t WHERE x<>-1 AND '%'-x<-1 AND " + template.format(" "))
+    assert len(requests) == 1
+
+
+def test_read_only_mode_cannot_end_after_a_query(connection, requests):
+    with pytest.raises(errors.ActiveSqlTransaction):
+        connection.execute("BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE; TRUNCATE t; COMMIT")
+    assert requests == []
+    connection.execute("ROLLBACK; BEGIN READ ONLY; SET TRANSACTION READ WRITE; TRUNCATE t; COMMIT")
+    assert len(requests) == 1
+
+
+def test_user_with_a_name_that_postgres_reserves_can_be_dropped(connection, requests):
+    connection.execute('DROP USER "none"')
+    assert len(requests) == 1

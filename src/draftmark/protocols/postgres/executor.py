@@ -73,6 +73,7 @@ class Executor:
         return await self.run_sql_work(partial(parse_statement, sql), len(sql))
 
     async def execute_statement(self, statement: Statement, literals: Sequence[str], oids: Sequence[int]) -> Result:
+        self._settings.has_query = True
         sql = statement.bind_parameters(literals)
         if await self._is_catalog_query(statement):
             response = await self._query_catalog(statement.bind_parameters(_add_casts(literals, oids)), False)
@@ -126,8 +127,9 @@ class Executor:
         backend = self._backend
         is_activity_needed = "pg_stat_activity" in sql.lower() or "_backend" in sql.lower()
         backends = self._registry.list_backends(backend.user) if is_activity_needed else []
+        grants = backend.user.grants if backend.user.role == "restricted" else None
         variables = {
-            "relations": describe_tables(await self._gateway.list_tables(self._backend.user)),
+            "relations": describe_tables(await self._gateway.list_tables(backend.user), grants),
             "settings": [{"name": name, "setting": value} for name, value in self._settings.values.items()],
             "session": {
                 "pid": backend.process_id,

@@ -5,7 +5,7 @@ import logging
 import ssl
 
 from draftmark.errors import DraftmarkError
-from draftmark.gateway.admission import create_request_limit
+from draftmark.gateway.admission import CapacityLimit, create_request_limit
 from draftmark.gateway.api import Gateway
 from draftmark.protocols.postgres.backend import encode_report
 from draftmark.protocols.postgres.backends import BackendRegistry
@@ -33,6 +33,7 @@ class PostgresServer:
         self._registry = BackendRegistry()
         self._catalog_engine = CatalogEngine()
         self._request_bytes = create_request_limit()
+        self._session_limit = CapacityLimit(MAX_CONNECTION_COUNT, "PostgreSQL connections")
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def start(self, host: str, port: int) -> None:
@@ -72,7 +73,10 @@ class PostgresServer:
                 user = await authenticate_user(connection, startup, self._gateway)
             connection.set_user(user.name)
             settings = Settings(collect_settings(startup, user))
-            with self._registry.register_backend(user, startup.parameters.get("database") or user.name) as backend:
+            with (
+                self._session_limit.reserve(1, user.name),
+                self._registry.register_backend(user, startup.parameters.get("database") or user.name) as backend,
+            ):
                 executor = Executor(self._gateway, self._catalog_engine, self._registry, backend, settings, connection)
                 await Session(connection, executor, backend, settings).run()
         except PostgresError as error:

@@ -31,6 +31,7 @@ from draftmark.protocols.postgres.statements import Statement, split_statements
 from draftmark.protocols.postgres.transactions import Transaction
 from draftmark.protocols.postgres.types import Oid, ResultColumn
 from draftmark.sql.parsing.statements import is_irreversible
+from draftmark.sql.parsing.tokens import check_postgres_syntax
 from draftmark.sql.time_zones import load_time_zone
 from draftmark.table_sizes import count_slice_rows
 
@@ -169,12 +170,16 @@ class Session:
         """As in PostgreSQL, no statement runs unless all of them parse."""
         if not statements:
             self._connection.write(messages.EMPTY_QUERY_RESPONSE)
-        for statement in statements[1:]:
+        has_change = any(statement.keyword in _DDL_KEYWORDS for statement in statements)
+        for statement in statements if has_change and len(statements) > 1 else statements[1:]:
             if commands.is_session_command(statement):
                 commands.parse_command(statement.bind_parameters([]))
             else:
                 query = parse_copy(statement.bind_parameters([])).query if statement.keyword == "copy" else statement
                 await self._executor.parse_statement(query, [])
+                if has_change and query.keyword in (*QUERY_KEYWORDS, "explain"):
+                    sql = query.bind_parameters([])
+                    await self._executor.run_sql_work(partial(check_postgres_syntax, sql), len(sql))
             await asyncio.sleep(0)
         for current, following in zip_longest(statements, statements[1:]):
             is_last = following.keyword in ("commit", "end") if following else not self._transaction.is_in_block

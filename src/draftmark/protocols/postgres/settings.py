@@ -146,6 +146,7 @@ class Settings:
     """The settings of one session. RESET returns to the values given at startup."""
 
     def __init__(self, startup_values: dict[str, str]) -> None:
+        self.has_query = False  # Whether the current transaction has run one.
         self._defaults = {setting.name: setting.default for setting in _SETTINGS.values()}
         self._session_values = dict(self._defaults)
         self._local_values: dict[str, str] = {}
@@ -173,6 +174,8 @@ class Settings:
         except (ValueError, RecursionError, msgspec.ValidationError, DraftmarkError) as error:
             message = f'invalid value {(value or "")[:80]!r} for parameter "{setting.name}": {error}'
             raise PostgresError(SqlState.INVALID_PARAMETER_VALUE, message) from None
+        if (setting.name, value) == (READ_ONLY_SETTING, "off") and self.has_query and self.values[setting.name] == "on":
+            raise PostgresError(SqlState.ACTIVE_TRANSACTION, "READ WRITE must precede the transaction's first query")
         self._local_values.pop(setting.name, None)
         is_local = is_local or setting.name == READ_ONLY_SETTING
         (self._local_values if is_local else self._session_values)[setting.name] = value
@@ -191,6 +194,7 @@ class Settings:
         self._apply_values()
 
     def end_transaction(self) -> None:
+        self.has_query = False
         initial_values = {READ_ONLY_SETTING: self._session_values[f"default_{READ_ONLY_SETTING}"]}
         if self._local_values != initial_values:
             self._local_values = initial_values

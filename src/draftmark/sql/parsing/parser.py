@@ -3,6 +3,7 @@
 import re
 from contextlib import suppress
 from functools import lru_cache
+from itertools import pairwise
 
 from msgspec.structs import replace
 from sqlglot import exp
@@ -18,6 +19,7 @@ from draftmark.sql.parsing.simple_filters import find_simple_filter
 from draftmark.sql.parsing.statements import (
     MAX_TEMPLATE_COUNT,
     DeleteRows,
+    DropUser,
     Explain,
     QueryTemplate,
     Select,
@@ -49,6 +51,7 @@ _CLAUSE_TYPES = frozenset({
 })  # fmt: skip
 # PostgreSQL parses these, and then finds that they do not exist.
 _FOREIGN_OPERATORS = frozenset({(TokenType.EQ, "=="), (TokenType.NOT, "!"), (TokenType.NULLSAFE_EQ, "<=>")})
+_OPERATOR_WITH_SIGN = re.compile(r"(?:!=|%|\^|\|\|)[-+]")  # PostgreSQL reads each as one operator.
 _MAX_TEMPLATE_SQL_LENGTH = 2048
 _MAX_COLLECTED_TOKEN_COUNT = 1000  # A larger tree would reach the oldest generation and lengthen its collections.
 _SELECT_PATTERN = re.compile(r"\s*(SELECT|WITH)\s", re.ASCII | re.IGNORECASE)
@@ -83,6 +86,9 @@ def _parse_delete(tokens: list[Token], text: str, parameters: Parameters) -> Del
             raise build_unsupported_error(f"{token.text.upper()} in DELETE")
         if (token.token_type, token.text) in _FOREIGN_OPERATORS:
             raise build_unsupported_error(f"the operator {token.text}")
+    for token, next_token in pairwise(tokens):
+        if match := _OPERATOR_WITH_SIGN.fullmatch(text, token.start, next_token.end + 1):
+            raise build_unsupported_error(f"the operator {match[0]}", "put a space before the sign")
     text = f"SELECT COUNT(*) {text[tokens[1].start :]}"
     select = _parse_select(tokenize_statement(text), text, parameters)
     if select.query.source is None or select.query.source.table_name is None or select.query.joins:
@@ -127,7 +133,7 @@ def parse_statement(text: str) -> Statement:
 
 def parse_uncached_statement(text: str, parameters: Parameters = None) -> Statement:
     statement = _parse_text(text, parameters)
-    if is_irreversible(statement):
+    if is_irreversible(statement) and not isinstance(statement, DropUser):  # PostgreSQL reserves the name "none".
         check_postgres_syntax(text)
     return statement
 

@@ -192,13 +192,21 @@ CREATE MACRO pg__pg_relation_is_publishable(object_oid) AS false;
 CREATE MACRO pg__pg_advisory_unlock_all() AS '';
 CREATE MACRO pg__pg_size_pretty(size_bytes) AS format_bytes(size_bytes::BIGINT);
 
--- Every user may read every table, and no statement of this protocol writes rows.
+-- No statement of this protocol writes rows. A table without any grant looks like one that does not exist.
 CREATE MACRO is_read_privilege(privilege) AS regexp_matches(privilege, '(?i)select|usage|connect');
-CREATE MACRO pg__has_table_privilege(a, p) AS is_read_privilege(p), (a, b, p) AS is_read_privilege(p);
+CREATE MACRO can_read_relation(value) AS coalesce(
+  lookup_oid(getvariable('relations'), coalesce(try_cast(value AS BIGINT), pg__to_regclass(value::TEXT))).is_readable,
+  try_cast(value AS BIGINT) < 16384, regexp_matches(value::TEXT, '(?i)^"?(pg_|information_schema)'));
+CREATE MACRO pg__has_table_privilege(a, p) AS is_read_privilege(p) AND can_read_relation(a), (a, b, p) AS CASE
+  WHEN a::TEXT IN ('draftmark', '10') THEN is_read_privilege(p)
+  WHEN a::TEXT IN (pg__current_user(), '16383') THEN is_read_privilege(p) AND can_read_relation(b)
+  ELSE error('"' || a::TEXT || '" is another user; SHOW USERS lists its grants') END;
 CREATE MACRO pg__has_schema_privilege(a, p) AS is_read_privilege(p), (a, b, p) AS is_read_privilege(p);
 CREATE MACRO pg__has_database_privilege(a, p) AS is_read_privilege(p), (a, b, p) AS is_read_privilege(p);
-CREATE MACRO pg__has_any_column_privilege(a, p) AS is_read_privilege(p), (a, b, p) AS is_read_privilege(p);
-CREATE MACRO pg__has_column_privilege(a, b, p) AS is_read_privilege(p), (a, b, c, p) AS is_read_privilege(p);
+CREATE MACRO pg__has_any_column_privilege(a, p) AS pg__has_table_privilege(a, p),
+  (a, b, p) AS pg__has_table_privilege(a, b, p);
+CREATE MACRO pg__has_column_privilege(a, b, p) AS pg__has_table_privilege(a, p),
+  (a, b, c, p) AS pg__has_table_privilege(a, b, p);
 
 -- There are no comments, defaults, constraints, indexes, views or sequences to describe, and sizes are unknown.
 CREATE MACRO pg__obj_description(a, b := NULL) AS NULL::TEXT;

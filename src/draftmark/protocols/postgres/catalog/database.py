@@ -28,7 +28,7 @@ _CONFIGURATION: dict[str, Any] = {
 _VARIABLE_TYPES = {
     "types": '[{"oid": "BIGINT", "name": "TEXT", "sql_name": "TEXT", "size": "SMALLINT", "category": "TEXT", '
     '"element": "BIGINT", "array_oid": "BIGINT"}]',
-    "relations": '[{"oid": "BIGINT", "name": "TEXT", '
+    "relations": '[{"oid": "BIGINT", "name": "TEXT", "is_readable": "BOOLEAN", '
     '"columns": [{"name": "TEXT", "number": "SMALLINT", "type": "BIGINT", "modifier": "INTEGER", '
     '"not_null": "BOOLEAN"}]}]',
     "settings": '[{"name": "TEXT", "setting": "TEXT"}]',

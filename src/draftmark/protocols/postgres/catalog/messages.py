@@ -9,6 +9,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from draftmark.access import Grants
 from draftmark.protocols.postgres.errors import SqlState
 from draftmark.protocols.postgres.types import ELEMENT_OIDS, Oid, ResultColumn, get_column_oid
 from draftmark.schema import TableSchema
@@ -59,7 +60,7 @@ def encode_frame(message: CatalogRequest | CatalogResponse) -> bytes:
     return len(body).to_bytes(4) + body
 
 
-def describe_tables(tables: Sequence[TableSchema]) -> list[dict[str, Any]]:
+def describe_tables(tables: Sequence[TableSchema], grants: Grants | None) -> list[dict[str, Any]]:
     """A table's OID derives from its id, so that it is the same on every gateway and after other tables are dropped."""
     relations: dict[int, dict[str, Any]] = {}
     for table in sorted(tables, key=lambda table: table.name):
@@ -76,5 +77,6 @@ def describe_tables(tables: Sequence[TableSchema]) -> list[dict[str, Any]]:
             }
             for number, column in enumerate(table.columns, 1)
         ]
-        relations[oid] = {"oid": oid, "name": table.name, "columns": columns}
+        is_readable = grants is None or (table.table_id, "SELECT") in grants  # None: the role needs no grants.
+        relations[oid] = {"oid": oid, "name": table.name, "is_readable": is_readable, "columns": columns}
     return list(relations.values())

@@ -163,16 +163,22 @@ def _remove_qualifier(node: exp.Expr) -> exp.Expr:
     return node
 
 
+def _check_table_function(name: str) -> None:
+    if name not in _TABLE_FUNCTIONS:
+        raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, f"the table function {name} is not supported")
+
+
 def _rewrite_table_function(node: exp.Expr) -> exp.Expr:
     """In `FROM generate_series(1, 3) AS i`, PostgreSQL also names the column i."""
+    if isinstance(node, exp.Lateral) and not isinstance(node.this, exp.Subquery | exp.Values):
+        _check_table_function(_get_function_name(node.this))
     if isinstance(node, exp.Table) and not isinstance(node.this, exp.Identifier):
         name = _get_function_name(node.this)
         if name in _SCALAR_TABLE_FUNCTIONS:
             return exp.select(exp.Alias(this=node.this, alias=exp.to_identifier(node.alias or name))).subquery(
                 node.alias or name
             )
-        if name not in _TABLE_FUNCTIONS:
-            raise PostgresError(SqlState.FEATURE_NOT_SUPPORTED, f"the table function {name} is not supported")
+        _check_table_function(name)
         # Among the arguments of a table function, DuckDB misreads a macro's lambda parameters as strings.
         for argument in list(node.this.iter_expressions()):
             if argument.find(exp.Func):

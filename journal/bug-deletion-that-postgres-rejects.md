@@ -1,0 +1,16 @@
+# DELETE ran where PostgreSQL deletes nothing
+
+**Found by.** The independent review of the gateway's fixes.
+
+**Symptom.** Rows were deleted beside a malformed `SELECT` in the same message, under `id !=-1`, and after `SET
+TRANSACTION READ WRITE` that followed a query in a read-only block. Conversely, the user `none` could not be dropped.
+
+**Cause.** Only the deleting statement went through PostgreSQL's parser, which accepts any operator name and reserves
+the role name `none`. The access mode could change at any time.
+
+**Fix.** Queries in a message with a change go through that parser too, and `DROP USER` does not. A sign that PostgreSQL
+joins to its operator is refused in `DELETE`. `READ WRITE` after a query is error 25001.
+
+**Cost.** Such messages are parsed once more.
+
+**Test.** The last four tests of `tests/postgres/test_transactions.py`.
