@@ -8,6 +8,8 @@ from functools import partial
 import pytest
 
 from draftmark.controller import election
+from draftmark.controller.clock import CLOCK_KEY, ClockRecord, ClusterClock
+from draftmark.coordinator.records import decode_record
 from tests import waiting
 from tests.views.harness import TIMEOUT_S, InProcessCluster, count_modelled_rows, wait_for_row_count, wait_until
 from tests.views.test_successors import count_exactly, open_sql_runner, suspend_rebuilds
@@ -33,6 +35,20 @@ class ClusterWithClocks(InProcessCluster):
         schema = await self.create_table(f"events_{retention_us}", retention_us=retention_us)
         await self.acquire_view(await self.insert_rows(schema, 100))
         return schema
+
+    async def wait_for_confirmed_tick(self):
+        async def is_confirmed():
+            entry = await self.coordinator.read_entry(CLOCK_KEY)
+            return entry and decode_record(entry.value, ClockRecord).confirmed_tick is None
+
+        await wait_until(is_confirmed)
+
+    async def reboot_nodes(self, monkeypatch, offset_us):
+        await self.stop_nodes(*self.node_ids)
+        monkeypatch.setattr("draftmark.controller.clock._BOOT_ID", "next")
+        for node_id in self.node_ids:
+            self.offsets_us[node_id] = offset_us
+            self.start_node(node_id)
 
     async def acquire_later_view(self):
         for _ in range(3):
@@ -78,14 +94,49 @@ def test_downtime_on_which_hosts_agree_counts_toward_retention(tmp_path, monkeyp
     async def run():
         async with ClusterWithClocks(tmp_path, monkeypatch, 3) as cluster:
             schema = await cluster.create_expiring_rows()
-            await cluster.stop_nodes(*cluster.node_ids)
-            monkeypatch.setattr("draftmark.controller.clock._BOOT_ID", "next")
-            for node_id in cluster.node_ids:
-                cluster.offsets_us[node_id] = 400 * DAY_US
-                cluster.start_node(node_id)
+            await cluster.wait_for_confirmed_tick()
+            await cluster.reboot_nodes(monkeypatch, 400 * DAY_US)
             await wait_for_row_count(cluster.views, schema, 0)
 
     asyncio.run(run())
+
+
+def test_downtime_does_not_age_rows_that_arrive_before_a_second_clock_answers(tmp_path, monkeypatch):
+    async def run():
+        async with ClusterWithClocks(tmp_path, monkeypatch, 3) as cluster:
+            old_schema = await cluster.create_expiring_rows()
+            await cluster.wait_for_confirmed_tick()
+            with monkeypatch.context() as patches:
+                patches.setattr(ClusterClock, "_sample_node", lambda *_: asyncio.sleep(0))
+                await cluster.reboot_nodes(monkeypatch, 400 * DAY_US)
+                await cluster.acquire_later_view()
+                new_schema = await cluster.create_expiring_rows(300 * DAY_US)
+            await wait_for_row_count(cluster.views, old_schema, 0)
+            assert count_modelled_rows(await cluster.acquire_later_view(), new_schema) == 100
+
+    asyncio.run(run())
+
+
+def test_reboot_that_corrects_a_slow_clock_expires_no_row(tmp_path, monkeypatch):
+    async def run():
+        cluster = ClusterWithClocks(tmp_path, monkeypatch, 1)
+        cluster.offsets_us["node-0"] = -400 * DAY_US
+        async with cluster:
+            schema = await cluster.create_expiring_rows()
+            cluster.node_ids.append("node-1")
+            cluster.start_node("node-1")
+            await waiting.wait_until(lambda: "node-1" in cluster.context.topology.nodes, TIMEOUT_S)
+            await cluster.reboot_nodes(monkeypatch, 0)
+            await cluster.acquire_view(time.time_ns() // 1000)
+            assert count_modelled_rows(await cluster.acquire_later_view(), schema) == 100
+
+    asyncio.run(run())
+
+
+def test_ticks_keep_their_speed_when_one_of_two_clocks_steps_back(monkeypatch):
+    clock, now_us = ClusterClock(None, None), time.time_ns() // 1000
+    monkeypatch.setattr(clock, "_list_host_times", lambda _, wall_us: [wall_us, wall_us - DAY_US])
+    assert clock.plan_tick(now_us - 6_000_000, 6_000_000)[0] >= now_us
 
 
 def advance_all_clocks(monkeypatch, duration_us):
@@ -141,3 +192,13 @@ def test_retention_that_is_corrected_before_it_applies_deletes_no_row(tmp_path, 
             assert await count_exactly(run_sql) == 30_000
 
     asyncio.run(run())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ticks that are ahead of the clock run at half speed")
+def test_rows_expire_on_time_after_the_only_clock_was_ahead(monkeypatch):
+    clock, row_tick = ClusterClock(None, None), time.time_ns() // 1000 + 400 * DAY_US
+    monkeypatch.setattr(clock, "_list_host_times", lambda _, wall_us: [wall_us])
+    tick, clock.record = clock.plan_tick(row_tick, 0)
+    advance_all_clocks(monkeypatch, 12 * DAY_US)
+    tick, record = clock.plan_tick(tick, 12 * DAY_US)
+    assert record.compute_expiry_tick(tick, 10 * DAY_US) >= row_tick

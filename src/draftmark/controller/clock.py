@@ -13,7 +13,7 @@ import uuid
 from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
-from statistics import median_low
+from statistics import median_high, median_low
 from typing import NamedTuple
 
 import msgspec
@@ -40,6 +40,7 @@ _BOOT_ID = Path("/proc/sys/kernel/random/boot_id").read_text().strip() if sys.pl
 class TickJump(NamedTuple):
     end_tick: int
     duration_us: int
+    aged_tick: int = 0  # For rows that are stamped up to it, the jump is confirmed as elapsed time.
 
 
 class TickGap(NamedTuple):
@@ -54,6 +55,7 @@ class ClockRecord(msgspec.Struct, frozen=True):
     offset_us: int = 0  # A tick minus the monotonic time of its issue, within _TOLERANCE_US.
     jumps: tuple[TickJump, ...] = ()  # In tick order.
     gaps: tuple[TickGap, ...] = ()  # Disjoint, in tick order.
+    confirmed_tick: int | None = None  # The last tick on which two hosts' clocks agreed; None if that is the newest.
 
     def add_jump(self, jump: TickJump) -> "ClockRecord":
         jumps = (*self.jumps, jump)
@@ -83,7 +85,7 @@ class ClockRecord(msgspec.Struct, frozen=True):
         for jump in reversed(self.jumps):
             if jump.end_tick <= expiry_tick:
                 break
-            expiry_tick -= jump.duration_us
+            expiry_tick = max(expiry_tick - jump.duration_us, min(expiry_tick, jump.aged_tick))
         return expiry_tick
 
 
@@ -120,15 +122,21 @@ class ClusterClock:
         expected_tick = expected_tick if previous_tick else wall_us
         host_times_us = self._list_host_times(monotonic_us, wall_us)
         time_us = median_low(host_times_us) if host_times_us else expected_tick
+        if host_times_us and previous_tick:
+            time_us = min(time_us, median_high(host_times_us), key=lambda each: abs(each - expected_tick))
         tick = choose_tick(previous_tick, wall_us if abs(wall_us - time_us) <= _TOLERANCE_US else time_us, elapsed_us)
+        is_confirmed = sum(abs(each - tick) <= _TOLERANCE_US for each in host_times_us) >= 2
+        confirmed_tick = previous_tick if record.confirmed_tick is None else record.confirmed_tick
+        record = msgspec.structs.replace(record, confirmed_tick=None if is_confirmed else confirmed_tick)
         jump_us = tick - expected_tick
         if abs(jump_us) <= _TOLERANCE_US and (has_offset or not host_times_us):
             return tick, record
-        # No monotonic clock spans a reboot or a change of host, so two wall clocks must confirm that time.
-        is_confirmed = not has_offset and sum(abs(each - tick) <= _TOLERANCE_US for each in host_times_us) >= 2
-        if jump_us > _TOLERANCE_US and not is_confirmed:
-            logger.warning("ticks jump by %.0f s, which do not count toward retention", jump_us / 1e6)
-            record = record.add_jump(TickJump(tick, jump_us))
+        # No monotonic clock spans a reboot or a change of host, so that time counts only between confirmed ticks.
+        # The unconfirmed ticks between them may have been behind by all of it.
+        aged_tick = confirmed_tick if is_confirmed and not has_offset else 0
+        if jump_us > _TOLERANCE_US and aged_tick < previous_tick:
+            logger.warning("ticks jump by %.0f s, which do not age the rows after tick %d", jump_us / 1e6, aged_tick)
+            record = record.add_jump(TickJump(tick, jump_us, aged_tick))
         return tick, msgspec.structs.replace(record, boot_id=_BOOT_ID, offset_us=tick - monotonic_us)
 
     def _list_host_times(self, monotonic_us: int, wall_us: int) -> list[int]:
