@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import AsyncExitStack
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -12,6 +13,7 @@ from draftmark.cluster import admin
 from draftmark.cluster.rebuild import rebuild_coordinator
 from draftmark.config import NodeConfig, ProcessConfig
 from draftmark.controller import deltas, file_audit
+from draftmark.controller.view import RECOVERY_VIEW_KEY, ViewRecord, decode_view
 from draftmark.coordinator import copies
 from draftmark.coordinator.base import INCARNATION_KEY
 from draftmark.coordinator.context import open_context
@@ -25,6 +27,7 @@ from draftmark.node.data_directory import DataDirectory
 from draftmark.node.joining import join_cluster
 from draftmark.node.server import run_node
 from draftmark.protocols import server
+from draftmark.replication.override import force_recovery
 from draftmark.tasks import cancel_tasks
 from tests import waiting
 from tests.views.harness import COMMON_CONFIG, TIMEOUT_S, count_modelled_rows, run_scenario, wait_until
@@ -226,3 +229,54 @@ def test_write_of_a_restore_survives_a_rebuild(tmp_path, monkeypatch):
     contexts = []
     monkeypatch.setattr("draftmark.node.server.open_backup_service", open_service)
     run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_restarted_survivor_serves_once_its_shards_are_recovered(tmp_path):
+    async def scenario(cluster):
+        schema = await cluster.create_table()
+        tick = (await cluster.acquire_view(await cluster.insert_rows(schema, 100))).tick
+        await cluster.stop_nodes(*cluster.node_ids)
+        cluster.start_node("node-0")
+        for shard_id in list(cluster.context.topology.shards):
+            await wait_until(partial(recover_shard, cluster.coordinator, shard_id))
+        async with asyncio.timeout(TIMEOUT_S):
+            await cluster.context.copies.wait_for_acceptance()
+        assert (await wait_until(lambda: cluster.views.acquire_current_view(10))).tick > tick
+
+    async def recover_shard(coordinator, shard_id):
+        await force_recovery(coordinator, shard_id, "node-0")
+        return True
+
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the accepting nodes need not include a holder")
+def test_coordinator_without_its_last_write_is_not_accepted_while_the_holders_are_down(tmp_path):
+    async def scenario(cluster):
+        await cluster.stop_nodes("node-2", "node-3")
+        old = await clone_coordinator(cluster)
+        await cluster.context.coordinator.commit_transaction({}, {"streams/table/name": b"1"})
+        await cluster.stop_nodes("node-0", "node-1")
+        cluster.coordinator = old
+        for node_id in ("node-2", "node-3"):
+            cluster.start_node(node_id)
+        async with open_context(ADMIN_CONFIG, old) as context:
+            with pytest.raises((TimeoutError, DraftmarkError)):
+                await asyncio.wait_for(context.copies.wait_for_acceptance(), TIMEOUT_S)
+
+    run_scenario(tmp_path, scenario, node_count=4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a view is published with fewer copies than required")
+def test_rebuild_continues_from_a_view_that_was_published_with_one_node_reachable(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        await cluster.context.copies.refresh_copies()
+        await cluster.stop_nodes("node-1", "node-2")
+        await waiting.wait_until(lambda: cluster.views.latest_view.lagging_shards, TIMEOUT_S)
+        await cluster.stop_nodes("node-0")
+        await rebuild_from_nodes(cluster, ["node-1", "node-2"])
+        entry = await cluster.coordinator.read_entry(RECOVERY_VIEW_KEY)
+        assert decode_view(entry.value, ViewRecord).tick >= cluster.views.latest_view.tick
+
+    monkeypatch.setattr(deltas, "LAG_TIMEOUT_S", 10)
+    run_scenario(tmp_path, scenario)

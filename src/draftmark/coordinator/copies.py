@@ -19,7 +19,7 @@ from draftmark.tasks import cancel_tasks
 logger = logging.getLogger(__name__)
 
 # Each takes the caller's incarnation. A node serves them once it has compared the coordinator with its disk.
-ACCEPT_COORDINATOR = Method("accept_coordinator", bytes, bool)  # Returns the node's `CopyClient.is_accepted`.
+ACCEPT_COORDINATOR = Method("accept_coordinator", bytes, bool)  # Returns whether this node suffices.
 # Also takes the revision that the node's copy must reach, or 0 for the current one. Returns the revision on its disk.
 UPDATE_COPY = Method("update_coordinator_copy", tuple[bytes, int], int)
 COPY_VIEW = Method("copy_view", tuple[bytes, bytes], Empty)  # Also takes the next value of VIEW_KEY.
@@ -80,7 +80,8 @@ class CopyClient:
     async def wait_for_acceptance(self) -> None:
         """Return once as many nodes as hold copies have found the coordinator to be no older than their disks.
 
-        One node suffices if it has seen that itself, since it has compared every revision since then.
+        One node suffices if it has seen that itself, since it has compared every revision since then. So does
+        the only voter of a recovered shard.
         """
         delay_s = 0.05
         while True:

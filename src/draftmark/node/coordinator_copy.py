@@ -253,7 +253,10 @@ async def open_copy_service(context: ProcessContext, path: Path) -> AsyncIterato
     async def accept_coordinator(incarnation: bytes) -> bool:
         require_incarnation(context.coordinator, incarnation)
         await context.coordinator.read_entry(INCARNATION_KEY)  # The fence compares the revision.
-        return context.copies.is_accepted
+        # With `recover-shard`, the operator has declared this node's disk to be the best that remains.
+        return context.copies.is_accepted or any(
+            epoch.generation and epoch.members == (context.process_name,) for epoch in context.topology.epochs.values()
+        )
 
     service, incarnation = _CopyService(context, path), await wait_for_incarnation(context.coordinator)
     context.rpc_server.register(ACCEPT_COORDINATOR, accept_coordinator)
