@@ -13,6 +13,7 @@ import psutil
 
 from draftmark.cluster.admin import open_admin_context
 from draftmark.node.coordinator_copy import _CopyService
+from draftmark.tasks import cancel_tasks
 from tests.coordinator.servers import CoordinatorServers, run_coordinator_servers
 
 UPDATE_COUNT = 20
@@ -31,14 +32,14 @@ async def measure_updates(servers: CoordinatorServers, node_count: int) -> None:
         for start in range(0, len(values), 50):
             await context.coordinator.commit_transaction({}, dict(values[start : start + 50]))
         service = _CopyService(context, servers.directory.path / "copy.sqlite")
-        task = asyncio.create_task(service.run_updates())
         for label, update_count in (("first", 1), *[("incremental", UPDATE_COUNT)] * 3):
             before_s = read_cpu_s()
             for _ in range(update_count):
-                await service.update_copy(await context.coordinator.commit_transaction({}, {"streams/key": b"1"}))
+                revision = await context.coordinator.commit_transaction({}, {"streams/key": b"1"})
+                await service.update_copy((context.coordinator.incarnation, revision))
             node_ms, etcd_ms = (1000 * (b - a) / update_count for a, b in zip(before_s, read_cpu_s(), strict=True))
             print(f"{label} update: {node_ms:.1f} ms on the node, {etcd_ms:.1f} ms in etcd, its idle load included")
-        task.cancel()
+        await cancel_tasks([service.task])
 
 
 if __name__ == "__main__":

@@ -31,6 +31,8 @@ from draftmark.controller.view import VIEW_KEY
 from draftmark.coordinator import records
 from draftmark.coordinator.context import PING_NODE, ProcessContext, open_context
 from draftmark.ingest.messages import CLOSE_TICK
+from draftmark.node.coordinator_copy import open_copy_service
+from draftmark.node.joining import create_or_join_cluster
 from draftmark.node.model_service import open_model_service
 from draftmark.rpc import RpcClient, RpcServer
 from draftmark.schema import Column, TableSchema
@@ -49,6 +51,7 @@ async def start_node(stack, shared, directory, tls, index):
     client = RpcClient(config.secret, tls)
     context = ProcessContext(config, shared.coordinator, shared.topology, client, server, address)
     distributor = await stack.enter_async_context(open_model_service(context, None))
+    await stack.enter_async_context(open_copy_service(context, config.data_directory / "copy.sqlite"))
     for method, response in ((PING_NODE, node_id), (CLOSE_TICK, {"row_counts": {"table": 0}}), (BUILD_DELTA, b"")):
         server.register(method, lambda _, response=response: asyncio.sleep(0, response))
     writes = {
@@ -69,6 +72,7 @@ async def start_node(stack, shared, directory, tls, index):
 
 async def run_nodes(config, directory, tls, indices, node_count):
     async with open_context(config) as shared, contextlib.AsyncExitStack() as stack:
+        await create_or_join_cluster(shared.coordinator)
         for index in indices:
             context, run_controller = await start_node(stack, shared, directory, tls, index)
         while len(shared.topology.nodes) < node_count or indices[0] >= CANDIDATE_COUNT:
