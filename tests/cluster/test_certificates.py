@@ -1,8 +1,10 @@
 import asyncio
 import socket
+from datetime import timedelta
 
 import pytest
 
+from draftmark.cluster import certificates
 from draftmark.cluster.certificates import issue_certificate, select_certified_name
 from draftmark.errors import DraftmarkError
 from draftmark.rpc import Method, RpcClient, RpcServer
@@ -47,6 +49,33 @@ def test_mismatched_certificate_is_logged_once_and_replaced_by_a_reload(tmp_path
         reload_certificates()
         tls.key_file.write_bytes(key)
         assert "keeping the previous certificate" in caplog.text and await call_server(port) == "text"
+        await server.close()
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_renewal_extends_the_ca_and_stays_valid_for_peers_that_trust_the_earlier_one(
+    tmp_path, monkeypatch, has_expired
+):
+    def issue(name):
+        return issue_certificate(tmp_path, tmp_path / name, ["127.0.0.1"])
+
+    async def run():
+        with monkeypatch.context() as patches:
+            patches.setattr(certificates, "_VALIDITY", timedelta(hours=-1 if has_expired else 1))
+            server, client = (
+                RpcServer("secret", issue("server")),
+                RpcClient("secret", issue("client"), check_interval_s=15),
+            )
+        server.register(ECHO, lambda text: asyncio.sleep(0, text))
+        port = await server.start("127.0.0.1", 0)
+        assert issue("server").ca_file.read_bytes() != (tmp_path / "client" / "ca.pem").read_bytes()
+        if has_expired:
+            issue("client")
+        reload_certificates()
+        assert await client.call(f"127.0.0.1:{port}", ECHO, "text", 60) == "text"
+        await client.close()
         await server.close()
 
     asyncio.run(run())

@@ -7,6 +7,7 @@ from contextlib import aclosing
 import httpx
 import pytest
 
+from draftmark.cluster.processes import allocate_ports
 from draftmark.coordinator.base import Entry
 from draftmark.coordinator.embedded_server import EmbeddedServer
 from draftmark.coordinator.etcd import EtcdCoordinator
@@ -132,3 +133,18 @@ def test_majority_read_requires_every_member_to_be_listed(etcd):
         await coordinator.close()
 
     asyncio.run(run_test())
+
+
+def test_majority_read_allows_one_endpoint_that_is_no_member(etcd):
+    async def read_with_extra_endpoints(extra_count):
+        config = etcd.config.coordinator
+        endpoints = (*config.endpoints, *(f"https://127.0.0.1:{port}" for port in allocate_ports(extra_count, set())))
+        coordinator = EtcdCoordinator(dataclasses.replace(config, endpoints=endpoints))
+        try:
+            return await coordinator.read_majority("absent")
+        finally:
+            await coordinator.close()
+
+    assert asyncio.run(read_with_extra_endpoints(1)) == [None] * 3
+    with pytest.raises(DraftmarkError, match="3 voting members but 5 distinct endpoints"):
+        asyncio.run(read_with_extra_endpoints(2))

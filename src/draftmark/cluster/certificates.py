@@ -16,6 +16,7 @@ from draftmark.config import TlsConfig
 from draftmark.errors import DraftmarkError, ErrorCode
 
 _VALIDITY = timedelta(days=3650)
+_CA_NAME = "Draftmark cluster CA"
 
 
 def issue_certificate(ca_directory: Path, tls_directory: Path, host_names: Sequence[str]) -> TlsConfig:
@@ -67,27 +68,38 @@ def select_certified_name(tls: TlsConfig, host_name: str, can_qualify: bool) -> 
 def _load_or_create_ca(ca_directory: Path) -> tuple[ec.EllipticCurvePrivateKey, x509.Certificate]:
     key_file, certificate_file = ca_directory / "ca-key.pem", ca_directory / "ca.pem"
     if not certificate_file.exists():
-        new_key, name = ec.generate_private_key(ec.SECP256R1()), _build_name("Draftmark cluster CA")
-        usage = x509.KeyUsage(
-            digital_signature=False,
-            content_commitment=False,
-            key_encipherment=False,
-            data_encipherment=False,
-            key_agreement=False,
-            key_cert_sign=True,
-            crl_sign=True,
-            encipher_only=False,
-            decipher_only=False,
-        )
-        builder = _start_certificate(name, name, new_key, is_ca=True).add_extension(usage, critical=True)
+        new_key = ec.generate_private_key(ec.SECP256R1())
         ca_directory.mkdir(0o700, parents=True, exist_ok=True)
         _write_key(key_file, new_key)
-        certificate = builder.sign(new_key, hashes.SHA256())
-        write_private_file(certificate_file, certificate.public_bytes(serialization.Encoding.PEM))
+        _write_ca_certificate(certificate_file, new_key)
     key = serialization.load_pem_private_key(key_file.read_bytes(), password=None)
     if not isinstance(key, ec.EllipticCurvePrivateKey):
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{key_file} is not an elliptic-curve key")
-    return key, x509.load_pem_x509_certificate(certificate_file.read_bytes())
+    certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
+    min_expiry_time = datetime.now(UTC) + _VALIDITY - timedelta(days=1)
+    if certificate.issuer == _build_name(_CA_NAME) and certificate.not_valid_after_utc < min_expiry_time:
+        # With the same key and name, each of the CA's certificates verifies every certificate that it has issued.
+        certificate = _write_ca_certificate(certificate_file, key)
+    return key, certificate
+
+
+def _write_ca_certificate(path: Path, key: ec.EllipticCurvePrivateKey) -> x509.Certificate:
+    name = _build_name(_CA_NAME)
+    usage = x509.KeyUsage(
+        digital_signature=False,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=True,
+        crl_sign=True,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    builder = _start_certificate(name, name, key, is_ca=True).add_extension(usage, critical=True)
+    certificate = builder.sign(key, hashes.SHA256())
+    write_private_file(path, certificate.public_bytes(serialization.Encoding.PEM))
+    return certificate
 
 
 def _start_certificate(

@@ -147,7 +147,7 @@ async def collect_local_status(cluster: ClusterDirectory) -> ClusterStatus:
 
     async def collect_gateway_status(name: str, http_url: str) -> ProcessStatus:
         report = await fetch_gateway_status(http_url, cluster_file.token) if name in pids else None
-        problems = msgspec.convert(report["problems"], list[Problem]) if report else []
+        problems = msgspec.convert(report.get("problems", []), list[Problem]) if report else []  # 0.2.0 has none.
         own_problems = [problem for problem in problems if problem.subject == name]
         gateway_problems.update(own_problems)
         state = get_state(name, "unreachable" if report is None else "degraded" if own_problems else "up")

@@ -282,13 +282,16 @@ class EtcdCoordinator:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the coordinator is unavailable: {reason}") from None
 
     async def _verify_member_count(self) -> None:
-        """A majority of the endpoints is a majority of the cluster only if every voting member is listed."""
+        """A majority of the endpoints intersects every write quorum if they list every voter, and at most one more.
+
+        That one is a member that is being replaced.
+        """
         read = partial(self._pool.send_request, path="/v3/cluster/member/list", body=b"{}", needs_leader=False)
         responses = await self._pool.run_hedged(read, 1, _MAJORITY_HEDGE_AFTER_S)
         members = _decode_response(responses.popitem()[1], _MemberListResponse).members
         voter_count = sum(not member.isLearner for member in members)
         endpoint_count = len({member.url for member in self._pool.members})
-        if not voter_count == endpoint_count == len(self._pool.members):
+        if not voter_count <= endpoint_count == len(self._pool.members) <= voter_count + 1:
             raise DraftmarkError(
                 ErrorCode.UNAVAILABLE,
                 f"etcd has {voter_count} voting members but {endpoint_count} distinct endpoints are configured; "
