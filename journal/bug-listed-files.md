@@ -11,6 +11,6 @@ name with `=`. Arrow's listing hides links.
 **Fix.** The ancestors of every listed file are checked for a log, on S3 too. The loader walks directories itself,
 refuses a dangling link, and prints a repeated path and every ignored file.
 
-**Cost.** Two `stat` calls for each directory. A file that is named by its own path is not checked for a log.
+**Cost.** Two `stat` calls for each directory. A command's only file, named by its own path, is not checked for a log.
 
 **Test.** The last three tests of `tests/loading/test_paths.py`.

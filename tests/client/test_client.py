@@ -225,6 +225,8 @@ CATEGORIES = [[f"{prefix}{n:02}" for n in range(100)] for prefix in "ab"]
         ("TEXT", pd.DataFrame({"x": [{"a": 1}, {"a": 1.5, "b": 2}, np.nan]}), ['{"a":1}', '{"a":1.5,"b":2}', None]),
         ("TEXT", pd.DataFrame({"x": pd.period_range("2027-01", periods=1, freq="M")}), "pandas.period"),
         ("TEXT", {"x": pa.chunked_array(map(pd.Categorical, CATEGORIES))}, CATEGORIES[0] + CATEGORIES[1]),
+        ("TEXT", {"x": [[("a", "b")], [("a", "b", "c"), ()], {b"a"}]}, ['[["a","b"]]', '[["a","b","c"],[]]', '["a"]']),
+        ("TEXT", {"x": np.ma.array(["a", "b"], object, mask=[False, True])}, ["a", None]),
         ("TIMESTAMP", pd.DataFrame({"x": [TIME.date(), TIME]}), [datetime(2027, 1, 2), TIME]),
         ("TIMESTAMP", pd.DataFrame({"x": [TIME, 1_799_000_000]}), "datetime, int are mixed"),
         ("DATE", pd.DataFrame({"x": pd.to_datetime([SUMMER_DAY]).tz_localize("Europe/Berlin")}), [SUMMER_DAY]),

@@ -283,6 +283,40 @@ def test_file_that_version_0_2_loaded_is_not_stored_again(run_command, cluster, 
     assert "version 0.2.0 has loaded" in run_command("load", "load_upgrade", path, exit_code=1).stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The keys of version 0.2.0 include the file's path")
+def test_moved_file_that_version_0_2_loaded_is_not_stored_again(run_command, cluster, tmp_path):
+    (path := tmp_path / "moved.csv").write_text("x\n1\n")
+    run_command("sql", "CREATE TABLE load_moved_upgrade (x BIGINT)")
+    digest = xxhash.xxh3_128_hexdigest(f"{tmp_path.resolve()}/a.csv\0\0x\n1\n".encode())
+    with connect(cluster.gateways[0].http_url, cluster.token) as client:
+        client.insert("load_moved_upgrade", {"x": [1]}, f"load-1-{digest}-0")
+    assert "version 0.2.0 has loaded" in run_command("load", "load_moved_upgrade", path, exit_code=1).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Looking up a file's other keys reserves none of them")
+def test_concurrent_loads_with_other_partition_options_store_a_file_once(run_command, cluster, tmp_path, monkeypatch):
+    def load_after_lookup(*arguments):
+        monkeypatch.undo()
+        used_keys = Client.find_used_keys(*arguments)
+        command = [sys.executable, "-m", "draftmark", "load", "--directory", cluster.directory, "--no-partitions"]
+        subprocess.run([*command, "load_concurrent_choices", tmp_path], check=False, timeout=120)
+        return used_keys
+
+    run_command("sql", "CREATE TABLE load_concurrent_choices (x BIGINT, region TEXT, year BIGINT)")
+    write_partitioned_file(tmp_path)
+    monkeypatch.setattr(Client, "find_used_keys", load_after_lookup)
+    CliRunner().invoke(main, ["load", "--directory", str(cluster.directory), "load_concurrent_choices", str(tmp_path)])
+    assert read_value(run_command, "SELECT COUNT(*) FROM load_concurrent_choices", "--mode", "exact") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A NULL partition gives the key of an ignored one")
+def test_file_with_the_contents_of_a_null_partition_is_stored(run_command, tmp_path):
+    run_command("sql", "CREATE TABLE load_null_partition (x BIGINT, region TEXT, year BIGINT)")
+    for region in ("__HIVE_DEFAULT_PARTITION__", "east"):
+        (path := write_partitioned_file(tmp_path, region)).write_text("x\n1\n")
+        assert "Loaded 1 rows" in run_command("load", "load_null_partition", path).stdout
+
+
 def test_file_is_recognized_after_its_table_became_wide(run_command, monkeypatch):
     monkeypatch.setattr(batching, "MAX_PART_ROW_COUNT", 8)
     run_command("sql", f"CREATE TABLE load_wide ({', '.join(f'c{index} BIGINT' for index in range(32))})")

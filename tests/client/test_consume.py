@@ -296,6 +296,16 @@ def test_topic_that_was_recreated_after_a_skip_is_refused(client, table, produce
         consume_until(lambda position: position.end_offset == 3, {0: 2})
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A position does not record the topic's id")
+def test_recreated_topic_with_old_timestamps_is_refused(client, table, producer, stream, consume_until):
+    Partition(client, *stream, DECODER, None).skip_records(2)
+    for index in range(3):
+        producer.produce(table, b'{"id": %d}' % index, partition=0, timestamp=1)
+    producer.flush()
+    with pytest.raises(DraftmarkError, match="--stream-id"):
+        consume_until(lambda position: position.end_offset == 3)
+
+
 def test_assignment_is_repeated_while_no_broker_answers(table, producer, consume_until, monkeypatch):
     def fail_once(*_):
         monkeypatch.undo()

@@ -73,6 +73,22 @@ def test_part_of_a_table_with_a_log_is_refused(pattern, log_name):
         list_files(pattern)
 
 
+def test_glob_that_the_shell_expanded_is_refused_in_a_table_with_a_log():
+    write_file("table/_delta_log/0.json")
+    names = [str(write_file(f"table/{name}.csv")) for name in "ab"]
+    assert list(open_files(names[:1], Notation(), True, ExitStack())) == names[:1]
+    with pytest.raises(DraftmarkError, match="deleted rows"):
+        open_files(names, Notation(), True, ExitStack())
+
+
+@pytest.mark.parametrize("notation", [Notation(empty_rows="skip"), Notation(header_line=2)])
+def test_option_that_skips_csv_rows_needs_a_csv_file(notation):
+    names = [str(write_file("a.json", "{}")), str(write_file("b.csv"))]
+    assert list(open_files(names, notation, True, ExitStack())) == names
+    with pytest.raises(DraftmarkError, match="no file is CSV"):
+        open_files(names[:1], notation, True, ExitStack())
+
+
 def test_hidden_names_with_an_equals_sign_and_empty_archives_are_ignored():
     path = write_file("data/day=1.csv")
     ignored = [write_file(f"data/{name}") for name in (".day=1.csv.Ab12", ".day=2/a.csv", "_day=1.csv", "empty.gz")]

@@ -1,6 +1,6 @@
 """Each row and value is stored as the input means it, or the input is refused with the option that decides."""
 
-from datetime import date, datetime
+from datetime import date, datetime, timedelta
 from decimal import Decimal
 
 import pandas as pd
@@ -60,6 +60,12 @@ def test_respelled_exclusion_is_printed_or_refused(load_rows):
         load_rows("(id BIGINT)", "id,Weight (kg),weight kg\n1,2,3\n", **options)
 
 
+def test_key_is_excluded_from_all_records_or_none(load_rows):
+    assert load_rows("(id BIGINT)", '{"id":1}\n{"ID":2}\n', excluded_names={"id"}) == [(None,), (None,)]
+    with pytest.raises(DraftmarkError, match="'ID' only in the rows without"):
+        load_rows("(id BIGINT)", '{"id":9,"ID":1}\n{"ID":2}\n', excluded_names={"id"})
+
+
 COMMA, EPOCH, MARKER = {"decimal": "comma"}, {"epoch_unit": "ms"}, {"null": "-999"}
 
 
@@ -84,6 +90,13 @@ COMMA, EPOCH, MARKER = {"decimal": "comma"}, {"epoch_unit": "ms"}, {"null": "-99
         ("DATE", {"x": [20270113]}, EPOCH, [JANUARY_13]),
         ("DATE", "x\n20270113\n1799834400000\n", EPOCH, "--epoch-unit"),
         ("TIMESTAMP", "x\n20270113\n", EPOCH, "--epoch-unit"),
+        ("DATE", "x\n202701\n", EPOCH, "--epoch-unit"),
+        ("TIMESTAMP", "x\n2027011310\n", EPOCH, "--epoch-unit"),
+        ("TIMESTAMP", {"x": [202701131030]}, EPOCH, "--epoch-unit"),
+        ("TIMESTAMP", {"x": [20270113103000]}, EPOCH, "--epoch-unit"),
+        ("TIMESTAMP", "x\n2027011310\n", {"epoch_unit": "s"}, [datetime(1970, 1, 1) + timedelta(seconds=2027011310)]),
+        ("TIMESTAMP", "x\n-999.0\n2027-01-13\n", EPOCH | MARKER, [None, JANUARY_13]),
+        ("TIMESTAMP", "x\n1880-01-01 00:53:28+00:53:28\n", {}, [datetime(1880, 1, 1)]),
         ("TEXT", pd.DataFrame({"x": pd.period_range("2027-01", periods=2, freq="M")}), {}, "pandas.period"),
         ("NUMERIC(12, 3)", {"x": pa.array([1234567.9], pa.float32())}, {}, [1234567900]),
         ("FLOAT8", "x\n0\n1e-400\n", {}, "row 2.*out of range"),
@@ -114,6 +127,11 @@ def test_directory_names_do_not_share_the_decimal_mark_of_the_file(load_rows):
         load_rows(definition, "n;x\n1;1,250\n", "rate=0.5")
 
 
+@pytest.mark.parametrize("directory", ["rate=1,125", "rate=1.125"])
+def test_directory_name_may_have_the_declared_decimal_comma(load_rows, directory):
+    assert load_rows("(n BIGINT, rate FLOAT8)", "n\n1\n", directory, **COMMA) == [(1, 1.125)]
+
+
 def test_date_order_is_decided_by_any_column_with_the_same_separator(load_rows):
     definition, february_1 = "(a DATE, b DATE)", datetime(2027, 2, 1)
     assert load_rows(definition, "a,b\n01/02/2027,13/01/2027\n") == [(february_1, JANUARY_13)]
@@ -138,7 +156,7 @@ def test_padding_is_removed_only_outside_quotes(load_rows):
     assert load_rows("(a TEXT, b TEXT)", "a, b\nx, NA\n", null="NA") == [("x", None)]
 
 
-@pytest.mark.parametrize("part", ["a,b\nx,b\n", '\ufeff"a","b"\r\nx,b\r\n'])
+@pytest.mark.parametrize("part", ["a,b\nx,b\n", " a,b \nx,b\n", '\ufeff"a","b"\r\nx,b\r\n'])
 def test_repeated_header_needs_the_option(load_rows, part):
     arguments = "(a TEXT, b TEXT)", part * 2
     with pytest.raises(DraftmarkError, match=r"row 2 equals the header.*--repeated-headers"):

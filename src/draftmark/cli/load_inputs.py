@@ -21,7 +21,7 @@ from draftmark.ingest.decoding.files import InputFile
 from draftmark.ingest.decoding.inference import SchemaInference
 from draftmark.ingest.decoding.limits import InvalidCellError
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.ingest.decoding.paths import list_files, parse_partitions
+from draftmark.ingest.decoding.paths import list_files, parse_partitions, refuse_table_formats
 from draftmark.ingest.decoding.s3 import S3_SCHEME, download_objects
 from draftmark.schema import TableSchema
 
@@ -101,6 +101,8 @@ def open_files(
         )
     if not paths:
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, "the paths have no data file")
+    if len(paths) > 1:  # The shell may have expanded a glob.
+        refuse_table_formats(paths.values())
     files = {}
     for name, path in _drop_links(paths).items():
         with name_file_in_errors(name):
@@ -108,6 +110,10 @@ def open_files(
                 raise DraftmarkError(ErrorCode.INVALID_REQUEST, "not a regular file; pass - to read standard input")
             partitions = parse_partitions(path) if has_partitions and name != "-" else {}
             files[name] = InputFile(path, dataclasses.replace(notation), partitions)
+    is_skipping = notation.empty_rows == "skip" or (notation.header_line or 1) > 1
+    if is_skipping and all(file.format_name != "CSV" for file in files.values()):
+        message = "--empty-rows skip and --header-line apply only to CSV, and no file is CSV"
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
     return files
 
 

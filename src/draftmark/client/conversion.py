@@ -12,8 +12,8 @@ from draftmark.ingest.decoding.columnar import drop_pandas_index
 from draftmark.ingest.decoding.limits import make_input_error
 from draftmark.ingest.decoding.texts import format_json
 
-_MISSING_TYPE_NAMES = ("NoneType", "NaTType", "NAType")  # The client does not import pandas.
-_NESTED_TYPES = (dict, list, tuple, np.ndarray)
+_MISSING_TYPE_NAMES = ("NoneType", "NaTType", "NAType", "MaskedConstant")  # The client does not import pandas.
+_NESTED_TYPES = (dict, list, tuple, set, np.ndarray)
 
 
 def convert_to_arrow(rows: Any) -> pa.Table:
@@ -68,12 +68,15 @@ def _convert_objects(values: Collection[Any], is_nan_missing: bool) -> pa.Array:
 
 
 def _simplify_object(value: Any, is_nan_missing: bool) -> Any:
-    """Replace missing values with None, and NumPy's arrays and numbers with Python's, at every depth."""
+    """Replace missing values with None, NumPy's scalars with Python's, and sequences with lists, at every depth.
+
+    `format_json` would read tuples as the entries of an Arrow map.
+    """
+    if type(value).__name__ in _MISSING_TYPE_NAMES:
+        return None
     if isinstance(value, dict):
         return {key: _simplify_object(item, is_nan_missing) for key, item in value.items()}
     if isinstance(value, _NESTED_TYPES):
-        items = [_simplify_object(item, is_nan_missing) for item in value]
-        return tuple(items) if isinstance(value, tuple) else items
+        return [_simplify_object(item, is_nan_missing) for item in value]
     value = pa.scalar(value).as_py() if isinstance(value, np.generic) else value
-    is_nan = is_nan_missing and isinstance(value, float) and math.isnan(value)
-    return None if is_nan or type(value).__name__ in _MISSING_TYPE_NAMES else value
+    return None if is_nan_missing and isinstance(value, float) and math.isnan(value) else value

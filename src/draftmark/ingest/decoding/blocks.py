@@ -3,7 +3,6 @@
 import dataclasses
 from collections.abc import Callable, Sequence
 from enum import Enum
-from typing import Literal
 
 import numpy as np
 import pyarrow as pa
@@ -35,9 +34,13 @@ def get_text_kind(field: pa.Field) -> TextKind | None:
     return next((kind for kind in TextKind if kind.value == value), None)
 
 
-def choose_notation(kind: TextKind | None, notation: Notation) -> Notation:
-    """JSON numbers and directory names neither follow nor decide the decimal mark of the input's other values."""
+def choose_notation(kind: TextKind | None, notation: Notation, texts: pa.Array) -> Notation:
+    """JSON numbers and directory names do not decide the input's decimal mark, and their points never group digits."""
     if kind not in (TextKind.JSON_LITERAL, TextKind.DIRECTORY_NAME):
         return notation
-    decimal: Literal["point"] | None = "point" if kind is TextKind.JSON_LITERAL or notation.decimal == "point" else None
+    decimal = notation.decimal
+    if kind is TextKind.JSON_LITERAL:
+        decimal = "point"
+    elif decimal == "comma" and "," not in (texts[0].as_py() or ""):  # Every row has the same directory name.
+        decimal = None
     return dataclasses.replace(notation, decimal=decimal, delimiter=None, is_uniform=False)

@@ -14,7 +14,7 @@ from draftmark.ingest.decoding.decimals import convert_decimals
 from draftmark.ingest.decoding.limits import AmbiguousInputError, InvalidCellError, check_decoded_size
 from draftmark.ingest.decoding.names import match_columns
 from draftmark.ingest.decoding.notation import Notation
-from draftmark.ingest.decoding.null_markers import replace_null_marker, replace_number_marker
+from draftmark.ingest.decoding.null_markers import replace_epoch_marker, replace_null_marker, replace_number_marker
 from draftmark.ingest.decoding.numbers import convert_numbers, detect_decimal_mark
 from draftmark.ingest.decoding.texts import STRING_TYPES, convert_booleans, convert_texts, decode_utf8
 from draftmark.ingest.decoding.timestamps import convert_timestamps
@@ -47,7 +47,8 @@ def convert_table(
                 _refuse_opaque_type(fields[column.name])
             arrays[column.name] = _flatten_column(inputs.get(column.name), column.type, table.num_rows, notation)
             if column.type is not ColumnType.TEXT and arrays[column.name].type == pa.string():
-                notations[column.name] = choose_notation(get_text_kind(fields[column.name]), notation)
+                text_kind = get_text_kind(fields[column.name])
+                notations[column.name] = choose_notation(text_kind, notation, arrays[column.name])
         if notation.decimal is None and notation.is_uniform and notations:
             names = (item.name for kind in _NUMBER_TYPES for item in schema.columns if item.storage_type is kind)
             detect_decimal_mark((arrays[name] for name in names if notations.get(name) is notation), notation)
@@ -143,7 +144,7 @@ def _convert_column(values: pa.Array, column: Column, notation: Notation) -> pa.
         case ColumnType.BOOLEAN:
             return convert_booleans(values, column)
         case ColumnType.TIMESTAMP | ColumnType.DATE:
-            return convert_timestamps(values, column, notation)
+            return convert_timestamps(replace_epoch_marker(values, notation), column, notation)
         case ColumnType.NUMERIC:
             return convert_decimals(values, column, notation)
     return convert_numbers(values, column, notation)

@@ -246,7 +246,8 @@ def _find_repeated_headers(
     is_header = np.ones(block.num_rows, bool)
     for name, values in zip(header.names, block.columns, strict=True):
         if name:
-            is_header &= pc.is_in(values, pa.array([name, f"\ufeff{name}", f'\ufeff"{name}"'])).to_numpy()
+            spellings = pa.array([name, f"\ufeff{name}", f'\ufeff"{name}"'])
+            is_header &= pc.is_in(pc.ascii_trim_whitespace(values), spellings).to_numpy()
         if not is_header.any():
             return None
     if notation.repeated_headers is None:

@@ -43,6 +43,12 @@ def find_excluded_names(names: Collection[str], schema: TableSchema | None, nota
             if matches[0] != option:
                 notation.omissions.add(f"the column {quote_value(matches[0])}, for --exclude-column {option}")
         excluded.update(matches)
+    for name in names if excluded and schema is not None and notation.is_uniform else ():
+        if notation.exclusion_outcomes.setdefault(name, name in excluded) != (name in excluded):
+            raise make_input_error(
+                f"--exclude-column would exclude {quote_value(name)} only in the rows without the column of exactly "
+                "the given name; exclude both, or rename one"
+            )
     return excluded
 
 

@@ -28,6 +28,7 @@ class Notation:
     is_uniform: bool = True  # Whether one value's decimal mark or date order decides those of the others.
     has_assumed_point: bool = field(default=False, init=False)
     detected_date_orders: dict[str, str] = field(default_factory=dict, init=False)  # By separator.
+    exclusion_outcomes: dict[str, bool] = field(default_factory=dict, init=False)  # By the input's column name.
     # Reading adds the excluded names that occur, and a description of every other line or column that it leaves out.
     found_excluded_names: set[str] = field(default_factory=set, init=False)
     omissions: set[str] = field(default_factory=set, init=False)

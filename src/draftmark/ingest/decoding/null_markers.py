@@ -48,6 +48,14 @@ def replace_number_marker(texts: pa.Array, notation: Notation, is_integer: bool)
     return pc.if_else(_match_number(normalize_numbers(texts, notation, is_integer), notation.null), None, texts)
 
 
+def replace_epoch_marker(values: pa.Array, notation: Notation) -> pa.Array:
+    """Replace the other spellings of a numeric marker in a column of times, where only some strings are numbers."""
+    if notation.null is None or values.type != pa.string() or not _NUMBER_PATTERN.fullmatch(notation.null):
+        return values
+    numbers = pc.if_else(pc.match_substring_regex(values, f"^{_NUMBER_PATTERN.pattern}$"), values, None)
+    return pc.if_else(_match_number(numbers, notation.null), None, values)
+
+
 def _fit_decimal(marker: str, data_type: pa.DataType) -> Decimal:
     """Raise DecimalException if no value of `data_type` equals `marker`."""
     context = Context(data_type.precision, traps=[Inexact, InvalidOperation])

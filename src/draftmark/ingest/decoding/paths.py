@@ -36,7 +36,7 @@ def list_files(pattern: str) -> tuple[list[Path], list[Path]]:
         )
         is_ignored = is_hidden or path.name.startswith(_MARKER_PREFIXES) or (found_names and _is_empty(path))
         (ignored_paths if is_ignored else data_paths).append(path)
-    _refuse_table_formats([path for path in data_paths + ignored_paths if path != Path(pattern)])
+    refuse_table_formats([path for path in data_paths + ignored_paths if path != Path(pattern)])
     return data_paths, ignored_paths
 
 
@@ -72,7 +72,7 @@ def list_table_logs(paths: Iterable[Path]) -> list[Path]:
     return [directory / name for directory in sorted(directories) for name in _TABLE_LOG_NAMES]
 
 
-def _refuse_table_formats(paths: list[Path]) -> None:
+def refuse_table_formats(paths: Iterable[Path]) -> None:
     for log in filter(os.path.exists, list_table_logs(Path(os.path.realpath(path)) for path in paths)):
         message = f"the files of a Delta Lake or Hudi table ({log.parent.name}/{log.name}) include deleted rows"
         raise DraftmarkError(ErrorCode.UNSUPPORTED, f"{message}; export the table as Parquet")

@@ -38,7 +38,8 @@ _WEEKDAY = r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,?\s+)?"
 _TIME = (
     r"(?:(?:t|,?\s+(?:at\s+)?)(?P<hour>\d{1,2})(?P<colon>:?)(?P<minute>\d\d)"
     r"(?:(?P=colon)(?P<second>\d\d)(?:[.,](?P<fraction>\d+))?)?\s*(?P<meridiem>[ap]m)?"
-    r"\s*(?P<zone>z|utc|gmt)?\s*(?:(?P<sign>[-+])(?P<offset_hour>[01]\d|2[0-3])(?::?(?P<offset_minute>[0-5]\d))?)?)?"
+    r"\s*(?P<zone>z|utc|gmt)?\s*(?:(?P<sign>[-+])(?P<offset_hour>[01]\d|2[0-3])"
+    r"(?::?(?P<offset_minute>[0-5]\d)(?::(?P<offset_second>[0-5]\d))?)?)?)?"
 )
 _UNORDERED_DATE = r"(?P<first>\d{1,2})(?P<separator>[-/.]) ?(?P<next>\d{1,2})(?P=separator) ?(?P<year>\d{4}|\d\d)"
 _PATTERNS = [
@@ -54,6 +55,8 @@ _PATTERNS = [
 _MAX_TIMESTAMP_LENGTH = 80
 _EPOCH_PATTERN = r"^-?\d+(\.\d+)?([eE][-+]?\d+)?$"
 _COMPACT_DATE_PATTERN = r"^(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])(\.0+)?$"
+_COMPACT_TIME_PATTERN = r"^(19|20)\d\d(0[1-9]|1[0-2])((0[1-9]|[12]\d|3[01])(([01]\d|2[0-3])([0-5]\d){0,2})?)?(\.0+)?$"
+_COMPACT_CAUSE = "may be a date without separators or, by --epoch-unit, a Unix time; write it as ISO 8601"
 _EPOCH_ADVICE = f"for Unix time, {describe_option('epoch-unit', 's|ms|us')}"
 
 
@@ -78,7 +81,7 @@ def convert_timestamps(values: pa.Array, column: Column, notation: Notation) -> 
         raise make_type_error(values, column)
     elif notation.epoch_unit is None:
         raise make_type_error(values, column, f"; {_EPOCH_ADVICE}")
-    elif pc.equal(pc.floor(pc.log10(values.cast(pa.float64(), safe=False))), 7).true_count:  # As many digits as a date.
+    elif _has_compact_length(values, notation.epoch_unit):
         counts, unit_us = _parse_timestamps(values.cast(pa.string()), notation, is_date), 1
     else:
         counts, unit_us = _convert_epochs(values, notation.epoch_unit), 1
@@ -89,6 +92,13 @@ def convert_timestamps(values: pa.Array, column: Column, notation: Notation) -> 
     if is_date and unit_us != _DAY_US:
         counts, unit_us = _divide_downward(counts, _DAY_US // unit_us), _DAY_US
     return (counts if unit_us == 1 else pc.multiply(counts, unit_us)).view(pa.timestamp("us"))
+
+
+def _has_compact_length(numbers: pa.Array, epoch_unit: str) -> bool:
+    """Return whether a number is as long as 202701 to 20270113103000. Ten digits of seconds are a usual Unix time."""
+    digit_counts = pc.add(pc.floor(pc.log10(numbers.cast(pa.float64(), safe=False))), 1)
+    compact_counts = [6, 8, 12, 14] if epoch_unit == "s" else [6, 8, 10, 12, 14]
+    return pc.is_in(digit_counts, pa.array(compact_counts, pa.float64())).true_count > 0
 
 
 def _check_range(counts: pa.Array, unit_us: int, column: Column, margin_us: int = 0) -> None:
@@ -145,9 +155,13 @@ def _parse_timestamps(values: pa.Array, notation: Notation, is_date: bool) -> pa
         if is_date and are_all_compact:
             values = pc.if_else(is_compact, pc.utf8_slice_codeunits(values, 0, 8), values)
             is_epoch = pc.and_not(is_epoch, is_compact)
-        elif is_date or are_all_compact:
-            refuse_values(values, is_compact, "may be a date or, by --epoch-unit, a time in 1970; write it as ISO 8601")
-        epochs = _convert_epochs(pc.if_else(is_epoch, values, None), notation.epoch_unit)
+        elif is_date:
+            refuse_values(values, is_compact, _COMPACT_CAUSE)
+        numbers = pc.if_else(is_epoch, values, None)
+        is_compact = pc.match_substring_regex(numbers, _COMPACT_TIME_PATTERN)
+        if not is_compact.false_count and _has_compact_length(numbers, notation.epoch_unit):
+            refuse_values(values, is_compact, _COMPACT_CAUSE)
+        epochs = _convert_epochs(numbers, notation.epoch_unit)
         values = pc.if_else(is_epoch, None, values)
     if notation.date_order is None and notation.is_uniform:
         _detect_date_order(pc.unique(values), notation)
@@ -211,4 +225,5 @@ def parse_timestamp(text: str, notation: Notation) -> tuple[int, int]:
     year, month, day = _parse_date(fields, notation)
     local_time = datetime(year, month, day, hour, int(fields["minute"] or 0), int(fields["second"] or 0), microsecond)
     offset_us = (int(fields["offset_hour"] or 0) * 60 + int(fields["offset_minute"] or 0)) * 60_000_000
+    offset_us += int(fields["offset_second"] or 0) * 1_000_000
     return (local_time - _EPOCH) // _MICROSECOND, -offset_us if fields["sign"] == "-" else offset_us
