@@ -182,6 +182,7 @@ def test_retention_that_is_corrected_before_it_applies_deletes_no_row(tmp_path, 
             await cluster.acquire_view(await cluster.insert_rows(schema, 20_000))
             await cluster.views.acquire_current_view(TIMEOUT_S)
             advance_all_clocks(monkeypatch, DAY_US)
+            await cluster.acquire_view(time.time_ns() // 1000)  # A tick from before the step may still be open.
             await cluster.insert_rows(schema, 10_000)
             await cluster.views.optimize_table(schema, TIMEOUT_S)
             with suspend_rebuilds(monkeypatch):
