@@ -7,6 +7,7 @@ import pytest
 
 from draftmark.backup import cluster_state, retries
 from draftmark.backup.export import BackupWriter
+from draftmark.backup.restore import BackupRestorer
 from draftmark.backup.row_loader import RowLoader
 from draftmark.controller import retention
 from draftmark.errors import DraftmarkError
@@ -120,5 +121,25 @@ def test_a_backup_omits_a_table_that_is_restored_at_its_watermark(tmp_path, monk
             index = await operator.write_backup()
         assert ([table.schema.name for table in index.tables], index.batch_files) == (["other"], [])
         assert operator.writer.restoring_names == [max(await operator.read_tables())]
+
+    run_operator(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("statement", ["DELETE FROM events WHERE cost > 1", "ALTER TABLE events RENAME TO renamed"])
+def test_a_restore_finishes_after_a_change_to_a_table_that_has_its_name(tmp_path, monkeypatch, statement):
+    restore_streams = BackupRestorer._restore_streams
+
+    async def scenario(operator):
+        async def change_first_table(restorer, table, schema):
+            if table.schema.name == "other":
+                await operator.run_sql(statement)
+            await restore_streams(restorer, table, schema)
+
+        await operator.cluster.create_table("other")
+        await operator.write_backup()
+        for name in ("events", "other"):
+            await operator.run_sql(f"DROP TABLE {name}")
+        monkeypatch.setattr(BackupRestorer, "_restore_streams", change_first_table)
+        assert len(await operator.restore_backup()) == 2
 
     run_operator(tmp_path, scenario)

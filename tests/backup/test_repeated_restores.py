@@ -2,9 +2,10 @@
 
 import pytest
 
-from draftmark.backup import cluster_state, row_ages
+from draftmark.backup import cluster_state, restore, row_ages
 from draftmark.controller.clock import ClockRecord
 from draftmark.errors import DraftmarkError
+from draftmark.schema import TableOrigin
 from draftmark.storage import backup_rows, shard_state
 from draftmark.storage.backup_location import BackupLocation
 from tests.backup.harness import run_operator
@@ -97,3 +98,47 @@ def test_restored_rows_expire_when_the_original_ones_do(tmp_path, monkeypatch):
             assert count_modelled_rows(view, schema) == row_count
 
     run_operator(tmp_path, scenario, retention_us=retention_us)
+
+
+def test_no_row_expires_during_a_restore_or_its_grace_period(tmp_path, monkeypatch):
+    retention_us, expiry_ticks = 10**17, {}  # By age.
+    monkeypatch.setattr(ClockRecord, "compute_expiry_tick", lambda _, tick, age_us: expiry_ticks.get(age_us, 0))
+
+    async def scenario(operator):
+        cluster = operator.cluster
+        await operator.write_backup()
+        await operator.run_sql("DROP TABLE events")
+        await operator.interrupt_restore()
+        expiry_ticks[retention_us] = await cluster_state.read_issued_tick(cluster.context)
+        await operator.restore_backup()
+        view = await cluster.acquire_view(await cluster_state.read_issued_tick(cluster.context) + 1)
+        assert count_modelled_rows(view, (await operator.read_tables())["events"]) == 1000
+
+    run_operator(tmp_path, scenario, retention_us=retention_us)
+
+
+def test_a_run_that_skips_a_finished_table_reports_its_overdue_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr(ClockRecord, "compute_expiry_tick", lambda *_: 0)
+
+    async def scenario(operator):
+        await operator.write_backup()
+        await operator.run_sql("DROP TABLE events")
+        for _ in range(2):
+            await operator.restore_backup()
+            assert '1,000 rows of table "events" in the backup are older' in str(operator.restorer.notices)
+
+    run_operator(tmp_path, scenario, retention_us=8)
+
+
+def test_a_restore_that_version_0_3_0_started_resumes_with_whole_row_groups(tmp_path, monkeypatch):
+    monkeypatch.setattr(restore, "TableOrigin", lambda *fields: TableOrigin(*fields[:4]))
+
+    async def scenario(operator):
+        await operator.write_backup()
+        await operator.run_sql("DROP TABLE events")
+        await operator.interrupt_restore()
+        monkeypatch.setattr(backup_rows, "ROW_GROUP_BYTES", 2000)
+        await operator.restore_backup()
+        assert await count_exactly(operator.run_sql) == 1000
+
+    run_operator(tmp_path, scenario)

@@ -62,10 +62,11 @@ class BackupRestorer:
     async def restore_backup(self, report_progress: ReportProgress) -> list[TableBackup]:
         """Return the tables that this run has finished."""
         await retry_step(self._check_preconditions)
-        pending = []
+        pending, copies = [], []
         for table in self._index.tables:
             await self._commit_change(partial(_plan_creation, table, self._tick, self._mask_change))
             schema = _get_copy(self._catalog, table, self._tick)
+            copies.append((table, schema))
             if schema.is_restoring:
                 pending.append((table, schema))
             else:
@@ -74,6 +75,9 @@ class BackupRestorer:
         await retry_step(partial(import_batch_records, self._context, self._location, self._index.batch_files, schemas))
         await self._load_rows(pending, report_progress)
         await retry_step(partial(self._check_row_counts, pending))
+        tick = await retry_step(partial(read_issued_tick, self._context))
+        for table, schema in copies:
+            self._report_overdue_rows(table, schema, tick)
         for table, schema in pending:
             await retry_step(partial(self._restore_streams, table, schema))
             finished_tick = await retry_step(partial(read_issued_tick, self._context))
@@ -83,7 +87,7 @@ class BackupRestorer:
                 if schema.is_restoring:
                     message = f'table "{schema.name}" is an unfinished restore of another backup'
                     self.notices.append(f'{message} of "{table.schema.name}"; drop it to free its space')
-        await self._restore_users()
+        await self._restore_users({table.schema.table_id: schema.table_id for table, schema in copies})
         await asyncio.sleep(LEASE_S)
         return [table for table, _ in pending]
 
@@ -129,23 +133,25 @@ class BackupRestorer:
                     break
 
     async def _check_row_counts(self, pending: list[tuple[TableBackup, TableSchema]]) -> None:
-        tick, manifest = await read_complete_view(self._context)
+        _, manifest = await read_complete_view(self._context)
         for table, schema in pending:
             view = manifest.tables.get(schema.table_id)
             row_count = sum(model.rows.row_count for model in view.models) if view else 0
-            if row_count != (expected_count := sum(table.files.values())) and not (view and view.retained_tick):
+            if row_count != (expected_count := sum(table.files.values())):
                 message = f'table "{schema.name}" has {row_count} rows, expected {expected_count}'
                 raise DraftmarkError(ErrorCode.CORRUPT_DATA, f"{message}; drop it and restore again")
-            expiry_tick = tick - (schema.retention_us or tick)
-            names = [name for name in table.files if get_ingest_tick(table.schema, name) <= expiry_tick]
-            if expired_count := sum(table.files[name] for name in names):
-                message = f'{expired_count:,} rows of table "{table.schema.name}" are older than its retention'
-                self.notices.append(f"{message}, and expire after an eighth of it unless you raise it")
 
-    async def _restore_users(self) -> None:
-        table_ids = {
-            table.schema.table_id: _get_copy(self._catalog, table, self._tick).table_id for table in self._index.tables
-        }
+    def _report_overdue_rows(self, table: TableBackup, schema: TableSchema, tick: int) -> None:
+        expiry_tick = tick - (schema.retention_us or tick)
+        names = [name for name in table.files if get_ingest_tick(table.schema, name) <= expiry_tick]
+        if row_count := sum(table.files[name] for name in names):
+            self.notices.append(
+                f'{row_count:,} rows of table "{table.schema.name}" in the backup are older than its retention; '
+                "they expire an eighth of it after the table gets its name, unless you raise it above their age"
+            )
+
+    async def _restore_users(self, table_ids: Mapping[str, str]) -> None:
+        """`table_ids` maps the id of each table in the backup to that of its copy."""
         users = []
         for user in self._index.users:
             grants = frozenset((table_ids[key], privilege) for key, privilege in user.grants if key in table_ids)

@@ -69,10 +69,12 @@ def restore(config: ProcessConfig, directory: Path | None, table_names: tuple[st
     async def restore_backup() -> None:
         async with open_admin_context(config) as context:
             restorer = BackupRestorer(context, location, index)
-            with _show_progress("Restoring") as report_progress:
-                tables = await restorer.restore_backup(report_progress)
-        for notice in restorer.notices:
-            click.echo(escape_unprintable(notice), err=True)
+            try:
+                with _show_progress("Restoring") as report_progress:
+                    tables = await restorer.restore_backup(report_progress)
+            finally:  # A failed run may have finished tables whose overdue rows are about to expire.
+                for notice in restorer.notices:
+                    click.echo(escape_unprintable(notice), err=True)
         click.echo(f"Restored {_describe_backup(replace(index, tables=tables))}")
 
     asyncio.run(restore_backup())

@@ -50,15 +50,15 @@ class _Pipeline:
         return self.trainer.apply_results(schema, table, cut)
 
     def compute_expiry_tick(self, schema: TableSchema, cut: Cut) -> int:
-        if not schema.retention_us:
+        if not schema.retention_us or schema.is_restoring:
             return 0
         clock, origin = self.clock.record, schema.origin
         expiry_tick = clock.compute_expiry_tick(cut.tick, schema.retention_us)
         # A restored table keeps its overdue rows for one window's span, in which its retention can be raised.
         grace_tick = clock.compute_expiry_tick(cut.tick, schema.retention_us // WINDOWS_PER_RETENTION)
-        if origin is None or not 0 < origin.finished_tick <= grace_tick:
-            return expiry_tick
-        return max([expiry_tick, *(tick for tick, ingest_tick in origin.ingest_ticks if ingest_tick <= expiry_tick)])
+        if origin and origin.finished_tick > grace_tick:
+            return 0
+        return max([expiry_tick, *(tick for tick, ingest_tick in schema.ingest_ticks if ingest_tick <= expiry_tick)])
 
     def cancel_jobs(self, table_id: str) -> None:
         self.deltas.cancel_late_jobs(table_id)

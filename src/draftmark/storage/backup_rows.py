@@ -53,7 +53,9 @@ def read_batch(schema: TableSchema, file: pa.NativeFile, start_row: int) -> tupl
         index += 1
     stored = public.columns[: metadata.num_columns]
     max_row_count = 2 * ROW_GROUP_BYTES // (8 * len(schema.columns))  # Added and dropped columns take memory too.
-    rows = _read_row_group(stored, file, metadata, index).slice(start_row, max_row_count)
+    rows = _read_row_group(stored, file, metadata, index)
+    if schema.origin is None or schema.origin.restore_id:  # Version 0.3.0 stored each row group as one batch.
+        rows = rows.slice(start_row, max_row_count)
     arrays = [encode_values(each, values.combine_chunks()) for each, values in zip(stored, rows.columns, strict=True)]
     arrays += [pa.nulls(rows.num_rows, arrow_type) for arrow_type in public.to_arrow().types[len(arrays) :]]
     batch_id = f"{index}/{start_row}" if start_row else str(index)
