@@ -23,6 +23,6 @@ exactly if a row of it was sampled, so the cut bins are those without a sampled 
 
 **What remains.** Where the largest key's buckets resolve the hours and a smaller key's do not, the mixture still answers.
 On 10 days with night carriers, 6 to 11% of the ten largest carriers' counts missed, by at most 0.7 widths. On 30 days,
-about 15% of the night carriers' sums missed, by at most 0.2 widths.
+about 15% of the night carriers' sums missed, by at most 0.2 widths. [A later change](bug-shift-within-a-bucket.md) reduced that.
 
 **Test.** `test_hours_of_a_daily_cycle_over_many_days` in `tests/model/test_scattered_filters.py`.

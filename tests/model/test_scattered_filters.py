@@ -216,3 +216,75 @@ def test_hours_of_a_daily_cycle_over_many_days(state):
         cells += table.list_cells("SELECT COUNT(*), extract(hour from ts) FROM events GROUP BY 2")
         table.assert_coverage(*(f"{sql.replace(' FROM', ', carrier FROM', 1)} GROUP BY 2" for sql in statements[::5]))
     assert_cells_cover(cells)
+
+
+@lru_cache(1)
+def build_shifts(day_count, seed=1):
+    """From 22:00 to 06:00, every fourth carrier has three times its usual share, and costs are 20% higher."""
+    random, row_count = np.random.default_rng(seed), 2 * ROW_COUNT
+    times = np.sort(random.integers(0, day_count * DAY_US, row_count))
+    is_night = (times // HOUR_US + 2) % 24 < 8
+    day_carriers, night_carriers = (
+        random.choice(12, row_count, p=weights / weights.sum())
+        for weights in np.tile([[1, 1, 1, 1], [1, 1, 1, 3]], 3) / np.arange(1, 13)
+    )
+    columns = {
+        "ts": convert_times(FIRST_DAY * DAY_US + times),
+        "carrier": np.where(is_night, night_carriers, day_carriers),
+        "cost": random.lognormal(3, 0.5, row_count) * (1 + 0.2 * is_night),
+    }
+    return JoinedTable("settled", columns, ["carrier"])
+
+
+HIDDEN_STEP = pytest.mark.xfail(strict=True, reason="the step is within the noise of each of a small key's buckets")
+
+
+@pytest.mark.parametrize(
+    ("day_count", "aggregate"), [*((30, each) for each in AGGREGATES), pytest.param(45, "COUNT(*)", marks=HIDDEN_STEP)]
+)
+def test_hours_by_key_where_a_shift_starts_within_the_buckets(day_count, aggregate):
+    build_shifts(day_count).assert_coverage(
+        *(
+            f"SELECT {aggregate}, carrier FROM events WHERE extract(hour from ts) {condition} GROUP BY 2"
+            for condition in (">= 22", "= 23", "= 21", "BETWEEN 8 AND 21")
+        )
+    )
+
+
+def test_average_of_keys_that_pass_a_filter_more_often_than_their_mixture():
+    """A lane decides the distance, while the mixture's components follow the columns that change in time."""
+    random, indices = np.random.default_rng(1), np.arange(ROW_COUNT)
+    lanes = draw_zipf(random, 400, ROW_COUNT, 0.5)
+    distances = 100 + lanes * 7 % 2000 + random.integers(0, 50, ROW_COUNT)
+    columns = {
+        "ts": convert_times(FIRST_DAY * DAY_US + indices * 3_000_000),
+        "lane": lanes,
+        "distance": distances,
+        "cost": distances * random.lognormal(0, 0.3, ROW_COUNT),
+    }
+    for index in range(1, 13):
+        columns[f"x{index}"] = np.sin(indices * index / 20_000) + random.normal(0, 0.01, ROW_COUNT)
+    table = JoinedTable("settled", columns, ["lane"])
+    for aggregate in AGGREGATES[1:]:
+        for condition in ("distance > 600", "distance < 1600"):
+            table.assert_coverage(
+                f"SELECT {aggregate}, lane FROM events WHERE ts > '2026-10-20' AND {condition} GROUP BY 2"
+            )
+
+
+def test_hours_that_the_fine_time_bins_resolve_have_exact_counts():
+    """With many columns, the table's buckets of sums span several of the quiet hours."""
+    random = np.random.default_rng(1)
+    hours = random.normal(np.where(random.random(ROW_COUNT) < 0.2, 1, 13), 3) % 24
+    days = FIRST_DAY + np.sort(random.integers(0, 21, ROW_COUNT))
+    columns = {
+        "ts": convert_times(days * DAY_US + (hours * HOUR_US).astype(np.int64)),
+        "lane": draw_zipf(random, 400, ROW_COUNT, 1.0),
+        "carrier": draw_zipf(random, 30, ROW_COUNT, 1.0),
+        "cost": random.lognormal(3, 0.5, ROW_COUNT) * (1 + 0.5 * (hours >= 22)),
+    }
+    columns |= {f"x{index}": random.random(ROW_COUNT) for index in range(12)}
+    table = JoinedTable("settled", columns, ["lane", "carrier"])
+    statements = [f"SELECT {aggregate}, extract(hour from ts) FROM events GROUP BY 2" for aggregate in AGGREGATES]
+    table.assert_exact_answer(f"{statements[0]} ORDER BY 2")
+    table.assert_coverage(*statements)

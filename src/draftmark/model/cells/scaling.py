@@ -306,6 +306,10 @@ def _compute_key_rates(
         share, min_share = min(share, filter_share), min_share + filter_share - 1
         max_passing, max_failing = min(max_passing, limits[0]), max_failing + limits[1]
     share, max_failing = (max(share, min_share), max_failing) if has_profile else (share, np.inf)
+    # The rows that the profile passes beyond the mixture's share are among those that the mixture fails.
+    added_share = min(max(share - abs(passing[COUNT]), 0) / max(1 - passing[COUNT], TINY), 1)
+    for moment in range(MOMENT_COUNT):
+        passing[moment] += added_share * (values[moment] - passing[moment])
     if min(passing[COUNT], passing[VALID]) < 1e-3 * mixtures.split_values[0, MOMENT_COUNT + VALID]:
         for moment in range(MOMENT_COUNT):  # The key's own moments are mostly rounding error.
             passing[moment] = mixtures.split_values[0, MOMENT_COUNT + moment]

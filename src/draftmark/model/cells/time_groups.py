@@ -30,6 +30,7 @@ class TimeGroups(NamedTuple):
     spans: np.ndarray  # [level, (first, last + 1)]: of all groups.
     sums: np.ndarray  # [group, (ROWS, CUT_VARIANCE)]
     is_periodic: bool  # Whether a group has many separate segments, as the hour of the day has.
+    period_count: float  # The segments of an average group if `is_periodic`, and otherwise 1.
     is_whole: bool  # Whether one group has all the model's rows. It then has no entries.
 
 
@@ -55,7 +56,7 @@ def cut_segments(ranges: np.ndarray, edges: np.ndarray, bucket_groups: np.ndarra
 def select_all_time(model: PackedMixture) -> TimeGroups:
     starts, sums = np.zeros((1, 2), np.int64), np.zeros((1, 2))
     sums[0, ROWS] = model.time_grid.row_counts[0]
-    return TimeGroups(starts, np.empty(0, np.uint16), np.empty(0), starts, sums, False, True)
+    return TimeGroups(starts, np.empty(0, np.uint16), np.empty(0), starts, sums, False, 1.0, True)
 
 
 @compile_inline
@@ -184,4 +185,5 @@ def locate_time_groups(
         for entry in range(np.uint64(starts[level, 0]), np.uint64(starts[level, -1])):
             rows[entry] = 1 if rows[entry] >= row_counts[buckets[entry]] else rows[entry] / row_counts[buckets[entry]]
     is_periodic = len(groups) > 2 * group_count
-    return TimeGroups(starts, buckets[:entry_count], rows[:entry_count], spans, sums, is_periodic, False)
+    period_count = len(groups) / group_count if is_periodic else 1.0
+    return TimeGroups(starts, buckets[:entry_count], rows[:entry_count], spans, sums, is_periodic, period_count, False)

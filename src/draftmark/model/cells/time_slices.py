@@ -134,7 +134,10 @@ def _compute_trend_variance(
     if not is_any_set(square):
         return square
     limit = select_values(row_variance < 0, (min(total, count - total) / count) ** 2, np.inf)
-    trend = request.constants.trend**2 * min((share * (1 - share)) ** 2 * square, limit)
+    # A bound of periodic times is often the start of a shift: a step at the cut, which errs alike in every period.
+    groups = request.time_groups
+    edge = 2 * min(share, 1 - share) if groups.is_periodic else share * (1 - share)
+    trend = request.constants.trend**2 * groups.period_count * min(edge**2 * square, limit)
     square = min(square, 16 * limit)  # No part of a bucket has more rows than the whole.
     is_short, is_spike = length <= _MAX_TARGETED_BUCKET_COUNT, square > _SPIKE_CHI_SQUARE * min_noise
     if request.is_targeted:

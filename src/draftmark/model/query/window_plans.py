@@ -71,6 +71,8 @@ class WindowPlan:
         if len(groups) <= RANGE_CUT_COUNT or np.bincount(groups).max() <= RANGE_CUT_COUNT:
             return False
         tiers, times, grid = self.family.marginals.tiers, self._time_groups, mixture.time_grid
+        if self.family_index == 0 and not times.sums[:, CUT_VARIANCE].any():  # The fine bins have the exact counts.
+            return False
         level = max(tiers["time_levels"][tiers["first_key"].searchsorted(self.keys[0], "right") - 1, TOTALS], 0)
         entries = slice(times.starts[level, 0], times.starts[level, -1])
         shares, row_counts = times.shares[entries], grid.row_counts[grid.starts[level] :].take(times.buckets[entries])
