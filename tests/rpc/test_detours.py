@@ -73,6 +73,44 @@ def test_slow_handler_and_stopped_peer_get_no_detour():
     uvloop.run(run())
 
 
+@pytest.mark.parametrize(
+    "is_connected",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow handshake counts as a cut link"),
+        ),
+    ],
+)
+def test_peer_that_stalls_again_after_answering_the_relay_gets_no_detour(is_connected):
+    async def run():
+        async with open_peers(check_interval_s=3600) as (_, client, address):
+            used_relays = []
+
+            async def find_relay(*_):
+                """The peer runs once: it answers the relay, and sends a response or the start of its handshake."""
+                if is_connected:
+                    await client.call(address, ECHO, b"", 60)
+                else:
+                    handshakes = []
+                    client._get_connection(address).handle_handshake = handshakes.append
+                    await wait_until(lambda: handshakes)
+                return "relay:1"
+
+            async def use_relay(_, relay):
+                used_relays.append(relay)
+                return True
+
+            detours = client.detours
+            detours.list_relays, detours._find_relay, detours._use_relay = lambda _: ["relay:1"], find_relay, use_relay
+            detours._probe_peer = lambda *_: asyncio.sleep(0, False)
+            await detours._maintain_detour(address)
+            assert not used_relays
+
+    uvloop.run(run())
+
+
 def test_relay_forwards_only_to_nodes():
     async def run():
         async with open_triangle() as (client, _, _, relay_address), open_peers() as (other, _, other_address):

@@ -223,6 +223,13 @@ class RpcClient:
         connection = self._connections.get(self.detours.relays.get(address, address))
         return connection is not None and connection.probe_silence()
 
+    def has_direct_contact(self, address: str) -> bool:
+        """Return whether the direct connection to `address` is established, and its peer is not silent."""
+        connection = self._connections.get(address)
+        if connection is None or connection.is_closed:
+            return False
+        return connection.is_authenticated and connection.silent_check_count < _PING_CHECK_COUNT
+
     def list_awaited_peers(self) -> list[str]:
         """Return the addresses that have a pending call, the longest silent first."""
         silent_since_s = {

@@ -100,8 +100,12 @@ class Detours:
         try:
             while candidates := self.list_relays(address):
                 relay = await self._find_relay(address, candidates)
-                # A peer that was only busy answers both ways at about the same time.
-                if address not in self.relays and await self._probe_peer(address, None, _CONFIRMATION_TIMEOUT):
+                # A peer that was only busy answers both ways at about the same time. It may stall again before it
+                # reads this probe, so its answer to an earlier ping or call counts too.
+                if address not in self.relays and (
+                    await self._probe_peer(address, None, _CONFIRMATION_TIMEOUT)
+                    or self._client.has_direct_contact(address)
+                ):
                     return
                 if relay is None:
                     self.relays.pop(address, None)
