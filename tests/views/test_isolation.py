@@ -222,7 +222,8 @@ def test_failing_job_gets_less_memory_each_time_and_is_reported_until_it_succeed
     run_scenario(tmp_path, scenario)
 
 
-def test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised(tmp_path, monkeypatch):
+@pytest.mark.parametrize("raised_limit", [30_000, 0])
+def test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised(tmp_path, monkeypatch, raised_limit):
     monkeypatch.setattr(categories, "_MAX_COMPLETE_SIZE", 3000)
     by_lane = Aggregation(And(), (ColumnKey("lane"),), (Measure("count", None),))
 
@@ -242,7 +243,7 @@ def test_table_with_too_many_keys_is_coarsened_until_the_limit_is_raised(tmp_pat
             view.get_model_set(schema).estimate_groups(by_lane, 0.95)
         assert refusal.value.code is ErrorCode.NEEDS_EXACT
 
-        await admin.update_settings(cluster.context, {"max_table_key_count": 30_000})
+        await admin.update_settings(cluster.context, {"max_table_key_count": raised_limit})
         await cluster.insert_rows(schema, 1)
         await wait_for_row_count(cluster.views, schema, 20_002)
         await wait_for_state(cluster, schema, "ok")

@@ -31,6 +31,8 @@ logger = logging.getLogger(__name__)
 
 # Models with this many times the key limit endanger the hosts' memory, so they do not wait for their successor.
 _MAX_KEY_LIMIT_RATIO = 2
+# The default limit follows the controller host's memory. A failover to a similar host must not retrain a table.
+_DEFAULT_KEY_LIMIT_TOLERANCE = 1.1
 
 
 @dataclass(frozen=True)
@@ -182,8 +184,9 @@ class TableUpdater:
 
     def _revise_group_columns(self, schema: TableSchema, table: TableView) -> TableView:
         configured_limit = self._context.topology.settings.max_table_key_count
+        restore_limit = configured_limit or self._default_key_limit / _DEFAULT_KEY_LIMIT_TOLERANCE
         has_new_columns = schema.group_columns != table.group_columns
-        if has_new_columns or (table.coarsening is not None and configured_limit > table.coarsening.max_key_count):
+        if has_new_columns or (table.coarsening is not None and restore_limit > table.coarsening.max_key_count):
             coarsening = None
         else:
             coarsening = choose_coarsening(schema, table, configured_limit or self._default_key_limit)
