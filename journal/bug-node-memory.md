@@ -10,7 +10,9 @@ four group columns of 2.5M values took 4.0 GB.
 **Fix.** The smallest limit of the process's cgroup and its ancestors applies.
 
 **Still open.** Urgent training tasks skip the memory slot, so they can run beside a large report. That has not been
-reproduced as a crash.
+reproduced as a crash; `tests/views/test_training_memory.py` shows it as an expected failure. With the slot, they would
+wait for long jobs while deltas pile up. The table with four group columns is not fixed either, nor is a peak of 3.7 GB,
+probably in training, for 6M rows with 150 added columns.
 
 **Cost.** None.
 
