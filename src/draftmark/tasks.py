@@ -1,10 +1,28 @@
 """Small asyncio helpers."""
 
 import asyncio
-from collections.abc import Coroutine, Iterable
+import logging
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
+from draftmark.errors import DraftmarkError
+
+logger = logging.getLogger(__name__)
+
 ResultT = TypeVar("ResultT")
+
+_RESTART_DELAY_S = 1.0
+
+
+async def restart_on_failure(run_loop: Callable[[], Awaitable[None]]) -> None:
+    """Run a background loop that no caller awaits. Log each exception, and call `run_loop` again."""
+    while True:
+        try:
+            return await run_loop()
+        except Exception as error:
+            is_unexpected = not isinstance(error, DraftmarkError)
+            logger.error("restarting %s after a failure: %s", run_loop.__qualname__, error, exc_info=is_unexpected)
+        await asyncio.sleep(_RESTART_DELAY_S)
 
 
 async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:

@@ -12,6 +12,7 @@ from draftmark.coordinator.base import Coordinator, Entry, Snapshot
 from draftmark.coordinator.records import ClusterSettings, ControllerRecord, EpochRecord, NodeRecord, ShardRecord
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
+from draftmark.tasks import restart_on_failure
 
 logger = logging.getLogger(__name__)
 
@@ -77,7 +78,7 @@ class Topology:
                 f"the cluster has format version {self.settings.format_version}, expected {records.FORMAT_VERSION}",
             )
         self.check_refusal()
-        self._watch_task = asyncio.create_task(self._follow_changes())
+        self._watch_task = asyncio.create_task(restart_on_failure(self._follow_changes))
 
     async def close(self) -> None:
         if self._watch_task is not None:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from draftmark.controller.model_messages import POLL_CONTROLLER, POLL_INTERVAL_S, ControllerReport, GatewayReport
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError
-from draftmark.tasks import cancel_tasks
+from draftmark.tasks import cancel_tasks, restart_on_failure
 
 logger = logging.getLogger(__name__)
 
@@ -36,7 +36,7 @@ class ControllerLink:
     async def run(self) -> None:
         while True:
             self._is_report_due.clear()
-            poll = asyncio.create_task(self._poll_controller())
+            poll = asyncio.create_task(restart_on_failure(self._poll_controller))
             try:
                 await asyncio.sleep(_MIN_POLL_INTERVAL_S)
                 await self._is_report_due.wait()

@@ -7,7 +7,7 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from typing import Literal
 
@@ -27,7 +27,7 @@ from draftmark.gateway.silence_monitor import SilenceMonitor
 from draftmark.gateway.watermark import ClockReading, FreshnessTracker
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference
-from draftmark.tasks import Signal, cancel_tasks
+from draftmark.tasks import Signal, cancel_tasks, restart_on_failure
 from draftmark.ticks import format_watermark
 
 logger = logging.getLogger(__name__)
@@ -81,12 +81,11 @@ class ViewCache:
     async def start(self) -> None:
         """Return once a complete view is loaded; a partial or stale one suffices after START_TIMEOUT_S."""
         self._context.topology.add_listener(self._has_work.set)
-        loops = (self._watch_view(), self._load_views(), self._read_issued_ticks())
-        self._tasks = [asyncio.create_task(loop) for loop in loops]
+        self._start_loops(self._watch_view, self._load_views, self._read_issued_ticks)
         while self._loaded is None:
             await self._view_changed.wait()
-        self._tasks += [asyncio.create_task(loop) for loop in (self._link.run(), self._delete_unused_files())]
-        self._tasks.append(asyncio.create_task(SilenceMonitor(self._context, self._get_outdated_tick).run()))
+        silence_monitor = SilenceMonitor(self._context, self._get_outdated_tick)
+        self._start_loops(self._link.run, self._delete_unused_files, silence_monitor.run)
         with contextlib.suppress(DraftmarkError):
             tick = await self.read_acknowledged_tick()
             with self._register_demand(_Demand(tick)):
@@ -207,6 +206,9 @@ class ViewCache:
             "rebuilding_model_count": sum(model.needs_rebuild for model in models),
             "floor_read_count": self._floor.read_count,
         }
+
+    def _start_loops(self, *loops: Callable[[], Awaitable[None]]) -> None:
+        self._tasks += [asyncio.create_task(restart_on_failure(run_loop)) for run_loop in loops]
 
     def _is_complete(self) -> bool:
         view = self.latest_view

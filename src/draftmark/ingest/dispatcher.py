@@ -19,6 +19,7 @@ from draftmark.ingest.splitting import Chunk, split_chunks
 from draftmark.replication.client import ShardClient
 from draftmark.schema import TableSchema
 from draftmark.storage.commands import AppendRows, Command, Result, RowsAppended
+from draftmark.tasks import restart_on_failure
 
 logger = logging.getLogger(__name__)
 
@@ -62,7 +63,7 @@ class Dispatcher:
 
     def start(self) -> None:
         loops = (self._run_rounds, self._flush_commands, self._flush_in_background)
-        self._tasks = [asyncio.create_task(run_loop()) for run_loop in loops]
+        self._tasks = [asyncio.create_task(restart_on_failure(run_loop)) for run_loop in loops]
 
     async def close(self) -> None:
         for task in self._tasks:
