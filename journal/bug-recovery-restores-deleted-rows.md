@@ -12,7 +12,10 @@ then ignored them. Also, the coordinator kept a ring of 100 records per table.
 the controller removes those before the last 100 only after it has seen every shard fully replicated. The ring's keys are
 still read.
 
-**Cost.** Deletion records accumulate in the coordinator while a shard stays under-replicated. A source on a disk that was
-restored from an old copy can still lack a deletion whose record is gone.
+**Cost.** Deletion records accumulate in the coordinator while a shard stays under-replicated.
+
+**Open.** A source on a disk that was restored from an old copy can lack a deletion whose record is gone. In the independent
+test of this fix, all 1,000 rows of a deletion returned after 101 later ones. Keeping every record would let the coordinator
+grow without bound. `test_deletions_stay_in_effect_on_a_restored_disk` is expected to fail.
 
 **Test.** `test_missed_deletions_stay_in_effect` in `tests/views/test_recovered_shards.py`.

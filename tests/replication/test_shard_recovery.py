@@ -9,6 +9,7 @@ from draftmark.cluster.rebuild import SKIPPED_EPOCH_COUNT
 from draftmark.cluster.shard_recovery import recover_shard
 from draftmark.coordinator.base import INCARNATION_KEY
 from draftmark.errors import DraftmarkError
+from draftmark.node.data_directory import DataDirectory
 from tests.replication.local_cluster import wait_until, with_cluster
 from tests.replication.test_replica_host import wait_for_problems, write_epoch_record
 
@@ -84,6 +85,12 @@ async def test_shard_restarts_empty_if_every_copy_is_lost(cluster):
     await cluster.verify_replicas()
 
 
+async def rebuild_coordinator(cluster, record):
+    incarnation = (await cluster.coordinator.read_entry(INCARNATION_KEY)).value
+    await cluster.coordinator.commit_transaction({}, {INCARNATION_KEY: incarnation.replace(b"/0/", b"/1/")})
+    await write_epoch_record(cluster, record)
+
+
 @with_cluster
 async def test_source_repeats_an_override_that_a_rebuild_without_it_has_lost(cluster):
     await stop_and_erase_nodes(cluster, "")
@@ -93,8 +100,37 @@ async def test_source_repeats_an_override_that_a_rebuild_without_it_has_lost(clu
     await recover_shard(cluster.context, 0, "c")
     await cluster.write_rows()
     await cluster.stop_nodes("c")
-    incarnation = (await cluster.coordinator.read_entry(INCARNATION_KEY)).value
-    await cluster.coordinator.commit_transaction({}, {INCARNATION_KEY: incarnation.replace(b"/0/", b"/1/")})
-    await write_epoch_record(cluster, replace(record, epoch=record.epoch + SKIPPED_EPOCH_COUNT))
+    await rebuild_coordinator(cluster, replace(record, epoch=record.epoch + SKIPPED_EPOCH_COUNT))
     await cluster.start_nodes(*"abc")
     await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_source_completes_an_override_that_a_rebuild_without_it_has_restored_as_pending(cluster):
+    await stop_and_erase_nodes(cluster, "")
+    await recover_shard(cluster.context, 0, "c")
+    await cluster.context.topology.refresh()
+    record = cluster.record
+    await cluster.start_nodes("c")
+    await cluster.write_rows()
+    await cluster.stop_nodes("c")
+    await rebuild_coordinator(cluster, record)
+    await cluster.start_nodes(*"abc")
+    await cluster.verify_replicas()
+
+
+@with_cluster
+async def test_voters_keep_their_records_if_a_rebuild_has_lost_an_override_that_none_can_repeat(cluster):
+    await stop_and_erase_nodes(cluster, "")
+    await cluster.context.topology.refresh()
+    record = cluster.record
+    await recover_shard(cluster.context, 0, "c")
+    await cluster.create_shard("cde")
+    await cluster.stop_nodes(*"cde")
+    await rebuild_coordinator(cluster, replace(record, epoch=record.epoch + SKIPPED_EPOCH_COUNT))
+    for node_id in "cde":
+        directory = DataDirectory(cluster.directory / node_id)
+        expected = directory.shard_records_path.read_bytes()
+        with pytest.raises(DraftmarkError, match="rebuild the coordinator again"):
+            await cluster.start_nodes(node_id)
+        assert directory.shard_records_path.read_bytes() == expected

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import shutil
 from functools import partial
 
 import pyarrow as pa
@@ -72,6 +73,35 @@ def test_missed_deletions_stay_in_effect(tmp_path, monkeypatch, deletion_count, 
             assert await count_exactly(run_sql) == 5
             await wait_for_row_count(cluster.views, schema, 5)
         await wait_until(are_records_pruned)
+
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the records of earlier deletions are pruned")
+def test_deletions_stay_in_effect_on_a_restored_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(deletions, "MAX_DELETION_RECORD_COUNT", 2)
+    monkeypatch.setattr(deletions, "PRUNE_INTERVAL_S", 0.1)
+
+    async def scenario(cluster):
+        async def is_first_record_pruned():
+            return not await cluster.coordinator.read_entry(deletions.get_deletion_key(schema.table_id, 1))
+
+        schema, path = await cluster.create_table(), cluster.directory / "node-2"
+        await cluster.insert_rows(schema, 1000)
+        await wait_for_row_count(cluster.views, schema, 1000)
+        async with open_sql_runner(cluster) as run_sql:
+            async with lose_changes(cluster, []):
+                snapshot_path = shutil.copytree(path, cluster.directory / "snapshot")
+                for low, high in itertools.pairwise([0, 1, 2, 1000]):
+                    await wait_until(partial(run_sql, f"DELETE FROM events WHERE cost > {low} AND cost <= {high}"))
+            await wait_until(is_first_record_pruned)
+            async with lose_changes(cluster, [0]):
+                shutil.rmtree(path)
+                snapshot_path.rename(path)
+            await cluster.insert_rows(schema, 5)
+            await wait_for_complete_view(cluster)
+            row_count = await count_exactly(run_sql)
+        assert row_count == 5
 
     run_scenario(tmp_path, scenario)
 

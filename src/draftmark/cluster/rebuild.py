@@ -28,6 +28,7 @@ from draftmark.coordinator.inventory import (
     COPY_REVISIONS_PREFIX,
     READ_COPY,
     READ_INVENTORY,
+    SKIPPED_EPOCH_COUNT,
     WAITING_NODES_PREFIX,
     NodeInventory,
 )
@@ -38,7 +39,6 @@ from draftmark.rpc import Empty
 from draftmark.schema import TableSchema
 from draftmark.tasks import gather_bounded
 
-SKIPPED_EPOCH_COUNT = 1000  # Far more elections than a shard can hold while its nodes write one small file.
 _CALL_TIMEOUT_S = 10.0
 _POLL_INTERVAL_S = 0.5
 _MAX_LISTED_NODE_COUNT = 20

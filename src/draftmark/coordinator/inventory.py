@@ -10,6 +10,7 @@ from draftmark.rpc import Empty, Method
 WAITING_NODES_PREFIX = "waiting_nodes/"  # NodeRecord, by node id, in the empty coordinator.
 # By node id, a revision that is at least that of the node's copy. It is written first, so a lower one proves a loss.
 COPY_REVISIONS_PREFIX = "copy_revisions/"
+SKIPPED_EPOCH_COUNT = 1000  # Far more elections than a shard can hold while its nodes write one small file.
 
 
 class ShardRecords(msgspec.Struct, frozen=True):

@@ -2,14 +2,18 @@
 
 import logging
 
+from msgspec.structs import replace
+
 from draftmark.controller.deletions import read_tombstones
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.incarnations import parse_incarnation
-from draftmark.coordinator.records import EPOCHS_PREFIX, EpochRecord, decode_record
+from draftmark.coordinator.inventory import SKIPPED_EPOCH_COUNT
+from draftmark.coordinator.records import EPOCHS_PREFIX, EpochRecord, decode_record, encode_record, get_epoch_key
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.node.coordinator_copy import read_shard_records
 from draftmark.node.data_directory import DataDirectory
 from draftmark.node.hosted_replica import HostedReplica
-from draftmark.replication.override import LostTicks, force_recovery, record_lost_ticks
+from draftmark.replication.override import LostTicks, force_recovery, is_override_source, record_lost_ticks
 from draftmark.storage.commands import CloseTick, encode_entry
 from draftmark.storage.files import run_disk_io
 from draftmark.storage.shard_store import ShardStore
@@ -42,13 +46,34 @@ async def repeat_lost_overrides(context: ProcessContext, directory: DataDirector
     """
     topology, node_id = context.topology, context.process_name
     stored, node = await run_disk_io(read_shard_records, directory.shard_records_path), topology.nodes.get(node_id)
-    if not (stored and node and node.registration[0] <= parse_incarnation(stored.incarnation)[1] < rebuild_count):
+    if stored is None or (stored_count := parse_incarnation(stored.incarnation)[1]) >= rebuild_count:
         return
-    for key, entry in stored.entries.items():
-        if not key.startswith(EPOCHS_PREFIX):
-            continue
-        own = decode_record(entry.value, EpochRecord)
-        current = topology.epochs.get(own.shard_id, own)
-        if own.members == (node_id,) and node_id in current.members and own.epoch > own.generation > current.generation:
-            logger.warning("shard %d: repeating the override that the rebuilt coordinator lacks", own.shard_id)
+    entries = [entry for key, entry in stored.entries.items() if key.startswith(EPOCHS_PREFIX)]
+    records = [decode_record(entry.value, EpochRecord) for entry in entries]
+    lost_records = [own for own in records if _lacks_takeover(topology.epochs.get(own.shard_id, own), own)]
+    is_awaited = node is not None and node.registration[0] <= stored_count
+    for own in lost_records:
+        # Other voters may have later rows and statements. Opening a replica would overwrite `stored`.
+        if not (is_awaited and own.members == (node_id,) and node_id in topology.epochs[own.shard_id].members):
+            raise DraftmarkError(
+                ErrorCode.CORRUPT_DATA,
+                f"the coordinator was rebuilt from nodes that predate the recovery of shard {own.shard_id}; move their "
+                f"directories away and rebuild the coordinator again with {', '.join(own.members)}, or start {node_id} "
+                "on an empty directory to give up the rows stored since that recovery",
+            )
+    for own in lost_records:
+        logger.warning("shard %d: repeating the override that the rebuilt coordinator lacks", own.shard_id)
+        current, key = topology.epochs[own.shard_id], get_epoch_key(own.shard_id)
+        if not is_override_source(current, node_id):
             await force_recovery(context.coordinator, own.shard_id, node_id, current)
+            continue
+        # A rebuild skips no epochs of a pending override.
+        record = encode_record(replace(own, epoch=own.epoch + SKIPPED_EPOCH_COUNT))
+        if await topology.commit_transaction({key: topology.get_revision(key)}, {key: record}) is None:
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"the record of shard {own.shard_id} changed; restart the node")
+
+
+def _lacks_takeover(current: EpochRecord, own: EpochRecord) -> bool:
+    """Return whether `own` follows the takeover by the source of an override, and `current` precedes it."""
+    is_pending = current.epoch == current.generation == own.generation
+    return own.epoch > own.generation > 0 and (is_pending or own.generation > current.generation)
