@@ -11,7 +11,9 @@
 **Failed attempts** at the third, both removed: dividing a bucket's change by the passing share of the sum (31 of 84 missed), and
 a floor from the cut buckets of each single filter (30 of 84).
 
-The twofold errors of sums under `plan` did not occur on seed 91, and seed 81 was not run again.
+The twofold errors of sums under `plan` did not occur on seed 91. In a later run of seed 81, no day of the share and no
+`SUM(response_bytes)` missed, `ipv6_by_country` missed in 7 of 60 cells, and `SUM(function_cpu_ms)` needed
+[another fix](bug-refuted-groups-stay-narrow.md).
 
 **Result.** On 64 hosts, settled own cells with 10,000+ / 100,000+ rows went from 93.6 / 92.4% per query to 98.2 / 98.3% on seed 91
 with the first two fixes, and from 98.5 / 97.9% to 99.3 / 99.0% on the new seed 57 with all.

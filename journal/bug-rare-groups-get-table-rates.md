@@ -51,7 +51,9 @@ cells with 10,000+ rows fell by at most 0.5 points, models grew by at most 3%, a
 7 to 26% in four of those six runs, and by 62 and 110% in two, in single runs on an overloaded host. A query with assumed
 keys holds a second array of its groups for a moment. A few rare keys under a filter get their hard limits.
 
-**Still open.** The reverse filter, which *rejects* new rare lanes that share a coarse bin with large ones, gives them the bin's
-times: 0.27% off at ±0.18%. A test that is expected to fail shows it.
+**The reverse filter**, which *rejects* new rare lanes that share a coarse bin with large ones, gave them the bin's
+times: 0.27% off at ±0.18%. Such a query reads the selected keys' own totals if its time range has eight buckets of each, which
+gives ±0.03% and holds. That costs a cell per key instead of one. Widening `value_drift` for rejected keys was tried first, and
+still missed. Shorter ranges, time groups and further filters keep the table's bins.
 
 **Tests.** `tests/model/test_rare_groups.py`, and the suite's table `attack_rare_groups`.

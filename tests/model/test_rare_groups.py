@@ -69,7 +69,6 @@ def test_many_hosts_find_the_rare_lanes_with_the_largest_sums(clause):
     assert np.all(answer["total_high"].to_numpy() < 1.1 * answer["total_low"].to_numpy())
 
 
-@pytest.mark.xfail(strict=True, reason="rare lanes that share a bin with large ones are taken to have their times")
 def test_filter_that_rejects_new_rare_lanes_is_covered_in_a_time_range():
     generator = prepare_table()[0]
     sql = f"SELECT COUNT(*) AS n FROM {TABLE_NAME} WHERE lane LIKE 'large%' AND {format_hours(0, 150)}"

@@ -22,11 +22,16 @@ _CONTRADICTION_CHI_SQUARE = 14
 _MIN_TESTED_SAMPLE_SIZE = 20
 _LARGE_SAMPLE_SIZE = 100
 _OUTLIER_CHI_SQUARE = 7
+# Unexpected rows inflate the sample's variance, so a residual is also tested against the expected variance.
+_REFUTATION_CHI_SQUARE = 36
+_MIN_REFUTING_CHI_SQUARE = 4  # Against the sample's variance, so that one or two large rows refute nothing.
 _LIKELY_VARIANCE_SHARE = 0.35  # The error model bounds awkward cases, so a typical error is smaller.
 _AVERAGED_VARIANCE_SHARE = 0.6  # For the weight of the sample: between the least error, and at 1 the least width.
 
 
-_EVIDENCE = np.dtype([(name, "f8") for name in ("residual", "sample_variance", "size", "independent_count")])
+_EVIDENCE = np.dtype(
+    [(name, "f8") for name in ("residual", "sample_variance", "size", "independent_count", "is_refuted")]
+)
 _SIZE_CLASS_COUNT = 3
 _EXCESS, _INFORMATION = range(2)
 
@@ -46,6 +51,7 @@ class _Comparison(NamedTuple):
     residual: Vector
     sample_variance: Vector
     observed_variance: Vector
+    expected_variance: Vector  # Of `residual`, if the model is right.
     size: Vector  # The expected number of sampled rows.
     extra_variance: Vector  # Of an average whose count the sample contradicts.
 
@@ -75,13 +81,18 @@ def collect_evidence(
     is_small, weight = is_tested * (size_class == 0), variance / (variance + item.sample_variance) ** 2
     evidence.dispersion[_EXCESS] += select_values(is_small, weight * (item.residual**2 - item.observed_variance), 0)
     evidence.dispersion[_INFORMATION] += select_values(is_small, weight * variance, 0)
-    is_member = select_values(is_small, item.residual**2 > _OUTLIER_CHI_SQUARE * item.sample_variance, is_tested)
+    is_refuted = item.residual**2 > max(
+        _REFUTATION_CHI_SQUARE * (variance + item.expected_variance), _MIN_REFUTING_CHI_SQUARE * item.sample_variance
+    )
+    is_possible_outlier = max(is_refuted, item.residual**2 > _OUTLIER_CHI_SQUARE * item.sample_variance)
+    is_member = select_values(is_small, is_possible_outlier, is_tested)
     lanes = pack_flags(is_member)
     while lanes:
         lane, lanes = count_trailing_zeros(lanes), lanes & lanes - 1
         own, own_class = evidence.items[first + lane], int(get_lane(size_class, lane))
         own.residual, own.sample_variance = get_lane(item.residual, lane), get_lane(item.sample_variance, lane)
         own.size, own.independent_count = get_lane(item.size, lane), get_lane(group.independent_count, lane)
+        own.is_refuted = get_lane(is_refuted, lane)
         evidence.members[own_class, evidence.counts[own_class]] = first + lane
         evidence.counts[own_class] += 1
     return variance, has_sample - is_member
@@ -136,7 +147,8 @@ def _compare_sample(aggregate: int, group: Record, estimate: Vector) -> _Compari
     sampled_count = max(sampled[COUNT] - group.independent_count, 0)
     count_variance = weight * (count + sampled_count + weight) / 2 + group.cut_count**2
     if aggregate == COUNT_AGGREGATE:
-        return _Comparison(sampled_count - count, count_variance, weight * sampled_count, count / weight, zero)
+        residual = sampled_count - count
+        return _Comparison(residual, count_variance, weight * sampled_count, weight * count, count / weight, zero)
     mixture_share, center = count * inverse, estimate if aggregate == AVG_AGGREGATE else zero
     mean = sums[SUM] / (sums[VALID] + TINY)
     # Independent estimates have no variation in SQUARE, and their rows are in no sample.
@@ -147,13 +159,14 @@ def _compare_sample(aggregate: int, group: Record, estimate: Vector) -> _Compari
     if aggregate != AVG_AGGREGATE:
         sample_variance = weight * (max(square, sampled_square) + square * weight / count) + TINY
         sample_variance += (group.cut_count * sums[SUM] * inverse) ** 2
-        return _Comparison(sampled[SUM] - sums[SUM], sample_variance, observed_variance, size, zero)
+        return _Comparison(sampled[SUM] - sums[SUM], sample_variance, observed_variance, weight * square, size, zero)
     inverse, row_square = 1 / max(sampled[VALID], weight), square / (sums[VALID] + TINY)
     excess = (sampled_count - count) ** 2 - _CONTRADICTION_CHI_SQUARE * count_variance
     return _Comparison(
         (sampled[SUM] - center * sampled[VALID]) * inverse,
         weight * max(row_square * (sampled[VALID] + weight), sampled_square) * inverse**2 + TINY,
         observed_variance * inverse**2,
+        weight * row_square * inverse,
         min(size, sampled[VALID] / weight),
         select_values(excess > 0, row_square * excess / (sums[COUNT] + sampled[COUNT]) ** 2, 0),
     )
@@ -170,6 +183,8 @@ def _update_group(
         # The more precise the model is, the likelier it is that an outlier is the sample's.
         threshold = _OUTLIER_CHI_SQUARE + 2 * np.log1p(sample_variance / variance)
         is_outlier = residual**2 > threshold * (variance + sample_variance)
+    if evidence.is_refuted and not is_outlier:
+        variance += residual**2
     # The sample says nothing about the errors of independent estimates, so it must not reduce their variance.
     if not is_outlier and (evidence.size < _MIN_TESTED_SAMPLE_SIZE or evidence.independent_count):
         return loading * common_error, variance + loading**2 * common_variance

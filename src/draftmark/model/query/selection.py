@@ -5,13 +5,16 @@ from typing import NamedTuple
 
 import numpy as np
 
+from draftmark.model.cells.time_groups import ROWS, locate_time_groups
+from draftmark.model.format.model import TOTALS
 from draftmark.model.query.conjunctions import Restriction
 from draftmark.model.window_model import WindowModel
 
 _MAX_OPTIONAL_PART_COUNT = 12
 _RESOLVED_COLUMN_GAIN = 3
 _ENUMERATION_COST = 0.7
-_TOTALS_COST = 1e-6  # The query selects whole keys, whose totals are exact.
+_TOTALS_COST = 1e-6  # The query selects whole keys or mostly whole time buckets, whose totals are exact.
+_MIN_SPANNED_BUCKET_COUNT = 8
 
 
 class Selection(NamedTuple):
@@ -43,7 +46,21 @@ def select_family(restriction: Restriction[WindowModel]) -> Selection:
                 return Selection(family, keys, ids, part_count)
             cost = table.root_sum if len(keys) == len(table.row_counts) else np.sqrt(table.row_counts.take(keys)).sum()
             cost *= (_ENUMERATION_COST * part_count if part_count > 1 else 1) / _RESOLVED_COLUMN_GAIN**resolved_count
-            if restriction.covers_time and not restriction.ranges and resolved_count == len(names):
-                cost *= _TOTALS_COST if len(table.key_codes) == 1 else 1
+            if not restriction.ranges and resolved_count == len(names) and len(table.key_codes) == 1:
+                cost *= _TOTALS_COST if restriction.covers_time or _spans_many_buckets(restriction, family, keys) else 1
             options.append((cost, Selection(family, keys, ids, part_count)))
     return min(options, key=lambda option: option[0])[1]
+
+
+def _spans_many_buckets(restriction: Restriction[WindowModel], family: int, keys: np.ndarray) -> bool:
+    """Return whether the query has one time range, with many buckets of TOTALS for even the smallest of `keys`.
+
+    The table's family would give these keys the times of the rejected ones that share a coarse bin with them.
+    """
+    model, segments = restriction.model, restriction.conjunction.segments
+    if len(segments.ranges) != 1 or not len(keys):
+        return False
+    tiers = model.mixture.families[family].marginals.tiers
+    bucket_count = tiers["bucket_counts"].item(tiers["first_key"].searchsorted(keys[-1], "right") - 1, TOTALS)
+    groups = locate_time_groups(model.packed_mixture, family, segments.ranges, segments.groups, segments.group_count)
+    return bucket_count * groups.sums[:, ROWS].sum() >= _MIN_SPANNED_BUCKET_COUNT * model.row_count

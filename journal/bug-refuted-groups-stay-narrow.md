@@ -1,0 +1,21 @@
+# A group kept an interval that its own sampled rows refuted
+
+**Found by** the independent test of the interval fixes, on `cdn_requests` with seed 81 (20M settled rows, 32 simulated hosts).
+
+**How it showed.** One site's `SUM(function_cpu_ms)` under a filter on `plan` was 412 [0, 1,805] for 4,000. One host's count under
+two filters was 1 [1, 15] for 331, although nine of those rows were sampled, at 1 in 40. Queried alone, both were covered.
+
+**Cause.** Among many groups that agree with the sample, a single one was tested only against the sample's variance. The unexpected
+rows raise that variance themselves, so it took over ten of them to refute an estimate near 0.
+
+**Fix.** A residual of over six deviations as the model expects them, and over two as the sample has them, adds its square to the
+group's variance. The second condition keeps one or two large rows from widening a group.
+
+**Result and cost.** In the 1,190 queries of that run, no cell of 10,000+ rows misses grossly. The certified share per query of such
+cells changed by at most 0.01 points. The thresholds were chosen on this run.
+
+**Still open.** `AVG(charge_usd)` by hostname under `retransmit_count = 0` misses grossly in about 1% of 4,000 hosts, all with under
+4,000 rows, such as 4.6e-6 [3.5e-6, 6.0e-6] for 7.6e-5. The model's variance of the passing rows is near 0 there, and the errors of
+assumed keys are relative to it. Giving scaled keys the guard of calibrated ones against canceled squares did not help that query.
+
+**Test.** `tests/model/test_refuted_groups.py`.
