@@ -200,3 +200,19 @@ One run on eight virtual machines (85c3a22, seed 1920, 8 core-hours) violated no
 3.0, 0.8, 0.2, 2.4 and 2.4 s to the slowest exact query, so the limit of 2 s is still missed. The p99 of estimates, a third of them in `auto` mode, was 1.1 to 9 times
 that of the quiet first seconds, when the tables were also smallest. The full disk reached the nodes and the gateways, but etcd logged no failed write in its 12 s.
 The restore went into the same cluster, after the load had ended.
+
+## Version 0.4
+
+The earlier halves' lists were not kept, so these are the first and last 27 scenarios in the order of seed 1910. They ran at once,
+on five and six cores of a shared host, before [abandoned deltas](bug-abandoned-deltas.md) were cancelled. No safety rule was violated.
+
+| Local run | Source | Scenarios | Rows | Result |
+|---|---|---|---|---|
+| Seed 1910 | a680e34 | 27 | 27M | **`progress`**, in `cut-node-gateways`: one exact query passed 8 s |
+| Seed 1911 | a680e34 | 27 | 31M | Clean. Exact queries passed 8 s in `rolling-restart`, which no rule forbids. |
+
+The failed query overlapped a mistake: a profiler that suspends its target was attached to four nodes for about 6 s, and the controller changed.
+That is the likely cause, but the half was not repeated. In `empty-disk` and `old-disk`, batches were visible within 3.0 and 2.5 s.
+
+Each cluster used about 4 cores. In one sample of 4 s on five cores, the nodes' event loops waited for a core 2.3 times as long as they ran,
+and an exact query without `as_of` typically took 1 to 3 s. The cause of the failures of version 0.3 is still not established.

@@ -29,6 +29,7 @@ class CountRowsRequest(msgspec.Struct, frozen=True):
 
 
 class DeltaRequest(msgspec.Struct, frozen=True):
+    task_id: str  # For CANCEL_DELTA. Retries and hedges to other replicas share it.
     shard_rows: tuple[ShardRows, ...]  # Of replicas on the node that receives the request.
     sample_rate: float
     is_large: bool
@@ -168,6 +169,7 @@ class ControllerReport(msgspec.Struct, frozen=True):
 
 COUNT_ROWS = Method("count_rows_v2", CountRowsRequest, list[int])
 BUILD_DELTA = Method("build_delta_v3", DeltaRequest, bytes, "training")  # The response is empty if there are no rows.
+CANCEL_DELTA = Method("cancel_delta", str, Empty, "training")
 SEND_ROWS = Method("send_rows", SendRowsRequest, Empty, "training")
 TRAIN_PIECE = Method("train_piece_v2", TrainPieceRequest, Empty, "training")
 READ_PARTITION = Method("read_report_partition", ReadPartitionRequest, bytes, "training")

@@ -2,12 +2,14 @@
 
 import asyncio
 import time
+import uuid
 from collections import defaultdict
+from collections.abc import Iterable
 from functools import partial
 
 from draftmark.controller.deltas import LAG_TIMEOUT_S
 from draftmark.controller.election import select_candidates
-from draftmark.controller.model_messages import BUILD_DELTA, BuildModelRequest, DeltaRequest, ShardRows
+from draftmark.controller.model_messages import BUILD_DELTA, CANCEL_DELTA, BuildModelRequest, DeltaRequest, ShardRows
 from draftmark.coordinator.context import ProcessContext
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.compact_delta import KeyReference
@@ -51,7 +53,7 @@ class DeltaFetcher:
 
         def create_task(part_id: int, shard_rows: list[ShardRows]) -> DeltaRequest:
             offer = reference.get_offer(part_id) if reference else None
-            return DeltaRequest(tuple(shard_rows), sample_rate, is_large, offer)
+            return DeltaRequest(uuid.uuid4().hex, tuple(shard_rows), sample_rate, is_large, offer)
 
         async def fetch_shards(shard_rows: list[ShardRows]) -> Parts:
             return await gather_or_cancel(
@@ -105,15 +107,27 @@ class DeltaFetcher:
             raise
         finally:
             if not call.done():
+                self._cancel_delta(task, [node_id])
                 await cancel_tasks([call])
 
     async def _fetch_shard(self, task: DeltaRequest, deadline_s: float, hedge_after_s: float) -> tuple[int, bytes]:
         shard_id, call_replica = task.shard_rows[0].shard_id, self._shard_client.call_replica
         while True:
+            started_at_s, delta = time.monotonic(), None
             try:
-                timeout_s = deadline_s - time.monotonic()
-                return shard_id, await call_replica(shard_id, BUILD_DELTA, task, timeout_s, hedge_after_s)
+                delta = await call_replica(shard_id, BUILD_DELTA, task, deadline_s - started_at_s, hedge_after_s)
+                return shard_id, delta
             except DraftmarkError as error:
                 if not error.retryable or time.monotonic() + _RETRY_DELAY_S >= deadline_s:
                     raise
+            finally:
+                has_abandoned_calls = delta is None or time.monotonic() - started_at_s >= hedge_after_s
+                if has_abandoned_calls and (epoch := self._context.topology.epochs.get(shard_id)):
+                    self._cancel_delta(task, epoch.members)
             await asyncio.sleep(_RETRY_DELAY_S)
+
+    def _cancel_delta(self, task: DeltaRequest, node_ids: Iterable[str]) -> None:
+        """An abandoned request that stays queued delays the next tick's deltas, which are then hedged too."""
+        for node_id in node_ids:
+            if node := self._context.topology.nodes.get(node_id):
+                self._context.rpc_client.send(node.address, CANCEL_DELTA, task.task_id)

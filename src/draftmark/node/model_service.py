@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from draftmark.controller.model_messages import (
     BUILD_DELTA,
     BUILD_MODEL,
+    CANCEL_DELTA,
     CANCEL_JOB,
     COMBINE_REPORTS,
     COUNT_ROWS,
@@ -73,6 +74,7 @@ async def open_model_service(context: ProcessContext, host: ReplicaHost) -> Asyn
     server.register(RETAIN_MODEL_FILES, files.retain_files)
     server.register(COUNT_ROWS, count_rows)
     server.register(BUILD_DELTA, trainer.build_delta)
+    server.register(CANCEL_DELTA, trainer.cancel_delta)
     server.register(SEND_ROWS, lambda request: tasks.run_task(request.task_id, trainer.send_rows(request)))
     server.register(TRAIN_PIECE, lambda request: tasks.run_task(request.task_id, trainer.train_piece(request)))
     server.register(BUILD_MODEL, build_model)

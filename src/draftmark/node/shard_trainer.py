@@ -111,7 +111,7 @@ class ShardTrainer:
         self._read_executor = create_training_executor(len(TrainingQueue))
         self._count_executor = create_training_executor(2)
         self._delta_executors = create_delta_executors()
-        self._delta_queue_length = 0
+        self._delta_task_ids: dict[asyncio.Task[bytes], str] = {}
         self._compact_builder = CompactDeltaBuilder()
 
     async def count_rows(self, request: CountRowsRequest) -> list[int]:
@@ -126,9 +126,11 @@ class ShardTrainer:
             return await asyncio.wrap_future(counting)
 
     async def build_delta(self, request: DeltaRequest) -> bytes:
-        if self._delta_queue_length >= _MAX_DELTA_QUEUE_LENGTH:
+        if len(self._delta_task_ids) >= _MAX_DELTA_QUEUE_LENGTH:
             raise DraftmarkError(ErrorCode.OVERLOADED, f"{_MAX_DELTA_QUEUE_LENGTH} deltas are queued on this node")
-        self._delta_queue_length += 1
+        task = asyncio.current_task()
+        assert task is not None
+        self._delta_task_ids[task] = request.task_id
         try:
             chunks = [await self._open_rows(rows) for rows in request.shard_rows]
             with closing(RowPipe(itertools.chain(*chunks), has_writer=False)) as pipe:
@@ -136,7 +138,13 @@ class ShardTrainer:
                 executor = self._delta_executors[request.is_large]
                 return await asyncio.get_running_loop().run_in_executor(executor, _model_rows, build, pipe)
         finally:
-            self._delta_queue_length -= 1
+            del self._delta_task_ids[task]
+
+    async def cancel_delta(self, task_id: str) -> Empty:
+        for task, other_id in self._delta_task_ids.items():
+            if other_id == task_id:
+                task.cancel()
+        return Empty()
 
     async def train_piece(self, request: TrainPieceRequest) -> Empty:
         node_id = request.sources[0].node_id
