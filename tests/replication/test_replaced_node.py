@@ -6,7 +6,7 @@ import pytest
 
 from draftmark.controller.election import run_controller_election
 from draftmark.coordinator.records import CONTROLLER_KEY
-from draftmark.errors import DraftmarkError
+from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.messages import CLOSE_TICK, CloseTickRequest
 from draftmark.replication.survey import survey_nodes
 from draftmark.rpc import RpcClient
@@ -92,3 +92,15 @@ async def test_replaced_directory_is_refused_only_while_its_replacement_runs(clu
     await cluster.stop_nodes("c")
     await cluster.start_nodes("c")
     await cluster.verify_replicas()
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="each process must write its registration")
+@with_cluster
+async def test_node_restarts_while_the_coordinator_refuses_writes(cluster, monkeypatch):
+    async def refuse_write(*_):
+        raise DraftmarkError(ErrorCode.UNAVAILABLE, "database space exceeded")
+
+    await cluster.create_shard("abc")
+    await cluster.stop_nodes("c")
+    monkeypatch.setattr(cluster.coordinator, "commit_transaction", refuse_write)
+    await asyncio.wait_for(cluster.start_nodes("c"), 5)
