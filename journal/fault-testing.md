@@ -216,3 +216,5 @@ That is the likely cause, but the half was not repeated. In `empty-disk` and `ol
 
 Each cluster used about 4 cores. In one sample of 4 s on five cores, the nodes' event loops waited for a core 2.3 times as long as they ran,
 and an exact query without `as_of` typically took 1 to 3 s. The cause of the failures of version 0.3 is still not established.
+
+With that cancellation, a run of `cut-node-gateways` alone (seed 1910) was ended by an outer limit of 130 s and has no verdict.
