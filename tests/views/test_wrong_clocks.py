@@ -2,6 +2,7 @@
 
 import asyncio
 import contextvars
+import random
 import time
 from functools import partial
 
@@ -195,7 +196,6 @@ def test_retention_that_is_corrected_before_it_applies_deletes_no_row(tmp_path, 
     asyncio.run(run())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ticks that are ahead of the clock run at half speed")
 def test_rows_expire_on_time_after_the_only_clock_was_ahead(monkeypatch):
     clock, row_tick = ClusterClock(None, None), time.time_ns() // 1000 + 400 * DAY_US
     monkeypatch.setattr(clock, "_list_host_times", lambda _, wall_us: [wall_us])
@@ -203,3 +203,23 @@ def test_rows_expire_on_time_after_the_only_clock_was_ahead(monkeypatch):
     advance_all_clocks(monkeypatch, 12 * DAY_US)
     tick, record = clock.plan_tick(tick, 12 * DAY_US)
     assert record.compute_expiry_tick(tick, 10 * DAY_US) >= row_tick
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_rows_age_by_the_monotonic_clock_through_steps_of_the_only_wall_clock(monkeypatch, seed):
+    generator, clock, step_us = random.Random(seed), ClusterClock(None, None), 6 * 10**6
+    monkeypatch.setattr(clock, "_list_host_times", lambda _, wall_us: [wall_us])
+    ticks, wall_offset_us = [0], time.time_ns() // 1000
+    monkeypatch.setattr(time, "monotonic_ns", lambda: 1000 * step_us * len(ticks))
+    monkeypatch.setattr(time, "time_ns", lambda: time.monotonic_ns() + 1000 * wall_offset_us)
+    for index in range(1, 3000):
+        if index % 150 == 0:
+            wall_offset_us += generator.randrange(-600, 600) * 10**6
+        tick, clock.record = clock.plan_tick(ticks[-1], step_us)
+        ticks.append(tick)
+        if index > 100:
+            step_count = generator.randrange(20, index - 20)
+            expiry_tick = clock.record.compute_expiry_tick(tick, step_count * step_us)
+            # Each step of the wall clock may leave the tolerance of 2 s and one interval unrecorded.
+            assert ticks[-step_count - 3 - step_count // 150] <= expiry_tick <= ticks[-step_count]
+    assert len(clock.record.jumps) < 40

@@ -1,7 +1,7 @@
 """The time that ticks follow, and the age of rows, which no single wall clock decides.
 
 Ticks follow the median of several hosts' wall clocks. Where they advance faster than the monotonic clock, the excess
-is recorded as a jump, which does not count toward retention.
+is recorded as a jump, which does not count toward retention. Ticks that advance at half speed count twice.
 """
 
 import asyncio
@@ -39,7 +39,7 @@ _BOOT_ID = Path("/proc/sys/kernel/random/boot_id").read_text().strip() if sys.pl
 
 class TickJump(NamedTuple):
     end_tick: int
-    duration_us: int
+    duration_us: int  # If negative, ticks advanced by this much at half speed, and so omit as much elapsed time.
     aged_tick: int = 0  # For rows that are stamped up to it, the jump is confirmed as elapsed time.
 
 
@@ -59,8 +59,11 @@ class ClockRecord(msgspec.Struct, frozen=True):
 
     def add_jump(self, jump: TickJump) -> "ClockRecord":
         jumps = (*self.jumps, jump)
+        last = self.jumps[-1] if self.jumps else None
+        if last and last.duration_us < 0 and last.end_tick == jump.end_tick + jump.duration_us:
+            jumps = (*self.jumps[:-1], TickJump(jump.end_tick, last.duration_us + jump.duration_us))
         if len(jumps) > _MAX_JUMP_COUNT:  # Merging a jump into the next one makes no row older.
-            jumps = (TickJump(jumps[1].end_tick, jumps[0].duration_us + jumps[1].duration_us), *jumps[2:])
+            jumps = (TickJump(jumps[1].end_tick, sum(max(each.duration_us, 0) for each in jumps[:2])), *jumps[2:])
         return msgspec.structs.replace(self, jumps=jumps)
 
     def add_gap(self, gap: TickGap) -> "ClockRecord":
@@ -85,7 +88,10 @@ class ClockRecord(msgspec.Struct, frozen=True):
         for jump in reversed(self.jumps):
             if jump.end_tick <= expiry_tick:
                 break
-            expiry_tick = max(expiry_tick - jump.duration_us, min(expiry_tick, jump.aged_tick))
+            if jump.duration_us < 0:
+                expiry_tick = min(expiry_tick - jump.duration_us, (expiry_tick + jump.end_tick) // 2)
+            else:
+                expiry_tick = max(expiry_tick - jump.duration_us, min(expiry_tick, jump.aged_tick))
         return expiry_tick
 
 
@@ -129,6 +135,8 @@ class ClusterClock:
         confirmed_tick = previous_tick if record.confirmed_tick is None else record.confirmed_tick
         record = msgspec.structs.replace(record, confirmed_tick=None if is_confirmed else confirmed_tick)
         jump_us = tick - expected_tick
+        if tick > time_us + _TOLERANCE_US and jump_us <= _TOLERANCE_US:
+            record = record.add_jump(TickJump(tick, previous_tick - tick))
         if abs(jump_us) <= _TOLERANCE_US and (has_offset or not host_times_us):
             return tick, record
         # No monotonic clock spans a reboot or a change of host, so that time counts only between confirmed ticks.
