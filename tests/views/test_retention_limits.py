@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from draftmark.controller import table_updater, training
-from draftmark.controller.view import Cut, ModelKind, ModelRecord, RowRange, TableView
+from draftmark.controller.view import Cut, Expiry, ModelKind, ModelRecord, RowRange, TableView
 from draftmark.errors import DraftmarkError
 from draftmark.gateway.api import QueryRequest
 from draftmark.gateway.service import GatewayService
@@ -77,8 +77,8 @@ def test_rows_of_other_shards_expire_while_one_lags():
     assert table.drop_models(900, cuts[2]).models == ()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="as_of uses the current view's retained tick")
-def test_as_of_gives_the_same_rows_or_is_refused_after_some_have_expired(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_retention_shortened", [False, True])
+def test_as_of_gives_the_same_rows_or_is_refused_after_some_have_expired(tmp_path, monkeypatch, is_retention_shortened):
     async def scenario(cluster):
         schema = await cluster.create_table(retention_us=30 * HOUR_US)
         await cluster.acquire_view(await cluster.insert_rows(schema, 1000))
@@ -88,12 +88,28 @@ def test_as_of_gives_the_same_rows_or_is_refused_after_some_have_expired(tmp_pat
         async with gateway.serve():
             user, request = await gateway.authenticate_token(""), QueryRequest("SELECT COUNT(*) FROM events", "exact")
             answer = await gateway.execute_statement(request, user)
-            await advance_clocks(cluster, monkeypatch, 24)
+            if is_retention_shortened:
+                await gateway.execute_statement(QueryRequest("ALTER TABLE events SET (retention = '9 hours')"), user)
+            else:
+                await advance_clocks(cluster, monkeypatch, 24)
             await wait_for_row_count(cluster.views, schema, 1000)
-            try:
-                check = await gateway.execute_statement(replace(request, as_of=answer.watermark), user)
-            except DraftmarkError:
-                return
-        assert check.table == answer.table
+            later_answer = await gateway.execute_statement(request, user)
+            assert later_answer.table != answer.table
+            for expected in (answer, later_answer):
+                check = await gateway.execute_statement(replace(request, as_of=expected.watermark), user)
+                assert (check.table, check.retained_since) == (expected.table, expected.retained_since)
+            await advance_clocks(cluster, monkeypatch, 1)
+            await gateway.execute_statement(request, user)
+            with pytest.raises(DraftmarkError, match='when retention dropped rows of "events"'):
+                await gateway.execute_statement(replace(request, as_of=answer.watermark), user)
+            check = await gateway.execute_statement(replace(request, as_of=later_answer.watermark), user)
+            assert check.table == later_answer.table
 
     run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_view_keeps_the_expiries_of_the_grace_period_and_one_more():
+    table = TableView()
+    for time_s in range(10, 1001, 10):
+        table = TableView(retained_tick=time_s).record_expiry(table, time_s * 10**6)
+    assert table.expiries == tuple(Expiry(time_s * 10**6, time_s - 10) for time_s in range(940, 1001, 10))

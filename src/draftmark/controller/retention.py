@@ -5,7 +5,7 @@ import logging
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from draftmark.controller.view import Manifest
+from draftmark.controller.view import GRACE_PERIOD_S, Manifest
 from draftmark.coordinator.base import delete_keys
 from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.records import decode_record
@@ -20,7 +20,6 @@ from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
-GRACE_PERIOD_S = 60.0
 TOMBSTONE_LIFETIME_S = 7 * 86_400  # A paused gateway may still write rows or records of a dropped table.
 PURGE_HOLDS_PREFIX = "purge_holds/"  # The PurgeHold of each running backup.
 _CALL_TIMEOUT_S = 10.0

@@ -131,6 +131,7 @@ class TableUpdater:
         After an error, the view gains only its delta and reports the error, so that other tables advance.
         """
         served_job, successor_job = (each.get(schema.table_id) for each in jobs)
+        previous = table
         if table.group_columns is None:
             initial = served_job.request.schema if served_job and not table.coarsening else schema
             table = replace(table, group_columns=initial.group_columns, retention_us=schema.retention_us)
@@ -141,6 +142,7 @@ class TableUpdater:
             logger.exception(message := f"updating the view of table {schema.name} failed: {error!r}")
             self.cancel_jobs(schema.table_id)
             table = self._served.deltas.apply_results(schema.table_id, replace(table, successor=None), served_job)
+        table = table.record_expiry(previous, cut.tick)
         return replace(table, training_error=message) if message else table
 
     def _advance_table(

@@ -20,6 +20,7 @@ VIEW_KEY = records.VIEW_KEY
 # The ViewRecord that the controller continues from while a rebuilt coordinator has no published view.
 RECOVERY_VIEW_KEY = "recovery_view"
 FORMAT_VERSION = 2  # Format 1 is a subset. Its readers must refuse this one, or they would drop fields.
+GRACE_PERIOD_S = 60.0  # Rows stay on disk for at least this long after the last view that covers them.
 
 
 class Cut(msgspec.Struct, frozen=True, array_like=True):
@@ -102,10 +103,19 @@ class AppliedDeletions(msgspec.Struct, frozen=True):
     effective_tick: int = 0  # The first watermark that omits their rows.
 
 
+class Expiry(msgspec.Struct, frozen=True, array_like=True):
+    effective_tick: int  # The first watermark that omits the expired rows.
+    previous_retained_tick: int
+
+    def is_in_grace_period(self, tick: int) -> bool:
+        return tick - self.effective_tick < GRACE_PERIOD_S * 1e6
+
+
 class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
     models: tuple[ModelRecord, ...] = ()  # In tick order. Each row after `retained_tick` is in exactly one.
     upcoming_models: tuple[ModelRecord, ...] = ()  # Gateways prefetch these before they replace a run of `models`.
     retained_tick: int = 0
+    expiries: tuple[Expiry, ...] = ()  # In tick order: those in their grace period, and the one before them.
     optimized_tick: int = 0  # OPTIMIZE TABLE has finished for the rows through this tick.
     coarsening: Coarsening | None = None
     is_behind: bool = False  # A delta is still being built, so gateways refuse inserts.
@@ -194,6 +204,14 @@ class TableView(msgspec.Struct, frozen=True, omit_defaults=True):
                 return msgspec.structs.replace(self, models=self.models[index + 1 :], retained_tick=rows.end.tick)
             next_start = rows.start
         return self
+
+    def record_expiry(self, previous: "TableView", tick: int) -> "TableView":
+        """Return this view, which replaces `previous` at `tick`, with the expiries through `tick`."""
+        expiries = previous.expiries
+        if self.retained_tick != previous.retained_tick:
+            recent_count = sum(each.is_in_grace_period(tick) for each in expiries)
+            expiries = (*expiries[-recent_count - 1 :], Expiry(tick, previous.retained_tick))
+        return msgspec.structs.replace(self, expiries=expiries)
 
 
 class Manifest(msgspec.Struct, frozen=True):

@@ -240,13 +240,20 @@ def _has_failed(task: asyncio.Task[QueryResult]) -> bool:
 
 
 def _check_as_of(view: ServedView, scope: RowScope) -> RowScope:
+    """Return `scope` with the rows that have expired since its tick, or refuse it if rows of that tick may be gone."""
     if scope.tick < (tick := view.get_deletions(scope.schema).effective_tick):
         message = f'as_of is before {format_watermark(tick)}, when rows were deleted from "{scope.schema.name}"'
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
     if scope.after_tick and scope.tick < scope.after_tick:
         message = f"retention has dropped the rows up to {format_watermark(scope.after_tick)}, which includes as_of"
         raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
-    return scope
+    if (expiry := view.find_next_expiry(scope.schema, scope.tick)) is None:
+        return scope
+    if not expiry.is_in_grace_period(view.tick):
+        watermark = format_watermark(expiry.effective_tick)
+        message = f'as_of is before {watermark}, when retention dropped rows of "{scope.schema.name}"'
+        raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+    return dataclasses.replace(scope, after_tick=expiry.previous_retained_tick)
 
 
 def _list_other_scopes(query: PlannedQuery, view: ServedView, scope: RowScope) -> dict[str, RowScope]:

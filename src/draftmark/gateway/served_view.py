@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from draftmark.controller.health import TrainingState, assess_training
-from draftmark.controller.view import AppliedDeletions, Manifest, ModelKind, TableView
+from draftmark.controller.view import AppliedDeletions, Expiry, Manifest, ModelKind, TableView
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.model.base_model import Model
 from draftmark.model.model_set import ModelSet
@@ -151,6 +151,10 @@ class ServedView:
     def get_retained_tick(self, schema: TableSchema) -> int:
         """Return the tick through which retention has dropped the table's rows, or 0."""
         return self._get_table_view(schema).retained_tick
+
+    def find_next_expiry(self, schema: TableSchema, tick: int) -> Expiry | None:
+        """Return the table's first expiry after `tick`, or a later one if both are past their grace period."""
+        return next((each for each in self._get_table_view(schema).expiries if each.effective_tick > tick), None)
 
     def is_optimized(self, schema: TableSchema, tick: int) -> bool:
         table = self._loaded.manifest.tables.get(schema.table_id)
