@@ -1,21 +1,27 @@
 # Keyed retries after `recover-shard` skipped some rows and duplicated others
 
-**Found by** the independent test of membership changes. **Partly fixed.**
+**Found by** the independent test of membership changes.
 
 **How it showed.** A recovery lost 690 of 3,000 rows. Resending all batches got 200 each time, and left 575 rows absent and
 385 stored twice.
 
 **Cause.** A key's record is on one shard, and its rows are on many. Either can survive without the other.
 
-**Fix.** The recovered primary stores in the coordinator the ticks that its copy missed. The retry of a batch that
-finished in those ticks is refused with `already_exists`. Streams are exempt, so that they continue.
+**Fix.** If the record survives: the recovered primary stores in the coordinator the ticks that its copy missed, and the retry of
+a batch that finished in them is refused with `already_exists`.
 
-**Open.** If the record itself was lost, the key looks new, and the surviving rows are stored twice. No other shard knows the
-key: pieces have random ids, and are forgotten after 10 s. Refusing unknown keys would stop all inserts. A second record on
-another shard would double the records, and can be lost with the first; it was not built. Rows lost with a damaged file of
-the source are not covered either. In the case above, 25 of the 30 retries are refused; the other 5 still duplicate 385 rows.
+If the record is lost: each piece carries its batch's key, which its shard archives. A surviving row thus implies a surviving key.
+A recovered home shard makes the gateway ask every shard for the key before it stores a piece. A batch that is found gets the
+record of an abandoned one, and the same refusal. This also covers a record whose finish alone was lost. A stream's batch counts as
+stored in both cases, so that the stream continues.
 
-**Cost.** The refusal also hits batches of that time that had no row on the shard.
+**Rejected.** One second record can be lost with the first. Keeping the keys in the home records' archives would multiply the files
+that every insert reads. Completing the batch needs its lost routing.
 
-**Test.** `test_retry_of_a_partly_lost_batch_is_refused_or_stores_each_row_once` in `tests/views/test_recovered_shards.py`.
-Its case with the lost record is expected to fail.
+**Cost.** 19 bytes per piece in the log. 56 bytes on disk per keyed batch, shard with its rows and replica: for 25 hours, or without
+limit for `permanent:` keys other than those of streams. After a recovery, a batch whose home is that shard takes one more round
+and needs every shard: for 25 hours, or from then on if its key is permanent. The first refusal also hits batches of that time
+that had no row on the shard.
+
+**Test.** `test_retry_of_a_partly_lost_batch_stores_no_row_twice` in `tests/views/test_recovered_shards.py`, and
+`test_keys_of_pieces_outlast_their_release_and_a_restart` in `tests/store/test_deduplication.py`.

@@ -13,6 +13,7 @@ from draftmark.storage.commands import (
     BatchFinished,
     BatchOpened,
     CloseTick,
+    FindStoredKey,
     FinishBatch,
     OpenBatch,
     Piece,
@@ -141,6 +142,25 @@ def test_prepared_entry_reads_no_archive_when_it_is_applied(tmp_path, monkeypatc
     assert store.prepare_entry(payload) is None
     results = decode_results(store.apply(store.applied_index + 1, payload))
     assert list(map(type, results)) == [BatchFinished, BatchOpened]
+
+
+def test_keys_of_pieces_outlast_their_release_and_a_restart(tmp_path, monkeypatch):
+    def find_keys(batch_id):
+        return [apply_command(store, FindStoredKey(key, batch_id)).ticks[0] for key in keys]
+
+    monkeypatch.setattr(shard_state, "BATCH_RETENTION_US", MAX_AGE_STEP_US)
+    store, keys, tick = ShardStore(tmp_path, 0, START_TICK), [b"e" * 16, b"p" * 16], START_TICK + 1
+    pieces = [Piece(bytes(12) + key[:4], START_TICK, 0, False, key, key == keys[1]) for key in keys]
+    apply_command(store, AppendRows(SCHEMA, pieces, []))
+    assert find_keys(bytes(12)) == [None, None] and find_keys(b"other") == [tick, tick]
+    apply_command(store, ReleasePieces([piece.piece_id for piece in pieces], START_TICK))
+    asyncio.run(store.checkpoint())
+    assert not store._state.stored_keys
+    store = ShardStore(tmp_path, 0, START_TICK)
+    assert find_keys(bytes(12)) == [tick, tick]
+    close_tick(store, MAX_AGE_STEP_US)
+    asyncio.run(store.checkpoint())
+    assert find_keys(b"other") == [None, tick]
 
 
 def test_permanent_records_outlive_the_expiring_ones_of_their_archives(tmp_path, monkeypatch):

@@ -115,26 +115,37 @@ def test_deletion_record_of_format_version_1_is_found():
     assert asyncio.run(read_record()).value == b"entry"
 
 
-LOST_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key whose record is lost counts as new")
+def build_rows(schema):
+    return pa.table([pa.array(map(str, range(999))).dictionary_encode(), [1.0] * 999], schema=schema.to_arrow())
 
 
-@pytest.mark.parametrize("is_record_lost", [False, pytest.param(True, marks=LOST_RECORD)])
-def test_retry_of_a_partly_lost_batch_is_refused_or_stores_each_row_once(tmp_path, monkeypatch, is_record_lost):
+@pytest.mark.parametrize("is_record_lost", [False, True])
+def test_retry_of_a_partly_lost_batch_stores_no_row_twice(tmp_path, monkeypatch, is_record_lost):
     async def scenario(cluster):
-        schema = await cluster.create_table()
+        async def write_batch(key):
+            return await wait_until(lambda: cluster._writer.write_batch(schema, build_rows(schema), key))
+
+        schema, locate_home = await cluster.create_table(), cluster._writer._locate_home
         await cluster.insert_rows(schema, 1)
-        rows = pa.table([pa.array(map(str, range(999))).dictionary_encode(), [1.0] * 999], schema=schema.to_arrow())
-        monkeypatch.setattr(cluster._writer, "_locate_home", lambda *_: (bytes(16), 0 if is_record_lost else 1))
+        home_shard_id = 0 if is_record_lost else 1
+        monkeypatch.setattr(cluster._writer, "_locate_home", lambda *each: (locate_home(*each)[0], home_shard_id))
         async with lose_changes(cluster, [0]):
-            await wait_until(lambda: cluster._writer.write_batch(schema, rows, "permanent:key"))
+            for key in ("key", "permanent:key", "permanent:stream:key"):
+                await write_batch(key)
         await wait_for_complete_view(cluster)
-        try:
-            await wait_until(lambda: cluster._writer.write_batch(schema, rows, "permanent:key"))
-        except DraftmarkError as error:
-            assert error.code == ErrorCode.ALREADY_EXISTS and "recovery of shard-0" in error.message
-            return
         async with open_sql_runner(cluster) as run_sql:
             row_count = await count_exactly(run_sql)
-        assert row_count == 1000
+            assert 1 < row_count < 2998
+            for key in ("key", "permanent:key") * 2:
+                with pytest.raises(DraftmarkError, match="recovery of shard-0") as refusal:
+                    await write_batch(key)
+                assert refusal.value.code == ErrorCode.ALREADY_EXISTS
+            await write_batch("permanent:stream:key")
+            assert await write_batch("new") == await write_batch("new")
+            assert await count_exactly(run_sql) == row_count + 999
+            await wait_until(partial(run_sql, "TRUNCATE events"))
+            schema = cluster.context.topology.tables["events"]
+            await write_batch("permanent:key")
+            assert await count_exactly(run_sql) == 999
 
     run_scenario(tmp_path, scenario)

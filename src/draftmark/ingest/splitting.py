@@ -27,6 +27,8 @@ class Chunk:
     size_bytes: int
     route_rows: Callable[[], np.ndarray]  # Returns the int32 shard id of each row.
     is_permanent: bool = False
+    batch_key: bytes = b""
+    is_key_permanent: bool = False
 
 
 def split_chunks(schema: TableSchema, chunks: Sequence[Chunk]) -> dict[int, tuple[AppendRows, list[int]]]:
@@ -39,7 +41,14 @@ def split_chunks(schema: TableSchema, chunks: Sequence[Chunk]) -> dict[int, tupl
         shard_ids = np.flatnonzero(row_counts)
         for shard_id, row_count in zip(shard_ids.tolist(), row_counts[shard_ids].tolist(), strict=True):
             pieces.setdefault(shard_id, []).append(
-                Piece(chunk.piece_id, chunk.lease_tick, row_count, chunk.is_permanent)
+                Piece(
+                    chunk.piece_id,
+                    chunk.lease_tick,
+                    row_count,
+                    chunk.is_permanent,
+                    chunk.batch_key,
+                    chunk.is_key_permanent,
+                )
             )
             chunk_indices.setdefault(shard_id, []).append(index)
     row_order, bounds = sort_by_key(np.concatenate(routes), max(pieces) + 1)

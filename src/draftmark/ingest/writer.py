@@ -1,6 +1,7 @@
 """The gateway's side of the exactly-once write protocol, which docs/ingest.md describes."""
 
 import asyncio
+import dataclasses
 import hashlib
 import random
 import secrets
@@ -8,7 +9,6 @@ import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
-from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
@@ -45,6 +45,7 @@ from draftmark.storage.commands import (
     Applied,
     BatchFinished,
     BatchOpened,
+    FindStoredKey,
     FinishBatch,
     ListMapVersions,
     MapVersions,
@@ -75,7 +76,7 @@ _FIRST_ADOPTED_CHUNK_INDEX = 1 << 31  # Above the index of any original chunk; s
 _MAP_VERSIONS_TIMEOUT_S = 5.0
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class _Batch:
     schema: TableSchema
     rows: pa.Table
@@ -87,6 +88,11 @@ class _Batch:
     chunk_row_count: int
     chunk_sizes: dict[range, int]
     is_too_large: bool  # It is then accepted only as a retry.
+    batch_key: bytes = b""  # Of `idempotency_key`, once its home is known.
+
+    @property
+    def is_stream(self) -> bool:
+        return (self.idempotency_key or "").startswith(STREAM_KEY_PREFIX)
 
 
 class BatchWriter:
@@ -235,6 +241,8 @@ class BatchWriter:
         maps = self._get_routing_maps(batch.schema)
         routing = await self._propose_routing(batch, maps)
         batch_key, home_shard_id = self._locate_home(batch.schema, batch.idempotency_key, maps)
+        if batch.idempotency_key is not None:
+            batch = dataclasses.replace(batch, batch_key=batch_key)
         if not self._dispatcher.get_outbox(home_shard_id).is_writable:
             message = f"shard-{home_shard_id}, which holds the batch's deduplication record, is not answering"
             raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
@@ -269,8 +277,9 @@ class BatchWriter:
                 if result.last_tick == ABANDONED_TICK:
                     raise DraftmarkError(
                         ErrorCode.ALREADY_EXISTS,
-                        f"the batch with Idempotency-Key {batch.idempotency_key!r} was interrupted over 24 hours ago "
-                        "and may be partly stored, so a retry could store rows twice; TRUNCATE the table first",
+                        f"the batch with Idempotency-Key {batch.idempotency_key!r} was interrupted over 24 hours ago, "
+                        f"or the recovery of shard-{home_shard_id} lost its record. It may be partly stored, so a "
+                        "retry could store rows twice; delete its rows and use a new key, or TRUNCATE the table first",
                     )
                 if batch.schema.truncated_tick >= result.first_tick > 0:
                     raise DraftmarkError(
@@ -280,6 +289,11 @@ class BatchWriter:
                     )
                 self._check_not_lost(batch, result)
                 return result.first_tick, result.last_tick
+            if batch.batch_key and result.may_have_lost_record and (tick := await self._find_stored_key(batch, result)):
+                is_retry, last_tick = True, tick if batch.is_stream else ABANDONED_TICK  # See `_check_not_lost`.
+                finish = FinishBatch(batch_key, result.routing.batch_id, tick, last_tick, True, is_permanent)
+                await self._dispatcher.submit_command(home_shard_id, finish)
+                continue
             renew = partial(self._dispatcher.submit_command, home_shard_id, replace(open_command, creates_record=False))
             piece_ticks = await self._append_chunks(batch, maps, result, renew, is_retry or result.routing != routing)
             ticks = [tick for shard_ticks in piece_ticks.values() for tick in shard_ticks.values()]
@@ -301,9 +315,22 @@ class BatchWriter:
             await asyncio.shield(finished)
         return finish.first_tick, finish.last_tick
 
+    async def _find_stored_key(self, batch: _Batch, record: BatchOpened) -> int:
+        """Return the last tick with rows that the pieces of `record` would duplicate, or 0."""
+        shard_ids = list(self._context.topology.shards)
+        if unwritable_ids := self._dispatcher.list_unwritable_shards():
+            message = (
+                f"shard-{min(unwritable_ids)} is not answering, and may have rows of a key that a recovery has lost"
+            )
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, message)
+        command = FindStoredKey(batch.batch_key, record.routing.batch_id)
+        results = await asyncio.gather(*(self._dispatcher.submit_command(key, command) for key in shard_ids))
+        tick = max(each.ticks[0] or 0 for each in results if isinstance(each, RowsAppended))
+        return tick if tick > batch.schema.truncated_tick else 0
+
     def _check_not_lost(self, batch: _Batch, record: BatchFinished) -> None:
         """A stream is exempt: it retries only its last batch, and must continue after the accepted loss."""
-        if (batch.idempotency_key or "").startswith(STREAM_KEY_PREFIX):
+        if batch.is_stream:
             return
         for lost in list_lost_ticks(self._context.topology):
             if lost.after_tick < record.last_tick <= lost.through_tick:
@@ -389,6 +416,8 @@ class BatchWriter:
 
     async def _cut_chunks(self, batch: _Batch, maps: RoutingMaps, record: BatchOpened) -> list[Chunk]:
         routing, chunks = record.routing, []
+        is_permanent = routing.has_permanent_pieces
+        is_key_permanent = is_permanent and not batch.is_stream  # A stream retries only its last batch.
         router = None if batch.slots is None else await maps.load_router(routing.map_version)
         for index, row_range in enumerate(list_chunks(routing, batch.rows.num_rows)):
             rows = batch.rows.slice(row_range.start, len(row_range))
@@ -399,7 +428,16 @@ class BatchWriter:
                 route_rows = partial(np.full, rows.num_rows, routing.shard_id, np.int32)
             size_bytes = batch.chunk_sizes.get(row_range) or measure_chunk(rows, batch.shard_count)
             chunks.append(
-                Chunk(piece_id, record.lease_tick, rows, size_bytes, route_rows, routing.has_permanent_pieces)
+                Chunk(
+                    piece_id,
+                    record.lease_tick,
+                    rows,
+                    size_bytes,
+                    route_rows,
+                    is_permanent,
+                    batch.batch_key,
+                    is_key_permanent,
+                )
             )
         return chunks
 

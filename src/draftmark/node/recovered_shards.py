@@ -36,7 +36,7 @@ async def catch_up_source(context: ProcessContext, hosted: HostedReplica, store:
     tombstones = list((await read_tombstones(context.coordinator)).values())
     for start in range(0, len(tombstones), _TOMBSTONES_PER_ENTRY):
         await hosted.propose(encode_entry([*tombstones[start : start + _TOMBSTONES_PER_ENTRY]]))
-    await hosted.propose(encode_entry([CloseTick(recovered_tick)]))
+    await hosted.propose(encode_entry([CloseTick(recovered_tick, is_recovery=True)]))
 
 
 async def repeat_lost_overrides(context: ProcessContext, directory: DataDirectory, rebuild_count: int) -> None:

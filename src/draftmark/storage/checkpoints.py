@@ -12,7 +12,7 @@ import msgspec
 
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
-from draftmark.storage.batch_archive import BatchArchive, merge_archives, write_archive
+from draftmark.storage.batch_archive import ArchiveInfo, BatchArchive, merge_archives, write_archive
 from draftmark.storage.commands import AddTombstone
 from draftmark.storage.compaction import (
     COMPACTION_LOCK,
@@ -36,7 +36,7 @@ from draftmark.storage.purging import purge_segments
 from draftmark.storage.row_blocks import decode_block_column, expand_block_ticks
 from draftmark.storage.segment_writer import write_segment
 from draftmark.storage.segments import Segment
-from draftmark.storage.shard_state import MAX_TICK, RowBlock, ShardState
+from draftmark.storage.shard_state import MAX_TICK, FinishedRecord, RowBlock, ShardState
 
 logger = logging.getLogger(__name__)
 
@@ -57,6 +57,7 @@ class Checkpoint:
     schemas: dict[str, TableSchema] = field(default_factory=dict)
     segments: dict[str, list[Segment]] = field(default_factory=dict)
     archives: list[BatchArchive] = field(default_factory=list)
+    key_archives: list[BatchArchive] = field(default_factory=list)
     failures: dict[str, str] = field(default_factory=dict)  # Of optional steps, by table id. Not in the manifest.
 
     @cached_property
@@ -66,14 +67,15 @@ class Checkpoint:
     def list_files(self) -> list[DataFile]:
         """Return all files; each table's segments are oldest first."""
         segment_files = [segment.file for segments in self.segments.values() for segment in segments]
-        return segment_files + [archive.file for archive in self.archives]
+        return segment_files + [archive.file for archive in (*self.archives, *self.key_archives)]
 
     def to_manifest(self) -> Manifest:
         tables = [
             TableInfo(self.schemas[table_id], [segment.info for segment in segments])
             for table_id, segments in self.segments.items()
         ]
-        return Manifest(self.shard_id, self.index, self.state, tables, [archive.info for archive in self.archives])
+        archives, key_archives = ([archive.info for archive in each] for each in (self.archives, self.key_archives))
+        return Manifest(self.shard_id, self.index, self.state, tables, archives, key_archives)
 
 
 def open_checkpoint(directory: Path, shard_id: int, created_tick: int) -> Checkpoint:
@@ -121,7 +123,8 @@ def remove_damaged_files(directory: Path, shard_id: int, quarantine_directory: P
         if (segments := [segment for segment in table.segments if verify_or_move(segment.file)])
     ]
     archives = [archive for archive in manifest.archives if verify_or_move(archive.file)]
-    replace_manifest(directory, msgspec.structs.replace(manifest, tables=tables, archives=archives))
+    key_archives = [archive for archive in manifest.key_archives if verify_or_move(archive.file)]
+    replace_manifest(directory, Manifest(shard_id, manifest.index, manifest.state, tables, archives, key_archives))
 
 
 def install_checkpoint(directory: Path, staging_directory: Path, shard_id: int) -> Checkpoint:
@@ -197,14 +200,15 @@ def write_checkpoint(
             return state.dropped_ticks.get(table_id) != MAX_TICK
         return any(segment.select_tombstones([tombstone]) for segment in segments.get(table_id, ()))
 
-    archives = _update_archives(directory, previous.archives, state, intermediate_files)
+    update_archives = partial(_update_archives, directory, state.age_us, intermediate_files)
     checkpoint = Checkpoint(
         shard_id=previous.shard_id,
         index=index,
-        state=msgspec.structs.replace(state, finished_records={}),
+        state=msgspec.structs.replace(state, finished_records={}, stored_keys={}),
         schemas={table_id: schemas[table_id] for table_id in segments},
         segments=segments,
-        archives=archives,
+        archives=update_archives(previous.archives, state.finished_records),
+        key_archives=update_archives(previous.key_archives, state.stored_keys),
         failures=failures,
     )
     checkpoint.state.retain_tombstones(is_needed)
@@ -237,23 +241,27 @@ def split_blocks(blocks: Sequence[RowBlock], max_row_count: int, max_bytes: int)
 
 
 def _update_archives(
-    directory: Path, previous: Sequence[BatchArchive], state: ShardState, intermediate_files: list[DataFile]
+    directory: Path,
+    age_us: int,
+    intermediate_files: list[DataFile],
+    previous: Sequence[BatchArchive],
+    new_records: Mapping[bytes, FinishedRecord],
 ) -> list[BatchArchive]:
-    """Drop the expired records and add the finished ones of `state`. Merged files are added to `intermediate_files`."""
+    """Drop the expired records and add `new_records`. Merged files are added to `intermediate_files`."""
     archives: list[BatchArchive] = []
 
     def add_and_merge(archive: BatchArchive) -> None:
         archives.append(archive)
         while merged := select_merge(archives, lambda archive: archive.info.record_count, FULL_ARCHIVE_RECORD_COUNT):
-            archives[-len(merged) :] = [merge_archives(directory, merged, state.age_us)]
+            archives[-len(merged) :] = [merge_archives(directory, merged, age_us)]
             intermediate_files.extend(archive.file for archive in merged)
 
     for archive in previous:
-        if archive.info.expiry_age_us > state.age_us:
+        if archive.info.expiry_age_us > age_us:
             archives.append(archive)
         elif archive.info.has_permanent_records:
-            add_and_merge(merge_archives(directory, [archive], state.age_us))
-    records = {key: record for key, record in state.finished_records.items() if record.expiry_age_us > state.age_us}
+            add_and_merge(merge_archives(directory, [archive], age_us))
+    records = {key: record for key, record in new_records.items() if record.expiry_age_us > age_us}
     if records:
         add_and_merge(write_archive(directory, records))
     return archives
@@ -265,9 +273,11 @@ def _load_files(manifest: Manifest, open_file: Callable[[FileInfo], DataFile]) -
         for segment_info in table.segments:
             file = open_file(segment_info.file)
             segments[table.schema.table_id].append(Segment(file, msgspec.structs.replace(segment_info, file=file.info)))
-    archives = []
-    for archive_info in manifest.archives:
-        file = open_file(archive_info.file)
-        archives.append(BatchArchive(file, msgspec.structs.replace(archive_info, file=file.info)))
+
+    def load_archive(info: ArchiveInfo) -> BatchArchive:
+        file = open_file(info.file)
+        return BatchArchive(file, msgspec.structs.replace(info, file=file.info))
+
+    archives, key_archives = (list(map(load_archive, each)) for each in (manifest.archives, manifest.key_archives))
     schemas = {table.schema.table_id: table.schema for table in manifest.tables}
-    return Checkpoint(manifest.shard_id, manifest.index, manifest.state, schemas, segments, archives)
+    return Checkpoint(manifest.shard_id, manifest.index, manifest.state, schemas, segments, archives, key_archives)

@@ -9,7 +9,7 @@ from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.schema import TableSchema
 from draftmark.sql.aggregation import Predicate
 
-# Earlier formats are subsets. 2 lacks ListMapVersions and some trailing fields; 1 also bit-packed runs and compression.
+# Earlier formats are subsets. 2 lacks tags from 10 and some trailing fields; 1 also bit-packed runs and compression.
 ENTRY_FORMAT_VERSION = 3
 BATCH_KEY_BYTES = 16
 DIGEST_BYTES = 16
@@ -45,6 +45,8 @@ class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
     lease_tick: int  # A tick of the home shard at which the batch was unfinished.
     row_count: int
     is_permanent: bool = False  # Its record lasts until it is released or its table is dropped.
+    batch_key: bytes = b""  # Empty if the batch has no idempotency key. See FindStoredKey.
+    is_key_permanent: bool = False
 
 
 class _TaggedStruct(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -97,6 +99,7 @@ class ReleasePieces(_TaggedStruct, frozen=True, tag=4):
 
 class CloseTick(_TaggedStruct, frozen=True, tag=5):
     tick: int
+    is_recovery: bool = False  # It follows an override, which may have lost batch records.
 
 
 class DropRows(_TaggedStruct, frozen=True, tag=6):
@@ -136,10 +139,18 @@ class ListMapVersions(_TaggedStruct, frozen=True, tag=10):
     table_id: str
 
 
+class FindStoredKey(_TaggedStruct, frozen=True, tag=11):
+    """Return as RowsAppended the last tick with rows of `batch_key` that the attempt `batch_id` would store again."""
+
+    batch_key: bytes
+    batch_id: bytes
+
+
 class BatchOpened(_TaggedStruct, frozen=True, tag=1):
     digest: bytes
     routing: Routing
     lease_tick: int
+    may_have_lost_record: bool = False  # If so, send FindStoredKey to every shard before any piece.
 
 
 class BatchFinished(_TaggedStruct, frozen=True, tag=2):
@@ -175,6 +186,7 @@ Command = (
     | PurgeRows
     | ImportRecords
     | ListMapVersions
+    | FindStoredKey
 )
 Result = BatchOpened | BatchFinished | TooManyBatches | RowsAppended | Applied | MapVersions
 

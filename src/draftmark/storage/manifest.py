@@ -35,6 +35,7 @@ class Manifest(msgspec.Struct, frozen=True):
     state: ShardState
     tables: list[TableInfo] = []
     archives: list[ArchiveInfo] = []
+    key_archives: list[ArchiveInfo] = []  # Of `ShardState.stored_keys`.
 
 
 def encode_manifest(manifest: Manifest) -> bytes:

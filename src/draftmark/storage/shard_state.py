@@ -8,6 +8,8 @@ refused. The argument uses only the order of ticks.
 Records expire by `age_us`, which follows the ticks but advances by at most MAX_AGE_STEP_US per tick. A controller
 whose clock jumps forward therefore cannot shorten the deduplication window. Shards age independently, so the
 records of an unfinished permanent batch do not expire: its home shard could not know which pieces are forgotten.
+
+An override can lose a batch's record on its home shard, so each shard also keeps the keys of the pieces that it stores.
 """
 
 import copy
@@ -28,6 +30,7 @@ from draftmark.storage.commands import (
     CloseTick,
     Command,
     DropRows,
+    FindStoredKey,
     FinishBatch,
     ImportRecords,
     ListMapVersions,
@@ -119,6 +122,9 @@ class ShardState(msgspec.Struct):
     tombstones: dict[str, tuple[AddTombstone, ...]] = {}  # By table_id, by number. The store drops those it has purged.
     purged_counts: dict[str, int] = {}  # By table_id.
     permanent_pieces: dict[bytes, tuple[int, str]] = {}  # (tick, table_id).
+    # By batch key, with the id of its last piece as the digest. The store moves these to its key archive.
+    stored_keys: dict[bytes, FinishedRecord] = {}
+    recovered_age_us: int = 0  # The age at the last override, if any.
 
     @property
     def open_tick(self) -> int:
@@ -128,7 +134,7 @@ class ShardState(msgspec.Struct):
         return ShardState(*map(copy.copy, msgspec.structs.astuple(self)))
 
     def apply_command(self, command: Command, find_archived_record: FindRecord) -> tuple[Result, RowBlock | None]:
-        """Return the command's result and the rows that it adds."""
+        """Return the command's result and the rows that it adds. For FindStoredKey, pass the key archive's lookup."""
         match command:
             case AppendRows():
                 return self._append_rows(command)
@@ -138,11 +144,15 @@ class ShardState(msgspec.Struct):
                 self._release_pieces(command)
             case FinishBatch():
                 return self._finish_batch(command), None
+            case FindStoredKey():
+                return RowsAppended([self._find_stored_key(command, find_archived_record)]), None
             case ListMapVersions(table_id):
                 records = [each for each in self.open_records.values() if each.table_id in (table_id, "")]
                 return MapVersions({each.routing.map_version for each in records}), None
             case CloseTick():
                 self._close_tick(command.tick)
+                if command.is_recovery:
+                    self.recovered_age_us = self.age_us
             case DropRows():
                 self._drop_rows(command)
             case AddTombstone():
@@ -212,7 +222,16 @@ class ShardState(msgspec.Struct):
             routing = record.routing.adopt_chunks(command.routing)
             record = msgspec.structs.replace(record, routing=routing, table_id=command.table_id)
             self.open_records[command.batch_key] = record
-        return BatchOpened(record.digest, record.routing, self.open_tick)
+        is_retained = command.is_permanent or self.age_us < self.recovered_age_us + BATCH_RETENTION_US
+        return BatchOpened(record.digest, record.routing, self.open_tick, self.recovered_age_us > 0 and is_retained)
+
+    def _find_stored_key(self, command: FindStoredKey, find_archived_key: FindRecord) -> int | None:
+        record = self.stored_keys.get(command.batch_key) or find_archived_key(command.batch_key, self.age_us)
+        if record is None:
+            return None
+        piece_id = record.digest
+        is_unreleased = piece_id in self.stored_pieces or piece_id in self.permanent_pieces
+        return None if is_unreleased and piece_id.startswith(command.batch_id) else record.last_tick
 
     def _truncate_open_record(self, command: OpenBatch, record: OpenRecord) -> OpenRecord | None:
         """The same rows keep their routing, since some of their pieces may have been stored after the truncation."""
@@ -254,6 +273,9 @@ class ShardState(msgspec.Struct):
             elif is_new:
                 self.stored_pieces.pop(key, None)  # Keeps the order of expiry.
                 self.stored_pieces[key] = (self.open_tick, self.age_us + PIECE_RETENTION_US)
+            if is_new and piece.batch_key:
+                expiry_age_us = MAX_TICK if piece.is_key_permanent else self.age_us + BATCH_RETENTION_US
+                self.stored_keys[piece.batch_key] = FinishedRecord(key, self.open_tick, self.open_tick, expiry_age_us)
             ticks.append(self.open_tick if is_new else tick)
             new_pieces.append((piece.row_count, is_new))
         row_count = sum(row_count for row_count, is_new in new_pieces if is_new)

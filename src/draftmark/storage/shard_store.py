@@ -18,7 +18,7 @@ from draftmark.scan.predicates import collect_columns, match_rows, order_conjunc
 from draftmark.schema import Column, TableSchema
 from draftmark.sql.aggregation import And, Predicate
 from draftmark.sql.arrays import filter_table
-from draftmark.storage.batch_archive import pack_records
+from draftmark.storage.batch_archive import BatchArchive, pack_records
 from draftmark.storage.checkpoints import (
     SNAPSHOT_MANIFEST_SUFFIX,
     Checkpoint,
@@ -33,6 +33,7 @@ from draftmark.storage.commands import (
     CloseTick,
     Command,
     DropRows,
+    FindStoredKey,
     OpenBatch,
     decode_entry,
     encode_results,
@@ -147,22 +148,31 @@ class ShardStore:
         )
 
     def prepare_entry(self, payload: memoryview) -> Callable[[], object] | None:
-        commands, archives = decode_entry(payload), self._checkpoint.archives
+        commands = decode_entry(payload)
         self._prepared_entry = (payload, commands)
-        batch_keys = [command.batch_key for command in commands if isinstance(command, OpenBatch)]
+        lookups = [
+            (archive, batch_keys)
+            for kind, archives in (
+                (OpenBatch, self._checkpoint.archives),
+                (FindStoredKey, self._checkpoint.key_archives),
+            )
+            if (batch_keys := [command.batch_key for command in commands if isinstance(command, kind)])
+            for archive in archives
+        ]
 
         def prefetch_buckets(may_block: bool = True) -> bool:
             with self._detect_damage():
-                return all(archive.prefetch_buckets(batch_keys, may_block) for archive in archives)
+                return all(archive.prefetch_buckets(batch_keys, may_block) for archive, batch_keys in lookups)
 
-        return None if not batch_keys or prefetch_buckets(may_block=False) else prefetch_buckets
+        return None if not lookups or prefetch_buckets(may_block=False) else prefetch_buckets
 
     def apply(self, index: int, payload: bytes | memoryview) -> bytes:
         """Apply one entry, keeping views of `payload`. Raise CORRUPT_DATA if its result depends on a damaged file."""
         results, block_bytes = [], 0
         prepared, self._prepared_entry = self._prepared_entry, None
         for command in prepared[1] if prepared and prepared[0] is payload else decode_entry(payload):
-            result, block = self._state.apply_command(command, self._find_archived_record)
+            find_record = self._find_archived_key if isinstance(command, FindStoredKey) else self._find_archived_record
+            result, block = self._state.apply_command(command, find_record)
             results.append(result)
             if block is not None and isinstance(command, AppendRows):
                 self._buffer_block(command.schema, block)
@@ -304,9 +314,8 @@ class ShardStore:
         with self._detect_damage():
             self._checkpoint = await run_disk_io(verify_and_write)
         self.unflushed_bytes -= flushed_bytes
-        for key, record in state.finished_records.items():
-            if self._state.finished_records[key] is record:
-                del self._state.finished_records[key]
+        _forget_archived_records(self._state.finished_records, state.finished_records)
+        _forget_archived_records(self._state.stored_keys, state.stored_keys)
         for table_id, (_, blocks) in new_rows.items():
             if buffer := self._buffers.get(table_id):
                 del buffer.unflushed[: len(blocks)]
@@ -384,8 +393,14 @@ class ShardStore:
             raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}, but after_tick is {after_tick}")
 
     def _find_archived_record(self, batch_key: bytes, age_us: int) -> FinishedRecord | None:
+        return self._search_archives(self._checkpoint.archives, batch_key, age_us)
+
+    def _find_archived_key(self, batch_key: bytes, age_us: int) -> FinishedRecord | None:
+        return self._search_archives(self._checkpoint.key_archives, batch_key, age_us)
+
+    def _search_archives(self, archives: list[BatchArchive], batch_key: bytes, age_us: int) -> FinishedRecord | None:
         with self._detect_damage():
-            for archive in reversed(self._checkpoint.archives):
+            for archive in reversed(archives):
                 if record := archive.find_record(batch_key, age_us):
                     return record
         return None
@@ -405,6 +420,12 @@ class ShardStore:
     def _notify_tick_waiters(self) -> None:
         self._tick_closed.set()
         self._tick_closed.clear()
+
+
+def _forget_archived_records(records: dict[bytes, FinishedRecord], archived: dict[bytes, FinishedRecord]) -> None:
+    for key, record in archived.items():
+        if records[key] is record:
+            del records[key]
 
 
 def _list_tombstone_ids(state: ShardState) -> set[tuple[str, int]]:
