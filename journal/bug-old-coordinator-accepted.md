@@ -20,9 +20,13 @@ every start of a gateway failed `test_lost_shard.py`, where one restarts with th
 seen the quorum and kept running suffices. Watching the refusal key in an outer `gather_or_cancel` cancelled the shutdown of
 a node twice, which left its copy locked.
 
-**Cost.** One coordinator write per update of a copy. After a restart of all nodes, nothing is served until as many failure
-domains as hold copies are up. Not detected until a holder returns: a loss of only the last 5 to 20 s, while all processes
-are stopped and every holder of a copy stays down.
+Accepting with as many domains as hold copies missed a write whose holders were all down, with 4 or over 5 domains, or with an
+empty node among those that accepted. The absent and empty nodes must span fewer domains than a write has copies. A file marks an
+empty directory until the acceptance, so that a restart does not make it count. Only 24 nodes can hold copies, not 64, so that few
+dead machines matter in a large cluster.
+
+**Cost.** One coordinator write per update of a copy. After a restart of all nodes, nothing is served while those 24 lack a node
+in as many domains as a write has copies. Starting, replacing or draining one ends the wait.
 
 **Test.** `tests/views/test_lost_coordinator_data.py`, and
 `test_command_ends_when_the_coordinator_loses_its_data_or_returns_to_an_earlier_state` in `tests/coordinator/test_fence.py`.

@@ -12,11 +12,16 @@ voter cannot advance past that view.
 depends. A rebuild continues from the newest one. While fewer failure domains are reachable, the view is stored in all that
 are, because partial answers must continue.
 
+Such a view could still advance a shard, by the tick that was in progress when the others failed. It may now advance only shards
+with a write quorum in the domains that store it. Otherwise the controller resigns, and the next term continues from the published
+view. A rebuild lists the shards with a write quorum in the domains that it lacks, and the first view waits for them.
+
 **Rejected.** Publishing nothing until every shard is back answers nothing while one node is missing. Updating the whole
 copy at each tick makes etcd scan every key.
 
 **Cost.** One round trip and one synced file write before each publication: median 4.2 ms and p99 8.0 ms, over 202
-publications with three nodes in one process on a loaded machine.
+publications with three nodes in one process on a loaded machine. `partial` answers can start one election later. A rebuild
+without two of a shard's three domains answers nothing until that shard is back.
 
-**Test.** `test_rebuild_without_one_node_continues_from_the_last_view_and_its_models` in
+**Test.** `test_rebuild_without_one_node_continues_from_the_last_view_and_its_models` and the two other tests of a rebuild without nodes, in
 `tests/views/test_lost_coordinator_data.py`.

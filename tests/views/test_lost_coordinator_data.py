@@ -1,6 +1,7 @@
 """Nodes on one event loop, whose coordinator returns to an earlier state or is rebuilt from their disks."""
 
 import asyncio
+import shutil
 from contextlib import AsyncExitStack
 from functools import partial
 from types import SimpleNamespace
@@ -18,13 +19,14 @@ from draftmark.coordinator import copies
 from draftmark.coordinator.base import INCARNATION_KEY
 from draftmark.coordinator.context import open_context
 from draftmark.coordinator.memory import MemoryCoordinator
+from draftmark.coordinator.records import REFUSAL_KEY, VIEW_KEY
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.routing_history import RoutingHistory
 from draftmark.ingest.routing_maps import RoutingMaps
 from draftmark.node import model_service
 from draftmark.node.backup_service import open_backup_service
 from draftmark.node.data_directory import DataDirectory
-from draftmark.node.joining import join_cluster
+from draftmark.node.joining import join_cluster, verify_coordinator
 from draftmark.node.server import run_node
 from draftmark.protocols import server
 from draftmark.replication.override import force_recovery
@@ -250,33 +252,92 @@ def test_restarted_survivor_serves_once_its_shards_are_recovered(tmp_path):
     run_scenario(tmp_path, scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the accepting nodes need not include a holder")
-def test_coordinator_without_its_last_write_is_not_accepted_while_the_holders_are_down(tmp_path):
+@pytest.mark.parametrize("has_empty_node", [False, True])
+def test_coordinator_without_its_last_write_is_not_accepted_while_the_holders_are_down(tmp_path, has_empty_node):
     async def scenario(cluster):
+        async def fetch_evidence(node_id):
+            address = context.topology.nodes[node_id].address
+            return await context.rpc_client.call(address, copies.ACCEPT_COORDINATOR, b"", TIMEOUT_S) is not None
+
+        await waiting.wait_until(lambda: not any(tmp_path.glob("*/unverified")))
         await cluster.stop_nodes("node-2", "node-3")
         old = await clone_coordinator(cluster)
         await cluster.context.coordinator.commit_transaction({}, {"streams/table/name": b"1"})
         await cluster.stop_nodes("node-0", "node-1")
-        cluster.coordinator = old
-        for node_id in ("node-2", "node-3"):
-            cluster.start_node(node_id)
+        cluster.coordinator, node_ids = old, cluster.node_ids[2 - has_empty_node :]
+        shutil.rmtree(tmp_path / "node-1")
         async with open_context(ADMIN_CONFIG, old) as context:
-            with pytest.raises((TimeoutError, DraftmarkError)):
-                await asyncio.wait_for(context.copies.wait_for_acceptance(), TIMEOUT_S)
+            for is_restart in (False, True):
+                await cluster.stop_nodes(*node_ids if is_restart else ())
+                for node_id in node_ids:
+                    cluster.start_node(node_id)
+                    await wait_until(partial(fetch_evidence, node_id))
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(context.copies.wait_for_acceptance(), 1)
+            shutil.rmtree(tmp_path / "node-0")
+            for node_id in set(cluster.node_ids) - set(node_ids):
+                cluster.start_node(node_id)
+            await asyncio.wait_for(context.copies.wait_for_acceptance(), TIMEOUT_S)
 
     run_scenario(tmp_path, scenario, node_count=4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a view is published with fewer copies than required")
-def test_rebuild_continues_from_a_view_that_was_published_with_one_node_reachable(tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_identity", [True, False])
+def test_node_on_the_directory_of_another_does_not_refuse_the_coordinator(tmp_path, has_identity):
     async def scenario(cluster):
         await cluster.context.copies.refresh_copies()
-        await cluster.stop_nodes("node-1", "node-2")
-        await waiting.wait_until(lambda: cluster.views.latest_view.lagging_shards, TIMEOUT_S)
         await cluster.stop_nodes("node-0")
-        await rebuild_from_nodes(cluster, ["node-1", "node-2"])
-        entry = await cluster.coordinator.read_entry(RECOVERY_VIEW_KEY)
-        assert decode_view(entry.value, ViewRecord).tick >= cluster.views.latest_view.tick
+        path = (tmp_path / "node-0").rename(tmp_path / "node-1")
+        if has_identity:
+            with pytest.raises(DraftmarkError, match="belongs to"):
+                await run_node(get_node_config(cluster, "node-1"), cluster.coordinator)
+        else:
+            (path / "identity.json").unlink()
+            async with open_context(get_node_config(cluster, "node-1"), cluster.coordinator) as context:
+                await verify_coordinator(context, DataDirectory(path))
+        assert await cluster.coordinator.read_entry(REFUSAL_KEY) is None
 
+    run_scenario(tmp_path, scenario, node_count=1)
+
+
+def test_rebuild_without_the_only_node_that_was_reachable_moves_no_shard_back(tmp_path, monkeypatch):
+    async def scenario(cluster):
+        async def stop_nodes_and_copy_view(*arguments):
+            monkeypatch.setattr(copies.CopyClient, "copy_view", copy_view)
+            stopped_ids.extend(set(cluster.node_ids) - {cluster.context.topology.controller.node_id})
+            await asyncio.shield(cluster.stop_nodes(*stopped_ids))
+            return await copy_view(*arguments)
+
+        await cluster.context.copies.refresh_copies()
+        monkeypatch.setattr(copies.CopyClient, "copy_view", stop_nodes_and_copy_view)
+        await waiting.wait_until(lambda: len(cluster.views.latest_view.lagging_shards) == 3, TIMEOUT_S)
+        await cluster.stop_nodes(*set(cluster.node_ids) - set(stopped_ids))
+        await rebuild_from_nodes(cluster, stopped_ids)
+        entry = await cluster.coordinator.read_entry(RECOVERY_VIEW_KEY)
+        assert decode_view(entry.value, ViewRecord).tick >= max(cluster.views.latest_view.lagging_shards.values())
+
+    copy_view, stopped_ids = copies.CopyClient.copy_view, []
     monkeypatch.setattr(deltas, "LAG_TIMEOUT_S", 10)
     run_scenario(tmp_path, scenario)
+
+
+def test_rebuild_without_a_quorum_of_a_shard_publishes_no_view_until_it_returns(tmp_path, monkeypatch, caplog):
+    async def scenario(cluster):
+        async def has_decided():
+            return "that the rebuild lacked" in caplog.text or await cluster.coordinator.read_entry(VIEW_KEY)
+
+        await cluster.context.copies.refresh_copies()
+        missing_ids = cluster.context.topology.epochs[0].members[:2]
+        present_ids = set(cluster.node_ids).difference(missing_ids)
+        await cluster.stop_nodes(*cluster.node_ids)
+        await rebuild_from_nodes(cluster, present_ids)
+        monkeypatch.setattr(deltas, "LAG_TIMEOUT_S", 1)
+        for node_id in present_ids:
+            cluster.start_node(node_id)
+        await wait_until(has_decided)
+        assert await cluster.coordinator.read_entry(VIEW_KEY) is None
+        for node_id in missing_ids:
+            cluster.start_node(node_id)
+        await wait_until(partial(cluster.coordinator.read_entry, VIEW_KEY))
+
+    run_scenario(tmp_path, scenario, node_count=5)

@@ -25,6 +25,7 @@ from draftmark.coordinator.context import ProcessContext
 from draftmark.coordinator.copies import REFRESH_INTERVAL_S, assign_failure_domains, compute_copy_count
 from draftmark.coordinator.incarnations import format_incarnation, parse_incarnation, plan_upgrade
 from draftmark.coordinator.inventory import (
+    AWAITED_SHARDS_KEY,
     COPY_REVISIONS_PREFIX,
     READ_COPY,
     READ_INVENTORY,
@@ -34,6 +35,7 @@ from draftmark.coordinator.inventory import (
 )
 from draftmark.coordinator.records import EpochRecord, NodeRecord, RecordT, ShardRecord, decode_record, encode_record
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.replication.quorum import has_write_quorum
 from draftmark.replication.survey import MAX_STATUS_CALL_COUNT
 from draftmark.rpc import Empty
 from draftmark.schema import TableSchema
@@ -128,6 +130,9 @@ def plan_rebuild(copy: Mapping[str, Entry], inventories: Mapping[str, NodeInvent
         view_tick, values[RECOVERY_VIEW_KEY] = max((decode_view(view, ViewRecord).tick, view) for view in views)
         ticks.append(view_tick)
     values[records.TICK_KEY] = encode_record(max(ticks))
+    values.pop(AWAITED_SHARDS_KEY, None)
+    if not risk and (shard_ids := _list_awaited_shards(values, missing_ids)):
+        values[AWAITED_SHARDS_KEY] = encode_record(shard_ids)
     for key in list(values):
         if key in _UNRESTORED_KEYS or key.startswith((WAITING_NODES_PREFIX, COPY_REVISIONS_PREFIX)):
             del values[key]
@@ -138,6 +143,15 @@ def plan_rebuild(copy: Mapping[str, Entry], inventories: Mapping[str, NodeInvent
     if risk:
         _mark_tables_outdated(values)
     return RebuildPlan(values, missing_ids, risk)
+
+
+def _list_awaited_shards(values: Mapping[str, bytes], missing_ids: Collection[str]) -> list[int]:
+    """A view with too few copies advances only the shards that have a write quorum in the domains of those copies."""
+    domains = assign_failure_domains(_decode_records(values, records.NODES_PREFIX, NodeRecord))
+    missing_domains = {domains[node_id] for node_id in missing_ids if node_id in domains}
+    present_ids = {node_id for node_id, domain in domains.items() if domain not in missing_domains}
+    epochs = _decode_records(values, records.EPOCHS_PREFIX, EpochRecord) if missing_domains else []
+    return sorted(each.shard_id for each in epochs if has_write_quorum(each.members, set(each.members) - present_ids))
 
 
 def _mark_tables_outdated(values: dict[str, bytes]) -> None:

@@ -12,7 +12,7 @@ from draftmark.controller.cadence import Cadence, GatewayTracker
 from draftmark.controller.clock import CLOCK_KEY, ClockRecord, ClusterClock, TickGap
 from draftmark.controller.deletions import deliver_tombstones
 from draftmark.controller.deltas import DeltaCollector
-from draftmark.controller.election import Term
+from draftmark.controller.election import Resignation, Term
 from draftmark.controller.file_audit import FileAuditor
 from draftmark.controller.liveness import LivenessMonitor
 from draftmark.controller.model_messages import POLL_CONTROLLER, POLL_INTERVAL_S, ControllerReport, GatewayReport
@@ -32,9 +32,11 @@ from draftmark.controller.view import (
     encode_view,
 )
 from draftmark.coordinator.context import ProcessContext
+from draftmark.coordinator.inventory import AWAITED_SHARDS_KEY
 from draftmark.coordinator.records import TICK_KEY, decode_record, encode_record, get_table_key
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.replication.client import ShardClient
+from draftmark.replication.quorum import has_write_quorum
 from draftmark.rpc import Empty
 from draftmark.schema import TableSchema
 from draftmark.storage.model_files import FileReference, compute_digest
@@ -311,14 +313,35 @@ class Publisher:
         if VIEW_KEY not in self._revisions:
             entry = await self._context.coordinator.read_entry(VIEW_KEY)
             self._revisions[VIEW_KEY] = entry.revision if entry else 0
+        if not self._revisions[VIEW_KEY]:
+            await self._require_awaited_shards(manifest)
         view = encode_view(ViewRecord(tick, staged[1]))
         await self._records.store_recovery_view(view)
-        topology = self._context.topology
-        tables_revision = max((topology.get_revision(get_table_key(name)) for name in topology.tables), default=0)
-        await self._context.copies.copy_view(view, tables_revision, lambda: self._suspects.unreachable_ids)
+        await self._copy_view(view, manifest.get_cut(tick))
         self._copied = staged
         await self._write_key(VIEW_KEY, view, {})
         self._published, self._published_tick = staged, tick
+
+    async def _require_awaited_shards(self, manifest: Manifest) -> None:
+        entry = await self._context.coordinator.read_entry(AWAITED_SHARDS_KEY)
+        if entry and (shard_ids := manifest.lagging_shards.keys() & decode_record(entry.value, list[int])):
+            message = f"the nodes that the rebuild lacked may have served shards {sorted(shard_ids)} at a later tick"
+            raise DraftmarkError(ErrorCode.UNAVAILABLE, f"{message}; start them, or run recover-shard")
+
+    async def _copy_view(self, view: bytes, cut: Cut) -> None:
+        """With too few copies, only shards with a write quorum in their domains may advance; see cluster/rebuild.py."""
+        copies, topology = self._context.copies, self._context.topology
+        revision = max((topology.get_revision(get_table_key(name)) for name in topology.tables), default=0)
+        omitted_ids = await copies.copy_view(view, revision, lambda: self._suspects.unreachable_ids)
+        if not omitted_ids or self._published is None:
+            return
+        published = self._published[0].get_cut(self._published_tick)
+        advanced = [each for key, each in topology.epochs.items() if cut.get_tick(key) > published.get_tick(key)]
+        if not all(has_write_quorum(each.members, set(each.members) - omitted_ids) for each in advanced):
+            try:
+                await copies.copy_view(view, revision)
+            except DraftmarkError as error:  # The next term continues from the published view.
+                raise Resignation(f"tick {cut.tick} cannot be published: {error}") from None
 
     async def _write_key(self, key: str, value: bytes, other_writes: Mapping[str, bytes]) -> None:
         """Compare and swap, so that a write whose outcome was unknown cannot overwrite a later one."""

@@ -7,6 +7,8 @@ import time
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
+from typing import Literal
 
 from draftmark.coordinator.base import Coordinator, Entry
 from draftmark.coordinator.records import VOLATILE_KEYS, NodeRecord
@@ -18,8 +20,10 @@ from draftmark.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
+# What a node's disk says about the coordinator. An empty directory has "none" until its node has seen an acceptance.
+Evidence = Literal["none", "own_writes", "sufficient"]
 # Each takes the caller's incarnation. A node serves them once it has compared the coordinator with its disk.
-ACCEPT_COORDINATOR = Method("accept_coordinator", bytes, bool)  # Returns whether this node suffices.
+ACCEPT_COORDINATOR = Method("accept_coordinator", bytes, str)  # Returns Evidence.
 # Also takes the revision that the node's copy must reach, or 0 for the current one. Returns the revision on its disk.
 UPDATE_COPY = Method("update_coordinator_copy", tuple[bytes, int], int)
 COPY_VIEW = Method("copy_view", tuple[bytes, bytes], Empty)  # Also takes the next value of VIEW_KEY.
@@ -27,7 +31,8 @@ REFRESH_INTERVAL_S = 10.0  # Well within the time for which nodes keep the files
 _MAX_COPY_COUNT = 3
 _HEDGE_AFTER_S = 0.5
 _TIMEOUT_S = 10.0
-_MAX_CALL_COUNT = 64
+_ACCEPTANCE_TIMEOUT_S = 5.0
+_MAX_HOLDER_COUNT = 24  # More would tolerate more failures during a write, and fewer at a start.
 _MAX_RETRY_DELAY_S = 2.0
 
 
@@ -46,12 +51,16 @@ def compute_copy_count(domains: Mapping[str, str]) -> int:
     return min(_MAX_COPY_COUNT, (len(set(domains.values())) + 1) // 2)
 
 
+def count_domains(domains: Mapping[str, str], node_ids: Collection[str]) -> int:
+    return len({domains[node_id] for node_id in node_ids if node_id in domains})
+
+
 def _count_reachable_domains(domains: Mapping[str, str], unreachable_ids: set[str]) -> int:
-    return len({domain for node_id, domain in domains.items() if node_id not in unreachable_ids})
+    return count_domains(domains, domains.keys() - unreachable_ids)
 
 
 class CopyClient:
-    """Any node can hold a copy. All clients prefer the same ones, whose updates are therefore incremental."""
+    """All clients prefer the same holders of copies, whose updates are therefore incremental."""
 
     def __init__(self, topology: Topology, rpc_client: RpcClient, incarnation: bytes) -> None:
         self.is_accepted = False
@@ -78,7 +87,7 @@ class CopyClient:
             await asyncio.sleep(REFRESH_INTERVAL_S)
 
     async def wait_for_acceptance(self) -> None:
-        """Return once as many nodes as hold copies have found the coordinator to be no older than their disks.
+        """Return once a holder of every acknowledged write has found the coordinator to be no older than its disk.
 
         One node suffices if it has seen that itself, since it has compared every revision since then. So does
         the only voter of a recovered shard.
@@ -86,41 +95,73 @@ class CopyClient:
         delay_s = 0.05
         while True:
             self._topology.check_refusal()
-            try:
-                await self._call_nodes(ACCEPT_COORDINATOR, self._incarnation, is_sufficient=bool)
+            if not (missing_ids := await self._list_missing_holders()):
                 self.is_accepted = True
                 return
-            except DraftmarkError as error:
-                if delay_s == _MAX_RETRY_DELAY_S:
-                    logger.warning("waiting for nodes to accept the coordinator: %s", error)
+            if delay_s == _MAX_RETRY_DELAY_S:
+                logger.warning(
+                    "waiting for %s, which may have writes that the coordinator lacks; start them, on empty "
+                    "directories if their disks are lost, or run `draftmark cluster drain-node` or `recover-shard`",
+                    ", ".join(missing_ids),
+                )
             await asyncio.sleep(delay_s)
             delay_s = min(1.2 * delay_s, _MAX_RETRY_DELAY_S)
 
-    async def copy_view(self, view: bytes, revision: int, get_unreachable_ids: Callable[[], set[str]]) -> None:
+    async def _list_missing_holders(self) -> list[str]:
+        """Return no node if the coordinator is accepted. Once all have answered, no other evidence can appear."""
+        topology, domains = self._topology, self._rank_holders()
+        node_ids = {each.members[0] for each in topology.epochs.values() if each.generation and len(each.members) == 1}
+        node_ids.update(domains, [topology.controller.node_id] if topology.controller else [])
+        evidence: dict[str, str] = {}
+
+        async def fetch_evidence(node: NodeRecord) -> None:
+            with suppress(DraftmarkError):
+                call = self._rpc_client.call(node.address, ACCEPT_COORDINATOR, self._incarnation, _ACCEPTANCE_TIMEOUT_S)
+                evidence[node.node_id] = await call
+
+        tasks = [asyncio.create_task(fetch_evidence(topology.nodes[key])) for key in node_ids & topology.nodes.keys()]
+        try:
+            for task in asyncio.as_completed(tasks):
+                await task
+                unverified_ids = [node_id for node_id in domains if evidence.get(node_id, "none") == "none"]
+                is_verified = count_domains(domains, unverified_ids) < compute_copy_count(domains)
+                if is_verified or "sufficient" in evidence.values():
+                    return []
+        finally:
+            await cancel_tasks(tasks)
+        return sorted(domains.keys() - evidence.keys())
+
+    async def copy_view(
+        self, view: bytes, revision: int, get_unreachable_ids: Callable[[], set[str]] = set
+    ) -> set[str]:
         """Store `view` and the records up to `revision`, on which it depends.
 
         While too few failure domains are reachable, only the view is stored, in all of them, so that answers continue.
+        The result then has the nodes of the other domains.
         """
-        domains, unreachable_ids = assign_failure_domains(self._topology.nodes.values()), get_unreachable_ids()
-        if _count_reachable_domains(domains, unreachable_ids) >= compute_copy_count(domains):
+        holders = self._rank_holders()
+        if _count_reachable_domains(holders, get_unreachable_ids()) >= compute_copy_count(holders):
             await self.wait_for_copies(revision)
-        await self._call_nodes(COPY_VIEW, (self._incarnation, view), get_unreachable_ids)
+        stored = await self._call_nodes(COPY_VIEW, (self._incarnation, view), get_unreachable_ids)
+        if len(stored) >= compute_copy_count(holders):
+            return set()
+        domains = assign_failure_domains(self._topology.nodes.values())
+        return {node_id for node_id, domain in domains.items() if domain not in stored}
 
     async def _update_copies(self, min_revision: int) -> None:
         revisions = await self._call_nodes(UPDATE_COPY, (self._incarnation, min_revision))
-        self._copied_revision = max(self._copied_revision, min(revisions, default=0))
+        self._copied_revision = max(self._copied_revision, min(revisions.values(), default=0))
 
     async def _call_nodes(
         self,
         method: Method[RequestT, ResponseT],
         request: RequestT,
         get_unreachable_ids: Callable[[], set[str]] = set,
-        is_sufficient: Callable[[ResponseT], bool] = lambda _: False,
-    ) -> list[ResponseT]:
+    ) -> dict[str, ResponseT]:
         """Call one node more than required, and another after each failure and each _HEDGE_AFTER_S."""
-        domains = assign_failure_domains(self._topology.nodes.values())
+        domains, unreachable_ids = self._rank_holders(), get_unreachable_ids()
         copy_count = compute_copy_count(domains)
-        unused_nodes = self._rank_nodes(domains, get_unreachable_ids())[:_MAX_CALL_COUNT]
+        unused_nodes = [self._topology.nodes[node_id] for node_id in domains if node_id not in unreachable_ids]
         pending: dict[asyncio.Task[ResponseT], str] = {}
         responses: dict[str, ResponseT] = {}  # By failure domain.
         call_count, deadline_s, reason = copy_count + 1, time.monotonic() + _TIMEOUT_S, "timeout"
@@ -139,18 +180,22 @@ class CopyClient:
                     domain = pending.pop(task)
                     try:
                         responses[domain] = task.result()
-                        copy_count = 1 if is_sufficient(responses[domain]) else copy_count
                     except DraftmarkError as error:
                         reason = error.message
         finally:
             await cancel_tasks(pending)
-        return list(responses.values())
+        return responses
 
-    def _rank_nodes(self, domains: Mapping[str, str], unreachable_ids: set[str]) -> list[NodeRecord]:
-        """Alternate between the domains. Hashing avoids hosts with adjacent names, which tend to share a rack."""
+    def _rank_holders(self) -> dict[str, str]:
+        """Return the domain of each node that may hold a copy, in order of preference.
+
+        It alternates between the domains. Hashing avoids hosts with adjacent names, which tend to share a rack.
+        """
+        domains = assign_failure_domains(self._topology.nodes.values())
         counters: defaultdict[str, itertools.count[int]] = defaultdict(itertools.count)
-        node_ids = sorted(domains.keys() - unreachable_ids, key=lambda node_id: zlib.crc32(node_id.encode()))
-        return [self._topology.nodes[key] for key in sorted(node_ids, key=lambda key: next(counters[domains[key]]))]
+        node_ids = sorted(domains, key=lambda node_id: (zlib.crc32(node_id.encode()), node_id))
+        node_ids.sort(key=lambda node_id: next(counters[domains[node_id]]))
+        return {node_id: domains[node_id] for node_id in node_ids[:_MAX_HOLDER_COUNT]}
 
 
 class CopiedCoordinator:

@@ -10,6 +10,8 @@ from draftmark.rpc import Empty, Method
 WAITING_NODES_PREFIX = "waiting_nodes/"  # NodeRecord, by node id, in the empty coordinator.
 # By node id, a revision that is at least that of the node's copy. It is written first, so a lower one proves a loss.
 COPY_REVISIONS_PREFIX = "copy_revisions/"
+# The shards that a view on the missing nodes of the last rebuild may cover further. The next view waits for them.
+AWAITED_SHARDS_KEY = "awaited_shards"
 SKIPPED_EPOCH_COUNT = 1000  # Far more elections than a shard can hold while its nodes write one small file.
 
 

@@ -13,7 +13,7 @@ import xxhash
 from draftmark.controller.view import VIEW_KEY, ViewRecord, decode_view
 from draftmark.coordinator.base import INCARNATION_KEY, Entry, Snapshot, require_incarnation, throttle_watch
 from draftmark.coordinator.context import ProcessContext
-from draftmark.coordinator.copies import ACCEPT_COORDINATOR, COPY_VIEW, UPDATE_COPY
+from draftmark.coordinator.copies import ACCEPT_COORDINATOR, COPY_VIEW, UPDATE_COPY, Evidence
 from draftmark.coordinator.database import EntryDatabase
 from draftmark.coordinator.incarnations import refuse_coordinator, wait_for_incarnation
 from draftmark.coordinator.inventory import COPY_REVISIONS_PREFIX, ShardRecords
@@ -30,6 +30,7 @@ from draftmark.coordinator.records import (
 )
 from draftmark.coordinator.topology import Topology
 from draftmark.errors import DraftmarkError, ErrorCode
+from draftmark.node.data_directory import DataDirectory
 from draftmark.rpc import Empty
 from draftmark.storage.files import run_disk_io, write_file_atomically
 from draftmark.tasks import Signal, cancel_tasks
@@ -249,16 +250,19 @@ async def store_node_records(context: ProcessContext) -> None:
 
 
 @contextlib.asynccontextmanager
-async def open_copy_service(context: ProcessContext, path: Path) -> AsyncIterator[_CopyService]:
-    async def accept_coordinator(incarnation: bytes) -> bool:
+async def open_copy_service(context: ProcessContext, directory: DataDirectory) -> AsyncIterator[_CopyService]:
+    async def accept_coordinator(incarnation: bytes) -> Evidence:
         require_incarnation(context.coordinator, incarnation)
         await context.coordinator.read_entry(INCARNATION_KEY)  # The fence compares the revision.
         # With `recover-shard`, the operator has declared this node's disk to be the best that remains.
-        return context.copies.is_accepted or any(
+        if context.copies.is_accepted or any(
             epoch.generation and epoch.members == (context.process_name,) for epoch in context.topology.epochs.values()
-        )
+        ):
+            return "sufficient"
+        return "none" if context.topology.shards and directory.unverified_path.exists() else "own_writes"
 
-    service, incarnation = _CopyService(context, path), await wait_for_incarnation(context.coordinator)
+    incarnation = await wait_for_incarnation(context.coordinator)
+    service = _CopyService(context, directory.coordinator_copy_path)
     context.rpc_server.register(ACCEPT_COORDINATOR, accept_coordinator)
     context.rpc_server.register(UPDATE_COPY, service.update_copy)
     context.rpc_server.register(COPY_VIEW, _ViewFile(context, incarnation).store_view)

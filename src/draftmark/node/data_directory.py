@@ -97,6 +97,7 @@ class DataDirectory:
         self.wal_path = path / "wal"
         self.shard_records_path = path / "shard-records.json"
         self.coordinator_copy_path = path / "coordinator-copy.sqlite"
+        self.unverified_path = path / "unverified"  # From an empty start until the coordinator has been accepted.
         self._identity_path = path / "identity.json"
         self._shards_path = path / "shards"
 
@@ -123,11 +124,17 @@ class DataDirectory:
         expected = Identity(FORMAT_VERSION, cluster_id, node_id)
         if (actual := self.read_identity()) is None:
             self.mark_replicas_damaged()
+            write_file_atomically(self.unverified_path, b"")
             write_file_atomically(self._identity_path, msgspec.json.encode(expected))
         elif actual != expected:
             raise DraftmarkError(
                 ErrorCode.INVALID_REQUEST, f"data_directory {self.path} belongs to {actual}, expected {expected}"
             )
+
+    def mark_verified(self) -> None:
+        if self.unverified_path.exists():
+            self.unverified_path.unlink()
+            sync_directory(self.path)
 
     def create_layout(self) -> None:
         if not any(self.wal_path.glob("*.wal")):

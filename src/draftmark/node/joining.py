@@ -23,7 +23,7 @@ from draftmark.coordinator.inventory import (
     NodeInventory,
     ShardRecords,
 )
-from draftmark.coordinator.records import NODES_PREFIX, TICK_KEY, NodeRecord, encode_record
+from draftmark.coordinator.records import NODES_PREFIX, TICK_KEY, NodeRecord, encode_record, get_node_key
 from draftmark.errors import DraftmarkError
 from draftmark.node.coordinator_copy import (
     NODE_RECORDS_NAME,
@@ -108,7 +108,8 @@ async def _compare_with_coordinator(context: ProcessContext, copy: Snapshot, fil
     if copy:
         copy_incarnation = copy[INCARNATION_KEY].value
         files = [*files, ShardRecords(copy_incarnation, {key: copy[key] for key in copy.keys() & {TICK_KEY}})]
-        if parse_incarnation(copy_incarnation) == current and not needs_upgrade(copy_incarnation):
+        is_own_copy = get_node_key(node_id) in copy  # A renamed directory may have lost its identity.
+        if is_own_copy and parse_incarnation(copy_incarnation) == current and not needs_upgrade(copy_incarnation):
             entry = await coordinator.read_entry(COPY_REVISIONS_PREFIX + node_id)
             await require_copy_revision(context, entry, copy.revision)
     tick = await coordinator.read_entry(TICK_KEY)

@@ -25,6 +25,7 @@ from draftmark.node.query_log_store import QueryLogStore
 from draftmark.node.replica_host import open_replica_host
 from draftmark.node.scan_service import register_scan_service
 from draftmark.node.write_service import register_write_service
+from draftmark.storage.files import run_disk_io
 from draftmark.tasks import gather_or_cancel
 
 logger = logging.getLogger(__name__)
@@ -39,6 +40,8 @@ async def run_node(config: NodeConfig, coordinator: Coordinator | None = None) -
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     directory = DataDirectory(config.data_directory)
     with directory.hold_lock():
+        if identity := directory.read_identity():  # Another node's files must not count as evidence of this one.
+            directory.check_identity(identity.cluster_id, config.node_id)
         serve = partial(_serve_node, config, directory)
         if coordinator is None:
             await serve_incarnation(config, serve, partial(join_cluster, config, directory))
@@ -59,7 +62,7 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
         open_replica_host(context, directory) as host,
         open_model_service(context, host) as distributor,
         open_backup_service(backup_context, host),
-        open_copy_service(context, directory.coordinator_copy_path) as copy_service,
+        open_copy_service(context, directory) as copy_service,
     ):
         register_write_service(context, host)
         register_scan_service(context, host)
@@ -85,6 +88,7 @@ async def _run_services(context: ProcessContext, directory: DataDirectory) -> No
 
         async def run_election() -> None:
             await context.copies.wait_for_acceptance()
+            await run_disk_io(directory.mark_verified)
             await run_controller_election(context, run_controller, lambda: handover.find_problem() is None)
 
         await register_node(context)
