@@ -1,6 +1,7 @@
 """`draftmark consume`, against librdkafka's mock cluster on loopback."""
 
 import asyncio
+import ctypes
 import io
 import json
 import re
@@ -15,9 +16,11 @@ from datetime import UTC, datetime
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
+import confluent_kafka.cimpl
 import fastavro
 import pytest
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
+from msgspec.structs import replace
 
 from draftmark.client import connect
 from draftmark.client.kafka.avro import AvroConverter
@@ -27,6 +30,7 @@ from draftmark.client.kafka.offsets import OffsetChecker
 from draftmark.client.kafka.partition import Partition, PositionConflictError
 from draftmark.errors import DraftmarkError
 from draftmark.ingest.decoding.notation import Notation
+from draftmark.ingest.streams import PositionChange
 from draftmark.sql.parsing.parser import parse_statement
 from tests.gateway.session import Session, assert_error
 from tests.waiting import wait_until
@@ -49,8 +53,22 @@ def table(client):
 
 
 @pytest.fixture
-def producer():
-    return Producer({"test.mock.num.brokers": 1})
+def call_mock():
+    """Starts a mock cluster, and calls its `rd_kafka_mock_NAME` functions, which have no Python binding."""
+    library = ctypes.CDLL(confluent_kafka.cimpl.__file__)
+    library.rd_kafka_new.restype = library.rd_kafka_mock_cluster_new.restype = ctypes.c_void_p
+    library.rd_kafka_mock_cluster_bootstraps.restype = ctypes.c_char_p
+    handle = ctypes.c_void_p(library.rd_kafka_new(0, None, None, ctypes.c_size_t(0)))
+    mock_cluster = ctypes.c_void_p(library.rd_kafka_mock_cluster_new(handle, 1))
+    library.rd_kafka_mock_set_controller_id(mock_cluster, 1)
+    yield lambda name, *arguments: getattr(library, f"rd_kafka_mock_{name}")(mock_cluster, *arguments)
+    library.rd_kafka_mock_cluster_destroy(mock_cluster)
+    library.rd_kafka_destroy(handle)
+
+
+@pytest.fixture
+def producer(call_mock):
+    return Producer({"bootstrap.servers": call_mock("cluster_bootstraps").decode()})
 
 
 @pytest.fixture
@@ -169,7 +187,7 @@ def test_recreated_topic_is_refused_and_skipping_only_moves_forward(client, tabl
     partition = open_partition(client, table)
     store_offsets(partition, [0, 1])
     partition.release_batch()
-    with pytest.raises(DraftmarkError, match="--stream-id"):
+    with pytest.raises(DraftmarkError, match="another record than before"):
         store_offsets(open_partition(client, table), [1, 2], timestamp_ms=2)
     partition.skip_records(4)
     partition.skip_records(1)
@@ -296,14 +314,53 @@ def test_topic_that_was_recreated_after_a_skip_is_refused(client, table, produce
         consume_until(lambda position: position.end_offset == 3, {0: 2})
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A position does not record the topic's id")
-def test_recreated_topic_with_old_timestamps_is_refused(client, table, producer, stream, consume_until):
-    Partition(client, *stream, DECODER, None).skip_records(2)
-    for index in range(3):
-        producer.produce(table, b'{"id": %d}' % index, partition=0, timestamp=1)
-    producer.flush()
-    with pytest.raises(DraftmarkError, match="--stream-id"):
+@pytest.mark.parametrize("is_running", [False, True])
+def test_recreated_topic_with_old_timestamps_is_refused(client, table, brokers, call_mock, consume_until, is_running):
+    def produce_old_records(ids):
+        writer = Producer({"bootstrap.servers": brokers})
+        for index in ids:
+            writer.produce(table, b'{"id": %d}' % index, partition=0, timestamp=1)
+        writer.flush()
+
+    def recreate_topic(position):
+        if position.start_offset == 2 and new_ids:
+            assert call_mock("topic_delete", table.encode()) == call_mock("topic_create", table.encode(), 4, 1) == 0
+            produce_old_records(new_ids)
+            new_ids.clear()
+        return position.end_offset == 3 if is_running else not new_ids
+
+    new_ids = [10, 11, 12]
+    produce_old_records([0, 1])
+    with pytest.raises(DraftmarkError, match="was deleted and created again: its id"):
+        consume_until(recreate_topic)
         consume_until(lambda position: position.end_offset == 3)
+    assert read_ids(client, table) == [0, 1]
+
+
+def test_record_with_a_later_timestamp_than_its_position_is_not_a_new_topic(
+    client, table, producer, stream, consume_until
+):
+    consume_until(lambda position: position.changed_at_ms)
+    position = client.exchange_position(*stream)
+    produce_ids(producer, table, range(3))
+    client.exchange_position(*stream, PositionChange(position, replace(position, start_offset=2, end_offset=2)))
+    consume_until(lambda position: position.start_offset == 3)
+    assert read_ids(client, table) == [2]
+
+
+@pytest.mark.parametrize("controller_id", [0, 1])
+def test_advice_after_a_truncation_skips_the_stored_records(
+    client, table, producer, stream, call_mock, consume_until, controller_id
+):
+    """No broker has the id 0, so the topic's id is unknown with it."""
+    call_mock("set_controller_id", controller_id)
+    produce_ids(producer, table, [0])
+    consume_until(lambda position: position.start_offset == 1)
+    name = stream[1].removesuffix("0") + "1"
+    Partition(client, stream[0], name, DECODER, None).skip_records(5)
+    with pytest.raises(DraftmarkError, match="--stream-id and --skip-to 0 1 --skip-to 1 5") as raised:
+        consume_until(lambda _: False)
+    assert ("created again" in str(raised.value)) == (controller_id == 0)
 
 
 def test_assignment_is_repeated_while_no_broker_answers(table, producer, consume_until, monkeypatch):
@@ -360,8 +417,33 @@ def test_record_does_not_depend_on_the_others_of_its_batch():
     assert list(RecordDecoder(Notation(is_uniform=False)).decode_values(schema, values)[1]) == [2, 3]
 
 
-def test_errors_quote_no_password(start_consumer, tmp_path):
+def test_errors_quote_no_password(start_consumer, tmp_path, monkeypatch):
     (path := tmp_path / "sasl.properties").write_text("sasl.password: secret==")
-    for options in (["--schema-registry", "http://127.0.0.1:secret/@127.0.0.1"], ["--kafka-config", path]):
+    for options in (["--schema-registry", "http://user:secret@127.0.0.1"], ["--kafka-config", path]):
         error = start_consumer(*options).communicate(timeout=120)[1]
         assert options[0] in error and "secret" not in error
+    monkeypatch.setenv("DRAFTMARK_SCHEMA_REGISTRY", "http://127.0.0.1:secret/@127.0.0.1")
+    error = start_consumer().communicate(timeout=120)[1]
+    assert "percent-encoded" in error and "secret" not in error
+
+
+def test_exclusion_that_matches_no_field_is_reported(caplog):
+    def decode_value(*names):
+        decoder = RecordDecoder(Notation(is_uniform=False, excluded_names=frozenset(names)))
+        (rows,), _ = decoder.decode_values(schema, [b'{"id": 1, "Email": "a"}'])
+        decoder.check_exclusions()
+        return rows.to_pylist()
+
+    schema = parse_statement("CREATE TABLE t (id BIGINT, email TEXT)").schema
+    with pytest.raises(DraftmarkError, match='no record has a field "EMAIL"'):
+        decode_value("EMAIL")
+    assert decode_value("email", "EMAIL") == decode_value("Email", "_id") == [{"id": 1, "email": None}]
+    assert 'no field "_id"' in caplog.text
+
+
+def test_exclusion_in_another_case_stores_nothing(client, table):
+    decoder = RecordDecoder(Notation(is_uniform=False, excluded_names=frozenset({"ID"})))
+    partition = Partition(client, client.get_table(table), "topic:0", decoder, None)
+    with pytest.raises(DraftmarkError, match="--exclude-column"):
+        store_offsets(partition, [0])
+    assert partition.position.end_offset == 0

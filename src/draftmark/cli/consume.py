@@ -19,6 +19,8 @@ from draftmark.client.kafka.decoding import RecordDecoder
 from draftmark.ingest.decoding.notation import Notation
 from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
 
+_REGISTRY_VARIABLE = "DRAFTMARK_SCHEMA_REGISTRY"
+
 
 @click.command()
 @pass_client
@@ -26,7 +28,14 @@ from draftmark.ingest.decoding.timestamps import UNIT_EXPONENTS
 @click.option("--topic", required=True)
 @click.option("--group", help="Processes of one group share the partitions. Defaults to one per table and topic.")
 @click.option("--dead-letter-topic", help="Receives bad records. Without it, the first one stops the consumer.")
-@click.option("--schema-registry", default="", metavar="URL", help="Read Avro records that start with a schema id.")
+@click.option(
+    "--schema-registry",
+    default="",
+    envvar=_REGISTRY_VARIABLE,
+    show_envvar=True,
+    metavar="URL",
+    help="Read Avro records that start with a schema id.",
+)
 @click.option("--avro-schema", type=EXISTING_FILE, help="Read Avro records of this schema, without a header.")
 @click.option("--kafka-config", type=EXISTING_FILE, help="NAME=VALUE lines for librdkafka, such as TLS and SASL.")
 @click.option("--exclude-column", "excluded_names", multiple=True, metavar="NAME", help="A field not to store.")
@@ -52,6 +61,10 @@ def consume(
     **notation_options: Any,
 ) -> None:
     """Stream a Kafka topic of JSON or Avro records into TABLE, each record once, until SIGINT or SIGTERM."""
+    registry_source = click.get_current_context().get_parameter_source("schema_registry")
+    if "@" in schema_registry and registry_source is click.core.ParameterSource.COMMANDLINE:
+        message = f"other users can read the credentials in --schema-registry; set {_REGISTRY_VARIABLE} instead"
+        raise click.UsageError(message)
     if schema_registry and avro_schema:
         raise click.UsageError("pass either --schema-registry or --avro-schema")
     if dead_letter_topic == topic:

@@ -18,6 +18,7 @@ class StreamPosition(msgspec.Struct, frozen=True):
     lag_record_count: _Count = 0  # After `end_offset`, when the batch was reserved.
     dead_letter_count: _Count = 0  # Before `end_offset`.
     changed_at_ms: _Count = 0  # By the consumer's clock, or 0 if unknown. It tells offset 0 from an unread partition.
+    topic_id: Annotated[str, msgspec.Meta(max_length=64)] = ""  # Kafka's, or empty if unknown.
 
 
 class PositionChange(msgspec.Struct, frozen=True):

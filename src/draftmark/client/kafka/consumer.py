@@ -10,11 +10,12 @@ from typing import Any
 
 import xxhash
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient
 
 from draftmark.client.connection import Client
 from draftmark.client.kafka.decoding import RecordDecoder
-from draftmark.client.kafka.offsets import BROKER_TIMEOUT_S, OffsetChecker
-from draftmark.client.kafka.partition import DeadLetterTopic, Partition, PositionConflictError
+from draftmark.client.kafka.offsets import BROKER_TIMEOUT_S, OffsetChecker, fetch_topic_id
+from draftmark.client.kafka.partition import DeadLetterTopic, DivergedLogError, Partition, PositionConflictError
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.streams import StreamPosition
 from draftmark.schema import TableSchema
@@ -75,6 +76,8 @@ class TopicConsumer:
         properties = {**_DEFAULT_PROPERTIES, **subscription.properties, **_FIXED_PROPERTIES, "group.id": group}
         self._consumer = Consumer(properties)
         self._offset_checker = OffsetChecker(properties, self._topic, subscription.min_offsets)
+        self._admin_client = AdminClient(subscription.properties | {"allow.auto.create.topics": False})
+        self._topic_id = ""  # When the positions were loaded.
         self._dead_letters = None
         if subscription.dead_letter_topic:
             producer = Producer({"message.max.bytes": _MAX_DEAD_LETTER_BYTES} | subscription.properties)
@@ -83,8 +86,15 @@ class TopicConsumer:
         self._new_assignment: list[int] | None = None  # The partitions whose positions must be loaded.
 
     def run_rounds(self, should_stop: Callable[[], bool]) -> None:
-        with closing(self._consumer), ThreadPoolExecutor(_THREAD_COUNT, "partition") as executor:
+        with closing(self._consumer):
             name_prefix = self._identify_topic()
+            try:
+                self._consume_topic(name_prefix, should_stop)
+            except DivergedLogError as error:
+                raise DraftmarkError(error.code, f"{error}; {self._format_divergence_advice(name_prefix)}") from None
+
+    def _consume_topic(self, name_prefix: str, should_stop: Callable[[], bool]) -> None:
+        with ThreadPoolExecutor(_THREAD_COUNT, "partition") as executor:
             self._consumer.subscribe(
                 [self._topic],
                 on_assign=lambda _, partitions: self._change_assignment([each.partition for each in partitions]),
@@ -96,7 +106,9 @@ class TopicConsumer:
                     self._load_positions(name_prefix, self._new_assignment)
                     continue
                 self._refresh_schema()
-                if not all(list(executor.map(self._store_partition, self._partitions))):
+                if not self._verify_fetched_topic() or not all(
+                    list(executor.map(self._store_partition, self._partitions))
+                ):
                     self._change_assignment(list(self._partitions))
             for partition in self._partitions.values():
                 with suppress(PositionConflictError):
@@ -110,6 +122,36 @@ class TopicConsumer:
             raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"--skip-to: {self._topic} has no partition {index}")
         return format_name_prefix(self._topic, metadata.cluster_id, self._subscription.stream_id)
 
+    def _format_divergence_advice(self, name_prefix: str) -> str:
+        indices = sorted(self._consumer.list_topics(self._topic, BROKER_TIMEOUT_S).topics[self._topic].partitions)
+        positions = {index: self._client.exchange_position(self._schema, f"{name_prefix}:{index}") for index in indices}
+        options = " ".join(f"--skip-to {key} {each.end_offset}" for key, each in positions.items() if each.end_offset)
+        advice = (
+            f"once no other consumer runs, continue with a new --stream-id and {options}, but for a partition that "
+            "Kafka truncated, name the offset of its first new record; without --skip-to, records are stored twice"
+        )
+        if any(position.topic_id for position in positions.values()):
+            return advice
+        return f"if the topic was deleted and created again, pass only a new --stream-id; otherwise, {advice}"
+
+    def _check_topic_id(self, position: StreamPosition) -> None:
+        if position.topic_id and not self._topic_id:
+            raise KafkaException(KafkaError(KafkaError.LEADER_NOT_AVAILABLE, f"no broker has the id of {self._topic}"))
+        if position.topic_id not in ("", self._topic_id):
+            raise DraftmarkError(
+                ErrorCode.INVALID_REQUEST,
+                f"topic {self._topic} was deleted and created again: its id is {self._topic_id}, and was "
+                f"{position.topic_id}; pass a new --stream-id to store the new topic",
+            )
+
+    def _verify_fetched_topic(self) -> bool:
+        """Return whether the fetched records are of the topic whose positions were loaded. A new one has its name."""
+        if not (self._topic_id and any(partition.records for partition in self._partitions.values())):
+            return True
+        with suppress(KafkaException):  # `_load_positions` reports an error that persists.
+            return fetch_topic_id(self._admin_client, self._topic) == self._topic_id
+        return False
+
     def _drop_partitions(self, new_assignment: list[int]) -> None:
         self._partitions, self._new_assignment = {}, new_assignment
 
@@ -119,11 +161,16 @@ class TopicConsumer:
 
     def _load_positions(self, name_prefix: str, indices: list[int]) -> None:
         """Check every partition before any position changes. If no broker answers, the next round retries."""
-        partitions = {
-            index: Partition(self._client, self._schema, f"{name_prefix}:{index}", self._decoder, self._dead_letters)
-            for index in indices
-        }
+
+        def open_partition(index: int) -> Partition:
+            name = f"{name_prefix}:{index}"
+            return Partition(self._client, self._schema, name, self._decoder, self._dead_letters, self._topic_id)
+
         try:
+            self._topic_id = fetch_topic_id(self._admin_client, self._topic)
+            partitions = {index: open_partition(index) for index in indices}
+            for partition in (open_partition(0), *partitions.values()):  # An earlier topic may have lacked `indices`.
+                self._check_topic_id(partition.position)
             starts = self._offset_checker.find_starts({index: item.position for index, item in partitions.items()})
         except KafkaException as error:
             if error.args[0].code() not in _TRANSIENT_CODES:
@@ -186,7 +233,8 @@ class TopicConsumer:
                     f"the batch from offset {position.start_offset} may be partly stored, and cannot be repeated "
                     f"({error.code}); --skip-to {index} {position.end_offset} continues after it"
                 )
-            raise DraftmarkError(error.code, f"partition {index} of {self._topic}: {cause}") from None
+            error_type = DivergedLogError if isinstance(error, DivergedLogError) else DraftmarkError
+            raise error_type(error.code, f"partition {index} of {self._topic}: {cause}") from None
         if partition.position != previous:  # Only for Kafka's own lag monitoring.
             self._consumer.commit(offsets=[TopicPartition(self._topic, index, partition.position.end_offset)])
         return True

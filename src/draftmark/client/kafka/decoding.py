@@ -1,6 +1,7 @@
 """Decodes the values of records into one row each, and finds the bad ones."""
 
 import dataclasses
+import logging
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -19,11 +20,26 @@ _RECORD_ERROR_CODES = (ErrorCode.INVALID_ROW, ErrorCode.UNKNOWN_COLUMN, ErrorCod
 _LINE_BREAKS_TO_TABS = bytes.maketrans(b"\r\n", b"\t\t")  # Both are valid between tokens, and invalid in a string.
 _SPLIT_COUNT = 16
 
+logger = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True)
 class RecordDecoder:
     notation: Notation
     convert_to_json: Callable[[bytes], bytes] | None = None
+    _found_names: set[str] = dataclasses.field(default_factory=set, init=False)  # Of `notation.excluded_names`.
+    _reported_names: set[str] = dataclasses.field(default_factory=set, init=False)
+    _similar_kept_names: dict[str, str] = dataclasses.field(default_factory=dict, init=False)
+
+    def check_exclusions(self) -> None:
+        """Report each excluded name that no value had so far. Refuse one that may mean a field that would be stored."""
+        for name in self.notation.excluded_names - self._found_names:
+            if field_name := self._similar_kept_names.get(name):
+                message = f'--exclude-column: no record has a field "{name}"; to exclude "{field_name}", spell it so'
+                raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+            if name not in self._reported_names:
+                self._reported_names.add(name)
+                logger.warning('--exclude-column: no record so far has a field "%s"', name)
 
     def decode_values(self, schema: TableSchema, values: list[bytes]) -> tuple[list[pa.Table], dict[int, str]]:
         """Return the canonical rows of the valid values, and the cause for each other value by ascending index."""
@@ -54,6 +70,8 @@ class RecordDecoder:
                 tables = convert_blocks(
                     schema, lambda: read_ndjson(lambda: pa.BufferReader(body), schema, notation), notation, list
                 )
+            self._found_names.update(notation.found_excluded_names)
+            self._similar_kept_names.update(notation.similar_kept_names)
         if sum(map(len, tables)) != len(values):
             raise make_input_error("the value is not one JSON object")
         return tables

@@ -6,9 +6,10 @@ from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
 
-from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, TopicCollection, TopicPartition, Uuid
+from confluent_kafka.admin import AdminClient
 
-from draftmark.client.kafka.partition import RECREATED_TOPIC_ADVICE, verify_record
+from draftmark.client.kafka.partition import DivergedLogError, verify_record
 from draftmark.errors import DraftmarkError, ErrorCode
 from draftmark.ingest.streams import StreamPosition
 
@@ -43,6 +44,7 @@ class OffsetChecker:
                     index: ranges[index].start
                     for index, position in positions.items()
                     if position.changed_at_ms
+                    and not position.topic_id
                     and not (position.timestamp_ms and _get_timestamp_ms(last_records.get(index), position.end_offset))
                 }
             )
@@ -56,7 +58,7 @@ class OffsetChecker:
                 if index in first_records and offset == position.start_offset:
                     _verify_first_record(position, first_records[index])
             except DraftmarkError as error:
-                raise DraftmarkError(error.code, f"partition {index} of {self.topic}: {error}") from None
+                raise type(error)(error.code, f"partition {index} of {self.topic}: {error}") from None
             timestamp_ms = _get_timestamp_ms(skipped_records.get(index), offset)
             starts[index] = PartitionStart(ranges[index].start, offset, timestamp_ms)
         return starts
@@ -67,8 +69,8 @@ class OffsetChecker:
         offset = max(stored_offset, self.min_offsets.get(index, 0))
         prefix = f"Kafka has offsets {low} to {high}, but not"
         if position.end_offset > high:
-            message = f"{prefix} {position.end_offset}; {RECREATED_TOPIC_ADVICE}"
-        elif offset > high:
+            raise DivergedLogError(ErrorCode.INVALID_REQUEST, f"{prefix} {position.end_offset}")
+        if offset > high:
             message = f"{prefix} {offset}, which --skip-to names"
         elif offset < low:
             message = f"{prefix} {offset}; --skip-to {index} {max(low, position.end_offset)} accepts the loss"
@@ -103,6 +105,16 @@ class OffsetChecker:
         return records
 
 
+def fetch_topic_id(admin_client: AdminClient, topic: str) -> str:
+    """Return "" if the brokers have no topic ids, as before Kafka 2.8, or name no controller to ask."""
+    metadata = admin_client.list_topics(topic, BROKER_TIMEOUT_S)
+    if metadata.controller_id not in metadata.brokers:
+        return ""
+    futures = admin_client.describe_topics(TopicCollection([topic]), request_timeout=BROKER_TIMEOUT_S)
+    topic_id = str(futures[topic].result().topic_id)
+    return "" if topic_id == str(Uuid(0, 0)) else topic_id
+
+
 def _get_timestamp_ms(record: Any, end_offset: int) -> int:
     """Return the timestamp of `record` if it is the one before `end_offset`, and otherwise 0."""
     return max(record.timestamp()[1], 0) if record is not None and record.offset() == end_offset - 1 else 0
@@ -113,4 +125,4 @@ def _verify_first_record(position: StreamPosition, record: Any) -> None:
     is_newer = max(position.changed_at_ms, position.timestamp_ms) < record.timestamp()[1] <= time.time() * 1000
     if is_newer and record.offset() < position.start_offset:
         message = f"offset {record.offset()} is newer than the position {position.start_offset}"
-        raise DraftmarkError(ErrorCode.INVALID_REQUEST, f"{message}; {RECREATED_TOPIC_ADVICE}")
+        raise DivergedLogError(ErrorCode.INVALID_REQUEST, message)

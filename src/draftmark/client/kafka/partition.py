@@ -16,7 +16,6 @@ from draftmark.ingest.keys import STREAM_KEY_PREFIX
 from draftmark.ingest.streams import PositionChange, StreamPosition
 from draftmark.schema import TableSchema
 
-RECREATED_TOPIC_ADVICE = "a re-created topic needs a --stream-id"
 _MAX_QUEUED_DEAD_LETTER_COUNT = 1000
 
 
@@ -24,10 +23,14 @@ class PositionConflictError(Exception):
     """Another consumer has changed the partition's position."""
 
 
+class DivergedLogError(DraftmarkError):
+    """The records before a position are not the stored ones: the topic was re-created, or the partition truncated."""
+
+
 def verify_record(position: StreamPosition, record: Any) -> None:
     if record.offset() == position.end_offset - 1 and position.timestamp_ms not in (0, record.timestamp()[1]):
-        message = f"offset {record.offset()} has another record than before; {RECREATED_TOPIC_ADVICE}"
-        raise DraftmarkError(ErrorCode.INVALID_REQUEST, message)
+        message = f"offset {record.offset()} has another record than before"
+        raise DivergedLogError(ErrorCode.INVALID_REQUEST, message)
 
 
 @dataclass(frozen=True)
@@ -63,6 +66,7 @@ class Partition:
         stream_name: str,
         decoder: RecordDecoder,
         dead_letters: DeadLetterTopic | None,
+        topic_id: str = "",
     ) -> None:
         self.schema = schema
         self.records: list[Any] = []  # Fetched and not yet stored.
@@ -72,6 +76,7 @@ class Partition:
         self._stream_name = stream_name
         self._decoder = decoder
         self._dead_letters = dead_letters
+        self._topic_id = topic_id
         self._is_batch_stored = self.position.start_offset == self.position.end_offset
 
     def store_records(self, high_offset: int) -> None:
@@ -95,8 +100,9 @@ class Partition:
 
     def release_batch(self) -> None:
         """Record that the reserved batch is stored, so that no consumer needs its records again."""
-        if self._is_batch_stored and self.position.start_offset < self.position.end_offset:
-            self._change_position(replace(self.position, start_offset=self.position.end_offset))
+        released = replace(self.position, start_offset=self.position.end_offset, topic_id=self._topic_id)
+        if self._is_batch_stored and released != self.position:
+            self._change_position(released)
 
     def skip_records(self, end_offset: int, timestamp_ms: int = 0) -> None:
         """`timestamp_ms` is that of the record before `end_offset`. An unread partition starts at `end_offset`."""
@@ -123,6 +129,7 @@ class Partition:
             message = f"offset {records[index].offset()}: {cause}; pass --dead-letter-topic to continue"
             raise DraftmarkError(ErrorCode.INVALID_ROW, message)
         if high_offset is not None:
+            self._decoder.check_exclusions()
             end_offset = records[-1].offset() + 1
             self._change_position(
                 StreamPosition(
@@ -150,7 +157,7 @@ class Partition:
         self._is_batch_stored = True
 
     def _change_position(self, position: StreamPosition) -> None:
-        position = replace(position, changed_at_ms=time.time_ns() // 1_000_000)
+        position = replace(position, changed_at_ms=time.time_ns() // 1_000_000, topic_id=self._topic_id)
         change = PositionChange(self.position, position)
         if self._client.exchange_position(self.schema, self._stream_name, change) != position:
             raise PositionConflictError

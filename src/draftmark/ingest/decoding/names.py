@@ -43,6 +43,10 @@ def find_excluded_names(names: Collection[str], schema: TableSchema | None, nota
             if matches[0] != option:
                 notation.omissions.add(f"the column {quote_value(matches[0])}, for --exclude-column {option}")
         excluded.update(matches)
+    for option in notation.excluded_names - notation.found_excluded_names:
+        for name in names:
+            if name not in excluded and _split_prefix(name) == _split_prefix(option):
+                notation.similar_kept_names[option] = name
     for name in names if excluded and schema is not None and notation.is_uniform else ():
         if notation.exclusion_outcomes.setdefault(name, name in excluded) != (name in excluded):
             raise make_input_error(

@@ -29,6 +29,7 @@ class Notation:
     has_assumed_point: bool = field(default=False, init=False)
     detected_date_orders: dict[str, str] = field(default_factory=dict, init=False)  # By separator.
     exclusion_outcomes: dict[str, bool] = field(default_factory=dict, init=False)  # By the input's column name.
+    similar_kept_names: dict[str, str] = field(default_factory=dict, init=False)  # By an excluded name without a match.
     # Reading adds the excluded names that occur, and a description of every other line or column that it leaves out.
     found_excluded_names: set[str] = field(default_factory=set, init=False)
     omissions: set[str] = field(default_factory=set, init=False)
